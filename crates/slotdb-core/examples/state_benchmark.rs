@@ -13,7 +13,7 @@ use futures::executor::block_on;
 use slotdb_core::ids::{IntentId, Position, Sequence, WriterId};
 use slotdb_core::log::{Batch, LogCursor, LogHead};
 use slotdb_core::model::*;
-use slotdb_core::state::{BatchWrites, Checkpoint, LoadedRecords, Sequencer, State, WriteSummary};
+use slotdb_core::state::{BatchWrites, Checkpoint, LoadedRecords, Probe, Sequencer, State, WriteSummary};
 use slotdb_core::time::Timestamp;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -68,7 +68,15 @@ fn measure_writes(description: &str, intent_count: u64, create_operation: impl F
     let (mut validate_times, mut sequence_times, mut apply_times) = (Vec::new(), Vec::new(), Vec::new());
     for (number, (name, direct)) in (0..).zip([("orders", true), ("seats", false)]) {
         let operation = Operation::CreateTable { name: name.into(), options: TableOptions { direct } };
-        sequencer.sequence(&mut state, &create_submission(number, operation), &loaded, Timestamp(0)).unwrap();
+        sequencer
+            .sequence_submission(
+                &mut state,
+                &create_submission(number, operation),
+                Probe::default(),
+                &loaded,
+                Timestamp(0),
+            )
+            .unwrap();
     }
     for first_number in (0..intent_count).step_by(INTENTS_PER_BATCH as usize) {
         let numbers = first_number..first_number + INTENTS_PER_BATCH;
@@ -77,7 +85,15 @@ fn measure_writes(description: &str, intent_count: u64, create_operation: impl F
         validate_times.push(measure_time(|| submissions.iter().for_each(|submission| submission.validate().unwrap())));
         sequence_times.push(measure_time(|| {
             for submission in &submissions {
-                sequencer.sequence(&mut state, submission, &loaded, Timestamp(first_number / 300)).unwrap();
+                sequencer
+                    .sequence_submission(
+                        &mut state,
+                        submission,
+                        Probe::default(),
+                        &loaded,
+                        Timestamp(first_number / 300),
+                    )
+                    .unwrap();
             }
         }));
         let (time, entries) = sequencer.take_batch().unwrap();

@@ -16,7 +16,7 @@ use slotdb_core::codec::{ObjectKind, decode_object, decode_value, encode_value};
 use slotdb_core::ids::{CheckpointNumber, IntentId, Sequence, SlotNumber, WriterId};
 use slotdb_core::log::{Batch, Entry, Floor, Slot};
 use slotdb_core::model::{Intent, Query, Submission};
-use slotdb_core::state::{Checkpoint, LoadedRecords, Sequencer, State};
+use slotdb_core::state::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
 use slotdb_core::time::Timestamp;
 use slotdb_core::wire::{ClientRequest, ClientResponse, Hello, HelloResponse, PeerMessage};
 use xxhash_rust::xxh3::xxh3_64;
@@ -119,7 +119,13 @@ fn create_state(last_submission: Option<&Submission>) -> State {
         Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } }
     });
     for submission in schema.chain(last_submission.cloned()) {
-        let result = sequencer.sequence(&mut state, &submission, &LoadedRecords::default(), Timestamp(1));
+        let result = sequencer.sequence_submission(
+            &mut state,
+            &submission,
+            Probe::default(),
+            &LoadedRecords::default(),
+            Timestamp(1),
+        );
         assert!(result.is_ok(), "an empty checkpoint needs no load");
     }
     let (time, entries) = sequencer.take_batch().expect("the schema has entries");

@@ -6,7 +6,7 @@ use std::time::Duration;
 use slotdb_core::ids::{EpochId, IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
 use slotdb_core::log::{Entry, LogHead, Origin, SealedBatch, StoredValue};
 use slotdb_core::model::{Intent, KeyRange, Operation, Outcome, Submission, TableOptions};
-use slotdb_core::state::{Checkpoint, LoadedRecords, Sequencer, State};
+use slotdb_core::state::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
 use slotdb_core::time::Timestamp;
 
 use super::ViolationKind::{self, *};
@@ -111,7 +111,9 @@ impl Fixture {
         let submission =
             Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } };
         let (mut sequencer, mut loaded) = (Sequencer::new(state), LoadedRecords::default());
-        while let Err(request) = sequencer.sequence(state, &submission, &loaded, Timestamp(time_ms)) {
+        while let Err(request) =
+            sequencer.sequence_submission(state, &submission, Probe::default(), &loaded, Timestamp(time_ms))
+        {
             loaded = futures::executor::block_on(request.execute()).unwrap();
         }
         let (time, entries) = sequencer.take_batch().unwrap();

@@ -3,14 +3,13 @@
 //! A block is immutable, sorted and contiguous. A live entry's bytes are the wire encoding of its
 //! [`Row`](crate::model::Row), so a scan copies them into a response without decoding them.
 
-use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Record;
+use super::{KeyPrefix, Record};
 use crate::codec::{BorrowedBytes, append_value};
 use crate::ids::{KeyspaceId, Position};
 use crate::log::StoredValue;
@@ -54,11 +53,6 @@ struct Entry {
     offset: u32,
     key_length: u32,
 }
-
-/// The first 15 bytes of a key, padded with zeros, then its length, which is capped at 16.
-/// A lower prefix means a lower key.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct KeyPrefix(u128);
 
 /// The entries of one block that lie in the range of a scan. Never empty.
 pub struct BlockSlice {
@@ -235,39 +229,5 @@ impl<'a> RecordRef<'a> {
             Self::Removed => return None,
         };
         Some(Record { version, value: StoredValue::Live { value, expires_at } })
-    }
-}
-
-impl KeyPrefix {
-    const BYTES: usize = size_of::<Self>();
-
-    fn new(key: &[u8]) -> Self {
-        let (mut bytes, length) = ([0; Self::BYTES], key.len().min(Self::BYTES));
-        bytes[..length].copy_from_slice(&key[..length]);
-        bytes[Self::BYTES - 1] = length as u8;
-        Self(u128::from_be_bytes(bytes))
-    }
-
-    /// Calls `compare_keys` only if the prefixes are equal and do not hold their whole keys.
-    #[inline]
-    pub fn compare(self, other: Self, compare_keys: impl FnOnce() -> Ordering) -> Ordering {
-        let is_truncated = usize::from(self.0 as u8) == Self::BYTES;
-        if self == other && is_truncated { compare_keys() } else { self.cmp(&other) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn prefixes_order_keys_as_their_bytes_do(shared in vec(0..2u8, 10..18), suffixes in [vec(0..2u8, 0..4), vec(0..2u8, 0..4)]) {
-            let [left, right] = suffixes.map(|suffix| [&shared[..], &suffix].concat());
-            prop_assert_eq!(KeyPrefix::new(&left).compare(KeyPrefix::new(&right), || left.cmp(&right)), left.cmp(&right));
-        }
     }
 }

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::{Arc, OnceLock};
 
-use super::RowBlock;
+use super::{RowBlock, encode_key_prefix};
 use crate::ids::Position;
 use crate::model::KeyRange;
 
 const MAX_LEAF_KEYS: usize = 64;
-const INLINE_KEY_BYTES: usize = 23;
+const PREFIX_BYTES: usize = 24;
 
 #[derive(Default)]
 pub(super) struct KeyOrder {
@@ -32,8 +32,8 @@ pub(super) struct Leaf {
 /// Sorts as its bytes do. Most comparisons end in `prefix`, without following a pointer.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct TreeKey {
-    /// The first bytes, padded with zeros, then their count.
     prefix: (u64, u64, u64),
+    /// The bytes that `prefix` omits.
     suffix: Option<Box<[u8]>>,
 }
 
@@ -92,10 +92,8 @@ impl TreeRange {
 
 impl TreeKey {
     pub fn new(key: &[u8]) -> Self {
-        let (inline, suffix) = key.split_at(key.len().min(INLINE_KEY_BYTES));
-        let mut words = [[0; 8]; 3];
-        words.as_flattened_mut()[..inline.len()].copy_from_slice(inline);
-        words[2][7] = inline.len() as u8;
-        Self { prefix: words.map(u64::from_be_bytes).into(), suffix: (!suffix.is_empty()).then(|| suffix.into()) }
+        let prefix = encode_key_prefix::<PREFIX_BYTES>(key);
+        let words: [u64; 3] = std::array::from_fn(|index| u64::from_be_bytes(prefix.as_chunks().0[index]));
+        Self { prefix: words.into(), suffix: (key.len() >= PREFIX_BYTES).then(|| key[PREFIX_BYTES - 1..].into()) }
     }
 }

@@ -11,7 +11,7 @@ use std::task::Poll;
 use bytes::Bytes;
 use futures::future::{poll_fn, try_join_all};
 
-use super::block::KeyPrefix;
+use super::key_prefix::KeyPrefix;
 use super::layer::{Layer, Unsorted};
 use super::run::{get_remaining_range, get_successor};
 use super::{BaseReader, BlockSlice, LoadError, RowBlock, ScanPage, ScanRequest};

@@ -119,7 +119,9 @@ impl TestDatabase {
     pub fn sequence(&mut self, unfolded: Vec<Intent>, intent: &Intent) {
         let submission = Submission { unfolded, intent: intent.clone() };
         submission.validate().unwrap();
-        self.run_with_loads(|this, loaded| this.sequencer.sequence(&mut this.state, &submission, loaded, this.time));
+        self.run_with_loads(|this, loaded| {
+            this.sequencer.sequence_submission(&mut this.state, &submission, Probe::default(), loaded, this.time)
+        });
     }
 
     pub fn get_status(&mut self, intent_id: IntentId) -> IntentStatus {

@@ -3,7 +3,7 @@
 use slotdb_core::ids::Position;
 use slotdb_core::limits::{MAX_INTENT_BYTES, MAX_VALUE_BYTES};
 use slotdb_core::model::*;
-use slotdb_core::state::{DirectAdmission, IntentStatus, LoadedRecords};
+use slotdb_core::state::{DirectAdmission, IntentStatus, LoadedRecords, Probe};
 
 use crate::harness::*;
 
@@ -54,11 +54,22 @@ fn records_loaded_from_an_older_checkpoint_are_ignored() {
     database.flush_to_checkpoint();
     let intent = create_intent(1, 1, 0, write_rows([create_seat(1, "\"late\"", None)]));
     let (submission, time) = (Submission { unfolded: Vec::new(), intent }, database.time);
-    let request = database.sequencer.sequence(&mut database.state, &submission, &LoadedRecords::default(), time);
+    let request = database.sequencer.sequence_submission(
+        &mut database.state,
+        &submission,
+        Probe::default(),
+        &LoadedRecords::default(),
+        time,
+    );
     let outdated = futures::executor::block_on(request.unwrap_err().execute()).unwrap();
     database.commit(write_rows([create_seat(1, "\"first\"", None)]));
     database.flush_to_checkpoint();
-    assert!(database.sequencer.sequence(&mut database.state, &submission, &outdated, time).is_err());
+    assert!(
+        database
+            .sequencer
+            .sequence_submission(&mut database.state, &submission, Probe::default(), &outdated, time)
+            .is_err()
+    );
 }
 
 #[test]
@@ -118,7 +129,12 @@ fn small_intents_cannot_produce_an_unbounded_batch() {
     // Each rejection carries the large row.
     let create_duplicate = |sequence| create_intent(1, sequence, 0, Operation::Insert(create_insert("seats", 0, "2")));
     let submission = Submission { unfolded: (0..100).map(create_duplicate).collect(), intent: create_duplicate(100) };
-    let result =
-        database.sequencer.sequence(&mut database.state, &submission, &LoadedRecords::default(), database.time);
+    let result = database.sequencer.sequence_submission(
+        &mut database.state,
+        &submission,
+        Probe::default(),
+        &LoadedRecords::default(),
+        database.time,
+    );
     assert!(result.is_err() && database.sequencer.get_open_bytes() < 2 * MAX_INTENT_BYTES);
 }

@@ -38,14 +38,6 @@ pub fn encode_key(keyspace: KeyspaceId, key: &[u8]) -> EngineKey {
     encoded
 }
 
-/// A lower prefix means a lower key. Equal prefixes say nothing.
-#[inline]
-pub fn to_key_prefix(key: &[u8]) -> u128 {
-    let (mut bytes, length) = ([0; 16], key.len().min(16));
-    bytes[..length].copy_from_slice(&key[..length]);
-    u128::from_be_bytes(bytes)
-}
-
 pub fn append_record(record: &Record, buffer: Vec<u8>) -> Vec<u8> {
     let (kind, expires_at, payload) = match &record.value {
         StoredValue::Live { value: Value::Json(bytes), expires_at } => (RecordKind::Json, *expires_at, &bytes[..]),

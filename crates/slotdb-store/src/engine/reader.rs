@@ -8,11 +8,11 @@ use futures::future::{BoxFuture, try_join_all};
 use slotdb_core::checkpoint::StorageError;
 use slotdb_core::ids::KeyspaceId;
 use slotdb_core::log::StateKey;
-use slotdb_core::state::{BaseReader, BlockSlice, LoadError, Record, ScanRequest};
+use slotdb_core::state::{BaseReader, BlockSlice, KeyPrefix, LoadError, Record, ScanRequest};
 use smallvec::SmallVec;
 
 use super::TableCache;
-use super::encoding::{encode_key, to_key_prefix};
+use super::encoding::encode_key;
 use super::filter::hash_key;
 use super::scan::read_first_block;
 use super::table::Table;
@@ -27,13 +27,13 @@ pub struct TableReader {
     runs: Vec<Run>,
     /// For each table of each run, the prefixes of its first and last keys. Searching these needs
     /// no pointer chasing or `memcmp`.
-    key_prefixes: Vec<Vec<(u128, u128)>>,
+    key_prefixes: Vec<Vec<(KeyPrefix, KeyPrefix)>>,
 }
 
 impl TableReader {
     pub(super) fn new(cache: Arc<TableCache>, runs: Vec<Run>) -> Self {
         let to_prefixes = |table: &Arc<Table>| {
-            (to_key_prefix(&table.descriptor.first_key), to_key_prefix(&table.descriptor.last_key))
+            (KeyPrefix::new(&table.descriptor.first_key), KeyPrefix::new(&table.descriptor.last_key))
         };
         let key_prefixes = runs.iter().map(|run| run.iter().map(to_prefixes).collect()).collect();
         Self { cache, runs, key_prefixes }
@@ -60,7 +60,7 @@ impl TableReader {
 
     /// The table of each run whose key range may include `key`, newest first.
     fn find_tables(&self, key: &[u8]) -> SmallVec<[&Table; 32]> {
-        let prefix = to_key_prefix(key);
+        let prefix = KeyPrefix::new(key);
         let mut tables = SmallVec::new();
         for (run, prefixes) in self.runs.iter().zip(&self.key_prefixes) {
             let mut index = prefixes.partition_point(|(_, last)| *last < prefix);

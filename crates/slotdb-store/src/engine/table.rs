@@ -12,12 +12,12 @@ use slatedb::db_cache::{CacheFetch, CacheLoader, CachedEntry, CachedKey, DbCache
 use slatedb::{SstFile, SstIndex, SstReader};
 use slotdb_core::checkpoint::StorageError;
 use slotdb_core::codec::DecodeError;
-use slotdb_core::state::RowBlock;
+use slotdb_core::state::{RowBlock, encode_key_prefix};
 use tokio::sync::OnceCell;
 
 use super::adapter::{EngineStore, ROOT_PATH, TableStorage};
 use super::cache::{TableCache, to_chunk_indexes};
-use super::encoding::{decode_block, encode_key, to_key_prefix};
+use super::encoding::{decode_block, encode_key};
 use super::filter::{KeyFilter, hash_key};
 use super::layout::TableDescriptor;
 use super::readahead::{Direction, read_ahead};
@@ -184,7 +184,8 @@ impl Table {
 }
 
 fn to_block_prefix(key: &[u8]) -> [u128; 2] {
-    [to_key_prefix(key), to_key_prefix(key.get(size_of::<u128>()..).unwrap_or_default())]
+    let prefix = encode_key_prefix::<32>(key);
+    std::array::from_fn(|index| u128::from_be_bytes(prefix.as_chunks().0[index]))
 }
 
 /// Frees the cached data of a compacted table at once, before it displaces live data.

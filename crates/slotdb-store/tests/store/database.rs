@@ -16,7 +16,7 @@ use slotdb_core::model::{
     Intent, Key, KeyRange, Mutation, MutationKind, Operation, Query, QueryResult, ReadResponse, Submission,
     TableOptions, Transaction, Value,
 };
-use slotdb_core::state::{Checkpoint, LoadedRecords, Sequencer, State};
+use slotdb_core::state::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
 use slotdb_core::store::{ObjectName, PutCondition};
 use slotdb_core::time::{Instant, Timestamp};
 use slotdb_store::engine::{SlateEngine, TableCache};
@@ -157,9 +157,13 @@ impl TestDatabase {
             let submission =
                 Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } };
             let mut loaded = LoadedRecords::default();
-            while let Err(request) =
-                sequencer.sequence(&mut self.state, &submission, &loaded, Timestamp(head.time.0 + 1000))
-            {
+            while let Err(request) = sequencer.sequence_submission(
+                &mut self.state,
+                &submission,
+                Probe::default(),
+                &loaded,
+                Timestamp(head.time.0 + 1000),
+            ) {
                 loaded = request.execute().await.unwrap();
             }
         }

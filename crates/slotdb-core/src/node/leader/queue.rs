@@ -123,7 +123,7 @@ impl WorkQueue {
             if let BackgroundStep::Building { submission_count, .. } = &mut self.background_step {
                 *submission_count = submission_count.saturating_add(1);
             }
-            match sequencer.sequence_probed(state, &work.submission, probe, &loaded, time) {
+            match sequencer.sequence_submission(state, &work.submission, probe, &loaded, time) {
                 Ok(()) => {
                     self.byte_count -= work.byte_count;
                     work.inbox_name.into_iter().for_each(|name| fold.record_sequenced(name));

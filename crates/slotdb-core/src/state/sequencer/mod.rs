@@ -66,20 +66,10 @@ impl Sequencer {
     /// Appends to the open batch an entry for each of the submission's intents that is neither
     /// applied nor in flight, unfolded inserts first. On `Err`, the caller retries it later.
     /// `time` never decreases; the open batch keeps the time of its first entry.
+    /// `probe` is the result of [`Self::probe_rows`] for `submission`, or the default.
     ///
     /// One call stops, with a request that reads nothing, once it has appended `MAX_INTENT_BYTES`.
-    pub fn sequence(
-        &mut self,
-        state: &mut State,
-        submission: &Submission,
-        loaded: &LoadedRecords,
-        time: Timestamp,
-    ) -> Result<(), LoadRequest> {
-        self.sequence_probed(state, submission, Probe::default(), loaded, time)
-    }
-
-    /// Like [`Self::sequence`], with the result of [`Self::probe_rows`] for `submission`.
-    pub fn sequence_probed(
+    pub fn sequence_submission(
         &mut self,
         state: &mut State,
         submission: &Submission,
@@ -89,15 +79,16 @@ impl Sequencer {
     ) -> Result<(), LoadRequest> {
         let mut loader = Loader::new(loaded);
         let max_open_bytes = self.open_bytes + MAX_INTENT_BYTES;
-        let mut intents = submission.unfolded.iter().chain([&submission.intent]);
-        while let Some(intent) = intents.next() {
+        let unfolded = submission.unfolded.iter().map(|intent| (intent, Probe::default()));
+        let mut intents = unfolded.chain([(&submission.intent, probe)]);
+        while let Some((intent, probe)) = intents.next() {
             if self.open_bytes > max_open_bytes {
                 return Err(loader.into_request(state.get_checkpoint()));
             }
-            let probe = if std::ptr::eq(intent, &submission.intent) { probe } else { Probe::default() };
             if self.sequence_intent(state, intent, probe, &mut loader, time).is_err() {
                 let mut view = self.create_view(state, &mut loader, time);
-                std::iter::once(intent).chain(intents).for_each(|intent| view.request_rows(&intent.operation));
+                view.request_rows(&intent.operation);
+                intents.for_each(|(intent, _)| view.request_rows(&intent.operation));
                 return Err(loader.into_request(state.get_checkpoint()));
             }
         }
