@@ -9,7 +9,7 @@ mod validation;
 mod value;
 mod verdict;
 
-pub use intent::{Insert, Intent, Operation, Route, Submission, TableOptions};
+pub use intent::{Insert, Intent, Operation, Route, SizedSubmission, Submission, TableOptions};
 pub(crate) use key::split_parts;
 pub use key::{Key, KeyPart, KeyRange};
 pub use query::{

@@ -4,7 +4,6 @@
 //! A duplicate is folded as a no-op.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +12,7 @@ use super::effects::{Effects, Operation};
 use crate::codec::{DecodeError, ObjectKind, decode_object, encode_object};
 use crate::ids::{IntentId, NodeId};
 use crate::log::Backoff;
-use crate::model::Submission;
+use crate::model::SizedSubmission;
 use crate::store::{InboxName, ObjectName, PutCondition, StoreRequest, StoreResponse};
 use crate::time::Instant;
 
@@ -22,7 +21,7 @@ const MAX_OBJECTS_IN_FLIGHT: usize = 32;
 /// An inbox object or a forwarded message ends before the submission that would exceed this size.
 const GROUP_BYTES: usize = 1 << 20;
 
-pub(super) type Submissions = Vec<Arc<Submission>>;
+pub(super) type Submissions = Vec<SizedSubmission>;
 
 pub(super) fn decode_inbox_object(bytes: &[u8]) -> Result<Submissions, DecodeError> {
     decode_object(ObjectKind::Inbox, bytes)
@@ -30,11 +29,11 @@ pub(super) fn decode_inbox_object(bytes: &[u8]) -> Result<Submissions, DecodeErr
 
 /// Submissions in arrival order, taken in groups of bounded size.
 #[derive(Default)]
-pub(super) struct SubmissionQueue(std::collections::VecDeque<(Arc<Submission>, usize)>);
+pub(super) struct SubmissionQueue(std::collections::VecDeque<SizedSubmission>);
 
 impl SubmissionQueue {
-    pub fn push(&mut self, submission: Arc<Submission>, byte_count: usize) {
-        self.0.push_back((submission, byte_count));
+    pub fn push(&mut self, submission: SizedSubmission) {
+        self.0.push_back(submission);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -42,12 +41,11 @@ impl SubmissionQueue {
     }
 
     pub fn take_group(&mut self) -> Option<Submissions> {
-        let (first, mut group_bytes) = self.0.pop_front()?;
+        let first = self.0.pop_front()?;
+        let mut group_bytes = first.get_byte_count();
         let mut group = vec![first];
-        while let Some((submission, byte_count)) =
-            self.0.pop_front_if(|(_, byte_count)| group_bytes + *byte_count <= GROUP_BYTES)
-        {
-            group_bytes += byte_count;
+        while let Some(submission) = self.0.pop_front_if(|next| group_bytes + next.get_byte_count() <= GROUP_BYTES) {
+            group_bytes += submission.get_byte_count();
             group.push(submission);
         }
         Some(group)
@@ -127,7 +125,7 @@ impl InboxWriter {
 
     /// Stops working on submissions that nobody waits for, which bounds memory in an outage.
     pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
-        self.queue.0.retain(|(submission, _)| is_pending(&submission.intent.id));
+        self.queue.0.retain(|submission| is_pending(&submission.intent.id));
         self.unstored.retain(|_, object| object.submissions.iter().any(|submission| is_pending(&submission.intent.id)));
     }
 }

@@ -15,7 +15,7 @@ use super::inbox::decode_inbox_object;
 use super::replica::Replica;
 use crate::ids::{IntentId, Sequence};
 use crate::log::Backoff;
-use crate::model::{self, Intent, Submission};
+use crate::model::{self, Intent, SizedSubmission, Submission};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::state::{IntentStatus, LoadedRecords};
 use crate::store::{InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, StoreRequest, StoreResponse};
@@ -38,7 +38,7 @@ pub(super) enum ResolverTag {
 /// One pass over the inbox.
 struct Search {
     /// What to send for each id, unless the search finds otherwise.
-    submissions: BTreeMap<IntentId, Arc<Submission>>,
+    submissions: BTreeMap<IntentId, SizedSubmission>,
     /// `None` once the listing has arrived.
     listing: Option<Backoff>,
     unread: BTreeMap<InboxName, Backoff>,
@@ -71,7 +71,7 @@ impl Resolver {
         reader: &mut AbortListReader,
         replica: &mut Replica,
         effects: &mut Effects,
-    ) -> Vec<Arc<Submission>> {
+    ) -> Vec<SizedSubmission> {
         if let Some(search) = self.search.take_if(|search| search.listing.is_none() && search.unread.is_empty()) {
             self.waiting.retain(|intent_id| !search.submissions.contains_key(intent_id));
             effects.wake_at(now);
@@ -141,7 +141,7 @@ impl Resolver {
     fn start_search(&mut self, intent_ids: BTreeSet<IntentId>) {
         let create_abort = |id| {
             let intent = Intent { id, settled_below: Sequence(0), operation: model::Operation::Abort };
-            (id, Arc::new(Submission { unfolded: Vec::new(), intent }))
+            (id, Arc::new(Submission { unfolded: Vec::new(), intent }).into())
         };
         self.search_number += 1;
         self.search = Some(Search {

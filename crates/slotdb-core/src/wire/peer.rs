@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{KeyspaceId, Position, SlotNumber};
 use crate::log::{LogCursor, LogHead, SealedBatch};
-use crate::model::Submission;
+use crate::model::SizedSubmission;
 use crate::state::{WriteSummary, WrittenKeys};
 use crate::store::InboxName;
 use crate::time::Instant;
@@ -25,7 +25,7 @@ pub enum PeerMessage {
     /// Not answered: the sender learns the verdicts from the log. `inbox_name` is the landed inbox
     /// object that holds exactly these submissions.
     Forward {
-        submissions: Vec<Arc<Submission>>,
+        submissions: Vec<SizedSubmission>,
         inbox_name: Option<InboxName>,
     },
     RequestBarrier {

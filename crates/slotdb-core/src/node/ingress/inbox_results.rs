@@ -2,7 +2,6 @@
 //! insert, and the release of an abort. No id gets both.
 
 use super::{InboxState, Ingress};
-use crate::codec::get_encoded_size;
 use crate::model::Route;
 use crate::node::effects::Effects;
 use crate::node::inbox::InboxTag;
@@ -61,13 +60,13 @@ impl Ingress {
     pub(super) fn release_aborts(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
         self.resolver.retain_pending(|intent_id| self.pending.contains_key(intent_id));
         for submission in self.resolver.run_due_work(now, &mut self.abort_list, replica, effects) {
-            let (intent_id, byte_count) = (submission.intent.id, get_encoded_size(&submission));
+            let intent_id = submission.intent.id;
             let Some(pending) = self.pending.get_mut(&intent_id).filter(|pending| pending.is_withheld) else {
-                self.forward_queue.push(submission, byte_count);
+                self.forward_queue.push(submission);
                 continue;
             };
-            self.pending_bytes = self.pending_bytes - pending.byte_count + byte_count;
-            (pending.submission, pending.byte_count) = (submission, byte_count);
+            self.pending_bytes = self.pending_bytes - pending.submission.get_byte_count() + submission.get_byte_count();
+            pending.submission = submission;
             (pending.route, pending.is_withheld) = (Route::Log, false);
             self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
         }

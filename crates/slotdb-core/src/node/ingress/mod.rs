@@ -23,11 +23,10 @@ use super::pacing::Pacing;
 use super::redirects::Redirects;
 use super::replica::Replica;
 use super::resolver::Resolver;
-use crate::codec::get_encoded_size;
 use crate::collections::{HashMap, HashSet};
 use crate::ids::{ConnectionId, IntentId};
 use crate::log::Batch;
-use crate::model::{self, InvalidInput, Route, Submission};
+use crate::model::{self, InvalidInput, Route, SizedSubmission, Submission};
 use crate::state::{DirectAdmission, IntentStatus, LoadRequest, LoadedRecords};
 use crate::time::Instant;
 use crate::wire::{ClientResponse, PeerMessage, Refusal, RequestError};
@@ -123,7 +122,7 @@ impl Ingress {
                     if pending.inbox_state != InboxState::Unused {
                         pending.inbox_state = InboxState::Queued;
                     }
-                    self.forward_queue.push(pending.submission.clone(), pending.byte_count);
+                    self.forward_queue.push(pending.submission.clone());
                     pending.is_forwarded = true;
                 } else if pending.inbox_state == InboxState::Stored {
                     effects.respond(connection_id, ClientResponse::Stored { intent_id });
@@ -141,12 +140,11 @@ impl Ingress {
                 effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
             }
             Entry::Vacant(vacant) => {
-                let byte_count = get_encoded_size(&submission);
-                self.pending_bytes += byte_count;
+                let submission = SizedSubmission::from(submission);
+                self.pending_bytes += submission.get_byte_count();
                 vacant.insert(Pending {
                     submission,
                     route,
-                    byte_count,
                     connection_id,
                     other_connections: Vec::new(),
                     received_at: now,
@@ -216,7 +214,7 @@ impl Ingress {
         let is_direct_only = direct_insert.is_some() && pending.route == Route::Direct;
         let mut forward_once = |pending: &mut Pending| {
             if !std::mem::replace(&mut pending.is_forwarded, true) {
-                self.forward_queue.push(submission.clone(), pending.byte_count);
+                self.forward_queue.push(submission.clone());
             }
         };
         // The leader ignores duplicates, so forwarding need not wait for the lookup.
@@ -257,13 +255,13 @@ impl Ingress {
                 pending.inbox_state = InboxState::Queued;
             }
         }
-        self.inbox.queue.push(submission, pending.byte_count);
+        self.inbox.queue.push(submission);
         Ok(None)
     }
 
     fn finish_pending(&mut self, intent_id: IntentId, response: ClientResponse, effects: &mut Effects) {
         if let Some(pending) = self.pending.remove(&intent_id) {
-            self.pending_bytes -= pending.byte_count;
+            self.pending_bytes -= pending.submission.get_byte_count();
             self.admission.record_answer(pending.received_at);
             self.direct_path.record_answer(pending.received_at);
             pending.respond(response, effects);
@@ -293,10 +291,7 @@ impl Ingress {
 
     /// Sends another node's submissions to the leader once, with this node's own.
     pub fn relay_submissions(&mut self, submissions: Submissions) {
-        for submission in submissions {
-            let byte_count = get_encoded_size(&submission);
-            self.forward_queue.push(submission, byte_count);
-        }
+        submissions.into_iter().for_each(|submission| self.forward_queue.push(submission));
     }
 
     /// Sends everything to a new leader.
@@ -304,7 +299,7 @@ impl Ingress {
         let mut forwarded: Vec<&Pending> = self.pending.values().filter(|pending| pending.is_forwarded).collect();
         forwarded.sort_unstable_by_key(|pending| (pending.received_at, pending.submission.intent.id));
         for pending in forwarded {
-            self.forward_queue.push(pending.submission.clone(), pending.byte_count);
+            self.forward_queue.push(pending.submission.clone());
         }
     }
 
@@ -349,7 +344,7 @@ impl Ingress {
                 pending.is_checked &= pending.submission.intent.operation != model::Operation::Abort;
                 if pending.is_forwarded || pending.inbox_state == InboxState::Storing {
                     pending.is_forwarded = true;
-                    self.forward_queue.push(pending.submission.clone(), pending.byte_count);
+                    self.forward_queue.push(pending.submission.clone());
                 }
             }
             let is_unrouted = |pending: &Pending| {
@@ -384,7 +379,7 @@ impl Ingress {
                 // An acknowledged row counts against the direct path until it is folded, with or without its client.
                 if closed.contains(&pending.connection_id) && pending.inbox_state != InboxState::Stored {
                     let Some(other) = pending.other_connections.pop() else {
-                        self.pending_bytes -= pending.byte_count;
+                        self.pending_bytes -= pending.submission.get_byte_count();
                         return false;
                     };
                     pending.connection_id = other;

@@ -1,10 +1,9 @@
 //! One submission that waits for its verdict, and the paths that it has taken.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use crate::ids::ConnectionId;
-use crate::model::{Route, Submission};
+use crate::model::{Route, SizedSubmission};
 use crate::node::effects::Effects;
 use crate::time::Instant;
 use crate::wire::ClientResponse;
@@ -24,9 +23,8 @@ pub(super) enum InboxState {
 }
 
 pub(super) struct Pending {
-    pub submission: Arc<Submission>,
+    pub submission: SizedSubmission,
     pub route: Route,
-    pub byte_count: usize,
     pub connection_id: ConnectionId,
     /// Further connections that sent the same id: a resend, or a process that resolves it.
     pub other_connections: Vec<ConnectionId>,

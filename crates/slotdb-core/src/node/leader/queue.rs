@@ -2,12 +2,10 @@
 //! sequencer never waits for I/O.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::fold::FoldTask;
-use crate::codec::get_encoded_size;
-use crate::model::Submission;
+use crate::model::SizedSubmission;
 use crate::node::NodeTuning;
 use crate::node::effects::{Effects, Operation};
 use crate::node::inbox::Submissions;
@@ -31,8 +29,7 @@ const INDEX_DELAY_PER_SUBMISSION: Duration = Duration::from_micros(100);
 const LOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(in crate::node) struct Work {
-    submission: Arc<Submission>,
-    byte_count: usize,
+    submission: SizedSubmission,
     inbox_name: Option<InboxName>,
 }
 
@@ -81,9 +78,8 @@ impl WorkQueue {
             return;
         }
         for submission in submissions {
-            let byte_count = get_encoded_size(&submission);
-            self.byte_count += byte_count;
-            self.ready.push_back((Work { submission, byte_count, inbox_name }, LoadedRecords::default()));
+            self.byte_count += submission.get_byte_count();
+            self.ready.push_back((Work { submission, inbox_name }, LoadedRecords::default()));
         }
     }
 
@@ -125,7 +121,7 @@ impl WorkQueue {
             }
             match sequencer.sequence_submission(state, &work.submission, probe, &loaded, time) {
                 Ok(()) => {
-                    self.byte_count -= work.byte_count;
+                    self.byte_count -= work.submission.get_byte_count();
                     work.inbox_name.into_iter().for_each(|name| fold.record_sequenced(name));
                 }
                 Err(request) => effects.start_load(Operation::LoadForLeader(Some(work)), request),
