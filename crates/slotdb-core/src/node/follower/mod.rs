@@ -55,12 +55,19 @@ struct Session {
     /// The latest heartbeat.
     heartbeat: Heartbeat,
     received_at: Instant,
-    /// A later heartbeat was ignored because the leader had lost the store.
-    is_store_silent: bool,
-    /// Such a heartbeat also showed a stall, so the leader's slots commit nothing even if they land.
-    is_stalled: bool,
+    store_access: StoreAccess,
     /// The leader has been given time to recover from an outage that this node had too.
     has_shared_outage: bool,
+}
+
+/// The leader's access to the store, as the heartbeats after [`Session::heartbeat`] showed it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StoreAccess {
+    Working,
+    /// A heartbeat was ignored because the leader had lost the store.
+    Silent,
+    /// That heartbeat also showed a stall, so the leader's slots commit nothing even if they land.
+    Stalled,
 }
 
 pub(super) struct Follower {
@@ -124,7 +131,7 @@ impl Follower {
 
     pub fn get_leader_health(&self, now: Instant) -> LeaderHealth {
         match self.get_live_session(now) {
-            Some(Session { heartbeat, is_store_silent: false, .. })
+            Some(Session { heartbeat, store_access: StoreAccess::Working, .. })
                 if heartbeat.cursor.is_some() && heartbeat.stall < SLOW_LEADER_STALL =>
             {
                 LeaderHealth::Responsive
@@ -257,19 +264,13 @@ impl Follower {
         let is_stalled = heartbeat.stall >= MAX_LEADER_STALL * stall_factor;
         if is_stalled || view.store_silence >= MAX_STORE_SILENCE {
             if let Some(session) = self.session.as_mut().filter(|session| session.link == link) {
-                (session.is_store_silent, session.is_stalled) = (true, is_stalled);
+                session.store_access = if is_stalled { StoreAccess::Stalled } else { StoreAccess::Silent };
             }
             return None;
         }
         let leader_address = contact.address.clone();
-        let session = Session {
-            link,
-            heartbeat,
-            received_at: now,
-            is_store_silent: false,
-            is_stalled: false,
-            has_shared_outage: false,
-        };
+        let session =
+            Session { link, heartbeat, received_at: now, store_access: StoreAccess::Working, has_shared_outage: false };
         self.handle_heartbeat(session, view, leader_address, replica, effects)
     }
 
@@ -329,8 +330,8 @@ impl Follower {
 
     pub fn handle_reader_event(&mut self, now: Instant, event: &ReaderEvent) {
         // A claim ends the succession, so a successor's slots always count.
-        let is_stalled =
-            self.election.succession.is_some() && self.session.as_ref().is_some_and(|session| session.is_stalled);
+        let is_stalled = self.election.succession.is_some()
+            && self.session.as_ref().is_some_and(|session| session.store_access == StoreAccess::Stalled);
         match event {
             ReaderEvent::SlotFound(slot) if is_stalled && matches!(**slot, Slot::Data { .. }) => {}
             // Slots read to fill a gap are old and say nothing about a leader that is heard.
@@ -339,7 +340,8 @@ impl Follower {
             }
             ReaderEvent::ReachedEnd { started_at } => {
                 self.election.log_read_at = Some(*started_at);
-                if let Some(session) = self.session.as_mut().filter(|session| session.is_store_silent)
+                if let Some(session) =
+                    self.session.as_mut().filter(|session| session.store_access != StoreAccess::Working)
                     && now - *started_at >= MAX_LEADER_STALL
                     && !std::mem::replace(&mut session.has_shared_outage, true)
                 {
