@@ -2,7 +2,7 @@
 
 use slotdb_core::ids::DatabaseId;
 use slotdb_core::limits::MAX_FRAME_BYTES;
-use slotdb_core::wire::{Hello, HelloResponse, PROTOCOL_VERSION, STRONG_PAGE_PROTOCOL_VERSION};
+use slotdb_core::wire::{CLIENT_PROTOCOL_VERSION, Hello, HelloResponse, PROTOCOL_VERSION};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
@@ -84,10 +84,9 @@ impl Connection {
             result => result?,
         };
         let result = match hello.database_id {
-            _ if !(PROTOCOL_VERSION..=STRONG_PAGE_PROTOCOL_VERSION).contains(&hello.protocol_version) => Err(format!(
-                "the node uses protocol version {STRONG_PAGE_PROTOCOL_VERSION}, not {}",
-                hello.protocol_version
-            )),
+            _ if !(PROTOCOL_VERSION..=CLIENT_PROTOCOL_VERSION).contains(&hello.protocol_version) => {
+                Err(format!("the node uses protocol version {CLIENT_PROTOCOL_VERSION}, not {}", hello.protocol_version))
+            }
             Some(expected_id) if expected_id != database_id => {
                 Err(format!("the node serves a different database than {expected_id}"))
             }

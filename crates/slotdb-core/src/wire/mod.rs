@@ -17,10 +17,10 @@ pub use peer::{Barrier, BarrierKeys, ClusterView, Heartbeat, PeerMessage};
 
 use crate::ids::DatabaseId;
 
-/// The version that every release speaks, and the only one between nodes.
+/// The version between nodes, and the lowest that a node accepts.
 pub const PROTOCOL_VERSION: u32 = 1;
-/// Adds `Consistency::StrongPage`. A client offers it first, and connects again if the node denies it.
-pub const STRONG_PAGE_PROTOCOL_VERSION: u32 = 2;
+/// The version that clients send, and the highest that a node accepts. It adds `Consistency::StrongPage`.
+pub const CLIENT_PROTOCOL_VERSION: u32 = 2;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use slotdb_core::ids::DatabaseId;
 use slotdb_core::model::InvalidInput;
-use slotdb_core::wire::{Hello, PROTOCOL_VERSION, STRONG_PAGE_PROTOCOL_VERSION};
+use slotdb_core::wire::{CLIENT_PROTOCOL_VERSION, Hello};
 use slotdb_net::{ClientTls, Connection, NetError};
 
 use super::ConnectOptions;
@@ -85,45 +85,16 @@ impl Connector {
         }
     }
 
-    /// Also returns the protocol version, which is the highest that the node accepts.
-    pub(super) async fn open_connection(
-        &self,
-        node_index: usize,
-        reactor: &Reactor,
-    ) -> Result<(Connection, u32), NetError> {
-        match self.open_with_version(node_index, reactor, STRONG_PAGE_PROTOCOL_VERSION).await {
-            Err(NetError::Denied(reason)) if reason.contains("protocol version") => {
-                Ok((self.open_with_version(node_index, reactor, PROTOCOL_VERSION).await?, PROTOCOL_VERSION))
-            }
-            result => Ok((result?, STRONG_PAGE_PROTOCOL_VERSION)),
-        }
-    }
-
-    async fn open_with_version(
-        &self,
-        node_index: usize,
-        reactor: &Reactor,
-        version: u32,
-    ) -> Result<Connection, NetError> {
+    pub(super) async fn open_connection(&self, node_index: usize, reactor: &Reactor) -> Result<Connection, NetError> {
         match (&self.target, reactor) {
             (Target::Remote { addresses, tls, token }, Reactor::Tokio) => {
-                self.send_hello(
-                    Connection::connect(&addresses[node_index], tls.as_ref()).await?,
-                    token.clone(),
-                    version,
-                )
-                .await
+                self.send_hello(Connection::connect(&addresses[node_index], tls.as_ref()).await?, token.clone()).await
             }
             #[cfg(feature = "host")]
             (Target::Remote { addresses, tls, token }, Reactor::Host(sockets)) => {
                 let address = &addresses[node_index];
                 let handshake = async |socket| {
-                    self.send_hello(
-                        Connection::connect_over(socket, address, tls.as_ref()).await?,
-                        token.clone(),
-                        version,
-                    )
-                    .await
+                    self.send_hello(Connection::connect_over(socket, address, tls.as_ref()).await?, token.clone()).await
                 };
                 sockets.run_handshake(slotdb_net::open_socket(address).await?, handshake).await
             }
@@ -131,19 +102,14 @@ impl Connector {
             (Target::Embedded { .. }, _) => {
                 let reason = "an embedded node does not survive a fork; open the database in the child process";
                 let node = self.get_node().ok_or_else(|| NetError::Denied(reason.to_owned()))?;
-                self.send_hello(Connection::from_stream(node.connect_local()), None, version).await
+                self.send_hello(Connection::from_stream(node.connect_local()), None).await
             }
         }
     }
 
-    async fn send_hello(
-        &self,
-        mut connection: Connection,
-        token: Option<String>,
-        version: u32,
-    ) -> Result<Connection, NetError> {
+    async fn send_hello(&self, mut connection: Connection, token: Option<String>) -> Result<Connection, NetError> {
         let database_id = self.database_id.get().copied();
-        let hello = Hello { protocol_version: version, is_peer: false, database_id, token };
+        let hello = Hello { protocol_version: CLIENT_PROTOCOL_VERSION, is_peer: false, database_id, token };
         let accepted_id = connection.send_hello(&hello).await?;
         self.database_id.get_or_init(|| accepted_id);
         Ok(connection)

@@ -11,9 +11,9 @@ use futures::future::BoxFuture;
 use slotdb_core::client::{Client, ClientOutput, CloseReason};
 use slotdb_core::collections::HashMap;
 use slotdb_core::ids::{ConnectionId, IntentId, Position, RequestId};
-use slotdb_core::model::{Consistency, InvalidInput};
+use slotdb_core::model::InvalidInput;
 use slotdb_core::time::Instant;
-use slotdb_core::wire::{ClientRequest, ClientResponse, STRONG_PAGE_PROTOCOL_VERSION, decode_client_response};
+use slotdb_core::wire::{ClientRequest, ClientResponse, decode_client_response};
 use slotdb_net::{Connection, NetError};
 use tokio::sync::{mpsc, oneshot};
 
@@ -50,8 +50,8 @@ struct Socket {
 }
 
 enum SocketState {
-    Connecting(BoxFuture<'static, Result<(Connection, u32), NetError>>),
-    Open { connection: Connection, protocol_version: u32, is_write_blocked: bool },
+    Connecting(BoxFuture<'static, Result<Connection, NetError>>),
+    Open { connection: Connection, is_write_blocked: bool },
 }
 
 impl Driver {
@@ -103,10 +103,10 @@ impl Driver {
         let Some(Socket { connection_id, state, .. }) = &mut self.socket else { return Ok(false) };
         match state {
             SocketState::Connecting(future) => {
-                let Poll::Ready((connection, protocol_version)) = future.as_mut().poll(context)? else {
+                let Poll::Ready(connection) = future.as_mut().poll(context)? else {
                     return Ok(false);
                 };
-                *state = SocketState::Open { connection, protocol_version, is_write_blocked: false };
+                *state = SocketState::Open { connection, is_write_blocked: false };
                 self.client.handle_connected(now, *connection_id);
             }
             SocketState::Open { connection, .. } => {
@@ -121,24 +121,15 @@ impl Driver {
     }
 
     fn write_socket(&mut self, context: &mut Context<'_>, now: Instant) -> Result<bool, NetError> {
-        let Some(Socket {
-            connection_id,
-            state: SocketState::Open { connection, protocol_version, is_write_blocked },
-            ..
-        }) = &mut self.socket
+        let Some(Socket { connection_id, state: SocketState::Open { connection, is_write_blocked }, .. }) =
+            &mut self.socket
         else {
             return Ok(false);
         };
         let writer = &mut connection.writer;
         while writer.get_queued_bytes() < MAX_UNWRITTEN_BYTES
-            && let Some((_, mut request)) = self.client.poll_transmit(now)
+            && let Some((_, request)) = self.client.poll_transmit(now)
         {
-            if let ClientRequest::Read { request, .. } = &mut request
-                && request.consistency == Consistency::StrongPage
-                && *protocol_version < STRONG_PAGE_PROTOCOL_VERSION
-            {
-                request.consistency = Consistency::Strong;
-            }
             match (writer.queue_message(&request), request) {
                 (Err(error), ClientRequest::Read { request_id, .. }) => {
                     let result = Err(InvalidInput(error.to_string()).into());

@@ -2,9 +2,6 @@
 
 use serde_json::json;
 use slotdb::{Consistency, Database, IndexDefinition, KeyRange, Scan};
-use slotdb_core::wire::{ClientRequest, ClientResponse, Hello, HelloResponse, PROTOCOL_VERSION};
-use slotdb_net::{Connection, NetError};
-use tokio::net::TcpListener;
 
 use crate::cluster::{Cluster, connect_to, get_integer_keys, parse_json};
 
@@ -79,46 +76,10 @@ async fn reads_on_another_node_see_the_latest_write_or_the_requested_one() {
     assert_eq!((past.position, parse_json(&past.row.unwrap())), (positions[3], json!(3)));
 }
 
-/// Relays to a node as one that speaks only protocol version 1 would: it denies any other version,
-/// and closes the connection on a request that it could not decode.
-async fn relay_version_1(listener: TcpListener, node_address: String) -> Result<(), NetError> {
-    loop {
-        let mut client = Connection::accept(listener.accept().await?.0, None).await?;
-        let hello: Hello = client.reader.read_message().await?;
-        if hello.protocol_version != PROTOCOL_VERSION {
-            let reason = format!("the node uses protocol version 1, not {}", hello.protocol_version);
-            client.writer.send_message(&HelloResponse::Denied { reason }).await?;
-            continue;
-        }
-        let mut node = Connection::connect(&node_address, None).await?;
-        let database_id = node.send_hello(&hello).await?;
-        client.writer.send_message(&HelloResponse::Accepted { database_id }).await?;
-        while let Ok(request) = client.reader.read_message::<ClientRequest>().await {
-            if matches!(&request, ClientRequest::Read { request, .. } if request.consistency == Consistency::StrongPage)
-            {
-                return Ok(());
-            }
-            node.writer.send_message(&request).await?;
-            client.writer.send_message(&node.reader.read_message::<ClientResponse>().await?).await?;
-        }
-    }
-}
-
 #[tokio::test]
-async fn a_scan_of_one_page_works_with_both_protocol_versions() {
+async fn a_strong_scan_of_one_page_returns_the_last_rows_in_reverse() {
     let cluster = Cluster::start(1).await;
     put_rows(&cluster.database, 0..25).await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let relay_address = listener.local_addr().unwrap().to_string();
-    let relay = relay_version_1(listener, cluster.get_addresses().remove(0));
-    let scan_rows = async {
-        for database in [cluster.connect().await, connect_to([relay_address]).await] {
-            let page = database.scan(Scan::new("rows", KeyRange::all()).reverse().limit(3)).await.unwrap();
-            assert_eq!(get_integer_keys(&page.rows), [24, 23, 22]);
-        }
-    };
-    tokio::select! {
-        result = relay => panic!("the client sent a request of version 2, or the relay failed: {result:?}"),
-        () = scan_rows => {}
-    }
+    let page = cluster.connect().await.scan(Scan::new("rows", KeyRange::all()).reverse().limit(3)).await.unwrap();
+    assert_eq!(get_integer_keys(&page.rows), [24, 23, 22]);
 }
