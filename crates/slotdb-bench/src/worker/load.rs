@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use slotdb_core::model::KeyRange;
+use slotdb_timer::PreciseTimer;
 
 use super::session::{Scan, Session, get_balance};
-use super::timer::PreciseTimer;
 use super::{LoadArgs, ReadConsistency, TransactionKind};
 use crate::history::{ACCOUNT_COUNT, Schedule, Table, UnixMicros, Write, WriteResult};
 use crate::workload::{Action, Hold, Order, Seats, Workload};
@@ -30,7 +30,8 @@ pub struct Load<'a> {
 impl Load<'_> {
     /// Returns when every request has completed. The client's queue limit bounds those in flight.
     pub async fn run_workload(&self, workload: Workload) -> anyhow::Result<()> {
-        let (clock, timer) = (self.session.clock, PreciseTimer::new()?);
+        // Tokio's timer rounds up to 1 ms, which would be added to every latency.
+        let (clock, mut timer) = (self.session.clock, PreciseTimer::create());
         let mut in_flight = FuturesUnordered::new();
         let resolution_us = (u64::from(self.args.timer_resolution_ms) * 1000).max(1);
         // Workers do not wake in step.
@@ -46,11 +47,10 @@ impl Load<'_> {
             let wake_at = UnixMicros((scheduled_at.0 + phase_us).next_multiple_of(resolution_us) - phase_us);
             let mut wait = pin!(async {
                 while clock.now() < scheduled_at {
-                    timer.sleep(wake_at - clock.now()).await?;
+                    timer.sleep(wake_at - clock.now()).await;
                 }
                 // A generator that is behind must still let the connection's task run.
                 tokio::task::coop::consume_budget().await;
-                anyhow::Ok(())
             });
             loop {
                 tokio::select! {
@@ -61,7 +61,7 @@ impl Load<'_> {
                             break;
                         }
                     }
-                    result = &mut wait => break result?,
+                    () = &mut wait => break,
                 }
             }
             let execution = self.execute_action(request.action, scheduled_at);

@@ -9,7 +9,6 @@ mod fleet;
 mod load;
 mod session;
 mod target;
-mod timer;
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -18,13 +18,3 @@ pub(crate) fn generate_random() -> u128 {
     getrandom::fill(&mut bytes).expect("the operating system provides random numbers");
     u128::from_le_bytes(bytes)
 }
-
-#[cfg(any(target_os = "linux", feature = "host"))]
-#[allow(unsafe_code)]
-fn register_descriptor(
-    descriptor: std::os::fd::OwnedFd,
-    interest: tokio::io::Interest,
-) -> std::io::Result<tokio::io::unix::AsyncFd<std::os::fd::OwnedFd>> {
-    // SAFETY: an `OwnedFd` keeps one open descriptor until it is dropped.
-    Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(descriptor, interest) }?)
-}

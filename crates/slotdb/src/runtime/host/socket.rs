@@ -13,7 +13,6 @@ use tokio::net::TcpStream;
 
 use super::Poller;
 use super::task::DriverTask;
-use crate::runtime::register_descriptor;
 
 /// A write to a closed socket must not raise SIGPIPE. Apple's systems have a socket option instead, which Tokio sets.
 #[cfg(not(target_vendor = "apple"))]
@@ -107,4 +106,10 @@ impl Drop for HostSocket {
     fn drop(&mut self) {
         self.poller.remove_socket(self.socket.as_raw_fd());
     }
+}
+
+#[allow(unsafe_code)]
+fn register_descriptor(descriptor: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: an `OwnedFd` keeps one open descriptor until it is dropped.
+    Ok(unsafe { AsyncFd::register_with_interest(descriptor, interest) }?)
 }
