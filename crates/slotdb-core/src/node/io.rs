@@ -23,7 +23,8 @@ pub enum PeerLink {
 }
 
 pub enum Input {
-    /// The driver has validated the request and checked the connection's permissions.
+    /// The driver has validated the request and checked the connection's permissions. A later
+    /// connection has a greater id.
     Client {
         connection_id: ConnectionId,
         request: ClientRequest,
@@ -58,6 +59,8 @@ pub enum Output {
         connection_id: ConnectionId,
         response: ClientResponse,
     },
+    /// Closes a client's connection; unsent responses may be lost. No [`Input::ClientClosed`] is needed.
+    DisconnectClient(ConnectionId),
     /// Messages may be sent on the link at once; the driver queues them until it is open.
     Connect {
         link: PeerLink,

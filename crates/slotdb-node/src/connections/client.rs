@@ -28,7 +28,7 @@ use crate::reads::start_inline_read;
 enum CloseReason {
     #[error(transparent)]
     Net(#[from] NetError),
-    #[error("the socket failed, or the client does not read its responses")]
+    #[error("the socket failed, the client does not read its responses, or the node redirects it")]
     OutputFailed,
     #[error("a frame stayed incomplete, or the output stayed blocked, for {STALL_TIMEOUT:?}")]
     Stalled,

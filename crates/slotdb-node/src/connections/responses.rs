@@ -55,6 +55,7 @@ impl ClientRegistry {
         output
     }
 
+    /// Also ends the connection's task.
     pub fn remove_client(&self, connection_id: ConnectionId) {
         let output = self.shards[self.get_shard_index(connection_id)].lock().remove(&connection_id);
         if let Some(output) = output {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use slotdb::{KeyRange, Route, Scan};
+use slotdb_emulator::{Fault, FaultKind, Operation};
 
 use super::*;
 
@@ -78,6 +79,37 @@ async fn a_node_without_peer_links_works_through_the_bucket() {
     assert_rows(&connect_client(&nodes[..2]).await, 0..50).await;
     drop(block_file);
     wait_for_leader(&nodes).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_that_waits_for_one_write_leaves_a_node_without_peer_links() {
+    let emulator = start_emulator();
+    let mut nodes = start_nodes(&emulator, 2).await;
+    wait_for_leader(&nodes).await;
+    let directory = tempfile::tempdir().unwrap();
+    let block_path = directory.path().join("block");
+    let options = NodeOptions { peer_block_file: Some(block_path.clone()), ..create_options(&emulator) };
+    nodes.push(start_node(options).await.unwrap());
+    wait_for_leader(&nodes).await;
+    // A client picks its node at random.
+    let mut database = connect_client(&nodes).await;
+    wait_until("a client is connected to the last node", async || {
+        database = connect_client(&nodes).await;
+        database.get_status().await.unwrap().address == nodes[2].get_address().to_string()
+    })
+    .await;
+
+    // Without the inbox, the write completes only through another node.
+    emulator
+        .add_fault(Fault::new(FaultKind::Hang).with_operation(Operation::Put).with_key_substring("inbox/"))
+        .unwrap();
+    std::fs::write(&block_path, "").unwrap();
+    wait_until("the node has lost the leader", async || {
+        nodes[2].get_status().await.unwrap().role != NodeRole::Follower
+    })
+    .await;
+    insert_rows(&database.with_route(Route::Log), 0..1).await;
+    assert_rows(&database, 0..1).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

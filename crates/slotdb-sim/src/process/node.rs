@@ -321,10 +321,8 @@ impl Process {
                 self.endpoints.insert(socket_id, Endpoint::Peer(link));
             }
             Output::Send { link, message } => self.send_packet(Endpoint::Peer(link), Packet::Peer(message), context),
-            Output::Disconnect(link) => {
-                self.send_packet(Endpoint::Peer(link), Packet::Closed { is_refused: false }, context);
-                self.endpoints.retain(|_, endpoint| *endpoint != Endpoint::Peer(link));
-            }
+            Output::Disconnect(link) => self.close_endpoint(Endpoint::Peer(link), context),
+            Output::DisconnectClient(connection_id) => self.close_endpoint(Endpoint::Client(connection_id), context),
             Output::Store { operation_id, request } => {
                 let statistics = &mut context.oracle.statistics;
                 match request {
@@ -364,6 +362,11 @@ impl Process {
         context.oracle.check_response(&response)?;
         self.send_packet(Endpoint::Client(connection_id), Packet::Response(response), context);
         Ok(())
+    }
+
+    fn close_endpoint(&mut self, endpoint: Endpoint, context: &mut Context) {
+        self.send_packet(endpoint, Packet::Closed { is_refused: false }, context);
+        self.endpoints.retain(|_, other| *other != endpoint);
     }
 
     fn send_packet(&self, endpoint: Endpoint, packet: Packet, context: &mut Context) {

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::pending::{InboxState, Pending};
-use super::NodeConfig;
 use super::abort_list::{AbortListReader, ListCheck};
 use super::admission::Admission;
 use super::direct_path::DirectPath;
@@ -23,6 +22,7 @@ use super::pacing::Pacing;
 use super::redirects::Redirects;
 use super::replica::Replica;
 use super::resolver::Resolver;
+use super::{NodeConfig, Output};
 use crate::collections::{HashMap, HashSet};
 use crate::ids::{ConnectionId, IntentId};
 use crate::log::Batch;
@@ -325,6 +325,7 @@ impl Ingress {
         effects: &mut Effects,
     ) {
         self.acknowledge_landed(now, replica, effects);
+        self.disconnect_waiting_clients(now, effects);
         let (was_open, previous_health) = (self.direct_path.is_open(Route::Auto), self.health);
         self.health = health;
         let is_pending = |intent_id: &IntentId| self.pending.contains_key(intent_id);
@@ -360,6 +361,15 @@ impl Ingress {
             !self.forward_queue.is_empty() && effects.is_due(now, self.forwarded_at + pacing.forward_interval);
         if self.is_forward_due {
             self.forwarded_at = now;
+        }
+    }
+
+    fn disconnect_waiting_clients(&mut self, now: Instant, effects: &mut Effects) {
+        let waiting = self.pending.values().filter(|pending| pending.inbox_state != InboxState::Stored);
+        for connection_id in self.redirects.take_disconnects(now, waiting.map(|pending| pending.connection_id), effects)
+        {
+            effects.push(Output::DisconnectClient(connection_id));
+            self.handle_closed(connection_id);
         }
     }
 
