@@ -5,10 +5,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Record;
-use crate::codec::{decode_value, encode_value};
+use crate::codec::{decode_value, encode_value, get_encoded_size};
 use crate::ids::{KeyspaceId, Position, WriterId};
-use crate::log::{Effect, StateKey, StoredValue};
-use crate::model::{Key, Row, Value};
+use crate::log::{Effect, Entry, StateKey, StoredValue};
+use crate::model::{Key, Outcome, Row, Value};
 use crate::time::Timestamp;
 
 /// Table name to table definition. The empty key holds the retention settings.
@@ -102,6 +102,14 @@ impl Record {
         self.value.get_live_value(time)?;
         let StoredValue::Live { value, expires_at } = self.value else { return None };
         Some(Row { key: Key::from_encoded(key), value, version: self.version, expires_at })
+    }
+}
+
+impl Entry {
+    /// Encoded size of an outcome other than `Committed`, which may hold a row.
+    pub(super) fn get_outcome_bytes(&self) -> usize {
+        let outcome = self.origin.as_ref().map(|origin| &origin.outcome);
+        outcome.filter(|outcome| !matches!(outcome, Outcome::Committed)).map_or(0, get_encoded_size)
     }
 }
 

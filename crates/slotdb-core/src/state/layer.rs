@@ -3,10 +3,12 @@
 //! One thread appends while others read at a position that is already fully applied. A lock is held
 //! for a bounded number of keys and never across an await.
 //!
-//! Appending maintains only a hash index. A keyspace's keys are put in order by the first scan that
-//! needs them, so the sequencer's thread never sorts a table that is only inserted into.
+//! A layer shares its batches' entries instead of copying them, so they are freed with the layer, on
+//! another thread. Appending maintains only a hash index. A keyspace's keys are put in order by the
+//! first scan that needs them, so the sequencer's thread never sorts a table that is only inserted into.
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,10 +17,11 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::filter::KeyHash;
 use super::order::{KeyOrder, Leaf, TreeKey, TreeRange};
+use super::prefetch::prefetch_bytes;
 use super::run::Run;
 use super::{BlockSlice, Record, RecordRef, RowBlock, RowBlockBuilder, ScanRequest};
 use crate::ids::{KeyspaceId, Position};
-use crate::log::{Batch, Effect, StateKey};
+use crate::log::{Batch, Effect, Entries, Entry, StateKey};
 use crate::model::KeyRange;
 
 /// Versions are stored in chunks so that growth never copies more than one chunk.
@@ -29,7 +32,7 @@ const KEYS_PER_LOCK: usize = 256;
 /// this size. Cached blocks add at most one copy of the scanned rows to the layer's size.
 const MAX_BLOCK_BYTES: usize = 64 << 10;
 /// A version, its share of a tree node, and the headers of its two buffers.
-const VERSION_OVERHEAD_BYTES: usize = size_of::<Version>() + 128;
+const VERSION_OVERHEAD_BYTES: usize = size_of::<VersionIndex>() + size_of::<Effect>() + 96;
 
 pub(super) struct Layer {
     /// The layer holds the positions after this one.
@@ -45,15 +48,25 @@ struct LayerData {
     newest_versions: Vec<usize>,
     orders: BTreeMap<KeyspaceId, KeyOrder>,
     /// In position order.
-    chunks: Vec<Vec<Version>>,
+    chunks: Vec<Vec<VersionIndex>>,
+    /// The first position and the entries of each batch that has an effect.
+    batches: Vec<(Position, Entries)>,
     version_count: usize,
     memory_bytes: usize,
 }
 
-struct Version {
-    position: Position,
-    effect: Effect,
+/// Locates a version's effect in `LayerData::batches`.
+struct VersionIndex {
+    batch_index: usize,
+    entry_index: u32,
+    effect_index: u32,
     previous_index: Option<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Version<'a> {
+    position: Position,
+    effect: &'a Effect,
 }
 
 /// Some keys were sorted, and more remain. The caller tries again.
@@ -74,12 +87,24 @@ impl Layer {
     }
 
     pub fn append_batch(&self, batch: &Batch) {
-        let mut position = batch.first_position;
-        for entries in batch.entries.chunks(ENTRIES_PER_LOCK) {
+        if batch.entries.iter().all(|entry| entry.effects.is_empty()) {
+            return;
+        }
+        self.data.write().batches.push((batch.first_position, batch.entries.clone()));
+        let mut hashes = Vec::with_capacity(2 * ENTRIES_PER_LOCK);
+        for (first_index, entries) in (0..).step_by(ENTRIES_PER_LOCK).zip(batch.entries.chunks(ENTRIES_PER_LOCK)) {
+            // Separate passes let the processor overlap cache misses.
+            let keys = || entries.iter().flat_map(|entry| &entry.effects).map(|effect| &effect.key);
+            keys().for_each(|key| prefetch_bytes(&key.key));
+            hashes.extend(keys().map(|key| KeyHash::new(key.keyspace, &key.key)));
             let mut data = self.data.write();
-            for entry in entries {
-                entry.effects.iter().for_each(|effect| data.append_version(position, effect));
-                position = position.next();
+            black_box(hashes.iter().filter(|hash| data.contains_hash(**hash)).count());
+            let mut hashes = hashes.drain(..);
+            for (entry_index, entry) in (first_index..).zip(entries) {
+                data.memory_bytes += size_of::<Entry>() + entry.get_outcome_bytes();
+                for ((effect_index, effect), hash) in (0..).zip(&entry.effects).zip(&mut hashes) {
+                    data.append_version((entry_index, effect_index), effect, hash);
+                }
             }
         }
     }
@@ -95,7 +120,7 @@ impl Layer {
     pub fn mark_present(&self, hashes: &[KeyHash], is_present: &mut [bool]) {
         let data = self.data.read();
         for (hash, is_present) in hashes.iter().zip(is_present) {
-            *is_present |= data.keys.find(hash.0, |(other_hash, _)| other_hash == hash).is_some();
+            *is_present |= data.contains_hash(*hash);
         }
     }
 
@@ -140,12 +165,12 @@ impl Layer {
         // Either the keys in the range or the versions after the position decide the answer alone,
         // so both are walked in step until the shorter ends.
         let in_range = data.get_range(keyspace, range).map(|index| data.get_version(index));
-        let newer = data.chunks.iter().flatten().rev().take_while(|version| version.position > position);
-        let change = in_range.zip(newer).flat_map(<[&Version; 2]>::from).find(
-            |Version { position: written, effect, .. }| {
+        let newest_first = (0..data.version_count).rev().map(|index| data.get_version(index));
+        let newer = newest_first.take_while(|version| version.position > position);
+        let change =
+            in_range.zip(newer).flat_map(<[Version<'_>; 2]>::from).find(|Version { position: written, effect }| {
                 *written > position && effect.key.keyspace == keyspace && range.contains_encoded(&effect.key.key)
-            },
-        );
+            });
         change.map(|version| version.effect.key.key.clone())
     }
 
@@ -188,9 +213,9 @@ impl Layer {
 }
 
 impl LayerData {
-    fn append_version(&mut self, position: Position, effect: &Effect) {
-        let StateKey { keyspace, key } = &effect.key;
-        let hash = KeyHash::new(*keyspace, key);
+    /// `effect` is in the last of `batches`.
+    fn append_version(&mut self, (entry_index, effect_index): (u32, u32), effect: &Effect, hash: KeyHash) {
+        let keyspace = &effect.key.keyspace;
         let previous_index = match self.find_key(&effect.key, hash) {
             Some(key_index) => {
                 self.orders.entry(*keyspace).or_default().record_overwrite(key_index);
@@ -207,10 +232,14 @@ impl LayerData {
         if self.version_count.is_multiple_of(VERSIONS_PER_CHUNK) {
             self.chunks.push(Vec::with_capacity(self.version_count.min(VERSIONS_PER_CHUNK)));
         }
-        let version = Version { position, effect: effect.clone(), previous_index };
+        let version = VersionIndex { batch_index: self.batches.len() - 1, entry_index, effect_index, previous_index };
         self.chunks[self.version_count / VERSIONS_PER_CHUNK].push(version);
         self.version_count += 1;
         self.memory_bytes += effect.get_payload_bytes() + VERSION_OVERHEAD_BYTES;
+    }
+
+    fn contains_hash(&self, hash: KeyHash) -> bool {
+        self.keys.find(hash.0, |(other_hash, _)| *other_hash == hash).is_some()
     }
 
     fn find_key(&self, key: &StateKey, hash: KeyHash) -> Option<usize> {
@@ -275,35 +304,46 @@ impl LayerData {
         (build_block(&versions), remaining.next().is_none())
     }
 
-    fn find_version(&self, newest_index: usize, position: Position) -> Option<&Version> {
-        let mut version = self.get_version(newest_index);
-        while version.position > position {
-            version = self.get_version(version.previous_index?);
+    fn find_version(&self, newest_index: usize, position: Position) -> Option<Version<'_>> {
+        let mut index = newest_index;
+        while self.get_version_position(index) > position {
+            index = self.get_version_index(index).previous_index?;
         }
-        Some(version)
+        Some(self.get_version(index))
     }
 
-    fn get_version(&self, index: usize) -> &Version {
+    fn get_version(&self, index: usize) -> Version<'_> {
+        let &VersionIndex { batch_index, entry_index, effect_index, .. } = self.get_version_index(index);
+        let effect = &self.batches[batch_index].1[entry_index as usize].effects[effect_index as usize];
+        Version { position: self.get_version_position(index), effect }
+    }
+
+    fn get_version_position(&self, index: usize) -> Position {
+        let &VersionIndex { batch_index, entry_index, .. } = self.get_version_index(index);
+        self.batches[batch_index].0 + u64::from(entry_index)
+    }
+
+    fn get_version_index(&self, index: usize) -> &VersionIndex {
         &self.chunks[index / VERSIONS_PER_CHUNK][index % VERSIONS_PER_CHUNK]
     }
 }
 
-impl Version {
-    fn to_record(&self) -> Option<Record> {
+impl Version<'_> {
+    fn to_record(self) -> Option<Record> {
         self.effect.value.clone().map(|value| Record { version: self.position, value })
     }
 }
 
 /// `versions` are in ascending key order.
-fn build_block(versions: &[&Version]) -> Arc<RowBlock> {
+fn build_block(versions: &[Version<'_>]) -> Arc<RowBlock> {
     let mut builder = RowBlockBuilder::with_capacity(versions.len(), get_payload_bytes(versions));
-    for Version { position, effect, .. } in versions {
+    for Version { position, effect } in versions {
         builder.append_entry(effect.key.keyspace, &effect.key.key, RecordRef::new(*position, effect.value.as_ref()));
     }
     Arc::new(builder.finish())
 }
 
-fn get_payload_bytes(versions: &[&Version]) -> usize {
+fn get_payload_bytes(versions: &[Version<'_>]) -> usize {
     versions.iter().map(|version| version.effect.get_payload_bytes()).sum()
 }
 

@@ -17,6 +17,7 @@ pub mod keyspace;
 mod layer;
 mod load;
 mod order;
+mod prefetch;
 mod query;
 mod run;
 mod scanner;

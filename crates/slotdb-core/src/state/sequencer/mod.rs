@@ -24,7 +24,6 @@ use self::view::{Stop, View};
 use super::keyspace::CATALOG;
 use super::load::{Loader, Missing};
 use super::{Catalog, IntentStatus, LoadRequest, LoadedRecords, State};
-use crate::codec::get_encoded_size;
 use crate::ids::Position;
 use crate::limits::MAX_INTENT_BYTES;
 use crate::log::{Batch, Effect, Entries, Entry, Origin};
@@ -156,10 +155,7 @@ impl Sequencer {
 
     fn append_entry(&mut self, entry: Entry, time: Timestamp) {
         self.last_time = self.get_batch_time(time);
-        self.open_bytes += ENTRY_FRAMING_BYTES;
-        if let Some(origin) = entry.origin.as_ref().filter(|origin| origin.outcome != Outcome::Committed) {
-            self.open_bytes += get_encoded_size(&origin.outcome);
-        }
+        self.open_bytes += ENTRY_FRAMING_BYTES + entry.get_outcome_bytes();
         for effect in &entry.effects {
             self.open_bytes += EFFECT_FRAMING_BYTES + effect.get_payload_bytes();
             self.background.observe_effect(effect);
