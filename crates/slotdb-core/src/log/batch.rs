@@ -97,6 +97,22 @@ impl EncodedBatch {
     }
 }
 
+/// Entries with the payload of their batch, which does not depend on its position in the log.
+pub struct CompressedEntries {
+    pub entries: Entries,
+    payload: Bytes,
+    uncompressed_bytes: u32,
+}
+
+impl<T: Into<Entries>> From<T> for CompressedEntries {
+    fn from(entries: T) -> Self {
+        let entries = entries.into();
+        let bytes = append_value(&entries, Vec::with_capacity(entries.len() * 384));
+        assert!(bytes.len() <= MAX_UNCOMPRESSED_BYTES as usize, "a batch of {} bytes cannot be read back", bytes.len());
+        Self { entries, payload: lz4_flex::block::compress(&bytes).into(), uncompressed_bytes: bytes.len() as u32 }
+    }
+}
+
 /// One batch in both forms.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SealedBatch {
@@ -106,17 +122,14 @@ pub struct SealedBatch {
 
 impl SealedBatch {
     /// Encodes `entries` as the batch of `epoch_id` that follows `previous`.
-    pub fn seal(epoch_id: EpochId, previous: LogHead, time: Timestamp, entries: impl Into<Entries>) -> Self {
-        let entries = entries.into();
+    pub fn seal(epoch_id: EpochId, previous: LogHead, time: Timestamp, entries: impl Into<CompressedEntries>) -> Self {
+        let CompressedEntries { entries, payload, uncompressed_bytes } = entries.into();
         assert!(!entries.is_empty() && time >= previous.time, "a batch has entries and log time never decreases");
-        let bytes = append_value(&entries, Vec::with_capacity(entries.len() * 384));
-        assert!(bytes.len() <= MAX_UNCOMPRESSED_BYTES as usize, "a batch of {} bytes cannot be read back", bytes.len());
-        let payload = Bytes::from(lz4_flex::block::compress(&bytes));
         let mut header = BatchHeader {
             epoch_id,
             previous_position: previous.position,
             previous_hash: previous.hash,
-            uncompressed_bytes: bytes.len() as u32,
+            uncompressed_bytes,
             head: LogHead { position: previous.position + entries.len() as u64, hash: RunningHash::default(), time },
         };
         header.head.hash = header.compute_hash(&payload);

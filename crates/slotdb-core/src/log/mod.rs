@@ -16,7 +16,7 @@ mod takeover;
 mod writer;
 
 pub(crate) use backoff::Backoff;
-pub use batch::{Batch, BatchHeader, EncodedBatch, Entries, RunningHash, SealedBatch};
+pub use batch::{Batch, BatchHeader, CompressedEntries, EncodedBatch, Entries, RunningHash, SealedBatch};
 pub use cursor::{Floor, LogCursor, LogHead};
 pub use entry::{Effect, Entry, Origin, StateKey, StoredValue};
 pub use error::LogError;

@@ -13,7 +13,10 @@ use bytes::Bytes;
 
 use super::policy::Pacer;
 use super::tail::parse_floor;
-use super::{Backoff, EncodedBatch, Entries, EpochHeader, LogCursor, LogError, LogHead, SealedBatch, Slot, SlotPolicy};
+use super::{
+    Backoff, CompressedEntries, EncodedBatch, Entries, EpochHeader, LogCursor, LogError, LogHead, SealedBatch, Slot,
+    SlotPolicy,
+};
 use crate::ids::{EpochId, Position, SlotNumber};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
@@ -114,7 +117,8 @@ impl LogWriter {
             current_at: None,
             follower_seen_at: now,
         };
-        let batches = first_batch.map(|(time, entries)| writer.append_batch(now, time, entries)).into_iter().collect();
+        let batches =
+            first_batch.map(|(time, entries)| writer.append_batch(now, time, entries.into())).into_iter().collect();
         writer.add_slot(now, &Slot::Claim { header: writer.make_header(), start, leader_address, batches });
         writer
     }
@@ -178,9 +182,9 @@ impl LogWriter {
     }
 
     /// Starts a slot with a new batch, and with the unconfirmed batches that the policy repeats.
-    pub fn start_slot(&mut self, now: Instant, time: Timestamp, entries: Entries) {
+    pub fn start_slot(&mut self, now: Instant, time: Timestamp, entries: CompressedEntries) {
         assert!(self.is_window_open(), "slot {} is outside the window", self.next_slot);
-        let (mut batches, entry_count) = (self.select_repeats(now), entries.len());
+        let (mut batches, entry_count) = (self.select_repeats(now), entries.entries.len());
         batches.push(self.append_batch(now, time, entries));
         self.add_slot(now, &Slot::Data { header: self.make_header(), batches });
         self.pacer.record_slot(now, entry_count, !self.is_window_open());
@@ -205,7 +209,7 @@ impl LogWriter {
         batches
     }
 
-    fn append_batch(&mut self, now: Instant, time: Timestamp, entries: Entries) -> EncodedBatch {
+    fn append_batch(&mut self, now: Instant, time: Timestamp, entries: CompressedEntries) -> EncodedBatch {
         let batch = SealedBatch::seal(self.epoch_id, self.get_written_head(), time, entries);
         let encoded = batch.encoded.clone();
         let is_durable = is_planted(PlantedBug::AcknowledgeBeforePut);

@@ -37,6 +37,10 @@ pub struct NodeTuning {
     pub max_fold_delay: Duration,
     /// The leader streams to at least this many followers itself, and they relay to the rest. At least 2.
     pub min_direct_followers: usize,
+    /// A leader with this many waiting submissions looks their rows up on other threads, and compresses
+    /// a batch of this size there. For less work, the handover costs more latency than it saves.
+    pub min_offloaded_submissions: usize,
+    pub min_offloaded_batch_bytes: usize,
 }
 
 impl Default for NodeTuning {
@@ -52,6 +56,8 @@ impl Default for NodeTuning {
             max_staleness: Duration::from_millis(300),
             max_fold_delay: Duration::from_millis(800),
             min_direct_followers: 4,
+            min_offloaded_submissions: 32,
+            min_offloaded_batch_bytes: 128 << 10,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::abort_list::AbortListTag;
 use super::follower::LeaseTag;
 use super::inbox::InboxTag;
-use super::leader::{LeaderTag, Work};
+use super::leader::{ComputeJob, LeaderTag, Work};
 use super::resolver::ResolverTag;
 use super::{OperationId, Output, PeerLink};
 use crate::collections::HashMap;
@@ -27,6 +27,7 @@ pub(super) enum Operation {
     Lead(LeaderTag),
     /// `None` is the sequencer's background step.
     LoadForLeader(Option<Work>),
+    ComputeForLeader,
 }
 
 #[derive(Default)]
@@ -69,6 +70,11 @@ impl Effects {
         self.push(Output::Load { operation_id, request });
     }
 
+    pub fn start_computation(&mut self, job: ComputeJob) {
+        let operation_id = self.start_operation(Operation::ComputeForLeader);
+        self.push(Output::Compute { operation_id, job });
+    }
+
     fn start_operation(&mut self, operation: Operation) -> OperationId {
         self.last_id += 1;
         self.operations.insert(OperationId(self.last_id), operation);
@@ -82,7 +88,10 @@ impl Effects {
     /// Forgets the operations of the current role, so that a later role never sees their results.
     pub fn cancel_role_operations(&mut self) {
         self.operations.retain(|_, operation| {
-            !matches!(operation, Operation::Lease(_) | Operation::Lead(_) | Operation::LoadForLeader(_))
+            !matches!(
+                operation,
+                Operation::Lease(_) | Operation::Lead(_) | Operation::LoadForLeader(_) | Operation::ComputeForLeader
+            )
         });
     }
 

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use super::{ReadJob, ReadRetry};
+use super::{ComputeJob, ComputeResult, ReadJob, ReadRetry};
 use crate::ids::{ConnectionId, RequestId};
 use crate::log::LogError;
 use crate::state::{Checkpoint, LoadError, LoadRequest, LoadedRecords, SealedLayer};
 use crate::store::{StoreRequest, StoreResponse};
 use crate::wire::{ClientRequest, ClientResponse, PeerMessage};
 
-/// Matches the completion of a store request or a load to its start.
+/// Matches the completion of a store request, a load or a computation to its start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct OperationId(pub u64);
 
@@ -47,6 +47,10 @@ pub enum Input {
         operation_id: OperationId,
         result: Result<LoadedRecords, LoadError>,
     },
+    Computed {
+        operation_id: OperationId,
+        result: ComputeResult,
+    },
     RetryRead(Box<ReadRetry>),
     /// A published checkpoint, opened. The node ignores one that is not newer than its own.
     Checkpoint(Checkpoint),
@@ -80,6 +84,11 @@ pub enum Output {
     Load {
         operation_id: OperationId,
         request: LoadRequest,
+    },
+    /// Run [`ComputeJob::execute`] off the node's thread, without delay: commits wait for it.
+    Compute {
+        operation_id: OperationId,
+        job: ComputeJob,
     },
     /// Run [`ReadJob::execute`] off the node's thread and act on its [`super::ReadOutcome`].
     ExecuteRead(Box<ReadJob>),

@@ -29,6 +29,7 @@ use std::time::Duration;
 
 pub use config::{NodeConfig, NodeTuning};
 pub use io::{Input, OperationId, Output, PeerLink};
+pub use leader::{ComputeJob, ComputeResult};
 pub use lease::{decode_complete_below, encode_vacant_lease};
 pub use read_job::{ReadJob, ReadOutcome, ReadRetry};
 pub use reads::ReadView;
@@ -203,6 +204,11 @@ impl Node {
             },
             Input::Store { operation_id, response } => self.handle_store_response(now, operation_id, response)?,
             Input::Loaded { operation_id, result } => self.handle_loaded(now, operation_id, result),
+            Input::Computed { operation_id, result } => {
+                if let (Some(_), Role::Leader(leader)) = (self.effects.finish_operation(operation_id), &mut self.role) {
+                    leader.handle_computed(result);
+                }
+            }
             Input::RetryRead(retry) => self.reads.handle_retry(instant, *retry, &self.replica, &mut self.effects),
             Input::Checkpoint(checkpoint) => self.replica.offer_checkpoint(checkpoint),
             Input::Shutdown => self.stop(Ok(())),

@@ -35,7 +35,7 @@ pub use committed::{DirectAdmission, State};
 pub use key_prefix::{KeyPrefix, encode_key_prefix};
 pub use load::{LoadRequest, LoadedRecords};
 pub use scanner::{scan_records, yield_once};
-pub use sequencer::{Probe, Sequencer};
+pub use sequencer::{Probe, Prober, Sequencer};
 pub use snapshot::Snapshot;
 pub use summary::WriteSummary;
 pub use writers::IntentStatus;

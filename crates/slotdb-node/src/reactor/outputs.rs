@@ -1,9 +1,10 @@
 //! Turns the state machine's outputs into work for Tokio tasks. Nothing here blocks or encodes.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use slotdb_core::collections::HashMap;
-use slotdb_core::node::{Input, Node, OperationId, Output, PeerLink};
+use slotdb_core::node::{ComputeJob, Input, Node, OperationId, Output, PeerLink};
 use slotdb_core::state::LoadRequest;
 use slotdb_core::store::StoreRequest;
 use slotdb_core::wire::PeerMessage;
@@ -11,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::sync::mpsc::error::TrySendError;
 
 use super::{Clock, Event};
+use crate::NodeError;
 use crate::checkpoints::Checkpoints;
 use crate::connections::{self, ResponseBatcher};
 use crate::context::Context;
@@ -58,6 +60,7 @@ impl Outputs {
                 Output::Disconnect(link) => drop(self.remove_link(link)),
                 Output::Store { operation_id, request } => self.start_store_request(operation_id, request),
                 Output::Load { operation_id, request } => self.start_load(operation_id, request),
+                Output::Compute { operation_id, job } => self.start_computation(operation_id, job),
                 Output::ExecuteRead(job) => reads.push(*job),
                 Output::ReadHistory { connection_id, request_id, request } => {
                     self.checkpoints.start_history_read(connection_id, request_id, request);
@@ -91,6 +94,17 @@ impl Outputs {
             context.inputs.push_completion(Event::Input(Input::Store { operation_id, response }));
         });
         self.context.spawn_essential_task(&self.context.runtimes.commit, "store request", task);
+    }
+
+    /// A blocking thread keeps the job from delaying the commit runtime's tasks.
+    fn start_computation(&self, operation_id: OperationId, job: ComputeJob) {
+        let context = self.context.clone();
+        self.context.runtimes.commit.spawn_blocking(move || {
+            match std::panic::catch_unwind(AssertUnwindSafe(|| job.execute())) {
+                Ok(result) => context.inputs.push_completion(Event::Input(Input::Computed { operation_id, result })),
+                Err(_) => context.stop(Err(NodeError::Internal("a compute job panicked".to_owned()))),
+            }
+        });
     }
 
     fn start_load(&self, operation_id: OperationId, request: LoadRequest) {

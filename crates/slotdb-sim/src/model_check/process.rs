@@ -110,7 +110,7 @@ impl Process {
             }
             (Decision::WriteSlot, Role::Leading { writer, .. }) => {
                 self.bounds.data_slot_count -= 1;
-                writer.start_slot(NOW, Timestamp(0), create_entries());
+                writer.start_slot(NOW, Timestamp(0), create_entries().into());
             }
             (Decision::Probe, Role::Leading { writer, probed_log, .. }) => {
                 self.bounds.probe_count -= 1;

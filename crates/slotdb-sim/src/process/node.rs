@@ -52,6 +52,8 @@ struct Process {
     unsent_commands: VecDeque<(Command, Waiter)>,
     /// Results that arrived during a pause.
     unread_results: Vec<(u64, CommandResult)>,
+    /// Results of compute jobs, each with the true time at which the node gets it.
+    computed_inputs: Vec<(Instant, Input)>,
 }
 
 /// An accepted connection has its socket's number as its [`ConnectionId`].
@@ -231,6 +233,9 @@ impl Machine {
         }
         let mut deadline = process.next_poll_time;
         if let Some(node) = &mut process.node {
+            for (_, input) in process.computed_inputs.extract_if(.., |(due_at, _)| *due_at <= true_time) {
+                node.handle_input(now, input);
+            }
             deadline = deadline.min(self.clock.to_true_time(node.handle_timeout(now)));
             context.oracle.check_applied_head(self.index, node.get_log_head())?;
         }
@@ -267,6 +272,7 @@ impl Machine {
                 (None, _) => unreachable!("only a checkpoint is opened before the node starts"),
             }
         }
+        deadline = process.computed_inputs.iter().map(|(due_at, _)| *due_at).fold(deadline, Instant::min);
         let commands = process.tasks.engine.bucket.take_commands();
         process.unsent_commands.extend(commands.into_iter().map(|(command, sender)| (command, Waiter::Task(sender))));
         self.timer.set_deadline(deadline, &mut context.environment);
@@ -308,6 +314,7 @@ impl Process {
             waiters: BTreeMap::new(),
             unsent_commands: VecDeque::new(),
             unread_results: Vec::new(),
+            computed_inputs: Vec::new(),
         }
     }
 
@@ -335,6 +342,13 @@ impl Process {
             Output::Load { operation_id, request } => self.tasks.start_task(async move {
                 TaskResult::Input(Input::Loaded { operation_id, result: request.execute().await })
             }),
+            Output::Compute { operation_id, job } => {
+                let random = &mut context.environment.random;
+                let max_delay_us = if random.draw_bool(0.05) { 30_000 } else { 1000 };
+                let delay = Duration::from_micros(random.draw_integer(0..=max_delay_us));
+                let input = Input::Computed { operation_id, result: job.execute() };
+                self.computed_inputs.push((context.environment.get_time() + delay, input));
+            }
             Output::ExecuteRead(job) => self.tasks.start_task(async move { TaskResult::Read(job.execute().await) }),
             // Reading history from the bucket is the real driver's job, so here none is retained.
             Output::ReadHistory { connection_id, request_id, .. } => {

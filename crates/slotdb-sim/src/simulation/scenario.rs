@@ -164,6 +164,8 @@ fn draw_node_settings(random: &mut Random) -> NodeSettings {
         max_memory_state_bytes: if random.draw_bool(0.1) { 20_000 } else { defaults.max_memory_state_bytes },
         backlog_bytes: random.choose(&[500, 8000, defaults.backlog_bytes]),
         min_direct_followers: 2,
+        min_offloaded_submissions: random.choose(&[1, 3, defaults.min_offloaded_submissions]),
+        min_offloaded_batch_bytes: random.choose(&[0, 200, defaults.min_offloaded_batch_bytes]),
         ..defaults
     };
     NodeSettings {

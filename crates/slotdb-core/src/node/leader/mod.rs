@@ -1,6 +1,7 @@
 //! A node that leads, from the first fence of its takeover until it is deposed.
 
 mod barriers;
+mod compute;
 mod fold;
 mod followers;
 mod queue;
@@ -10,6 +11,8 @@ mod store_watch;
 use std::time::Duration;
 
 use self::barriers::Barriers;
+use self::compute::Computed;
+pub use self::compute::{ComputeJob, ComputeResult};
 use self::fold::{FoldTag, FoldTask};
 use self::followers::{Followers, Progress};
 pub(super) use self::queue::Work;
@@ -74,6 +77,8 @@ pub(super) struct Leader {
     store_watch: StoreWatch,
     log_time: Timestamp,
     slot_started_at: Instant,
+    /// A closed batch is being compressed on another thread. The next slot is reserved for it.
+    is_compressing: bool,
     /// `Instant::NEVER` while a renewal is in flight.
     renew_lease_at: Instant,
 }
@@ -97,6 +102,7 @@ impl Leader {
             barriers: Barriers::default(),
             log_time: Timestamp(0),
             slot_started_at: now,
+            is_compressing: false,
             renew_lease_at: now + RENEWAL_INTERVAL,
         }
     }
@@ -193,6 +199,20 @@ impl Leader {
 
     pub fn handle_loaded(&mut self, now: Instant, work: Option<Work>, loaded: Option<LoadedRecords>) {
         self.queue.handle_loaded(now, work, loaded);
+    }
+
+    pub fn handle_computed(&mut self, ComputeResult(computed): ComputeResult) {
+        match (computed, &mut self.phase) {
+            (Computed::Probed { job_number, group }, _) => self.queue.handle_probed(job_number, group),
+            (Computed::Compressed { closed_at, time, entries }, Phase::Writing { writer, .. }) => {
+                self.is_compressing = false;
+                // The writer needs only a lower bound of the time at which a slot is sent.
+                writer.start_slot(closed_at, time, entries);
+            }
+            (Computed::Compressed { .. }, Phase::Fencing { .. }) => {
+                unreachable!("only a writing leader closes batches")
+            }
+        }
     }
 
     /// Returns an event if this node must step down.
@@ -349,19 +369,27 @@ impl Leader {
         let get_uncommitted_bytes = |writer: &LogWriter| -> usize {
             writer.iter_uncommitted().map(|batch| batch.encoded.header.uncompressed_bytes as usize).sum()
         };
-        if sequencer.get_open_bytes() > 0
+        let open_bytes = sequencer.get_open_bytes();
+        if open_bytes > 0
+            && !self.is_compressing
             && effects.is_due(now, writer.get_next_slot_time())
             && get_uncommitted_bytes(writer) < MAX_UNCOMMITTED_BYTES
             && let Some((time, entries)) = sequencer.take_batch()
         {
             writer.follower_seen_at = self.followers.seen_at;
-            writer.start_slot(now, time, entries);
             self.slot_started_at = now;
+            self.is_compressing = open_bytes >= self.config.tuning.min_offloaded_batch_bytes;
+            if self.is_compressing {
+                let compress = move || Computed::Compressed { closed_at: now, time, entries: entries.into() };
+                effects.start_computation(ComputeJob::new(compress));
+            } else {
+                writer.start_slot(now, time, entries.into());
+            }
         }
         if self.queue.can_fill_batch(sequencer) {
             effects.wake_at(now + Duration::from_micros(1));
         }
-        if sequencer.get_open_bytes() == 0 {
+        if sequencer.get_open_bytes() == 0 && !self.is_compressing {
             self.fold.record_written(writer.get_written_head().position);
         }
     }

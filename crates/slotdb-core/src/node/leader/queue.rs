@@ -1,15 +1,19 @@
 //! Submissions on their way into the open batch. One that needs a load steps aside, so the
 //! sequencer never waits for I/O.
+//!
+//! Their rows are probed first: here if few are waiting, otherwise by jobs on other threads. Either way
+//! they reach the sequencer in arrival order.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::compute::{ComputeJob, Computed};
 use super::fold::FoldTask;
 use crate::model::SizedSubmission;
 use crate::node::NodeTuning;
 use crate::node::effects::{Effects, Operation};
 use crate::node::inbox::Submissions;
-use crate::state::{LoadedRecords, Sequencer, State};
+use crate::state::{LoadedRecords, Probe, Prober, Sequencer, State};
 use crate::store::InboxName;
 use crate::time::{Instant, Timestamp};
 
@@ -21,6 +25,10 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 pub(super) const MAX_STEP_SUBMISSIONS: usize = 512;
 /// Submissions whose rows are looked up together. Their data stays in the nearest caches.
 const PROBED_SUBMISSIONS: usize = 64;
+const MAX_JOB_SUBMISSIONS: usize = 256;
+const MAX_PROBE_JOBS: usize = 4;
+/// No job starts while this many probed submissions wait, since a probe loses value as the state advances.
+const MAX_READY_SUBMISSIONS: usize = 4 * MAX_STEP_SUBMISSIONS;
 const BACKGROUND_INTERVAL: Duration = Duration::from_millis(10);
 /// While an index is being built, a step follows the last one after this time, plus a delay for each
 /// submission in between, up to `BACKGROUND_INTERVAL`. See `journal/index-build.md`.
@@ -31,6 +39,12 @@ const LOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(in crate::node) struct Work {
     submission: SizedSubmission,
     inbox_name: Option<InboxName>,
+}
+
+pub(super) struct ProbedWork {
+    work: Work,
+    probe: Probe,
+    loaded: LoadedRecords,
 }
 
 enum BackgroundStep {
@@ -45,7 +59,14 @@ enum BackgroundStep {
 }
 
 pub(super) struct WorkQueue {
-    ready: VecDeque<(Work, LoadedRecords)>,
+    unprobed: VecDeque<Work>,
+    /// The result of each job from `first_job_number` on, once it has arrived.
+    jobs: VecDeque<Option<Vec<ProbedWork>>>,
+    first_job_number: u64,
+    min_job_submissions: usize,
+    ready: VecDeque<ProbedWork>,
+    /// Sequenced submissions, which the next job frees.
+    sequenced: Vec<SizedSubmission>,
     failed: VecDeque<(Instant, Work)>,
     /// Includes work that waits for a load.
     byte_count: usize,
@@ -57,7 +78,12 @@ pub(super) struct WorkQueue {
 impl WorkQueue {
     pub fn new(tuning: &NodeTuning) -> Self {
         Self {
+            unprobed: VecDeque::new(),
+            jobs: VecDeque::new(),
+            first_job_number: 0,
+            min_job_submissions: tuning.min_offloaded_submissions.max(1),
             ready: VecDeque::new(),
+            sequenced: Vec::new(),
             failed: VecDeque::new(),
             byte_count: 0,
             background_step: BackgroundStep::DueAt(Instant(0)),
@@ -70,7 +96,8 @@ impl WorkQueue {
     }
 
     pub fn can_fill_batch(&self, sequencer: &Sequencer) -> bool {
-        !self.ready.is_empty() && sequencer.get_open_bytes() < MAX_BATCH_BYTES
+        let has_work = !self.ready.is_empty() || (self.jobs.is_empty() && !self.unprobed.is_empty());
+        has_work && sequencer.get_open_bytes() < MAX_BATCH_BYTES
     }
 
     pub fn push_submissions(&mut self, submissions: Submissions, inbox_name: Option<InboxName>, fold: &mut FoldTask) {
@@ -79,21 +106,34 @@ impl WorkQueue {
         }
         for submission in submissions {
             self.byte_count += submission.get_byte_count();
-            self.ready.push_back((Work { submission, inbox_name }, LoadedRecords::default()));
+            self.unprobed.push_back(Work { submission, inbox_name });
         }
     }
 
     /// `work` is `None` for the background step, and `loaded` is `None` if the load failed.
     pub fn handle_loaded(&mut self, now: Instant, work: Option<Work>, loaded: Option<LoadedRecords>) {
         match (work, loaded) {
-            (Some(work), Some(loaded)) => self.ready.push_front((work, loaded)),
+            (Some(work), Some(loaded)) => self.ready.push_front(ProbedWork { work, probe: Probe::default(), loaded }),
             (Some(work), None) => self.failed.push_back((now + LOAD_RETRY_DELAY, work)),
             (None, Some(loaded)) => self.background_step = BackgroundStep::Loaded(loaded),
             (None, None) => self.background_step = BackgroundStep::DueAt(now + LOAD_RETRY_DELAY),
         }
     }
 
+    pub fn handle_probed(&mut self, job_number: u64, group: Vec<ProbedWork>) {
+        self.jobs[(job_number - self.first_job_number) as usize] = Some(group);
+        while let Some(group) = self.jobs.pop_front_if(|group| group.is_some()).flatten() {
+            self.first_job_number += 1;
+            if self.ready.is_empty() {
+                self.ready = group.into();
+            } else {
+                self.ready.extend(group);
+            }
+        }
+    }
+
     /// Sequences at most `max_count` submissions, then runs the background step if it is due.
+    /// A `max_count` above [`MAX_STEP_SUBMISSIONS`] leaves none of them to a job.
     pub fn fill_batch(
         &mut self,
         (now, time): (Instant, Timestamp),
@@ -104,18 +144,26 @@ impl WorkQueue {
         effects: &mut Effects,
     ) {
         while let Some((_, work)) = self.failed.pop_front_if(|(retry_at, _)| *retry_at <= now) {
-            self.ready.push_back((work, LoadedRecords::default()));
+            self.unprobed.push_back(work);
         }
-        let mut probes = Vec::new().into_iter();
+        let may_offload = max_count <= MAX_STEP_SUBMISSIONS;
+        let mut refreshed_count = 0;
         for _ in 0..max_count {
             if !self.can_fill_batch(sequencer) {
                 break;
             }
-            if probes.len() == 0 {
-                let submissions = self.ready.iter().take(PROBED_SUBMISSIONS).map(|(work, _)| &*work.submission);
-                probes = sequencer.probe_rows(state, submissions).into_iter();
+            if self.ready.is_empty() && !(may_offload && self.unprobed.len() >= self.min_job_submissions) {
+                let group = self.unprobed.drain(..self.unprobed.len().min(PROBED_SUBMISSIONS)).collect();
+                self.ready.extend(probe_work(&sequencer.create_prober(state), group));
             }
-            let Some(((work, loaded), probe)) = self.ready.pop_front().zip(probes.next()) else { break };
+            if refreshed_count == 0 {
+                let group = self.ready.iter_mut().take(PROBED_SUBMISSIONS);
+                let mut group: Vec<_> = group.map(|ready| (&*ready.work.submission, &mut ready.probe)).collect();
+                sequencer.refresh_probes(state, &mut group);
+                refreshed_count = group.len();
+            }
+            let Some(ProbedWork { work, probe, loaded }) = self.ready.pop_front() else { break };
+            refreshed_count -= 1;
             if let BackgroundStep::Building { submission_count, .. } = &mut self.background_step {
                 *submission_count = submission_count.saturating_add(1);
             }
@@ -123,11 +171,32 @@ impl WorkQueue {
                 Ok(()) => {
                     self.byte_count -= work.submission.get_byte_count();
                     work.inbox_name.into_iter().for_each(|name| fold.record_sequenced(name));
+                    self.sequenced.push(work.submission);
                 }
                 Err(request) => effects.start_load(Operation::LoadForLeader(Some(work)), request),
             }
         }
+        self.start_probe_jobs(sequencer, state, effects);
         self.run_background_step((now, time), sequencer, state, effects);
+    }
+
+    fn start_probe_jobs(&mut self, sequencer: &Sequencer, state: &State, effects: &mut Effects) {
+        while self.unprobed.len() >= self.min_job_submissions
+            && self.jobs.len() < MAX_PROBE_JOBS
+            && self.ready.len() < MAX_READY_SUBMISSIONS
+        {
+            let group = self.unprobed.drain(..self.unprobed.len().min(MAX_JOB_SUBMISSIONS)).collect();
+            let (prober, sequenced) = (sequencer.create_prober(state), std::mem::take(&mut self.sequenced));
+            let job_number = self.first_job_number + self.jobs.len() as u64;
+            self.jobs.push_back(None);
+            effects.start_computation(ComputeJob::new(move || {
+                drop(sequenced);
+                Computed::Probed { job_number, group: probe_work(&prober, group) }
+            }));
+        }
+        if self.jobs.is_empty() {
+            self.sequenced.clear();
+        }
     }
 
     fn run_background_step(
@@ -162,4 +231,10 @@ impl WorkQueue {
             }
         };
     }
+}
+
+fn probe_work(prober: &Prober, group: Vec<Work>) -> Vec<ProbedWork> {
+    let probes = prober.probe_rows(group.iter().map(|work| &*work.submission));
+    let create_probed = |(work, probe)| ProbedWork { work, probe, loaded: LoadedRecords::default() };
+    group.into_iter().zip(probes).map(create_probed).collect()
 }

@@ -7,9 +7,9 @@ use super::Decision;
 use super::rows::{RowWrite, create_effects};
 use super::view::{Stop, View};
 use crate::ids::IntentId;
-use crate::log::{Effect, StateKey, StoredValue};
-use crate::model::{Conflict, FailureReason, Insert, Outcome};
-use crate::state::catalog::Table;
+use crate::log::{Effect, Entry, StateKey, StoredValue};
+use crate::model::{Conflict, FailureReason, Insert, Intent, Operation, Outcome};
+use crate::state::catalog::{Catalog, Table};
 use crate::state::keyspace::{CONFLICTS, create_effect, create_ordered_key};
 use crate::state::load::Missing;
 
@@ -31,6 +31,18 @@ pub(super) fn evaluate_insert(
     Ok(decision)
 }
 
+/// The entry that `intent` gets if it is an insert and its row is absent. `None` if that also depends on an index.
+pub(super) fn create_insert_entry(catalog: &Catalog, intent: &Intent) -> Option<Entry> {
+    let Operation::Insert(insert) = &intent.operation else { return None };
+    let table = catalog.get_table(&insert.table).ok().filter(|table| table.indexes.is_empty())?;
+    let effects = vec![Effect { key: table.create_row_key(&insert.key), value: Some(create_value(insert)) }];
+    Some(Decision { effects, ..Outcome::Committed.into() }.into_entry(intent))
+}
+
+fn create_value(insert: &Insert) -> StoredValue {
+    StoredValue::Live { value: insert.value.clone(), expires_at: None }
+}
+
 fn create_row(view: &mut View<'_, '_>, table: &Table, insert: &Insert) -> Result<Vec<Effect>, Stop> {
     let key = table.create_row_key(&insert.key);
     let current = view.get_written_row(&key)?;
@@ -42,6 +54,6 @@ fn create_row(view: &mut View<'_, '_>, table: &Table, insert: &Insert) -> Result
             return Err(view.create_rejection(table, &key.key, FailureReason::RowExists, current));
         }
     }
-    let new = Some(StoredValue::Live { value: insert.value.clone(), expires_at: None });
+    let new = Some(create_value(insert));
     create_effects(view, [RowWrite { table, key, old: current.map(|record| record.value), new }])
 }

@@ -19,12 +19,12 @@ use std::sync::Arc;
 
 use self::background::BackgroundWork;
 use self::overlay::Overlay;
-pub use self::probe::Probe;
+pub use self::probe::{Probe, Prober};
 use self::view::{Stop, View};
 use super::keyspace::CATALOG;
 use super::load::{Loader, Missing};
 use super::{Catalog, IntentStatus, LoadRequest, LoadedRecords, State};
-use crate::ids::Position;
+use crate::ids::{IntentId, Position};
 use crate::limits::MAX_INTENT_BYTES;
 use crate::log::{Batch, Effect, Entries, Entry, Origin};
 use crate::model::{Intent, Operation, Outcome, Submission};
@@ -37,6 +37,8 @@ const EFFECT_FRAMING_BYTES: usize = 12;
 pub struct Sequencer {
     overlay: Overlay,
     catalog: Arc<Catalog>,
+    /// The position of this sequencer's last change to `catalog`, or 0.
+    catalog_position: Position,
     background: BackgroundWork,
     /// The log time of the last entry appended.
     last_time: Timestamp,
@@ -56,6 +58,7 @@ impl Sequencer {
         Self {
             overlay: Overlay::new(state.head.position),
             catalog: state.head.catalog.clone(),
+            catalog_position: Position(0),
             background: BackgroundWork::default(),
             last_time: state.head.time,
             open_bytes: 0,
@@ -65,21 +68,30 @@ impl Sequencer {
     /// Appends to the open batch an entry for each of the submission's intents that is neither
     /// applied nor in flight, unfolded inserts first. On `Err`, the caller retries it later.
     /// `time` never decreases; the open batch keeps the time of its first entry.
-    /// `probe` is the result of [`Self::probe_rows`] for `submission`, or the default.
+    /// `probe` is the result of [`Prober::probe_rows`] for `submission`, or the default.
     ///
     /// One call stops, with a request that reads nothing, once it has appended `MAX_INTENT_BYTES`.
     pub fn sequence_submission(
         &mut self,
         state: &mut State,
         submission: &Submission,
-        probe: Probe,
+        mut probe: Probe,
         loaded: &LoadedRecords,
         time: Timestamp,
     ) -> Result<(), LoadRequest> {
         let mut loader = Loader::new(loaded);
+        if let Some(prepared) = self.take_prepared_insert(state, &mut probe)
+            && let Some(origin) = &prepared.entry.origin
+            && let Ok(true) = self.is_new_intent(state, origin.intent_id, &mut loader)
+        {
+            self.last_time = self.get_batch_time(time);
+            self.open_bytes += ENTRY_FRAMING_BYTES + EFFECT_FRAMING_BYTES + prepared.payload_bytes;
+            self.overlay.append_hashed_entry(prepared.entry, prepared.keyspace, prepared.hash);
+            return Ok(());
+        }
         let max_open_bytes = self.open_bytes + MAX_INTENT_BYTES;
-        let unfolded = submission.unfolded.iter().map(|intent| (intent, Probe::default()));
-        let mut intents = unfolded.chain([(&submission.intent, probe)]);
+        let unfolded = submission.unfolded.iter().map(|intent| (intent, None));
+        let mut intents = unfolded.chain([(&submission.intent, Some(&probe))]);
         while let Some((intent, probe)) = intents.next() {
             if self.open_bytes > max_open_bytes {
                 return Err(loader.into_request(state.get_checkpoint()));
@@ -119,18 +131,16 @@ impl Sequencer {
         &mut self,
         state: &mut State,
         intent: &Intent,
-        probe: Probe,
+        probe: Option<&Probe>,
         loader: &mut Loader<'_>,
         time: Timestamp,
     ) -> Result<(), Missing> {
-        if self.overlay.contains_intent(intent.id)
-            || state.load_intent_status(intent.id, loader)? != IntentStatus::NotApplied
-        {
+        if !self.is_new_intent(state, intent.id, loader)? {
             return Ok(());
         }
         let view = &mut self.create_view(state, loader, time);
-        view.are_written_rows_absent = probe.are_written_rows_absent(state);
-        let Decision { outcome, effects, first_position } = match &intent.operation {
+        view.are_written_rows_absent = probe.is_some_and(|probe| probe.are_written_rows_absent(state));
+        let decision = match &intent.operation {
             Operation::Transaction(transaction) => match &transaction.idempotency_key {
                 Some(key) => idempotency::evaluate_with_key(view, key, Some(transaction)),
                 None => Decision::from_result(transaction::evaluate_transaction(view, transaction)),
@@ -148,9 +158,13 @@ impl Sequencer {
                 Decision::from_result(Ok(vec![schema::set_retention(view, *history_ms, *idempotency_key_ms)]))
             }
         }?;
-        let origin = Origin { intent_id: intent.id, settled_below: intent.settled_below, outcome, first_position };
-        self.append_entry(Entry { origin: Some(origin), effects }, time);
+        self.append_entry(decision.into_entry(intent), time);
         Ok(())
+    }
+
+    fn is_new_intent(&self, state: &mut State, intent_id: IntentId, loader: &mut Loader<'_>) -> Result<bool, Missing> {
+        Ok(!self.overlay.contains_intent(intent_id)
+            && state.load_intent_status(intent_id, loader)? == IntentStatus::NotApplied)
     }
 
     fn append_entry(&mut self, entry: Entry, time: Timestamp) {
@@ -161,6 +175,7 @@ impl Sequencer {
             self.background.observe_effect(effect);
             if effect.key.keyspace == CATALOG {
                 Arc::make_mut(&mut self.catalog).apply_effect(effect);
+                self.catalog_position = self.overlay.get_next_position();
             }
         }
         self.overlay.append_entry(entry);
@@ -187,6 +202,12 @@ impl Sequencer {
 }
 
 impl Decision {
+    fn into_entry(self, intent: &Intent) -> Entry {
+        let Self { outcome, effects, first_position } = self;
+        let origin = Origin { intent_id: intent.id, settled_below: intent.settled_below, outcome, first_position };
+        Entry { origin: Some(origin), effects }
+    }
+
     fn from_result(result: Result<Vec<Effect>, Stop>) -> Result<Self, Missing> {
         match result {
             Ok(effects) => Ok(Self { effects, ..Outcome::Committed.into() }),

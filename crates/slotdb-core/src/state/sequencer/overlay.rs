@@ -72,6 +72,21 @@ impl Overlay {
     }
 
     pub fn append_entry(&mut self, entry: Entry) {
+        let effect_count = entry.effects.len();
+        let position = self.push_entry(entry);
+        for effect_index in 0..effect_count {
+            let StateKey { keyspace, key } = &self.entries.get_entry(position).effects[effect_index].key;
+            self.index_write(*keyspace, WriteIndex { hash: KeyHash::new(*keyspace, key), position, effect_index });
+        }
+    }
+
+    /// Appends an entry with one effect, whose key is in `keyspace` and has `hash`.
+    pub fn append_hashed_entry(&mut self, entry: Entry, keyspace: KeyspaceId, hash: KeyHash) {
+        let position = self.push_entry(entry);
+        self.index_write(keyspace, WriteIndex { hash, position, effect_index: 0 });
+    }
+
+    fn push_entry(&mut self, entry: Entry) -> Position {
         let position = self.get_next_position();
         if let Some(origin) = &entry.origin {
             let writer = self.writers.entry(origin.intent_id.writer_id).or_default();
@@ -80,15 +95,18 @@ impl Overlay {
             writer.sequences.insert(index, (origin.intent_id.sequence, position));
         }
         self.entries.open.push(entry);
-        let entries = &self.entries;
-        for (effect_index, Effect { key, .. }) in entries.get_entry(position).effects.iter().enumerate() {
-            let hash = KeyHash::new(key.keyspace, &key.key);
-            let is_match = |index: &WriteIndex| entries.find_write(index, (key.keyspace, &key.key), hash).is_some();
-            let slot = self.generations[0].entry(hash.0, is_match, |index| index.hash.0);
-            slot.insert(WriteIndex { hash, position, effect_index });
-            if let Some(sorted_keys) = self.sorted_keys.entry(key.keyspace).or_default().get_mut() {
-                sorted_keys.insert(key.key.clone());
-            }
+        position
+    }
+
+    /// Reads the key itself only after a hash match, or if its keyspace is sorted.
+    fn index_write(&mut self, keyspace: KeyspaceId, index: WriteIndex) {
+        let (entries, hash) = (&self.entries, index.hash);
+        let get_key = || &entries.get_entry(index.position).effects[index.effect_index].key.key;
+        let is_match =
+            |other: &WriteIndex| other.hash == hash && entries.find_write(other, (keyspace, get_key()), hash).is_some();
+        self.generations[0].entry(hash.0, is_match, |other| other.hash.0).insert(index);
+        if let Some(sorted_keys) = self.sorted_keys.entry(keyspace).or_default().get_mut() {
+            sorted_keys.insert(get_key().clone());
         }
     }
 
@@ -141,6 +159,12 @@ impl Overlay {
     pub fn contains_intent(&self, IntentId { writer_id, sequence }: IntentId) -> bool {
         let writer = self.writers.get(&writer_id);
         writer.is_some_and(|writer| sequence < writer.settled_below || writer.find_sequence(sequence).is_ok())
+    }
+
+    /// Whether an uncommitted write has a key with this hash.
+    pub fn contains_hash(&self, hash: KeyHash) -> bool {
+        let is_match = |index: &WriteIndex| index.hash == hash && index.position > self.entries.committed_position;
+        self.generations.iter().any(|generation| generation.find(hash.0, is_match).is_some())
     }
 
     /// The newest uncommitted write of `key`.
