@@ -12,4 +12,5 @@ pub mod oracle;
 pub mod process;
 pub mod seeds;
 pub mod simulation;
+pub mod stalls;
 pub mod workload;

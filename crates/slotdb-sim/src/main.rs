@@ -1,14 +1,18 @@
 //! The long mode of the simulation, and the replay of one seed.
 
-use slotdb_sim::decoders::collect_samples;
+use std::cmp::Reverse;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Parser;
 use indicatif::{ProgressBar, ProgressStyle};
+use slotdb_sim::decoders::collect_samples;
+use slotdb_sim::oracle::CheckResult;
 use slotdb_sim::seeds::run_seeds;
 use slotdb_sim::simulation::{Scenario, Simulation};
+use slotdb_sim::stalls::find_longest_stall;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -31,6 +35,13 @@ enum Command {
     },
     /// Runs one seed and prints its scenario and every event to standard error.
     Replay { seed: u64 },
+    /// Measures how long overlapping faults stall the log, and prints the longest stalls.
+    Stalls {
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, default_value_t = 300)]
+        seed_count: u64,
+    },
     /// Writes real messages and objects as the fuzzer's initial corpus.
     WriteCorpus { output_directory: PathBuf },
 }
@@ -63,11 +74,29 @@ fn main() -> ExitCode {
             let result = simulation.run_to_end();
             result.inspect(|report| println!("{report:?}")).inspect_err(|violation| println!("{violation}")).is_ok()
         }
+        Command::Stalls { first_seed, seed_count } => print_stalls(first_seed..first_seed.saturating_add(seed_count))
+            .inspect_err(|violation| println!("{violation}"))
+            .is_ok(),
         Command::WriteCorpus { output_directory } => write_corpus(&output_directory)
             .inspect_err(|error| eprintln!("cannot write to {}: {error}", output_directory.display()))
             .is_ok(),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn print_stalls(seeds: Range<u64>) -> CheckResult {
+    const PRINTED_STALL_COUNT: usize = 8;
+    let mut stalls = seeds.map(find_longest_stall).collect::<CheckResult<Vec<_>>>()?;
+    stalls.sort_by_key(|stall| Reverse(stall.duration));
+    for stall in stalls.iter().take(PRINTED_STALL_COUNT) {
+        println!("seed {}: {:?}\n  {}", stall.seed, stall.duration, stall.events.join("\n  "));
+    }
+    for percentile in [50, 90, 99, 100] {
+        if let Some(stall) = stalls.get(stalls.len() * (100 - percentile) / 100) {
+            println!("p{percentile} of each run's longest stall: {:?}", stall.duration);
+        }
+    }
+    Ok(())
 }
 
 fn write_corpus(output_directory: &Path) -> std::io::Result<()> {

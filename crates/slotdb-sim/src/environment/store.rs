@@ -41,6 +41,8 @@ pub struct Store {
     pub disconnected_nodes: BTreeSet<usize>,
     /// The nodes whose PUTs take effect and are reported as failed.
     pub reply_losing_nodes: BTreeSet<usize>,
+    /// The nodes whose PUTs time out without effect, while their other commands work.
+    pub put_losing_nodes: BTreeSet<usize>,
     /// The longest normal PUT. The shortest takes 3/8 of it, and a GET takes 3/8 of a PUT.
     pub put_latency_ms: u64,
     pub is_listing_ordered: bool,
@@ -59,6 +61,8 @@ impl Store {
         if self.disconnected_nodes.contains(&call_id.node_index) {
             let is_timeout = random.draw_bool(0.5);
             queue.schedule_after(if is_timeout { random.draw_duration(200..=2000) } else { delay }, failure);
+        } else if matches!(command, Command::Put { .. }) && self.put_losing_nodes.contains(&call_id.node_index) {
+            queue.schedule_after(random.draw_duration(2000..=6000), failure);
         } else if random.draw_bool(self.faults.error_probability) {
             queue.schedule_after(delay, failure);
         } else if random.draw_bool(self.faults.late_probability) {

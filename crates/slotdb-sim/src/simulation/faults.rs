@@ -42,8 +42,9 @@ pub enum NodeFault {
     /// Closes each of its connections, dropping the packets in flight.
     ResetConnections,
     DisconnectStore,
-    /// Lasts until the end of the run, so only scripted scenarios use it.
     LosePutReplies,
+    /// PUTs time out without effect, while reads work.
+    LosePuts,
     SetWallClockOffset {
         offset_ms: i64,
     },
@@ -211,7 +212,12 @@ impl Simulation {
                 self.context.environment.network.unblock_paths();
                 self.context.environment.release_packets();
             }
-            Fault::ReconnectStore => self.context.environment.store.disconnected_nodes.clear(),
+            Fault::ReconnectStore => {
+                let store = &mut self.context.environment.store;
+                store.disconnected_nodes.clear();
+                store.reply_losing_nodes.clear();
+                store.put_losing_nodes.clear();
+            }
         }
     }
 
@@ -244,6 +250,7 @@ impl Simulation {
             }
             NodeFault::DisconnectStore => _ = context.environment.store.disconnected_nodes.insert(node_index),
             NodeFault::LosePutReplies => _ = context.environment.store.reply_losing_nodes.insert(node_index),
+            NodeFault::LosePuts => _ = context.environment.store.put_losing_nodes.insert(node_index),
             NodeFault::SetWallClockOffset { offset_ms } => machine.clock.set_wall_offset(offset_ms),
             NodeFault::SetClockRate { rate_ppm } => machine.clock.set_rate(context.environment.get_time(), rate_ppm),
         }

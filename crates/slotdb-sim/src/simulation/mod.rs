@@ -63,6 +63,7 @@ impl Simulation {
                 faults: scenario.store_faults,
                 disconnected_nodes: Default::default(),
                 reply_losing_nodes: Default::default(),
+                put_losing_nodes: Default::default(),
                 put_latency_ms: scenario.put_latency_ms,
                 is_listing_ordered: scenario.is_listing_ordered,
             },
@@ -212,19 +213,22 @@ impl Simulation {
         (0..self.machines.len()).filter(|index| self.machines[*index].get_role(self.get_time()) == Some(role)).collect()
     }
 
+    /// The initial of each node's role, or `-` for a node that is down.
+    pub fn format_roles(&self) -> String {
+        let roles = self.machines.iter().map(|machine| machine.get_role(self.get_time()));
+        roles.filter_map(|role| role.map_or(Some('-'), |role| format!("{role:?}").chars().next())).collect()
+    }
+
+    /// The time in seconds, the roles and the committed position.
+    pub fn describe_state(&self) -> String {
+        let (time_s, position) = (self.get_time().0 as f64 / 1e6, self.context.oracle.get_position());
+        format!("{time_s:10.6} {} @{position}", self.format_roles())
+    }
+
     fn trace_event(&self, event: &dyn Debug) {
         if self.is_traced {
             let line: String = format!("{event:?}").chars().take(MAX_TRACE_LINE_CHARACTERS).collect();
-            let roles: Vec<_> = self.machines.iter().map(|machine| machine.get_role(self.get_time())).collect();
-            let initials: String = roles
-                .iter()
-                .filter_map(|role| role.map_or(Some('-'), |role| format!("{role:?}").chars().next()))
-                .collect();
-            eprintln!(
-                "{:10.6} {initials} @{} {line}",
-                self.get_time().0 as f64 / 1e6,
-                self.context.oracle.get_position()
-            );
+            eprintln!("{} {line}", self.describe_state());
         }
     }
 }
