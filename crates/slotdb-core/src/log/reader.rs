@@ -100,6 +100,12 @@ impl LogReader {
         self.events.clear();
     }
 
+    /// Makes every unanswered read due at once.
+    pub fn cancel_backoff(&mut self) {
+        let retries = self.round.iter_mut().flat_map(|round| round.reads.values_mut().chain(&mut round.floor_read));
+        retries.for_each(|retry| *retry = Backoff::default());
+    }
+
     pub fn has_events(&self) -> bool {
         !self.events.is_empty()
     }

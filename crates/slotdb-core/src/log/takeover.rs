@@ -65,6 +65,11 @@ impl Takeover {
         }
     }
 
+    /// Makes every unanswered fence due at once.
+    pub fn cancel_backoff(&mut self) {
+        self.unknown_slots.values_mut().for_each(|retry| *retry = Backoff::default());
+    }
+
     /// When `poll_request` next has a retry to return.
     pub fn get_deadline(&self) -> Instant {
         self.unknown_slots.values().chain(&self.floor_read).map(|retry| retry.due_at).min().unwrap_or(Instant::NEVER)

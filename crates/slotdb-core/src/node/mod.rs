@@ -6,7 +6,6 @@
 
 mod abort_list;
 mod admission;
-mod churn;
 mod clock;
 mod config;
 mod direct_path;
@@ -23,6 +22,7 @@ mod reads;
 mod redirects;
 mod replica;
 mod resolver;
+mod timeouts;
 mod watch_filter;
 
 use std::time::Duration;
@@ -34,15 +34,15 @@ pub use lease::{decode_complete_below, encode_vacant_lease};
 pub use read_job::{ReadJob, ReadOutcome, ReadRetry};
 pub use reads::ReadView;
 
-use self::churn::Churn;
 use self::clock::LogClock;
 use self::effects::{Effects, Operation};
-use self::follower::{Follower, FollowerEvent};
+use self::follower::{Demand, Follower, FollowerEvent};
 use self::ingress::{Ingress, LeaderHealth};
 use self::leader::{Leader, LeaderContext};
 use self::pacing::Pacing;
 use self::reads::Reads;
 use self::replica::Replica;
+use self::timeouts::Timeouts;
 use crate::ids::SlotNumber;
 use crate::log::{LogError, LogHead, ReaderEvent, WriterEvent};
 use crate::state::{Checkpoint, LoadError, LoadedRecords};
@@ -63,12 +63,14 @@ enum Role {
 pub struct Node {
     config: NodeConfig,
     started_at: Instant,
+    /// The latest input or timeout.
+    ran_at: Instant,
     role: Role,
     replica: Replica,
     ingress: Ingress,
     reads: Reads,
     clock: LogClock,
-    churn: Churn,
+    timeouts: Timeouts,
     effects: Effects,
 }
 
@@ -76,12 +78,13 @@ impl Node {
     pub fn new(now: Now, config: NodeConfig, checkpoint: Checkpoint) -> Self {
         Self {
             started_at: now.instant,
+            ran_at: now.instant,
             role: Role::Follower(Box::new(Follower::new(now.instant, &config, false))),
             replica: Replica::new(now.instant, config.tuning.clone(), checkpoint),
             ingress: Ingress::new(&config),
             reads: Reads::default(),
             clock: LogClock::new(config.store_clock),
-            churn: Churn::default(),
+            timeouts: Timeouts::default(),
             effects: Effects::default(),
             config,
         }
@@ -174,6 +177,7 @@ impl Node {
 
     fn dispatch_input(&mut self, now: Now, input: Input) -> Result<(), LogError> {
         let instant = now.instant;
+        self.discount_own_stall(instant);
         match input {
             Input::Client { connection_id, request } => {
                 let (replica, effects) = (&mut self.replica, &mut self.effects);
@@ -194,11 +198,7 @@ impl Node {
             Input::ClientClosed(connection_id) => self.ingress.handle_closed(connection_id),
             Input::Peer { link, message } => self.handle_peer_message(instant, link, message),
             Input::PeerClosed { link, is_refused } => match &mut self.role {
-                Role::Leader(leader) => {
-                    if let Some(successor_address) = leader.handle_closed(instant, link) {
-                        self.step_down(instant, WriterEvent::Deposed, Some(&successor_address));
-                    }
-                }
+                Role::Leader(leader) => leader.handle_closed(instant, link),
                 Role::Follower(follower) => follower.handle_closed(instant, link, is_refused),
                 Role::Stopped => {}
             },
@@ -217,13 +217,30 @@ impl Node {
         Ok(())
     }
 
+    /// Time in which this node did not run says nothing about the other nodes.
+    fn discount_own_stall(&mut self, now: Instant) {
+        let gap = now - std::mem::replace(&mut self.ran_at, now);
+        if gap > TICK_INTERVAL * 2 {
+            self.timeouts.record_delay(now, gap);
+            match &mut self.role {
+                Role::Leader(leader) => leader.discount_own_stall(gap - TICK_INTERVAL * 2),
+                Role::Follower(follower) => follower.discount_own_stall(now, gap),
+                Role::Stopped => {}
+            }
+        }
+    }
+
     fn handle_peer_message(&mut self, now: Instant, link: PeerLink, message: PeerMessage) {
         let (replica, effects) = (&mut self.replica, &mut self.effects);
-        let timeout_factor = self.churn.get_timeout_factor(now);
         match (&mut self.role, link) {
+            (Role::Leader(leader), PeerLink::Inbound(_)) if matches!(message, PeerMessage::Deposed) => {
+                if let Some(successor_address) = leader.handle_takeover_notice(now, link) {
+                    self.step_down(now, WriterEvent::Deposed, Some(&successor_address));
+                }
+            }
             (Role::Leader(leader), PeerLink::Inbound(_)) => leader.handle_message(now, link, message, replica, effects),
             (Role::Follower(follower), _) => {
-                match follower.handle_message(now, (link, message), timeout_factor, replica, effects) {
+                match follower.handle_message(now, (link, message), &mut self.timeouts, replica, effects) {
                     Some(FollowerEvent::LeaderChanged) => self.handle_leader_change(now),
                     Some(FollowerEvent::Barrier(barrier, keys)) => {
                         self.reads.handle_barrier(&barrier, &keys, &replica.state)
@@ -252,13 +269,14 @@ impl Node {
                 self.ingress.resolver.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }
             (Operation::Lease(tag), Role::Follower(follower)) => {
-                follower.handle_lease_response(instant, tag, response, &self.clock)
+                follower.handle_lease_response(instant, (tag, response), &self.clock, &mut self.replica)
             }
             (Operation::Lead(tag), Role::Leader(leader)) => {
                 let context = LeaderContext {
                     now,
                     replica: &mut self.replica,
                     clock: &mut self.clock,
+                    timeouts: &mut self.timeouts,
                     effects: &mut self.effects,
                 };
                 if let Some(event) = leader.handle_store_response(tag, response, context)? {
@@ -290,19 +308,28 @@ impl Node {
 
     fn run_due_work(&mut self, now: Now) -> Result<(), LogError> {
         let instant = now.instant;
+        self.discount_own_stall(instant);
+        self.timeouts.update_margin(instant);
         self.replica.apply_from_tail()?;
         self.answer_committed();
         self.handle_reader_events(instant);
         if self.replica.install_offered_checkpoint(!matches!(self.role, Role::Leader(_)), &mut self.effects) {
             self.ingress.recheck_pending(&mut self.replica, &mut self.effects);
         }
+        if let Role::Leader(leader) = &self.role
+            && let Some(successor_address) = leader.find_unannounced_successor(instant, self.timeouts.get_margin())
+        {
+            self.step_down(instant, WriterEvent::Deposed, Some(&successor_address));
+        }
         if let Role::Follower(follower) = &mut self.role {
-            let timeout_factor = self.churn.get_timeout_factor(instant);
-            let needs_barrier = self.reads.get_oldest_barrier_wait(instant);
+            let demand = Demand {
+                barrier_wait: self.reads.get_oldest_barrier_wait(instant),
+                has_pending_writes: self.ingress.get_pending_count() > 0,
+            };
             if let Some(plan) =
-                follower.run_due_work(instant, needs_barrier, timeout_factor, &mut self.replica, &mut self.effects)
+                follower.run_due_work(instant, demand, &self.timeouts, &mut self.replica, &mut self.effects)
             {
-                tracing::info!(reason = plan.reason, "taking over the log");
+                tracing::info!(reason = plan.reason, margin = ?self.timeouts.get_margin(), "taking over the log");
                 self.effects.cancel_role_operations();
                 self.role = Role::Leader(Box::new(Leader::new(instant, &self.config, plan, &mut self.replica)));
                 self.handle_leader_change(instant);
@@ -343,7 +370,8 @@ impl Node {
         match &mut self.role {
             Role::Leader(leader) => {
                 messages.for_each(|message| leader.handle_request(instant, None, message));
-                let context = LeaderContext { now, replica, clock: &mut self.clock, effects };
+                let context =
+                    LeaderContext { now, replica, clock: &mut self.clock, timeouts: &mut self.timeouts, effects };
                 for (barrier, keys) in leader.run_due_work(context) {
                     self.reads.handle_barrier(&barrier, &keys, &replica.state);
                 }
@@ -377,7 +405,7 @@ impl Node {
     }
 
     fn handle_leader_change(&mut self, now: Instant) {
-        self.churn.record_change(now);
+        self.timeouts.record_leader_change(now);
         self.ingress.forward_pending();
         self.reads.request_barrier_again();
     }

@@ -53,6 +53,7 @@ pub enum PeerMessage {
     },
     KeyBarrier(Barrier, BarrierKeys),
     /// Precedes the `NotLeader` of a leader that another node has replaced, so that its standby does not take over.
+    /// From the side that opened the link, it says that the sender is taking over.
     Deposed,
     /// A follower's answer to a node that looks for the leader.
     LeaderHint {

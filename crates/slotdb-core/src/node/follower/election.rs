@@ -5,13 +5,15 @@
 
 use std::time::Duration;
 
+use super::lease_watch::{LeaseTag, LeaseWatch};
 use super::links::Links;
 use crate::ids::{NodeId, SlotNumber};
 use crate::log::{LogTail, Slot};
 use crate::node::clock::LogClock;
-use crate::node::effects::{Effects, Operation};
+use crate::node::effects::Effects;
 use crate::node::lease::{Lease, RENEWAL_INTERVAL};
-use crate::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
+use crate::node::timeouts::Timeouts;
+use crate::store::{PutCondition, StoreResponse};
 use crate::time::Instant;
 
 /// How long the standby tolerates a silent leader.
@@ -21,17 +23,14 @@ const MAX_SILENCE_FACTOR: u32 = 3;
 /// The time that a takeover is given before the next node starts its own.
 const TAKEOVER_ALLOWANCE: Duration = Duration::from_millis(450);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(3);
-const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A working leader renews its lease sooner than this.
+const MIN_LEASE_AGE: Duration = RENEWAL_INTERVAL.saturating_add(Duration::from_millis(250));
+/// A working leader writes a slot within this time of a write, even one that reaches it through the inbox.
+const IDLE_LOG_TIMEOUT: Duration = Duration::from_secs(1);
 /// A deposed node waits this long before it deposes a working leader that it cannot reach.
 const DEPOSED_HOLD_OFF: Duration = Duration::from_secs(60);
 /// Only these ranks take over without the lease.
 pub(super) const STANDBY_COUNT: u32 = 2;
-
-#[derive(Clone, Copy)]
-pub(in crate::node) enum LeaseTag {
-    Read,
-    Acquire,
-}
 
 /// What the last heartbeat said about succession.
 pub(super) struct Succession {
@@ -51,30 +50,27 @@ pub(in crate::node) struct TakeoverPlan {
     pub is_leader_alive: bool,
 }
 
-enum ObservedLease {
-    Absent,
-    Present { lease: Option<Lease>, version: ObjectVersion },
-}
-
 pub(super) struct Election {
     node_id: NodeId,
     address: String,
     pub succession: Option<Succession>,
-    /// The latest sign of a leader that serves followers, or of a candidate.
+    /// The latest sign of a leader that serves followers.
     pub leader_seen_at: Instant,
+    /// Silence counts from no earlier than this, after a sign of a candidate or a stall of this node.
+    postponed_until: Instant,
+    /// Until then the rank may be that of an earlier epoch, so a takeover needs a look at the log.
+    rank_doubted_until: Instant,
     /// A reading of that leader's clock, and this node's clock at the time or later.
     clock_reference: Option<(Instant, Instant)>,
     /// The start of the latest round that reached the end of the log.
     pub log_read_at: Option<Instant>,
+    /// Since when this node has had pending writes, and no sign that a leader writes.
+    writes_stalled_since: Instant,
     claim_address: Option<(SlotNumber, String)>,
-    lease: Option<ObservedLease>,
-    lease_changed_at: Instant,
-    lease_request: Option<LeaseTag>,
-    next_lease_read_at: Instant,
-    has_lease: bool,
-    /// The last attempt to write the lease failed, but may have landed.
-    is_acquisition_unknown: bool,
+    lease: LeaseWatch,
     deposed_at: Option<Instant>,
+    silence_timeout: Duration,
+    margin: Duration,
 }
 
 impl Election {
@@ -84,30 +80,44 @@ impl Election {
             address,
             succession: None,
             leader_seen_at: now,
+            postponed_until: Instant(0),
+            rank_doubted_until: Instant(0),
             clock_reference: None,
             log_read_at: None,
+            writes_stalled_since: now,
             claim_address: None,
-            lease: None,
-            lease_changed_at: now,
-            lease_request: None,
-            next_lease_read_at: now,
-            has_lease: false,
-            is_acquisition_unknown: false,
+            lease: LeaseWatch::new(now, node_id),
             deposed_at: was_deposed.then_some(now),
+            silence_timeout: LEADER_TIMEOUT,
+            margin: Duration::ZERO,
+        }
+    }
+
+    pub fn update_timeouts(&mut self, now: Instant, timeouts: &Timeouts, has_pending_writes: bool) {
+        self.margin = timeouts.get_margin();
+        let factor = timeouts.get_silence_factor(now).min(MAX_SILENCE_FACTOR);
+        self.silence_timeout = (LEADER_TIMEOUT * factor).max(LEADER_TIMEOUT + self.margin);
+        if !has_pending_writes {
+            self.writes_stalled_since = now;
         }
     }
 
     pub fn is_acquiring_lease(&self) -> bool {
-        self.has_lease || matches!(self.lease_request, Some(LeaseTag::Acquire))
+        self.lease.is_acquiring()
+    }
+
+    pub fn abandon_lease(&mut self) {
+        self.lease.abandon_lease();
     }
 
     pub fn record_heartbeat(&mut self, now: Instant, leader_clock: Instant, succession: Succession) {
         if succession.rank >= STANDBY_COUNT {
             // One of the standbys normally answers before the lease could name it.
-            self.next_lease_read_at = now + TAKEOVER_ALLOWANCE;
+            self.lease.next_read_at = now + TAKEOVER_ALLOWANCE;
         }
         (self.succession, self.clock_reference) = (Some(succession), Some((leader_clock, now)));
-        (self.leader_seen_at, self.lease, self.claim_address) = (now, None, None);
+        (self.leader_seen_at, self.postponed_until, self.claim_address) = (now, Instant(0), None);
+        self.lease.forget_lease();
     }
 
     /// The successor gets the time for its takeover, and only the log can then show that it has failed.
@@ -117,16 +127,22 @@ impl Election {
     }
 
     pub fn postpone_takeover(&mut self, now: Instant) {
-        self.record_slot(now, &Slot::Fence);
+        self.postponed_until = now + (TAKEOVER_ALLOWANCE - LEADER_TIMEOUT) + self.margin;
+    }
+
+    pub fn discount_own_stall(&mut self, now: Instant, stall: Duration) {
+        self.postponed_until = self.postponed_until.max(now - LEADER_TIMEOUT / 3);
+        if stall >= TAKEOVER_ALLOWANCE {
+            self.rank_doubted_until = now + TAKEOVER_ALLOWANCE;
+        }
     }
 
     pub fn record_slot(&mut self, now: Instant, slot: &Slot) {
-        let is_starting = self.succession.is_none() && self.log_read_at.is_none() && self.deposed_at.is_none();
         let seen_at = match slot {
-            Slot::Fence => now + (TAKEOVER_ALLOWANCE - LEADER_TIMEOUT),
+            Slot::Fence => return self.postpone_takeover(now),
             Slot::Claim { header, leader_address, .. } => {
                 self.claim_address = self.claim_address.take().max(Some((header.slot_number, leader_address.clone())));
-                (self.succession, self.clock_reference) = (None, Some((header.follower_seen_at, now)));
+                self.clock_reference = Some((header.follower_seen_at, now));
                 now
             }
             Slot::Data { header, .. } => {
@@ -135,32 +151,35 @@ impl Election {
             }
         };
         // What a starting node finds may be of any age, and its next round shows whether a leader still writes.
-        if !is_starting || matches!(slot, Slot::Fence) {
-            self.leader_seen_at = self.leader_seen_at.max(seen_at);
+        if self.succession.is_some() || self.log_read_at.is_some() || self.deposed_at.is_some() {
+            (self.leader_seen_at, self.writes_stalled_since) = (self.leader_seen_at.max(seen_at), now);
         }
+        self.succession.take_if(|_| matches!(slot, Slot::Claim { .. }));
+    }
+
+    fn get_silence_start(&self) -> Instant {
+        self.leader_seen_at.max(self.postponed_until)
     }
 
     /// A round of reading the log that starts at this time or later can show that the leader has failed.
-    pub fn get_suspicion_time(&self, timeout_factor: u32) -> Option<Instant> {
+    pub fn get_suspicion_time(&self) -> Option<Instant> {
         let rank = self.succession.as_ref().map(|succession| succession.rank).filter(|rank| *rank < STANDBY_COUNT)?;
-        let timeout = LEADER_TIMEOUT * timeout_factor.min(MAX_SILENCE_FACTOR);
-        Some(self.leader_seen_at + timeout + TAKEOVER_ALLOWANCE * rank)
+        Some(self.get_silence_start() + self.silence_timeout + (TAKEOVER_ALLOWANCE + self.margin) * rank)
     }
 
     /// Looks for a leader. Call it only while none is heard.
     pub fn run_due_work(
         &mut self,
         now: Instant,
-        timeout_factor: u32,
         links: &mut Links,
         tail: &mut LogTail,
         effects: &mut Effects,
     ) -> Option<TakeoverPlan> {
-        let resume_slot = self.get_lease().map_or(SlotNumber(0), |lease| lease.resume_slot);
+        let resume_slot = self.lease.get_lease().map_or(SlotNumber(0), |lease| lease.resume_slot);
         tail.expect_slots_below(resume_slot);
         // The second standby has nothing to say before its turn.
         let second_standby = self.succession.as_ref().and_then(|succession| succession.standby_addresses[1].as_ref());
-        let postponed = second_standby.filter(|_| now - self.leader_seen_at < TAKEOVER_ALLOWANCE);
+        let postponed = second_standby.filter(|_| now - self.get_silence_start() < TAKEOVER_ALLOWANCE + self.margin);
         self.iter_addresses()
             .filter(|address| Some(*address) != postponed)
             .for_each(|address| links.add_address(address));
@@ -169,48 +188,23 @@ impl Election {
         if let Some(succession) =
             self.succession.as_ref().filter(|succession| succession.rank == 0 && !succession.is_deposed)
             && links.is_vacant(&succession.leader_address)
-            && self.leader_seen_at <= now
+            && self.postponed_until.max(self.rank_doubted_until) <= now
         {
             return make_plan("the leader has stopped", false);
         }
-        if self
-            .get_suspicion_time(timeout_factor)
-            .is_some_and(|suspicion_time| self.log_read_at >= Some(suspicion_time))
-        {
+        if self.get_suspicion_time().is_some_and(|suspicion_time| self.log_read_at >= Some(suspicion_time)) {
             return make_plan("the leader is silent", true);
         }
-        if self.has_lease {
+        if self.lease.is_won {
             return make_plan("this node won the lease", false);
         }
-        if self.lease_request.is_none() {
-            if let Some(condition) = self.get_lease_condition(now, links).filter(|_| tail.get_end_slot() >= resume_slot)
-            {
-                let lease = Lease {
-                    node_id: self.node_id,
-                    address: self.address.clone(),
-                    renewed_at: now,
-                    has_followers: false,
-                    resume_slot,
-                };
-                self.start_lease_request(LeaseTag::Acquire, lease.to_request(condition), effects);
-            } else if effects.is_due(now, self.next_lease_read_at) {
-                self.next_lease_read_at = now + LEASE_POLL_INTERVAL;
-                self.start_lease_request(LeaseTag::Read, StoreRequest::Get(ObjectName::Lease), effects);
-            }
-        }
+        let acquisition = self.get_lease_condition(now, links).filter(|_| tail.get_end_slot() >= resume_slot);
+        let acquisition = acquisition.map(|condition| {
+            let (node_id, address) = (self.node_id, self.address.clone());
+            Lease { node_id, address, renewed_at: now, has_followers: false, resume_slot }.to_request(condition)
+        });
+        self.lease.run_due_work(now, acquisition, effects);
         None
-    }
-
-    fn start_lease_request(&mut self, tag: LeaseTag, request: StoreRequest, effects: &mut Effects) {
-        self.lease_request = Some(tag);
-        effects.start_store_request(Operation::Lease(tag), request);
-    }
-
-    fn get_lease(&self) -> Option<&Lease> {
-        match &self.lease {
-            Some(ObservedLease::Present { lease, .. }) => lease.as_ref(),
-            _ => None,
-        }
     }
 
     /// Every address at which a leader or its successor could be.
@@ -221,7 +215,7 @@ impl Election {
         });
         succession
             .chain([
-                self.get_lease().map(|lease| &lease.address).filter(|address| !address.is_empty()),
+                self.lease.get_lease().map(|lease| &lease.address).filter(|address| !address.is_empty()),
                 self.claim_address.as_ref().map(|(_, address)| address),
             ])
             .flatten()
@@ -229,58 +223,47 @@ impl Election {
 
     /// The condition on which to write the lease, if this node should try now.
     fn get_lease_condition(&self, now: Instant, links: &Links) -> Option<PutCondition> {
-        let log_read_at = self.log_read_at?;
-        let version = match self.lease.as_ref()? {
-            ObservedLease::Absent
-                if self.claim_address.is_none() && self.succession.is_none() && self.deposed_at.is_none() =>
-            {
-                return (self.leader_seen_at <= log_read_at).then_some(PutCondition::CreateOnly);
-            }
-            ObservedLease::Absent => None,
-            ObservedLease::Present { version, .. } => Some(version.clone()),
-        };
-        let (log_silence, lease_age) = (log_read_at - self.leader_seen_at, now - self.lease_changed_at);
-        let is_vacant = self.iter_addresses().all(|address| links.is_vacant(address));
-        let is_isolated = self.get_lease().is_some_and(|lease| !lease.has_followers)
-            && self.deposed_at.is_none_or(|deposed_at| now - deposed_at >= DEPOSED_HOLD_OFF);
-        let is_expired = match () {
-            () if is_vacant => {
-                log_silence >= TAKEOVER_ALLOWANCE && lease_age >= RENEWAL_INTERVAL + RENEWAL_INTERVAL / 4
-            }
-            () if is_isolated => log_silence >= LEASE_TIMEOUT,
-            () => log_silence >= LEASE_TIMEOUT && lease_age >= LEASE_TIMEOUT,
-        };
-        is_expired.then(|| version.map_or(PutCondition::CreateOnly, PutCondition::IfMatch))
-    }
-
-    pub fn handle_lease_response(&mut self, now: Instant, tag: LeaseTag, response: StoreResponse, clock: &LogClock) {
-        self.lease_request = None;
-        match (tag, response) {
-            (LeaseTag::Acquire, StoreResponse::Done) => self.has_lease = true,
-            (LeaseTag::Acquire, _) => {
-                (self.lease, self.leader_seen_at, self.next_lease_read_at) = (None, now, now);
-                self.is_acquisition_unknown = true;
-            }
-            (LeaseTag::Read, StoreResponse::NotFound) => self.lease = Some(ObservedLease::Absent),
-            (LeaseTag::Read, StoreResponse::Found(object)) => {
-                let lease = Lease::decode(&object.bytes);
-                // Otherwise a node whose replies are lost could renew the lease forever without using it.
-                self.has_lease |= std::mem::take(&mut self.is_acquisition_unknown)
-                    && lease.as_ref().is_some_and(|lease| lease.node_id == self.node_id && !lease.has_followers);
-                if !matches!(&self.lease, Some(ObservedLease::Present { lease: previous, .. }) if *previous == lease) {
-                    self.lease_changed_at = now - clock.get_object_age(now, object.modified_at);
-                    if self.succession.is_none() && lease.as_ref().is_some_and(|lease| lease.has_followers) {
-                        self.leader_seen_at = self.leader_seen_at.max(now);
-                    }
-                }
-                self.lease = Some(ObservedLease::Present { lease, version: object.version });
-            }
-            (LeaseTag::Read, _) => {}
+        let (log_read_at, condition) = (self.log_read_at?, self.lease.get_condition()?);
+        let is_starting = self.succession.is_none() && self.deposed_at.is_none();
+        if condition == PutCondition::CreateOnly && is_starting && self.claim_address.is_none() {
+            return (self.get_silence_start() <= log_read_at).then_some(condition);
         }
+        let log_silence = log_read_at - (self.get_silence_start() + self.margin);
+        let lease_age = now - (self.lease.changed_at + self.margin);
+        let lease = self.lease.get_lease();
+        let is_expired = if self.iter_addresses().all(|address| links.is_vacant(address)) {
+            // A lease without followers may have been won a moment ago, by a node that is about to take over.
+            let is_abandoned = is_starting
+                && self.lease.version_count == 1
+                && lease.is_some_and(|lease| lease.has_followers || lease.address == self.address);
+            log_silence >= TAKEOVER_ALLOWANCE && (is_abandoned || lease_age >= MIN_LEASE_AGE)
+        } else {
+            let is_isolated = lease.is_some_and(|lease| !lease.has_followers)
+                && self.deposed_at.is_none_or(|deposed_at| now - deposed_at >= DEPOSED_HOLD_OFF);
+            let write_stall = log_silence.min(log_read_at - (self.writes_stalled_since + self.margin));
+            (write_stall >= IDLE_LOG_TIMEOUT && lease_age >= MIN_LEASE_AGE)
+                || (log_silence >= LEASE_TIMEOUT && (is_isolated || lease_age >= LEASE_TIMEOUT))
+        };
+        is_expired.then_some(condition)
     }
 
-    /// A lease won while a leader turned out to be reachable is not used.
-    pub fn abandon_lease(&mut self) {
-        (self.has_lease, self.is_acquisition_unknown) = (false, false);
+    /// Returns the time without any answer of the store that the response has ended.
+    pub fn handle_lease_response(
+        &mut self,
+        now: Instant,
+        tag: LeaseTag,
+        response: StoreResponse,
+        clock: &LogClock,
+    ) -> Duration {
+        if matches!(tag, LeaseTag::Acquire) && response != StoreResponse::Done {
+            self.postponed_until = self.postponed_until.max(now);
+        }
+        let version_count = self.lease.version_count;
+        let silence = self.lease.handle_response(now, tag, response, clock);
+        let is_renewed = self.lease.version_count > version_count;
+        if is_renewed && self.succession.is_none() && self.lease.get_lease().is_some_and(|lease| lease.has_followers) {
+            self.leader_seen_at = self.leader_seen_at.max(self.lease.changed_at);
+        }
+        silence
     }
 }

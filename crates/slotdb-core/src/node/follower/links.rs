@@ -60,6 +60,10 @@ impl Links {
         self.contacts.iter().any(|contact| contact.link == Some(link) && contact.is_extended)
     }
 
+    pub fn get_address(&self, link: PeerLink) -> Option<&str> {
+        self.contacts.iter().find(|contact| contact.link == Some(link)).map(|contact| contact.address.as_str())
+    }
+
     pub fn record_message(&mut self, now: Instant, link: PeerLink) -> Option<&mut Contact> {
         let contact = self.contacts.iter_mut().find(|contact| contact.link == Some(link))?;
         contact.active_at = now;
@@ -77,6 +81,14 @@ impl Links {
         }
     }
 
+    /// Closes every link. A leader that has lost the store sees no fence, so it is told first.
+    pub fn announce_takeover(&mut self, effects: &mut Effects) {
+        for link in self.contacts.iter().filter(|contact| contact.is_extended).filter_map(|contact| contact.link) {
+            effects.send(link, PeerMessage::Deposed);
+        }
+        self.close_others(None, effects);
+    }
+
     /// Closes every link but `kept`, and forgets their addresses.
     pub fn close_others(&mut self, kept: Option<PeerLink>, effects: &mut Effects) {
         for contact in self.contacts.extract_if(.., |contact| kept.is_none() || contact.link != kept) {
@@ -84,13 +96,20 @@ impl Links {
         }
     }
 
-    pub fn run_due_work(&mut self, now: Instant, ping_interval: Duration, position: Position, effects: &mut Effects) {
+    pub fn run_due_work(
+        &mut self,
+        now: Instant,
+        ping_interval: Duration,
+        margin: Duration,
+        position: Position,
+        effects: &mut Effects,
+    ) {
         let excess_count = self.contacts.len().saturating_sub(MAX_CONTACTS);
         for link in self.contacts.drain(..excess_count).filter_map(|contact| contact.link) {
             effects.push(Output::Disconnect(link));
         }
         for contact in &mut self.contacts {
-            if let Some(link) = contact.link.take_if(|_| now - contact.active_at > LINK_TIMEOUT) {
+            if let Some(link) = contact.link.take_if(|_| now - contact.active_at > LINK_TIMEOUT + margin) {
                 effects.push(Output::Disconnect(link));
             }
             if contact.link.is_none() && effects.is_due(now, contact.connect_at) {

@@ -2,27 +2,33 @@
 //! the log from the bucket and looks for a leader.
 
 mod election;
+mod lease_watch;
 mod links;
 mod relay;
 mod rounds;
+mod session;
 
 use std::time::Duration;
 
+pub(super) use self::election::TakeoverPlan;
 use self::election::{Election, LEADER_TIMEOUT, STANDBY_COUNT, Succession};
-pub(super) use self::election::{LeaseTag, TakeoverPlan};
+pub(super) use self::lease_watch::LeaseTag;
 use self::links::Links;
 use self::relay::Relay;
 use self::rounds::{RoundInputs, Rounds};
+pub(super) use self::session::{COMMIT_ALLOWANCE, MAX_LEADER_STALL, MAX_STORE_SILENCE, SLOW_LEADER_STALL};
+use self::session::{CommitWatch, Session, StoreAccess};
 use super::clock::LogClock;
 use super::effects::Effects;
 use super::inbox::Submissions;
 use super::ingress::LeaderHealth;
 use super::replica::Replica;
-use super::{NodeConfig, PeerLink, TICK_INTERVAL};
+use super::timeouts::Timeouts;
+use super::{NodeConfig, PeerLink};
 use crate::log::{LogCursor, ReaderEvent, Slot};
 use crate::store::StoreResponse;
 use crate::time::Instant;
-use crate::wire::{Barrier, BarrierKeys, ClusterView, Heartbeat, PeerMessage};
+use crate::wire::{Barrier, BarrierKeys, ClusterView, PeerMessage};
 
 const STANDBY_PING_INTERVAL: Duration = Duration::from_millis(25);
 const PING_INTERVAL: Duration = Duration::from_millis(50);
@@ -30,15 +36,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(50);
 const RELAYED_PING_INTERVAL: Duration = Duration::from_millis(100);
 /// After this much silence, inserts take the direct path and other nodes are contacted.
 const SILENCE_THRESHOLD: Duration = Duration::from_millis(100);
-/// A leader that has waited this long for the store counts as silent.
-pub(super) const MAX_LEADER_STALL: Duration = Duration::from_secs(1);
-/// A leader that has waited this long for the store no longer keeps this node's reads current.
-pub(super) const SLOW_LEADER_STALL: Duration = Duration::from_millis(500);
 /// After this long without a leader, transactions are queued in the inbox.
 const UNREACHABLE_THRESHOLD: Duration = Duration::from_millis(600);
-/// A leader to which the store has not answered at all for this long counts as silent too. Its standby
-/// then takes over only if its own reads succeed first, so a slow store deposes nobody.
-pub(super) const MAX_STORE_SILENCE: Duration = Duration::from_millis(80);
 /// Relayed batches count as hearing the leader for this long after its last heartbeat.
 const MAX_HEARTBEAT_AGE: Duration = Duration::from_millis(300);
 
@@ -50,24 +49,11 @@ pub(super) enum FollowerEvent {
     Forward(Submissions),
 }
 
-struct Session {
-    link: PeerLink,
-    /// The latest heartbeat.
-    heartbeat: Heartbeat,
-    received_at: Instant,
-    store_access: StoreAccess,
-    /// The leader has been given time to recover from an outage that this node had too.
-    has_shared_outage: bool,
-}
-
-/// The leader's access to the store, as the heartbeats after [`Session::heartbeat`] showed it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum StoreAccess {
-    Working,
-    /// A heartbeat was ignored because the leader had lost the store.
-    Silent,
-    /// That heartbeat also showed a stall, so the leader's slots commit nothing even if they land.
-    Stalled,
+/// What this node's clients wait for.
+pub(super) struct Demand {
+    /// The age of the oldest strong read that the leader has not answered.
+    pub barrier_wait: Duration,
+    pub has_pending_writes: bool,
 }
 
 pub(super) struct Follower {
@@ -84,7 +70,9 @@ pub(super) struct Follower {
     relayed_at: Instant,
     follower_count: usize,
     is_cut_off: bool,
-    ran_at: Instant,
+    commit_watch: CommitWatch,
+    /// A copy of [`Timeouts::get_margin`].
+    margin: Duration,
 }
 
 impl Follower {
@@ -100,7 +88,8 @@ impl Follower {
             relayed_at: Instant(0),
             follower_count: 0,
             is_cut_off: false,
-            ran_at: now,
+            commit_watch: CommitWatch::default(),
+            margin: Duration::ZERO,
         }
     }
 
@@ -119,8 +108,12 @@ impl Follower {
         self.is_cut_off
     }
 
+    fn is_following(&self, link: PeerLink) -> bool {
+        self.session.as_ref().is_some_and(|session| session.link == link)
+    }
+
     fn get_live_session(&self, now: Instant) -> Option<&Session> {
-        self.session.as_ref().filter(|_| now - self.heard_at < SILENCE_THRESHOLD)
+        self.session.as_ref().filter(|_| now - self.heard_at < SILENCE_THRESHOLD + self.margin)
     }
 
     pub fn get_leader_address(&self, now: Instant) -> Option<&str> {
@@ -136,7 +129,7 @@ impl Follower {
             {
                 LeaderHealth::Responsive
             }
-            None if now - self.heard_at >= UNREACHABLE_THRESHOLD => LeaderHealth::Unreachable,
+            None if now - self.heard_at >= UNREACHABLE_THRESHOLD + self.margin => LeaderHealth::Unreachable,
             _ => LeaderHealth::Unresponsive,
         }
     }
@@ -175,12 +168,11 @@ impl Follower {
         }
     }
 
-    /// `timeout_factor` is above 1 after frequent changes of leader.
     pub fn handle_message(
         &mut self,
         now: Instant,
         (link, message): (PeerLink, PeerMessage),
-        timeout_factor: u32,
+        timeouts: &mut Timeouts,
         replica: &mut Replica,
         effects: &mut Effects,
     ) -> Option<FollowerEvent> {
@@ -217,7 +209,8 @@ impl Follower {
             if let PeerMessage::Committed { batch, .. } = message {
                 self.rounds.record_committed(batch.get_head().position);
                 replica.accept_committed(batch);
-                if self.session.as_ref().is_some_and(|session| now - session.received_at < MAX_HEARTBEAT_AGE) {
+                let max_age = MAX_HEARTBEAT_AGE + self.margin;
+                if self.session.as_ref().is_some_and(|session| now - session.received_at < max_age) {
                     (self.heard_at, self.relayed_at) = (now, now);
                 }
             } else {
@@ -237,7 +230,8 @@ impl Follower {
                 self.rounds.record_committed(batch.get_head().position);
                 replica.accept_committed(batch);
                 cursor.inspect(|cursor| replica.reader.tail.adopt_resume_slot(cursor));
-                if self.session.as_ref().is_some_and(|session| session.link == link) {
+                if self.is_following(link) {
+                    self.record_silence(now, timeouts);
                     (self.heard_at, self.election.leader_seen_at) = (now, now);
                     self.election.succession.iter_mut().for_each(|succession| succession.next_slot = next_slot);
                 }
@@ -249,7 +243,7 @@ impl Follower {
                 self.session.take_if(|session| session.link == link);
                 return None;
             }
-            PeerMessage::Deposed if self.session.as_ref().is_some_and(|session| session.link == link) => {
+            PeerMessage::Deposed if self.is_following(link) => {
                 self.election.record_deposition(now);
                 return None;
             }
@@ -259,19 +253,25 @@ impl Follower {
             }
             _ => return None,
         };
-        // Another candidate would have to repeat the whole takeover on the same slow store.
-        let stall_factor = if heartbeat.cursor.is_none() { timeout_factor } else { 1 };
-        let is_stalled = heartbeat.stall >= MAX_LEADER_STALL * stall_factor;
-        if is_stalled || view.store_silence >= MAX_STORE_SILENCE {
+        self.commit_watch.record_heartbeat(now, &heartbeat, timeouts);
+        let store_access = StoreAccess::from_heartbeat(&heartbeat, &view, timeouts);
+        if store_access != StoreAccess::Working {
             if let Some(session) = self.session.as_mut().filter(|session| session.link == link) {
-                session.store_access = if is_stalled { StoreAccess::Stalled } else { StoreAccess::Silent };
+                session.store_access = store_access;
             }
             return None;
         }
-        let leader_address = contact.address.clone();
-        let session =
-            Session { link, heartbeat, received_at: now, store_access: StoreAccess::Working, has_shared_outage: false };
-        self.handle_heartbeat(session, view, leader_address, replica, effects)
+        if self.is_following(link) {
+            self.record_silence(now, timeouts);
+            heartbeat.cursor.inspect(|_| timeouts.record_active_leader());
+        }
+        let leader_address = self.links.get_address(link)?.to_owned();
+        self.handle_heartbeat(Session::new(now, link, heartbeat), view, leader_address, replica, effects)
+    }
+
+    /// Call it when the current leader is heard again.
+    fn record_silence(&self, now: Instant, timeouts: &mut Timeouts) {
+        timeouts.record_delay(now, now - self.heard_at.max(self.election.leader_seen_at));
     }
 
     fn handle_heartbeat(
@@ -324,8 +324,22 @@ impl Follower {
         self.session.take_if(|session| session.link == link);
     }
 
-    pub fn handle_lease_response(&mut self, now: Instant, tag: LeaseTag, response: StoreResponse, clock: &LogClock) {
-        self.election.handle_lease_response(now, tag, response, clock);
+    pub fn handle_lease_response(
+        &mut self,
+        now: Instant,
+        (tag, response): (LeaseTag, StoreResponse),
+        clock: &LogClock,
+        replica: &mut Replica,
+    ) {
+        // The reads of a round that began during an outage may otherwise wait for their timeout.
+        if self.election.handle_lease_response(now, tag, response, clock) >= MAX_LEADER_STALL + self.margin {
+            replica.reader.cancel_backoff();
+        }
+    }
+
+    /// Time in which this node itself did not run is not the leader's silence.
+    pub fn discount_own_stall(&mut self, now: Instant, stall: Duration) {
+        self.election.discount_own_stall(now, stall);
     }
 
     pub fn handle_reader_event(&mut self, now: Instant, event: &ReaderEvent) {
@@ -353,39 +367,36 @@ impl Follower {
         }
     }
 
-    /// Returns a plan if this node should take over. `barrier_wait` is the age of the oldest
-    /// strong read that the leader has not answered.
+    /// Returns a plan if this node should take over.
     pub fn run_due_work(
         &mut self,
         now: Instant,
-        barrier_wait: Duration,
-        timeout_factor: u32,
+        demand: Demand,
+        timeouts: &Timeouts,
         replica: &mut Replica,
         effects: &mut Effects,
     ) -> Option<TakeoverPlan> {
-        // Time in which this node itself did not run is not the leader's silence.
-        let own_stall = (now - std::mem::replace(&mut self.ran_at, now)).saturating_sub(TICK_INTERVAL);
-        if own_stall > TICK_INTERVAL {
-            self.election.leader_seen_at = self.election.leader_seen_at.max(now - LEADER_TIMEOUT / 3);
-        }
+        self.margin = timeouts.get_margin();
+        self.election.update_timeouts(now, timeouts, demand.has_pending_writes);
         self.adopt_awaited_cursor(replica);
         self.relay.run_due_work(now, replica, effects);
         let (is_heard, is_relayed) = (self.get_live_session(now).is_some(), self.relay.has_subscription());
         // Relayed followers are many, so they connect to the standby only when it is about to take over.
         if is_heard {
             self.election.abandon_lease();
-            effects.wake_at(self.heard_at + SILENCE_THRESHOLD);
-        } else if !is_relayed || self.session.is_none() || effects.is_due(now, self.heard_at + LEADER_TIMEOUT) {
+            effects.wake_at(self.heard_at + SILENCE_THRESHOLD + self.margin);
+        } else if !is_relayed
+            || self.session.is_none()
+            || effects.is_due(now, self.heard_at + LEADER_TIMEOUT + self.margin)
+        {
             // The log shows a leader that serves others, so this node is the one that is cut off.
-            let missed_duration = self.election.leader_seen_at.min(now) - self.heard_at;
+            let missed_duration = self.election.leader_seen_at - (self.heard_at + self.margin);
             self.is_cut_off |= missed_duration >= LEADER_TIMEOUT * 2;
             if missed_duration >= UNREACHABLE_THRESHOLD {
                 self.election.succession = None;
             }
-            if let Some(plan) =
-                self.election.run_due_work(now, timeout_factor, &mut self.links, &mut replica.reader.tail, effects)
-            {
-                self.links.close_others(None, effects);
+            if let Some(plan) = self.election.run_due_work(now, &mut self.links, &mut replica.reader.tail, effects) {
+                self.links.announce_takeover(effects);
                 self.relay.set_relay_address(None, effects);
                 return Some(plan);
             }
@@ -395,14 +406,15 @@ impl Follower {
             () if is_relayed && now - self.relayed_at < STANDBY_PING_INTERVAL => RELAYED_PING_INTERVAL,
             () => PING_INTERVAL,
         };
-        self.links.run_due_work(now, ping_interval, replica.state.get_position(), effects);
+        self.links.run_due_work(now, ping_interval, self.margin, replica.state.get_position(), effects);
 
         let inputs = RoundInputs {
             silence: (!is_heard).then(|| now - self.heard_at),
             has_succession: self.election.succession.as_ref().is_some_and(|succession| !succession.is_deposed),
-            suspicion_time: self.election.get_suspicion_time(timeout_factor),
-            is_leader_slow: barrier_wait.max(self.get_store_wait()) >= SLOW_LEADER_STALL,
+            suspicion_time: self.election.get_suspicion_time(),
+            is_leader_slow: demand.barrier_wait.max(self.get_store_wait()) >= SLOW_LEADER_STALL,
             is_relayed,
+            margin: self.margin,
         };
         self.rounds.run_due_work(now, &inputs, replica, effects);
         None

@@ -14,7 +14,7 @@ use crate::time::Instant;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// A relayed follower that is behind and applies nothing for this long stops waiting for its relay.
-const RELAY_TIMEOUT: Duration = Duration::from_millis(600);
+const RELAY_PROGRESS_TIMEOUT: Duration = Duration::from_millis(600);
 /// A relayed follower to which not even a standby has answered for this long is probably cut off itself.
 const ISOLATION_TIMEOUT: Duration = Duration::from_millis(600);
 /// Otherwise it waits this long for a successor, plus `RANK_DELAY` for each rank, up to `MAX_SUCCESSOR_WAIT`.
@@ -30,6 +30,8 @@ pub(super) struct RoundInputs {
     pub suspicion_time: Option<Instant>,
     pub is_leader_slow: bool,
     pub is_relayed: bool,
+    /// Reading the log costs a slow node more than waiting for the stream.
+    pub margin: Duration,
 }
 
 #[derive(Default)]
@@ -60,8 +62,9 @@ impl Rounds {
     pub fn run_due_work(&mut self, now: Instant, inputs: &RoundInputs, replica: &mut Replica, effects: &mut Effects) {
         let is_suspicion_due = inputs.silence.is_some()
             && inputs.suspicion_time.is_some_and(|time| self.started_at < Some(time) && effects.is_due(now, time));
+        let interval = ROUND_INTERVAL + inputs.margin;
         let is_interval_due = self.is_round_needed(now, inputs, replica.state.get_position())
-            && self.started_at.is_none_or(|started_at| effects.is_due(now, started_at + ROUND_INTERVAL));
+            && self.started_at.is_none_or(|started_at| effects.is_due(now, started_at + interval));
         if !replica.reader.is_reading() && (is_suspicion_due || is_interval_due) {
             self.started_at = Some(now);
             replica.reader.start_round(now);
@@ -73,15 +76,14 @@ impl Rounds {
         if !is_behind || position != self.progress.0 {
             self.progress = (position, now);
         }
+        let silence = inputs.silence.map(|silence| silence.saturating_sub(inputs.margin));
         if !inputs.is_relayed {
-            let is_searching =
-                inputs.silence.is_some_and(|silence| !inputs.has_succession || silence >= LEADER_TIMEOUT * 2);
+            let is_searching = silence.is_some_and(|silence| !inputs.has_succession || silence >= LEADER_TIMEOUT * 2);
             return is_behind || inputs.is_leader_slow || is_searching;
         }
         let successor_wait = (MIN_SUCCESSOR_WAIT + RANK_DELAY * self.rank).min(MAX_SUCCESSOR_WAIT);
-        let is_searching = inputs
-            .silence
-            .is_some_and(|silence| silence >= successor_wait || now - self.answered_at >= ISOLATION_TIMEOUT);
-        is_searching || now - self.progress.1 >= RELAY_TIMEOUT
+        let is_isolated = now - self.answered_at >= ISOLATION_TIMEOUT + inputs.margin;
+        let is_searching = silence.is_some_and(|silence| silence >= successor_wait || is_isolated);
+        is_searching || now - self.progress.1 >= RELAY_PROGRESS_TIMEOUT + inputs.margin
     }
 }

@@ -8,7 +8,7 @@ use crate::ids::{Position, SlotNumber};
 use crate::log::LogCursor;
 use crate::node::effects::Effects;
 use crate::node::replica::Replica;
-use crate::node::{Output, PeerLink, TICK_INTERVAL};
+use crate::node::{Output, PeerLink};
 use crate::time::Instant;
 use crate::wire::{ClusterView, Heartbeat, PeerMessage};
 
@@ -17,7 +17,7 @@ const SILENCE_THRESHOLD: Duration = Duration::from_millis(70);
 /// It loses its rank after this long.
 const RANK_TIMEOUT: Duration = Duration::from_millis(250);
 /// It relays for no other follower after this long.
-const RELAY_TIMEOUT: Duration = Duration::from_millis(150);
+const RELAY_PING_TIMEOUT: Duration = Duration::from_millis(150);
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the leader shows itself in the log after it loses a follower.
 const PRESENCE_DURATION: Duration = Duration::from_millis(900);
@@ -52,7 +52,10 @@ pub(super) struct Followers {
     min_direct_count: usize,
     /// The latest ping of any follower.
     pub seen_at: Instant,
-    ran_at: Instant,
+    /// Added to the timeouts for pings.
+    margin: Duration,
+    /// The latest standby whose link has closed.
+    lost_standby_address: Option<String>,
     lost_at: Option<Instant>,
     /// `None` gives the duty to the leader.
     checkpointer: Option<PeerLink>,
@@ -68,7 +71,8 @@ impl Followers {
             announced_links: HashSet::default(),
             min_direct_count,
             seen_at: now,
-            ran_at: now,
+            margin: Duration::ZERO,
+            lost_standby_address: None,
             lost_at: None,
             checkpointer: None,
             has_leader_taken_duty: false,
@@ -97,7 +101,6 @@ impl Followers {
         position: Position,
         committed: Position,
     ) {
-        self.discount_own_stall(now);
         self.seen_at = now;
         let index = self.links.iter().position(|follower| follower.link == link).unwrap_or_else(|| {
             let delivery = Delivery::default();
@@ -118,7 +121,7 @@ impl Followers {
     }
 
     fn iter_ranked(&self, now: Instant) -> impl Iterator<Item = &FollowerLink> + Clone {
-        self.links.iter().filter(move |follower| now - follower.pinged_at < RANK_TIMEOUT)
+        self.links.iter().filter(move |follower| now - follower.pinged_at < RANK_TIMEOUT + self.margin)
     }
 
     /// Empty if the leader should stream to `receiver` itself.
@@ -128,9 +131,10 @@ impl Followers {
             return Vec::new();
         }
         let relays = direct.filter(|follower| follower.is_extended && follower.delivery.relay.is_none());
-        let has_live_relay = relays.clone().any(|relay| now - relay.pinged_at < RELAY_TIMEOUT);
+        let is_live = |relay: &FollowerLink| now - relay.pinged_at < RELAY_PING_TIMEOUT + self.margin;
+        let has_live_relay = relays.clone().any(is_live);
         // If every ping is late, the leader is the slow one, and streaming to all would slow it further.
-        let live_relays = relays.filter(|relay| now - relay.pinged_at < RELAY_TIMEOUT || !has_live_relay);
+        let live_relays = relays.filter(|relay| is_live(relay) || !has_live_relay);
         let create_candidate = |relay: &FollowerLink| RelayCandidate {
             link: relay.link,
             receiver_count: self.links.iter().filter(|follower| follower.delivery.relay == Some(relay.link)).count(),
@@ -192,12 +196,24 @@ impl Followers {
         }
     }
 
-    /// Returns the follower's address if it was the standby.
-    pub fn handle_closed(&mut self, now: Instant, link: PeerLink) -> Option<String> {
+    pub fn handle_closed(&mut self, now: Instant, link: PeerLink) {
         self.announced_links.remove(&link);
-        let index = self.links.iter().position(|follower| follower.link == link)?;
-        self.lost_at = Some(now);
-        Some(self.links.remove(index).address).filter(|_| index == 0)
+        if let Some(index) = self.links.iter().position(|follower| follower.link == link) {
+            self.lost_at = Some(now);
+            let address = self.links.remove(index).address;
+            if index == 0 {
+                self.lost_standby_address = Some(address);
+            }
+        }
+    }
+
+    pub fn get_address(&self, link: PeerLink) -> Option<&str> {
+        self.links.iter().find(|follower| follower.link == link).map(|follower| follower.address.as_str())
+    }
+
+    /// The address of a former standby, if every follower has left.
+    pub fn get_abandoning_standby(&self) -> Option<&str> {
+        self.lost_standby_address.as_deref().filter(|_| self.links.is_empty())
     }
 
     /// Whether a follower may be cut off, and would depose a leader that writes nothing.
@@ -210,17 +226,16 @@ impl Followers {
 
     /// Time in which the leader itself did not run is not its followers' silence. Without this, the
     /// first pings after a stall would each get rank 0.
-    fn discount_own_stall(&mut self, now: Instant) {
-        let stall = (now - std::mem::replace(&mut self.ran_at, now)).saturating_sub(TICK_INTERVAL * 2);
+    pub fn discount_own_stall(&mut self, stall: Duration) {
         // After a longer stall the followers have left.
-        if !stall.is_zero() && stall < FOLLOWER_TIMEOUT {
+        if stall < FOLLOWER_TIMEOUT {
             self.links.iter_mut().for_each(|follower| follower.pinged_at = follower.pinged_at + stall);
         }
     }
 
-    pub fn run_due_work(&mut self, now: Instant, replica: &Replica, effects: &mut Effects) {
-        self.discount_own_stall(now);
-        for follower in self.links.extract_if(.., |follower| now - follower.pinged_at >= FOLLOWER_TIMEOUT) {
+    pub fn run_due_work(&mut self, now: Instant, margin: Duration, replica: &Replica, effects: &mut Effects) {
+        self.margin = margin;
+        for follower in self.links.extract_if(.., |follower| now - follower.pinged_at >= FOLLOWER_TIMEOUT + margin) {
             effects.push(Output::Disconnect(follower.link));
         }
         let checkpoint_position = replica.state.get_checkpoint().cursor.head.position;

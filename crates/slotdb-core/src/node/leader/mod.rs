@@ -20,10 +20,11 @@ use self::queue::{MAX_STEP_SUBMISSIONS, WorkQueue};
 use self::store_watch::StoreWatch;
 use super::clock::LogClock;
 use super::effects::{Effects, Operation};
-use super::follower::{MAX_LEADER_STALL, MAX_STORE_SILENCE, SLOW_LEADER_STALL, TakeoverPlan};
+use super::follower::{COMMIT_ALLOWANCE, MAX_LEADER_STALL, MAX_STORE_SILENCE, SLOW_LEADER_STALL, TakeoverPlan};
 use super::ingress::LeaderHealth;
 use super::lease::{Lease, RENEWAL_INTERVAL};
 use super::replica::Replica;
+use super::timeouts::Timeouts;
 use super::{NodeConfig, PeerLink};
 use crate::ids::{EpochId, SlotNumber};
 use crate::log::{LogError, LogWriter, Takeover, TakeoverEvent, TakeoverTag, WriterEvent, WriterTag};
@@ -56,6 +57,7 @@ pub(super) struct LeaderContext<'a> {
     pub now: Now,
     pub replica: &'a mut Replica,
     pub clock: &'a mut LogClock,
+    pub timeouts: &'a mut Timeouts,
     pub effects: &'a mut Effects,
 }
 
@@ -81,6 +83,7 @@ pub(super) struct Leader {
     is_compressing: bool,
     /// `Instant::NEVER` while a renewal is in flight.
     renew_lease_at: Instant,
+    committed_at: Instant,
 }
 
 impl Leader {
@@ -104,6 +107,7 @@ impl Leader {
             slot_started_at: now,
             is_compressing: false,
             renew_lease_at: now + RENEWAL_INTERVAL,
+            committed_at: Instant(0),
         }
     }
 
@@ -189,12 +193,26 @@ impl Leader {
         }
     }
 
-    /// Returns the address of a probable successor if this node should step down. A leader that is
-    /// cut off from the store sees no fence, but its standby leaves when it takes over.
-    pub fn handle_closed(&mut self, now: Instant, link: PeerLink) -> Option<String> {
+    /// Returns the address of the follower on `link`, which is taking over, if this node should step down.
+    /// A leader that is cut off from the store sees no fence.
+    pub fn handle_takeover_notice(&self, now: Instant, link: PeerLink) -> Option<String> {
         let is_stalled =
-            self.get_store_wait(now) >= MAX_LEADER_STALL || self.store_watch.get_silence(now) >= MAX_STORE_SILENCE * 2;
-        self.followers.handle_closed(now, link).filter(|_| is_stalled)
+            self.get_store_wait(now) >= MAX_LEADER_STALL || self.store_watch.get_silence(now) >= MAX_STORE_SILENCE;
+        self.followers.get_address(link).filter(|_| is_stalled).map(str::to_owned)
+    }
+
+    /// The same if that notice was lost, or the successor is of a release that sends none.
+    pub fn find_unannounced_successor(&self, now: Instant, margin: Duration) -> Option<String> {
+        let address = self.followers.get_abandoning_standby()?;
+        (self.get_store_wait(now) >= MAX_LEADER_STALL + margin).then(|| address.to_owned())
+    }
+
+    pub fn handle_closed(&mut self, now: Instant, link: PeerLink) {
+        self.followers.handle_closed(now, link);
+    }
+
+    pub fn discount_own_stall(&mut self, stall: Duration) {
+        self.followers.discount_own_stall(stall);
     }
 
     pub fn handle_loaded(&mut self, now: Instant, work: Option<Work>, loaded: Option<LoadedRecords>) {
@@ -231,7 +249,12 @@ impl Leader {
         if matches!(tag, LeaderTag::Takeover(_) | LeaderTag::Writer(_))
             && matches!(response, StoreResponse::Done | StoreResponse::Found(_))
         {
-            self.takeover_progress_at = now;
+            let wait = now - std::mem::replace(&mut self.takeover_progress_at, now);
+            if let Phase::Fencing { takeover, .. } = &mut self.phase
+                && wait >= MAX_LEADER_STALL + context.timeouts.get_margin()
+            {
+                takeover.cancel_backoff();
+            }
         }
         match (tag, &mut self.phase) {
             (LeaderTag::Takeover(tag), Phase::Fencing { takeover, .. }) => {
@@ -247,8 +270,9 @@ impl Leader {
                 if writer.is_active() && !was_active {
                     tracing::info!(claim_slot = %writer.get_epoch_id().claim_slot, takeover = ?(now - self.started_at), "leading");
                     context.effects.counters.epoch_count += 1;
+                    context.timeouts.record_active_leader();
                 }
-                self.apply_committed(now, context.replica, context.effects);
+                self.apply_committed(context);
                 return Ok(event);
             }
             (LeaderTag::Fold(tag), _) => {
@@ -277,7 +301,7 @@ impl Leader {
 
     /// Writes the claim, with everything that queued up during the takeover as its first batch.
     fn start_epoch(&mut self, claim_slot: SlotNumber, context: LeaderContext<'_>) -> Result<(), LogError> {
-        let LeaderContext { now, replica, clock, effects } = context;
+        let LeaderContext { now, replica, clock, effects, .. } = context;
         replica.apply_from_tail()?;
         let start = replica.get_cursor().head;
         self.log_time = clock.get_time(now).max(start.time);
@@ -298,7 +322,8 @@ impl Leader {
         Ok(())
     }
 
-    fn apply_committed(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
+    fn apply_committed(&mut self, context: LeaderContext<'_>) {
+        let LeaderContext { now: Now { instant: now, .. }, replica, timeouts, effects, .. } = context;
         let Phase::Writing { writer, sequencer } = &mut self.phase else { return };
         let position = replica.state.get_position();
         while let Some(sealed) = writer.poll_committed() {
@@ -314,15 +339,18 @@ impl Leader {
             replica.mark_current(complete_at);
         }
         if replica.state.get_position() > position {
-            self.followers.stream_batches(replica, self.get_progress(now), effects);
+            let progress = self.get_progress(now);
+            self.committed_at = now;
+            timeouts.record_delay(now, progress.stall.saturating_sub(COMMIT_ALLOWANCE));
+            self.followers.stream_batches(replica, progress, effects);
         }
     }
 
     /// Returns the barriers for this node's own reads.
     pub fn run_due_work(&mut self, context: LeaderContext<'_>) -> Vec<(Barrier, BarrierKeys)> {
-        let LeaderContext { now: clocks, replica, clock, effects } = context;
+        let LeaderContext { now: clocks, replica, clock, timeouts, effects } = context;
         let now = clocks.instant;
-        self.followers.run_due_work(now, replica, effects);
+        self.followers.run_due_work(now, timeouts.get_margin(), replica, effects);
         self.renew_lease(now, replica.get_cursor().resume_slot, effects);
         self.log_time = self.log_time.max(clock.get_time(clocks));
         self.write_slot(now, replica, effects);
@@ -396,7 +424,9 @@ impl Leader {
 
     /// The first renewal waits a full interval, since the previous holder may just have written.
     fn renew_lease(&mut self, now: Instant, resume_slot: SlotNumber, effects: &mut Effects) {
-        if now >= self.renew_lease_at && self.get_health(now) == LeaderHealth::Responsive {
+        if now >= self.renew_lease_at
+            && (now - self.committed_at < SLOW_LEADER_STALL || self.get_health(now) == LeaderHealth::Responsive)
+        {
             self.renew_lease_at = Instant::NEVER;
             let has_followers = self.followers.get_count() > 0;
             let lease = Lease {

@@ -1,0 +1,134 @@
+//! A follower's reads of the lease, and its attempt to win it.
+
+use std::time::Duration;
+
+use crate::ids::NodeId;
+use crate::node::clock::LogClock;
+use crate::node::effects::{Effects, Operation};
+use crate::node::lease::Lease;
+use crate::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
+use crate::time::Instant;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// An unanswered request delays the next read by at most this long.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy)]
+pub(in crate::node) enum LeaseTag {
+    Read,
+    Acquire,
+}
+
+enum ObservedLease {
+    Absent,
+    Present { lease: Option<Lease>, version: ObjectVersion },
+}
+
+pub(super) struct LeaseWatch {
+    node_id: NodeId,
+    observed: Option<ObservedLease>,
+    /// No earlier than the write of the observed lease.
+    pub changed_at: Instant,
+    /// How many different leases this node has read.
+    pub version_count: u64,
+    /// The latest request, and when it was sent, until it is answered.
+    request: Option<(LeaseTag, Instant)>,
+    /// The start of the first request after the store's latest answer.
+    unanswered_since: Option<Instant>,
+    pub next_read_at: Instant,
+    pub is_won: bool,
+    /// The last attempt to write the lease may have landed, although no answer has said so.
+    is_acquisition_unknown: bool,
+}
+
+impl LeaseWatch {
+    pub fn new(now: Instant, node_id: NodeId) -> Self {
+        Self {
+            node_id,
+            observed: None,
+            changed_at: now,
+            version_count: 0,
+            request: None,
+            unanswered_since: None,
+            next_read_at: now,
+            is_won: false,
+            is_acquisition_unknown: false,
+        }
+    }
+
+    pub fn get_lease(&self) -> Option<&Lease> {
+        match &self.observed {
+            Some(ObservedLease::Present { lease, .. }) => lease.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// The condition that replaces the observed lease. `None` until it has been read.
+    pub fn get_condition(&self) -> Option<PutCondition> {
+        Some(match self.observed.as_ref()? {
+            ObservedLease::Absent => PutCondition::CreateOnly,
+            ObservedLease::Present { version, .. } => PutCondition::IfMatch(version.clone()),
+        })
+    }
+
+    pub fn is_acquiring(&self) -> bool {
+        self.is_won || matches!(self.request, Some((LeaseTag::Acquire, _)))
+    }
+
+    pub fn forget_lease(&mut self) {
+        (self.observed, self.unanswered_since) = (None, None);
+    }
+
+    /// A lease won while a leader turned out to be reachable is not used.
+    pub fn abandon_lease(&mut self) {
+        (self.is_won, self.is_acquisition_unknown) = (false, false);
+    }
+
+    /// Starts `acquisition` if there is one, and otherwise polls.
+    pub fn run_due_work(&mut self, now: Instant, acquisition: Option<StoreRequest>, effects: &mut Effects) {
+        if self.request.is_some_and(|(_, sent_at)| !effects.is_due(now, sent_at + HEDGE_DELAY)) {
+            return;
+        }
+        let (tag, request) = if let Some(request) = acquisition {
+            (self.observed, self.is_acquisition_unknown, self.next_read_at) = (None, true, now);
+            (LeaseTag::Acquire, request)
+        } else if effects.is_due(now, self.next_read_at) {
+            self.next_read_at = now + POLL_INTERVAL;
+            (LeaseTag::Read, StoreRequest::Get(ObjectName::Lease))
+        } else {
+            return;
+        };
+        self.request = Some((tag, now));
+        self.unanswered_since.get_or_insert(now);
+        effects.start_store_request(Operation::Lease(tag), request);
+    }
+
+    /// Returns the time without any answer of the store that the response has ended.
+    pub fn handle_response(
+        &mut self,
+        now: Instant,
+        tag: LeaseTag,
+        response: StoreResponse,
+        clock: &LogClock,
+    ) -> Duration {
+        self.request = None;
+        let silence = now - self.unanswered_since.take_if(|_| response != StoreResponse::Failed).unwrap_or(now);
+        match (tag, response) {
+            (LeaseTag::Acquire, StoreResponse::Done) => self.is_won |= self.is_acquisition_unknown,
+            (LeaseTag::Read, StoreResponse::NotFound) => self.observed = Some(ObservedLease::Absent),
+            (LeaseTag::Read, StoreResponse::Found(object)) => {
+                let lease = Lease::decode(&object.bytes);
+                // Otherwise a node whose replies are lost could renew the lease forever without using it.
+                self.is_won |= self.is_acquisition_unknown
+                    && lease.as_ref().is_some_and(|lease| lease.node_id == self.node_id && !lease.has_followers);
+                if self.get_lease() != lease.as_ref() || self.observed.is_none() {
+                    self.changed_at = now - clock.get_object_age(now, object.modified_at);
+                    self.version_count += 1;
+                }
+                self.observed = Some(ObservedLease::Present { lease, version: object.version });
+            }
+            _ => {}
+        }
+        silence
+    }
+}

@@ -1,0 +1,72 @@
+//! What a follower knows of the leader that it follows, and how it judges that leader's heartbeats.
+
+use std::time::Duration;
+
+use crate::ids::Position;
+use crate::node::PeerLink;
+use crate::node::timeouts::Timeouts;
+use crate::time::Instant;
+use crate::wire::{ClusterView, Heartbeat};
+
+/// A leader that has waited this long for the store counts as silent.
+pub(in crate::node) const MAX_LEADER_STALL: Duration = Duration::from_secs(1);
+/// A leader that has waited this long for the store no longer keeps this node's reads current.
+pub(in crate::node) const SLOW_LEADER_STALL: Duration = Duration::from_millis(500);
+/// A leader to which the store has not answered at all for this long counts as silent too. Its standby
+/// then takes over only if its own reads succeed first, so a slow store deposes nobody.
+pub(in crate::node) const MAX_STORE_SILENCE: Duration = Duration::from_millis(80);
+/// A commit on a healthy store takes this much longer than an ordinary delay.
+pub(in crate::node) const COMMIT_ALLOWANCE: Duration = Duration::from_millis(50);
+
+/// The leader's access to the store. A heartbeat that reports anything but `Working` is ignored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum StoreAccess {
+    Working,
+    Silent,
+    /// The leader's slots commit nothing even if they land.
+    Stalled,
+}
+
+impl StoreAccess {
+    pub fn from_heartbeat(heartbeat: &Heartbeat, view: &ClusterView, timeouts: &Timeouts) -> Self {
+        // Another candidate would have to repeat the whole takeover on the same slow store.
+        let stall_factor = if heartbeat.cursor.is_none() { timeouts.get_candidate_factor() } else { 1 };
+        match timeouts.get_margin() {
+            margin if heartbeat.stall >= MAX_LEADER_STALL * stall_factor + margin => Self::Stalled,
+            margin if view.store_silence >= MAX_STORE_SILENCE + margin => Self::Silent,
+            _ => Self::Working,
+        }
+    }
+}
+
+pub(super) struct Session {
+    pub link: PeerLink,
+    /// The latest heartbeat that was not ignored.
+    pub heartbeat: Heartbeat,
+    pub received_at: Instant,
+    /// According to the latest heartbeat.
+    pub store_access: StoreAccess,
+    /// The leader has been given time to recover from an outage that this node had too.
+    pub has_shared_outage: bool,
+}
+
+impl Session {
+    pub fn new(now: Instant, link: PeerLink, heartbeat: Heartbeat) -> Self {
+        Self { link, heartbeat, received_at: now, store_access: StoreAccess::Working, has_shared_outage: false }
+    }
+}
+
+/// Tells a leader that commits late from one that commits nothing.
+#[derive(Default)]
+pub(super) struct CommitWatch {
+    reported_position: Position,
+}
+
+impl CommitWatch {
+    pub fn record_heartbeat(&mut self, now: Instant, heartbeat: &Heartbeat, timeouts: &mut Timeouts) {
+        if let Some(cursor) = heartbeat.cursor.filter(|cursor| cursor.head.position > self.reported_position) {
+            self.reported_position = cursor.head.position;
+            timeouts.record_delay(now, heartbeat.stall.saturating_sub(COMMIT_ALLOWANCE));
+        }
+    }
+}
