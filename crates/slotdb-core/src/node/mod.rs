@@ -268,9 +268,13 @@ impl Node {
             (Operation::Resolve(tag), _) => {
                 self.ingress.resolver.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }
-            (Operation::Lease(tag), Role::Follower(follower)) => {
-                follower.handle_lease_response(instant, (tag, response), &self.clock, &mut self.replica)
-            }
+            (Operation::Lease(tag), Role::Follower(follower)) => follower.handle_lease_response(
+                instant,
+                (tag, response),
+                &self.clock,
+                &mut self.timeouts,
+                &mut self.replica,
+            ),
             (Operation::Lead(tag), Role::Leader(leader)) => {
                 let context = LeaderContext {
                     now,
@@ -309,7 +313,12 @@ impl Node {
     fn run_due_work(&mut self, now: Now) -> Result<(), LogError> {
         let instant = now.instant;
         self.discount_own_stall(instant);
-        self.timeouts.update_margin(instant);
+        let has_active_leader = match &self.role {
+            Role::Leader(leader) => leader.is_active(),
+            Role::Follower(follower) => follower.has_active_leader(instant),
+            Role::Stopped => false,
+        };
+        self.timeouts.update_margin(instant, has_active_leader);
         self.replica.apply_from_tail()?;
         self.answer_committed();
         self.handle_reader_events(instant);

@@ -15,6 +15,11 @@ const ORDINARY_DELAY: Duration = Duration::from_millis(75);
 const EPISODE_DURATION: Duration = Duration::from_millis(300);
 const MAX_EPISODE_COUNT: usize = 32;
 const HALF_LIFE: Duration = Duration::from_secs(2);
+/// Time without an active leader says little about the cluster's speed, so episodes age this many times slower in it.
+const LEADERLESS_AGE_DIVISOR: u32 = 4;
+/// An episode counts for at most this, plus twice the worst earlier one. Lasting slowness soon
+/// passes that limit, while a few pauses or outages do not.
+const FIRST_EXCESS: Duration = Duration::from_millis(200);
 const MAX_EXCESS: Duration = Duration::from_millis(1500);
 const MARGIN_FACTOR: u32 = 3;
 const MAX_MARGIN: Duration = Duration::from_secs(3);
@@ -28,6 +33,15 @@ struct Episode {
     started_at: Instant,
     /// Its longest delay, less `ORDINARY_DELAY`.
     excess: Duration,
+    max_excess: Duration,
+    age: Duration,
+}
+
+impl Episode {
+    fn get_decayed_excess(&self) -> Duration {
+        let halving_count = self.age.as_millis() / HALF_LIFE.as_millis();
+        Duration::from_millis(self.excess.min(self.max_excess).as_millis() as u64 >> halving_count.min(63))
+    }
 }
 
 #[derive(Default)]
@@ -35,6 +49,7 @@ pub(super) struct Timeouts {
     /// Newest first.
     episodes: VecDeque<Episode>,
     margin: Duration,
+    updated_at: Instant,
     /// When this node's leader changed, newest first.
     changes: VecDeque<Instant>,
     /// The changes since a leader was last known to be active.
@@ -42,28 +57,37 @@ pub(super) struct Timeouts {
 }
 
 impl Timeouts {
-    /// `delay` has just ended without a failure: a silence of the leader, a commit, or a stall of this node.
+    /// `delay` has just ended without a failure: a silence of the leader, a commit, a read of the lease,
+    /// or a stall of this node.
     pub fn record_delay(&mut self, now: Instant, delay: Duration) {
-        let excess = delay.saturating_sub(ORDINARY_DELAY).min(MAX_EXCESS);
+        let excess = delay.saturating_sub(ORDINARY_DELAY);
         if excess.is_zero() {
             return;
         }
         match self.episodes.front_mut().filter(|episode| now - episode.started_at < EPISODE_DURATION) {
             Some(episode) => episode.excess = episode.excess.max(excess),
-            None => self.episodes.push_front(Episode { started_at: now, excess }),
+            None => {
+                let worst = self.episodes.iter().map(Episode::get_decayed_excess).max().unwrap_or_default();
+                let max_excess = (FIRST_EXCESS + worst * 2).min(MAX_EXCESS);
+                self.episodes.push_front(Episode { started_at: now, excess, max_excess, age: Duration::ZERO });
+            }
         }
         self.episodes.truncate(MAX_EPISODE_COUNT);
     }
 
     /// Uses the second worst episode, so that a single pause or outage does not delay the next failover.
-    pub fn update_margin(&mut self, now: Instant) {
-        let get_decayed_excess = |episode: &Episode| {
-            let halving_count = (now - episode.started_at).as_millis() / HALF_LIFE.as_millis();
-            Duration::from_millis(episode.excess.as_millis() as u64 >> halving_count.min(63))
-        };
-        while self.episodes.pop_back_if(|episode| get_decayed_excess(episode).is_zero()).is_some() {}
+    pub fn update_margin(&mut self, now: Instant, has_active_leader: bool) {
+        let updated_at = std::mem::replace(&mut self.updated_at, now);
+        for episode in &mut self.episodes {
+            let elapsed = now - updated_at.max(episode.started_at);
+            episode.age += if has_active_leader { elapsed } else { elapsed / LEADERLESS_AGE_DIVISOR };
+        }
+        if has_active_leader {
+            self.candidate_count = 0;
+        }
+        while self.episodes.pop_back_if(|episode| episode.get_decayed_excess().is_zero()).is_some() {}
         let (mut worst, mut second_worst) = (Duration::ZERO, Duration::ZERO);
-        for excess in self.episodes.iter().map(get_decayed_excess) {
+        for excess in self.episodes.iter().map(Episode::get_decayed_excess) {
             (worst, second_worst) = (worst.max(excess), second_worst.max(worst.min(excess)));
         }
         self.margin = (second_worst * MARGIN_FACTOR).min(MAX_MARGIN);
@@ -78,10 +102,6 @@ impl Timeouts {
         self.changes.push_front(now);
         self.changes.truncate(ORDINARY_CHANGE_COUNT + MAX_DOUBLINGS);
         self.candidate_count = self.candidate_count.saturating_add(1);
-    }
-
-    pub fn record_active_leader(&mut self) {
-        self.candidate_count = 0;
     }
 
     /// By how much to stretch the tolerated silence of a leader after frequent changes.
@@ -105,7 +125,7 @@ mod tests {
         for &(end_ms, delay_ms) in delays_ms {
             timeouts.record_delay(Instant(end_ms * 1000), Duration::from_millis(delay_ms));
         }
-        timeouts.update_margin(Instant(time_ms * 1000));
+        timeouts.update_margin(Instant(time_ms * 1000), true);
         timeouts.get_margin().as_millis()
     }
 
@@ -119,7 +139,8 @@ mod tests {
     fn repeated_delays_add_a_bounded_margin_that_decays() {
         let delays_ms = [(0, 275), (400, 1000), (800, 100)];
         assert_eq!([800, 2000, 4000, 30_000].map(|time_ms| get_margin_ms(&delays_ms, time_ms)), [600, 300, 150, 0]);
-        assert_eq!(get_margin_ms(&[(0, 60_000), (400, 60_000)], 400), MAX_MARGIN.as_millis());
+        let long_delays_ms = [0, 400, 800, 1200].map(|end_ms| (end_ms, 60_000));
+        assert_eq!([2, 3, 4].map(|count| get_margin_ms(&long_delays_ms[..count], 1200)), [600, 1800, 3000]);
     }
 
     #[test]
@@ -131,7 +152,7 @@ mod tests {
             (timeouts.get_silence_factor(now), timeouts.get_candidate_factor())
         });
         assert_eq!(factors, [(1, 1), (1, 2), (2, 4), (4, 4), (4, 4)]);
-        timeouts.record_active_leader();
+        timeouts.update_margin(Instant(0) + Duration::from_secs(6), true);
         assert_eq!(timeouts.get_candidate_factor(), 1);
         assert_eq!(timeouts.get_silence_factor(Instant(0) + Duration::from_secs(30)), 1);
     }

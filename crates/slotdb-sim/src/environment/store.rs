@@ -1,6 +1,7 @@
 //! The simulated object store's timing and failures.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::{Bucket, BucketChange, Command, CommandResult, Event, EventQueue, Random, get_true_timestamp};
 
@@ -43,6 +44,8 @@ pub struct Store {
     pub reply_losing_nodes: BTreeSet<usize>,
     /// The nodes whose PUTs time out without effect, while their other commands work.
     pub put_losing_nodes: BTreeSet<usize>,
+    /// The time that each command of a node waits on its saturated network link.
+    pub link_delays: BTreeMap<usize, Duration>,
     /// The longest normal PUT. The shortest takes 3/8 of it, and a GET takes 3/8 of a PUT.
     pub put_latency_ms: u64,
     pub is_listing_ordered: bool,
@@ -57,7 +60,8 @@ impl Store {
         random: &mut Random,
     ) {
         let failure = Event::CompleteCommand { call_id, result: CommandResult::Failed };
-        let delay = self.draw_one_way_latency(&command, random);
+        let link_delay = self.link_delays.get(&call_id.node_index).copied().unwrap_or_default();
+        let delay = link_delay + self.draw_one_way_latency(&command, random);
         if self.disconnected_nodes.contains(&call_id.node_index) {
             let is_timeout = random.draw_bool(0.5);
             queue.schedule_after(if is_timeout { random.draw_duration(200..=2000) } else { delay }, failure);
@@ -100,7 +104,7 @@ impl Store {
         changes
     }
 
-    fn draw_one_way_latency(&self, command: &Command, random: &mut Random) -> std::time::Duration {
+    fn draw_one_way_latency(&self, command: &Command, random: &mut Random) -> Duration {
         if random.draw_bool(self.faults.slow_probability / 2.0) {
             return random.draw_duration(0..=1000);
         }

@@ -45,6 +45,8 @@ pub enum NodeFault {
     LosePutReplies,
     /// PUTs time out without effect, while reads work.
     LosePuts,
+    /// Each command starts this much later, as behind a saturated network link.
+    DelayStore(Duration),
     SetWallClockOffset {
         offset_ms: i64,
     },
@@ -217,6 +219,7 @@ impl Simulation {
                 store.disconnected_nodes.clear();
                 store.reply_losing_nodes.clear();
                 store.put_losing_nodes.clear();
+                store.link_delays.clear();
             }
         }
     }
@@ -251,6 +254,7 @@ impl Simulation {
             NodeFault::DisconnectStore => _ = context.environment.store.disconnected_nodes.insert(node_index),
             NodeFault::LosePutReplies => _ = context.environment.store.reply_losing_nodes.insert(node_index),
             NodeFault::LosePuts => _ = context.environment.store.put_losing_nodes.insert(node_index),
+            NodeFault::DelayStore(delay) => _ = context.environment.store.link_delays.insert(node_index, delay),
             NodeFault::SetWallClockOffset { offset_ms } => machine.clock.set_wall_offset(offset_ms),
             NodeFault::SetClockRate { rate_ppm } => machine.clock.set_rate(context.environment.get_time(), rate_ppm),
         }

@@ -64,6 +64,7 @@ impl Simulation {
                 disconnected_nodes: Default::default(),
                 reply_losing_nodes: Default::default(),
                 put_losing_nodes: Default::default(),
+                link_delays: Default::default(),
                 put_latency_ms: scenario.put_latency_ms,
                 is_listing_ordered: scenario.is_listing_ordered,
             },

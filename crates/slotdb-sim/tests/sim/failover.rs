@@ -7,14 +7,15 @@ use slotdb_core::wire::NodeRole;
 use slotdb_sim::environment::{Host, StoreFaults};
 use slotdb_sim::process::{ClientSettings, CommandKind, Interruption, Trigger};
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
+use slotdb_sim::stalls::find_longest_stall;
 use slotdb_sim::workload::{Workload, create_order, create_schema};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 const PARTITION: NodeFault =
     NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
 
 /// Each node has a client that inserts orders one after another. Returns the leader's index too.
-fn start_cluster(scenario: Scenario) -> (Simulation, usize) {
+pub fn start_cluster(scenario: Scenario) -> (Simulation, usize) {
     let node_count = scenario.nodes.len();
     let mut simulation = Simulation::new(scenario);
     simulation.run_scripts(0..1, |_| create_schema()).unwrap();
@@ -29,7 +30,7 @@ fn start_cluster(scenario: Scenario) -> (Simulation, usize) {
 }
 
 /// Runs until `node_count` nodes follow a leader other than `old_leader_index`, and returns how long that took.
-fn wait_for_successor(simulation: &mut Simulation, old_leader_index: usize, node_count: usize) -> Duration {
+pub fn wait_for_successor(simulation: &mut Simulation, old_leader_index: usize, node_count: usize) -> Duration {
     let start = simulation.get_time();
     while simulation.list_nodes(NodeRole::Leader).iter().all(|index| *index == old_leader_index)
         || simulation.list_nodes(NodeRole::Follower).len() < node_count
@@ -188,6 +189,72 @@ fn leader_resumes_at_once_after_an_outage_of_all_nodes() {
         assert!(simulation.get_oracle().get_position() > position, "seed {seed}");
         simulation.run_for(3 * SECOND).unwrap();
         assert_eq!(simulation.get_statistics().epoch_count, 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn standby_keeps_its_rank_through_an_outage_in_which_the_leader_fails() {
+    for seed in 0..10 {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::DisconnectStore));
+        simulation.run_for(5 * SECOND).unwrap();
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Pause(60 * SECOND)));
+        simulation.inject_fault(Fault::ReconnectStore);
+        let duration = wait_for_successor(&mut simulation, leader_index, 1);
+        assert!(duration <= SECOND * 3 / 2, "seed {seed} took {duration:?}");
+    }
+}
+
+#[test]
+fn node_without_a_rank_replaces_a_paused_leader_before_the_lease_timeout() {
+    for seed in 0..10 {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 2));
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Pause(60 * SECOND)));
+        let restart = NodeFault::Kill { downtime: Duration::ZERO, closes_sockets: true };
+        simulation.inject_fault(Fault::Node(Target::Node(1 - leader_index), restart));
+        let duration = wait_for_successor(&mut simulation, leader_index, 0);
+        assert!(duration <= 2 * SECOND, "seed {seed} took {duration:?}");
+    }
+}
+
+#[test]
+fn nodes_that_all_restart_do_not_wait_for_their_predecessors_lease() {
+    for (seed, node_count) in (0..10).zip([1, 3].into_iter().cycle()) {
+        let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, node_count));
+        let restart = NodeFault::Kill { downtime: Duration::ZERO, closes_sockets: true };
+        simulation.inject_fault(Fault::Node(Target::AllNodes, restart));
+        simulation.run_for(SECOND * 6 / 5).unwrap();
+        assert_eq!(simulation.list_nodes(NodeRole::Leader).len(), 1, "seed {seed}");
+        simulation.run_for(3 * SECOND).unwrap();
+        assert_eq!(simulation.get_statistics().epoch_count, 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn candidate_without_a_store_is_left_after_a_second_despite_earlier_failovers() {
+    for seed in 0..10 {
+        let (mut simulation, mut leader_index) = start_cluster(Scenario::new_healthy(seed, 7));
+        let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: true };
+        for follower_count in [5, 4, 3] {
+            simulation.inject_fault(Fault::Node(Target::Leaders, kill));
+            wait_for_successor(&mut simulation, leader_index, follower_count);
+            simulation.run_for(SECOND).unwrap();
+            leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+        }
+        simulation.inject_fault(Fault::Node(Target::Leaders, kill));
+        simulation.run_for(Duration::from_millis(20)).unwrap();
+        let candidate_index = simulation.list_nodes(NodeRole::Candidate)[0];
+        simulation.inject_fault(Fault::Node(Target::Node(candidate_index), NodeFault::DisconnectStore));
+        let duration = wait_for_successor(&mut simulation, leader_index, 2);
+        assert!(duration <= 2 * SECOND, "seed {seed} took {duration:?}");
+    }
+}
+
+#[test]
+fn overlapping_faults_stall_a_healthy_node_for_under_three_and_a_half_seconds() {
+    for seed in 10..34 {
+        let stall = find_longest_stall(seed).unwrap();
+        assert!(stall.duration < SECOND * 7 / 2, "{stall:#?}");
     }
 }
 

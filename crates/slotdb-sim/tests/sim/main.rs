@@ -8,3 +8,4 @@ mod model_check;
 mod planted_bugs;
 mod scenarios;
 mod seeds;
+mod slow_nodes;

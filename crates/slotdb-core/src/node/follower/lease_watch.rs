@@ -15,7 +15,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub(in crate::node) enum LeaseTag {
-    Read,
+    Read { sent_at: Instant },
     Acquire,
 }
 
@@ -94,7 +94,7 @@ impl LeaseWatch {
             (LeaseTag::Acquire, request)
         } else if effects.is_due(now, self.next_read_at) {
             self.next_read_at = now + POLL_INTERVAL;
-            (LeaseTag::Read, StoreRequest::Get(ObjectName::Lease))
+            (LeaseTag::Read { sent_at: now }, StoreRequest::Get(ObjectName::Lease))
         } else {
             return;
         };
@@ -115,8 +115,8 @@ impl LeaseWatch {
         let silence = now - self.unanswered_since.take_if(|_| response != StoreResponse::Failed).unwrap_or(now);
         match (tag, response) {
             (LeaseTag::Acquire, StoreResponse::Done) => self.is_won |= self.is_acquisition_unknown,
-            (LeaseTag::Read, StoreResponse::NotFound) => self.observed = Some(ObservedLease::Absent),
-            (LeaseTag::Read, StoreResponse::Found(object)) => {
+            (LeaseTag::Read { .. }, StoreResponse::NotFound) => self.observed = Some(ObservedLease::Absent),
+            (LeaseTag::Read { .. }, StoreResponse::Found(object)) => {
                 let lease = Lease::decode(&object.bytes);
                 // Otherwise a node whose replies are lost could renew the lease forever without using it.
                 self.is_won |= self.is_acquisition_unknown

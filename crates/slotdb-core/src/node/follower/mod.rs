@@ -122,6 +122,10 @@ impl Follower {
             .map(|succession| succession.leader_address.as_str())
     }
 
+    pub fn has_active_leader(&self, now: Instant) -> bool {
+        self.get_live_session(now).is_some_and(|session| session.heartbeat.cursor.is_some())
+    }
+
     pub fn get_leader_health(&self, now: Instant) -> LeaderHealth {
         match self.get_live_session(now) {
             Some(Session { heartbeat, store_access: StoreAccess::Working, .. })
@@ -263,7 +267,6 @@ impl Follower {
         }
         if self.is_following(link) {
             self.record_silence(now, timeouts);
-            heartbeat.cursor.inspect(|_| timeouts.record_active_leader());
         }
         let leader_address = self.links.get_address(link)?.to_owned();
         self.handle_heartbeat(Session::new(now, link, heartbeat), view, leader_address, replica, effects)
@@ -329,10 +332,15 @@ impl Follower {
         now: Instant,
         (tag, response): (LeaseTag, StoreResponse),
         clock: &LogClock,
+        timeouts: &mut Timeouts,
         replica: &mut Replica,
     ) {
+        if let (LeaseTag::Read { sent_at }, StoreResponse::Found(_)) = (tag, &response) {
+            timeouts.record_delay(now, now - sent_at);
+        }
+        let store_silence = self.election.handle_lease_response(now, tag, response, clock);
         // The reads of a round that began during an outage may otherwise wait for their timeout.
-        if self.election.handle_lease_response(now, tag, response, clock) >= MAX_LEADER_STALL + self.margin {
+        if store_silence >= MAX_LEADER_STALL + self.margin {
             replica.reader.cancel_backoff();
         }
     }

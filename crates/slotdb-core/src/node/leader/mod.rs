@@ -270,7 +270,6 @@ impl Leader {
                 if writer.is_active() && !was_active {
                     tracing::info!(claim_slot = %writer.get_epoch_id().claim_slot, takeover = ?(now - self.started_at), "leading");
                     context.effects.counters.epoch_count += 1;
-                    context.timeouts.record_active_leader();
                 }
                 self.apply_committed(context);
                 return Ok(event);
