@@ -5,6 +5,7 @@ mod http;
 mod process;
 mod security;
 mod serve;
+mod signals;
 mod tuning;
 
 pub use dev::{DevArgs, run_dev};

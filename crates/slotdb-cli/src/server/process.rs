@@ -1,4 +1,4 @@
-//! What a server process sets up around its nodes: runtimes and signals.
+//! What a server process sets up around its nodes: runtimes, and the order of a shutdown.
 
 use std::future::Future;
 use std::num::NonZeroUsize;
@@ -8,7 +8,8 @@ use futures::future::{join_all, select_all, try_join_all};
 use slotdb_http::HttpServer;
 use slotdb_node::{NodeHandle, Runtimes};
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use super::signals::StopSignals;
 
 /// More client threads than this only add wake-ups, because one thread sequences all requests.
 const MAX_DEFAULT_THREADS: usize = 6;
@@ -39,11 +40,14 @@ pub fn run_nodes<F: Future<Output = anyhow::Result<(Vec<NodeHandle>, Vec<HttpSer
         let mut signals = StopSignals::register().context("cannot register signal handlers")?;
         let (nodes, http_servers) = tokio::select! {
             nodes = start_nodes(runtimes) => nodes?,
-            () = signals.receive() => return Ok(()),
+            signal = signals.receive() => {
+                tracing::warn!(signal, "stopping before the node has started");
+                return Ok(());
+            }
         };
         tokio::select! {
             (result, ..) = select_all(nodes.iter().map(|node| Box::pin(node.wait_stopped()))) => return Ok(result?),
-            () = signals.receive() => tracing::info!("shutting down"),
+            signal = signals.receive() => tracing::warn!(signal, "shutting down"),
         }
         let stop_nodes = async {
             join_all(http_servers.iter().map(HttpServer::shutdown)).await;
@@ -51,7 +55,7 @@ pub fn run_nodes<F: Future<Output = anyhow::Result<(Vec<NodeHandle>, Vec<HttpSer
         };
         tokio::select! {
             result = stop_nodes => drop(result?),
-            () = signals.receive() => tracing::warn!("stopping without a handover"),
+            signal = signals.receive() => tracing::warn!(signal, "stopping without a handover"),
         }
         Ok(())
     });
@@ -67,22 +71,4 @@ fn create_runtime(name: &str, thread_count: usize, start_thread: fn()) -> anyhow
         .enable_all()
         .build();
     runtime.with_context(|| format!("cannot start the {name} threads"))
-}
-
-struct StopSignals {
-    interrupt: Signal,
-    terminate: Signal,
-}
-
-impl StopSignals {
-    fn register() -> std::io::Result<Self> {
-        Ok(Self { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? })
-    }
-
-    async fn receive(&mut self) {
-        tokio::select! {
-            _ = self.interrupt.recv() => {}
-            _ = self.terminate.recv() => {}
-        }
-    }
 }

@@ -85,8 +85,12 @@ impl Server {
         Output::collect(&mut self.create_client_command(arguments), b"")
     }
 
-    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+    pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+        self.send_signal(signal);
         self.child.wait().unwrap()
     }
 

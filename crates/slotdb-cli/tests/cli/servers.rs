@@ -41,6 +41,23 @@ fn serve_reads_its_environment_logs_json_and_stops_on_sigterm() {
 }
 
 #[test]
+fn serve_survives_a_hangup_and_logs_each_signal() {
+    let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
+    let mut command = create_command(&["serve", "--bucket", "s3://test/db", "--listen", "127.0.0.1:0"]);
+    let mut server = Server::start(command.args(["--endpoint", &emulator.get_endpoint()]));
+    // The kernel sends the second and third to a stopped process whose process group becomes orphaned.
+    for signal in [Signal::STOP, Signal::HUP, Signal::CONT, Signal::USR1, Signal::USR2, Signal::XFSZ] {
+        server.send_signal(signal);
+    }
+    server.run_client(&["create-table", "rows"]).expect_exit_code(0);
+    assert!(server.stop(Signal::TERM).success());
+    let log = server.read_log();
+    for name in ["SIGHUP", "SIGUSR1", "SIGUSR2", "SIGXFSZ", "SIGTERM"] {
+        assert!(log.contains(name), "{name} is not in {log}");
+    }
+}
+
+#[test]
 fn serve_refuses_unsafe_or_invalid_settings() {
     let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
     emulator.add_fault(Fault::new(FaultKind::IgnoreCreateOnly)).unwrap();
