@@ -21,6 +21,7 @@ mod pending;
 mod responses;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod unfolded;
 
 use std::collections::VecDeque;
@@ -34,6 +35,7 @@ pub use io::{
 };
 use link::Link;
 use pending::{Body, PendingRequest, PendingRequests, PendingWrite, Phase};
+use throttle::Throttle;
 use unfolded::UnfoldedInserts;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -59,8 +61,7 @@ pub struct Client {
     next_intent_id: IntentId,
     next_request_id: RequestId,
     last_position: Position,
-    /// A node has refused a retry. New writes are refused until then, so that retries go first.
-    overloaded_until: Instant,
+    throttle: Throttle,
     outputs: VecDeque<ClientOutput>,
 }
 
@@ -76,7 +77,7 @@ impl Client {
             next_intent_id: derive_first_intent_id(config.seed),
             next_request_id: RequestId(0),
             last_position: Position(0),
-            overloaded_until: Instant(0),
+            throttle: Throttle::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -95,7 +96,7 @@ impl Client {
         {
             return Err(RefusalReason::QueueFull.into());
         }
-        if is_new_intent && now < self.overloaded_until {
+        if is_new_intent && !self.throttle.is_write_allowed(now, self.pending.get_waiting_count()) {
             return Err(RefusalReason::Overloaded.into());
         }
         let unsettled_count = match &body {

@@ -25,6 +25,7 @@ impl Client {
             ClientResponse::Stored { intent_id } => self.for_each_request(intent_id, Self::handle_stored),
             ClientResponse::Decided { intent_id, verdict } => {
                 self.advance_last_position(verdict.position);
+                self.throttle.record_verdict();
                 self.for_each_request(intent_id, |client, request_id| client.handle_decided(request_id, &verdict));
                 self.complete_fold_waiters();
             }
@@ -84,6 +85,7 @@ impl Client {
         request.refusal_count += 1;
         request.last_refusal = Some(error.clone().into());
         let (refusal_count, is_stored) = (request.refusal_count, request.is_stored());
+        let is_write = matches!(request.body, Body::Write(_));
         let is_ambiguous = matches!(&request.body, Body::Write(write) if write.is_ambiguous);
         self.pending.set_phase(request_id, Phase::Delayed(now + RETRY_DELAY));
         match error {
@@ -101,7 +103,11 @@ impl Client {
                 let doubling_count = (refusal_count - 1).min(MAX_RETRY_DOUBLINGS);
                 let retry_time = now + RETRY_DELAY * (1 << doubling_count);
                 self.pending.set_phase(request_id, Phase::Delayed(retry_time));
-                self.overloaded_until = self.overloaded_until.max(now + RETRY_DELAY);
+                self.throttle.record_refused_retry(now + RETRY_DELAY);
+            }
+            RequestError::Refused(Refusal::Overloaded) if is_write => {
+                self.fail_request(request_id, error.clone().into());
+                self.throttle.record_refusal(now, self.pending.get_waiting_count());
             }
             _ if is_stored => {}
             _ => self.fail_request(request_id, error.clone().into()),

@@ -32,3 +32,8 @@ impl Backoff {
         self.due_at = now + delay.min(MAX_DELAY);
     }
 }
+
+/// A generous time to upload `byte_count` bytes, at 20 MB/s, so that a large object is not hedged in mid-transfer.
+pub(crate) fn get_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_micros(byte_count as u64 / 20)
+}

@@ -15,7 +15,7 @@ mod tail;
 mod takeover;
 mod writer;
 
-pub(crate) use backoff::Backoff;
+pub(crate) use backoff::{Backoff, get_transfer_time};
 pub use batch::{Batch, BatchHeader, CompressedEntries, EncodedBatch, Entries, RunningHash, SealedBatch};
 pub use cursor::{Floor, LogCursor, LogHead};
 pub use entry::{Effect, Entry, Origin, StateKey, StoredValue};

@@ -15,7 +15,7 @@ use super::policy::Pacer;
 use super::tail::parse_floor;
 use super::{
     Backoff, CompressedEntries, EncodedBatch, Entries, EpochHeader, LogCursor, LogError, LogHead, SealedBatch, Slot,
-    SlotPolicy,
+    SlotPolicy, get_transfer_time,
 };
 use crate::ids::{EpochId, Position, SlotNumber};
 use crate::planted_bugs::{PlantedBug, is_planted};
@@ -267,6 +267,11 @@ impl LogWriter {
         committed.map(|committed| committed.batch)
     }
 
+    /// `link_delay` is how long packets queue on the network link that the PUTs use.
+    pub fn record_link_delay(&mut self, link_delay: Duration) {
+        self.pacer.put_window.record_link_delay(link_delay);
+    }
+
     /// Makes the PUT of every missing slot due at once.
     pub fn cancel_backoff(&mut self) {
         self.missing_slots.values_mut().for_each(|missing| missing.retry = Backoff::default());
@@ -293,6 +298,7 @@ impl LogWriter {
                 self.pacer.record_retry();
             }
             let byte_count = missing.chunks.iter().map(Bytes::len).sum();
+            self.pacer.put_window.record_put_start(byte_count);
             missing.retry.start_hedged_attempt(now, hedge_delay + get_transfer_time(byte_count));
             let (name, chunks) = (ObjectName::Slot(slot_number), missing.chunks.clone());
             let request = StoreRequest::Put { name, chunks, condition: PutCondition::CreateOnly };
@@ -308,6 +314,9 @@ impl LogWriter {
         tag: WriterTag,
         response: StoreResponse,
     ) -> Result<Option<WriterEvent>, LogError> {
+        if let WriterTag::Put { byte_count, .. } = tag {
+            self.pacer.put_window.record_put_end(byte_count);
+        }
         match (tag, response) {
             (WriterTag::Floor, response) => return self.handle_floor(now, &response),
             (WriterTag::Put { slot_number, sent_at, byte_count }, StoreResponse::Done) => {
@@ -376,9 +385,4 @@ impl LogWriter {
             _ => self.current_at = self.current_at.max(Some(missing.started_at)),
         }
     }
-}
-
-/// A generous time to upload `byte_count` bytes, at 20 MB/s, so that a large slot is not hedged in mid-transfer.
-fn get_transfer_time(byte_count: usize) -> Duration {
-    Duration::from_micros(byte_count as u64 / 20)
 }

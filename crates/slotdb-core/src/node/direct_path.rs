@@ -12,8 +12,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::admission::MIN_LIMIT;
-use super::ingress::LeaderHealth;
+use super::ingress::{LeaderHealth, MIN_LIMIT};
 use crate::ids::IntentId;
 use crate::model::Route;
 use crate::time::Instant;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::effects::{Effects, Operation};
 use crate::codec::{DecodeError, ObjectKind, decode_object, encode_object};
 use crate::ids::{IntentId, NodeId};
-use crate::log::Backoff;
+use crate::log::{Backoff, get_transfer_time};
 use crate::model::SizedSubmission;
 use crate::store::{InboxName, ObjectName, PutCondition, StoreRequest, StoreResponse};
 use crate::time::Instant;
@@ -99,7 +99,7 @@ impl InboxWriter {
         }
         for (&first_number, object) in &mut self.unstored {
             if effects.is_due(now, object.retry.due_at) {
-                object.retry.start_hedged_attempt(now, HEDGE_DELAY);
+                object.retry.start_hedged_attempt(now, HEDGE_DELAY + get_transfer_time(object.bytes.len()));
                 self.last_number += 1;
                 let name = InboxName { node_id: self.node_id, number: self.last_number };
                 let (chunks, condition) = (vec![object.bytes.clone()], PutCondition::CreateOnly);

@@ -5,7 +5,6 @@
 //! submissions, and a change of leader only means sending them again.
 
 mod abort_list;
-mod admission;
 mod clock;
 mod config;
 mod direct_path;
@@ -360,19 +359,19 @@ impl Node {
     /// Passes this node's submissions and barrier requests to the leader, which may be itself.
     fn run_role(&mut self, now: Now) {
         let (instant, replica, effects) = (now.instant, &mut self.replica, &mut self.effects);
-        let (health, store_wait, follower_count) = match &self.role {
+        let (health, base_latency, follower_count) = match &self.role {
             Role::Leader(leader) => {
-                (leader.get_health(instant), leader.get_store_wait(instant), leader.get_follower_count())
+                (leader.get_health(instant), leader.get_base_latency(instant), leader.get_follower_count())
             }
             Role::Follower(follower) => {
-                (follower.get_leader_health(instant), follower.get_store_wait(), follower.get_follower_count())
+                (follower.get_leader_health(instant), follower.get_base_latency(), follower.get_follower_count())
             }
             Role::Stopped => (LeaderHealth::Unreachable, Duration::ZERO, 0),
         };
         let is_cut_off = matches!(&self.role, Role::Follower(follower) if follower.is_cut_off());
         self.ingress.redirects.set_cut_off(instant, is_cut_off);
         let pacing = Pacing::new(follower_count, matches!(self.role, Role::Leader(_)));
-        self.ingress.admission.run_due_work(instant, health, store_wait);
+        self.ingress.update_limits(instant, health, base_latency, follower_count + 1);
         self.ingress.run_due_work(instant, health, pacing, replica, effects);
         let barrier_request = self.reads.poll_barrier_request(instant, &replica.state, effects);
         let messages = std::iter::from_fn(|| self.ingress.poll_forward()).chain(barrier_request);

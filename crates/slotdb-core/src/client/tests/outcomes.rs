@@ -13,6 +13,22 @@ fn overload_is_returned_at_once_and_settles_the_id() {
 }
 
 #[test]
+fn refusal_limits_new_writes_to_those_that_the_node_has_accepted() {
+    let mut scenario = Scenario::new();
+    let started: Vec<StartedRequest> = (0..=20).map(|_| scenario.send_transaction().0).collect();
+    let count_allowed_writes = |scenario: &mut Scenario| {
+        let timeout = Duration::from_secs(10);
+        (0..50).filter(|_| scenario.client.start_request(scenario.now, create_transaction(1), timeout).is_ok()).count()
+    };
+    scenario.refuse_intent(started[0], Refusal::Overloaded);
+    assert_eq!(count_allowed_writes(&mut scenario), 0);
+    scenario.commit_intent(started[1], 1);
+    assert_eq!(count_allowed_writes(&mut scenario), 2);
+    scenario.now = scenario.now + Duration::from_millis(500);
+    assert_eq!(count_allowed_writes(&mut scenario), 50);
+}
+
+#[test]
 fn refusal_after_an_ambiguous_attempt_is_an_unknown_outcome() {
     let mut scenario = Scenario::new();
     let (started, _) = scenario.send_transaction();

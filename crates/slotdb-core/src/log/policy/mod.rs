@@ -4,6 +4,7 @@
 //! after the original. `journal/slot-policy.md` has the measurements behind each rule.
 
 mod congestion;
+mod put_window;
 mod size_model;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ mod tests;
 use std::time::Duration;
 
 use self::congestion::CongestionControl;
+use self::put_window::PutWindow;
 use self::size_model::{MAX_DEPTH, SizeModel};
 use crate::ids::SlotNumber;
 use crate::time::Instant;
@@ -95,6 +97,7 @@ pub(super) struct Pacer {
     retry_debt: Duration,
     size_model: SizeModel,
     congestion: CongestionControl,
+    pub put_window: PutWindow,
 }
 
 impl Pacer {
@@ -112,6 +115,7 @@ impl Pacer {
             retry_debt: Duration::ZERO,
             size_model: SizeModel::default(),
             congestion: CongestionControl::new(INITIAL_PUT_LATENCY),
+            put_window: PutWindow::default(),
         }
     }
 
@@ -161,7 +165,8 @@ impl Pacer {
         // maximum, the number of unconfirmed batches varies enough.
         let offset = if (2..MAX_DEPTH).contains(&depth) { depth.div_ceil(4) } else { 0 };
         let batch_count = if slot_number.0.is_multiple_of(2) { depth + offset } else { depth - offset };
-        RepeatLimit { batch_count, byte_count }
+        let spare_bytes = self.put_window.get_spare_bytes().saturating_sub(batch_bytes);
+        RepeatLimit { batch_count, byte_count: byte_count.min(spare_bytes) }
     }
 
     /// How long a PUT may go unanswered before the same slot is sent again.

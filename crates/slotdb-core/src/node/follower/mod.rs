@@ -69,6 +69,8 @@ pub(super) struct Follower {
     /// When a relayed batch last counted as hearing the leader.
     relayed_at: Instant,
     follower_count: usize,
+    /// Of a ping to the current leader.
+    shortest_round_trip: Option<Duration>,
     is_cut_off: bool,
     commit_watch: CommitWatch,
     /// A copy of [`Timeouts::get_margin`].
@@ -87,6 +89,7 @@ impl Follower {
             awaited_cursor: None,
             relayed_at: Instant(0),
             follower_count: 0,
+            shortest_round_trip: None,
             is_cut_off: false,
             commit_watch: CommitWatch::default(),
             margin: Duration::ZERO,
@@ -139,8 +142,13 @@ impl Follower {
     }
 
     /// How long the leader had been waiting for the store at its last heartbeat.
-    pub fn get_store_wait(&self) -> Duration {
+    fn get_store_wait(&self) -> Duration {
         self.session.as_ref().map_or(Duration::ZERO, |session| session.heartbeat.stall)
+    }
+
+    /// How long a verdict takes now if nothing queues between this node and the store.
+    pub fn get_base_latency(&self) -> Duration {
+        self.get_store_wait() + self.shortest_round_trip.unwrap_or_default()
     }
 
     pub fn has_checkpoint_duty(&self, now: Instant) -> bool {
@@ -292,6 +300,9 @@ impl Follower {
             self.awaited_cursor.get_or_insert((cursor, heartbeat.current_at));
             self.adopt_awaited_cursor(replica);
         }
+        // `current_at` is `stall` before the time at which the ping was sent.
+        let round_trip = heartbeat.current_at.map(|current_at| *now - (current_at + heartbeat.stall));
+        self.shortest_round_trip = self.shortest_round_trip.into_iter().chain(round_trip).min();
         let (rank, next_slot) = (heartbeat.rank, heartbeat.next_slot);
         let standby_addresses = [heartbeat.standby_address.clone(), view.second_standby_address];
         let succession = Succession { leader_address, rank, standby_addresses, next_slot, is_deposed: false };
@@ -308,6 +319,7 @@ impl Follower {
         self.session.replace(session).is_none_or(|previous| previous.link != link).then(|| {
             self.relay.take_link_loss();
             self.relay.close_subscribers(effects);
+            self.shortest_round_trip = round_trip;
             FollowerEvent::LeaderChanged
         })
     }

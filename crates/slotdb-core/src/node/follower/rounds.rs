@@ -69,6 +69,11 @@ impl Rounds {
             self.started_at = Some(now);
             replica.reader.start_round(now);
         }
+        // On a saturated link a round may never reach the end of the log, and it takes bandwidth from the stream.
+        if inputs.silence.is_none() && !inputs.is_leader_slow && replica.state.get_position() >= self.committed_position
+        {
+            replica.reader.cancel_round();
+        }
     }
 
     fn is_round_needed(&mut self, now: Instant, inputs: &RoundInputs, position: Position) -> bool {

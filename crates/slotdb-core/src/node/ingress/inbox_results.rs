@@ -18,7 +18,9 @@ impl Ingress {
         let mut is_storing = false;
         for submission in &submissions {
             if let Some(pending) = self.pending.get_mut(&submission.intent.id).filter(|pending| !pending.is_withheld) {
-                pending.is_forwarded = true;
+                if !std::mem::replace(&mut pending.is_forwarded, true) {
+                    pending.flight.iter_mut().for_each(|flight| flight.started_at = now);
+                }
                 is_storing |= pending.inbox_state == InboxState::Storing;
             }
         }

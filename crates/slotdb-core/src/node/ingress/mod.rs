@@ -1,20 +1,25 @@
 //! The submissions of this node's clients, from arrival until their verdict is applied here.
 //!
 //! A pending submission is answered by the first of: its entry in an applied batch, or a lookup
-//! that finds it already applied. Until then it is sent to each new leader, and to the inbox when
+//! that finds it already applied. Once the send window has room for it, it is sent to each new leader, and to the inbox when
 //! its route or the leader's health calls for that. An abort is sent nowhere until the resolver releases it.
 
+mod admission;
 mod inbox_results;
 mod pending;
+mod queueing;
+mod send_window;
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::admission::Admission;
+pub(super) use self::admission::MIN_LIMIT;
 use self::pending::{InboxState, Pending};
+use self::send_window::SendWindow;
 use super::abort_list::{AbortListReader, ListCheck};
-use super::admission::Admission;
 use super::direct_path::DirectPath;
 use super::effects::{Effects, Operation};
 use super::inbox::{InboxWriter, SubmissionQueue, Submissions};
@@ -32,6 +37,8 @@ use crate::time::Instant;
 use crate::wire::{ClientResponse, PeerMessage, Refusal, RequestError};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// The latency of a verdict that travels through the bucket in both directions, without queueing.
+const INBOX_PATH_LATENCY: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LeaderHealth {
@@ -44,7 +51,10 @@ pub(super) enum LeaderHealth {
 }
 
 pub(super) struct Ingress {
-    pub admission: Admission,
+    admission: Admission,
+    window: SendWindow,
+    /// Submissions that wait for the send window, oldest first.
+    waiting: VecDeque<IntentId>,
     max_pending_bytes: usize,
     pending: HashMap<IntentId, Pending>,
     pending_bytes: usize,
@@ -71,6 +81,8 @@ impl Ingress {
         abort_list.request_check();
         Self {
             admission: Admission::new(config.tuning.max_pending_intents),
+            window: SendWindow::default(),
+            waiting: VecDeque::new(),
             max_pending_bytes: config.tuning.max_pending_bytes,
             pending: HashMap::default(),
             pending_bytes: 0,
@@ -119,6 +131,7 @@ impl Ingress {
                 if is_abort && !pending.is_withheld {
                     // The resolver needs a verdict, so nobody is told `Stored` from here on.
                     pending.route = Route::Log;
+                    pending.enter_window(now, &mut self.window);
                     if pending.inbox_state != InboxState::Unused {
                         pending.inbox_state = InboxState::Queued;
                     }
@@ -142,12 +155,13 @@ impl Ingress {
             Entry::Vacant(vacant) => {
                 let submission = SizedSubmission::from(submission);
                 self.pending_bytes += submission.get_byte_count();
-                vacant.insert(Pending {
+                let pending = vacant.insert(Pending {
                     submission,
                     route,
                     connection_id,
                     other_connections: Vec::new(),
                     received_at: now,
+                    flight: None,
                     sent_at: now,
                     is_forwarded: false,
                     is_withheld: is_abort,
@@ -155,7 +169,12 @@ impl Ingress {
                     is_loading: false,
                     inbox_state: InboxState::Unused,
                 });
-                self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
+                if is_abort || (self.waiting.is_empty() && self.window.is_open()) {
+                    pending.enter_window(now, &mut self.window);
+                    self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
+                } else {
+                    self.waiting.push_back(intent_id);
+                }
             }
         }
     }
@@ -202,7 +221,9 @@ impl Ingress {
         loaded: &LoadedRecords,
         replica: &mut Replica,
     ) -> Result<Option<ClientResponse>, LoadRequest> {
-        let Some(pending) = self.pending.get_mut(&intent_id).filter(|pending| !pending.is_loading) else {
+        let Some(pending) =
+            self.pending.get_mut(&intent_id).filter(|pending| pending.flight.is_some() && !pending.is_loading)
+        else {
             return Ok(None);
         };
         let submission = pending.submission.clone();
@@ -263,6 +284,7 @@ impl Ingress {
         if let Some(pending) = self.pending.remove(&intent_id) {
             self.pending_bytes -= pending.submission.get_byte_count();
             self.admission.record_answer(pending.received_at);
+            pending.flight.inspect(|flight| self.window.record_answer(flight.started_at, flight.charge_bytes));
             self.direct_path.record_answer(pending.received_at);
             pending.respond(response, effects);
         }
@@ -316,6 +338,13 @@ impl Ingress {
             .or_else(|| self.fold_requests.pop_front())
     }
 
+    /// `base_latency` is how long a verdict from a reachable leader takes now, without queueing.
+    pub fn update_limits(&mut self, now: Instant, health: LeaderHealth, base_latency: Duration, node_count: usize) {
+        let base_latency = if health == LeaderHealth::Unreachable { INBOX_PATH_LATENCY } else { base_latency };
+        self.admission.run_due_work(now, base_latency, node_count, self.pending.len());
+        self.window.run_due_work(now, base_latency, node_count);
+    }
+
     pub fn run_due_work(
         &mut self,
         now: Instant,
@@ -334,6 +363,12 @@ impl Ingress {
             || (health == LeaderHealth::Unreachable && previous_health != health)
         {
             self.advance_matching(|pending| pending.inbox_state == InboxState::Unused, replica, effects);
+        }
+        while let Some(intent_id) = self.waiting.pop_front_if(|_| self.window.is_open()) {
+            if let Some(pending) = self.pending.get_mut(&intent_id) {
+                pending.enter_window(now, &mut self.window);
+                self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
+            }
         }
         if now - self.swept_at >= SWEEP_INTERVAL {
             self.swept_at = now;
@@ -390,6 +425,7 @@ impl Ingress {
                 if closed.contains(&pending.connection_id) && pending.inbox_state != InboxState::Stored {
                     let Some(other) = pending.other_connections.pop() else {
                         self.pending_bytes -= pending.submission.get_byte_count();
+                        pending.flight.inspect(|flight| self.window.record_drop(flight.charge_bytes));
                         return false;
                     };
                     pending.connection_id = other;
@@ -397,6 +433,7 @@ impl Ingress {
                 true
             });
         }
+        self.waiting.retain(|intent_id| self.pending.contains_key(intent_id));
         self.inbox.retain_pending(|intent_id| self.pending.contains_key(intent_id));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::send_window::SendWindow;
 use crate::ids::ConnectionId;
 use crate::model::{Route, SizedSubmission};
 use crate::node::effects::Effects;
@@ -22,6 +23,14 @@ pub(super) enum InboxState {
     Stored,
 }
 
+/// A submission's share of the send window.
+#[derive(Clone, Copy)]
+pub(super) struct Flight {
+    /// When it left for the leader, or for the inbox if it has not been forwarded.
+    pub started_at: Instant,
+    pub charge_bytes: usize,
+}
+
 pub(super) struct Pending {
     pub submission: SizedSubmission,
     pub route: Route,
@@ -29,7 +38,9 @@ pub(super) struct Pending {
     /// Further connections that sent the same id: a resend, or a process that resolves it.
     pub other_connections: Vec<ConnectionId>,
     pub received_at: Instant,
-    /// When it arrived or was last resent.
+    /// `None` while it waits for the send window.
+    pub flight: Option<Flight>,
+    /// When it entered the send window or was last resent.
     pub sent_at: Instant,
     pub is_forwarded: bool,
     /// An abort that the resolver has not released.
@@ -41,6 +52,14 @@ pub(super) struct Pending {
 }
 
 impl Pending {
+    pub fn enter_window(&mut self, now: Instant, window: &mut SendWindow) {
+        if self.flight.is_none() {
+            // An abort can wait long for the resolver, and must not keep other submissions out meanwhile.
+            let charge_bytes = window.record_send(if self.is_withheld { 0 } else { self.submission.get_byte_count() });
+            (self.flight, self.sent_at) = (Some(Flight { started_at: now, charge_bytes }), now);
+        }
+    }
+
     pub fn is_resend_due(&self, now: Instant) -> bool {
         now - self.sent_at >= ((self.sent_at - self.received_at) * 2).clamp(MIN_RESEND_INTERVAL, MAX_RESEND_INTERVAL)
     }

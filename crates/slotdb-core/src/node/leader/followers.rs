@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::link_delay::{CommitTimes, LinkDelay};
 use super::relays::{Delivery, RelayCandidate, get_direct_count};
 use crate::collections::HashSet;
 use crate::ids::{Position, SlotNumber};
@@ -32,6 +33,7 @@ struct FollowerLink {
     /// It decodes `ExtendedHeartbeat` and the later messages.
     is_extended: bool,
     delivery: Delivery,
+    link_delay: LinkDelay,
 }
 
 /// What a heartbeat reports of the leader's writer.
@@ -50,6 +52,7 @@ pub(super) struct Followers {
     /// Links that have announced the extended messages since their last ping.
     announced_links: HashSet<PeerLink>,
     min_direct_count: usize,
+    commit_times: CommitTimes,
     /// The latest ping of any follower.
     pub seen_at: Instant,
     /// Added to the timeouts for pings.
@@ -70,6 +73,7 @@ impl Followers {
             links: Vec::new(),
             announced_links: HashSet::default(),
             min_direct_count,
+            commit_times: CommitTimes::default(),
             seen_at: now,
             margin: Duration::ZERO,
             lost_standby_address: None,
@@ -82,6 +86,15 @@ impl Followers {
 
     pub fn get_count(&self) -> usize {
         self.links.len()
+    }
+
+    /// The queueing delay that all followers share, which is that of the leader's own network link.
+    pub fn get_link_delay(&self, now: Instant) -> Duration {
+        self.iter_ranked(now).map(|follower| follower.link_delay.get_delay()).min().unwrap_or_default()
+    }
+
+    pub fn record_commit(&mut self, now: Instant, position: Position) {
+        self.commit_times.record_commit(now, position);
     }
 
     pub fn is_leader_checkpointing(&self) -> bool {
@@ -104,8 +117,15 @@ impl Followers {
         self.seen_at = now;
         let index = self.links.iter().position(|follower| follower.link == link).unwrap_or_else(|| {
             let delivery = Delivery::default();
-            let follower =
-                FollowerLink { link, address, pinged_at: now, sent_position: position, is_extended: false, delivery };
+            let follower = FollowerLink {
+                link,
+                address,
+                pinged_at: now,
+                sent_position: position,
+                is_extended: false,
+                delivery,
+                link_delay: LinkDelay::default(),
+            };
             self.links.push(follower);
             self.links.len() - 1
         });
@@ -116,6 +136,7 @@ impl Followers {
         if follower.delivery.relay.is_some() {
             follower.sent_position = position;
         }
+        follower.link_delay.record_position(now, position, &self.commit_times);
         follower.delivery.record_position(now, position, committed);
         follower.delivery.select_relay(now, &candidates);
     }

@@ -4,6 +4,7 @@ mod barriers;
 mod compute;
 mod fold;
 mod followers;
+mod link_delay;
 mod queue;
 mod relays;
 mod store_watch;
@@ -130,7 +131,13 @@ impl Leader {
         self.is_active() && self.followers.is_leader_checkpointing()
     }
 
-    pub fn get_store_wait(&self, now: Instant) -> Duration {
+    /// How long a verdict takes now if nothing queues between this node and the store.
+    pub fn get_base_latency(&self, now: Instant) -> Duration {
+        // The PUTs wait in the link's queue too, and the followers' submissions wait in it once more.
+        self.get_store_wait(now).saturating_sub(self.followers.get_link_delay(now))
+    }
+
+    fn get_store_wait(&self, now: Instant) -> Duration {
         self.get_progress(now).stall
     }
 
@@ -338,6 +345,7 @@ impl Leader {
             replica.mark_current(complete_at);
         }
         if replica.state.get_position() > position {
+            self.followers.record_commit(now, replica.state.get_position());
             let progress = self.get_progress(now);
             self.committed_at = now;
             timeouts.record_delay(now, progress.stall.saturating_sub(COMMIT_ALLOWANCE));
@@ -403,6 +411,7 @@ impl Leader {
             && get_uncommitted_bytes(writer) < MAX_UNCOMMITTED_BYTES
             && let Some((time, entries)) = sequencer.take_batch()
         {
+            writer.record_link_delay(self.followers.get_link_delay(now));
             writer.follower_seen_at = self.followers.seen_at;
             self.slot_started_at = now;
             self.is_compressing = open_bytes >= self.config.tuning.min_offloaded_batch_bytes;

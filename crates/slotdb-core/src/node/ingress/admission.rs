@@ -6,39 +6,25 @@
 
 use std::time::Duration;
 
-use super::ingress::LeaderHealth;
+use super::queueing::{QueueSampler, Sample};
 use crate::time::Instant;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// The tolerated wait beyond the store's own latency.
+/// The tolerated wait beyond the latency without queueing.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
-/// The latency of a verdict that travels through the bucket in both directions, without queueing.
-const INBOX_PATH_LATENCY: Duration = Duration::from_millis(400);
 /// Holds what arrives during a failover or a slow spell of the store at ordinary loads.
-pub(super) const MIN_LIMIT: usize = 4096;
+pub(in crate::node) const MIN_LIMIT: usize = 4096;
+/// In a larger cluster, the nodes share this many times `MIN_LIMIT`.
+const MIN_LIMIT_NODE_COUNT: usize = 3;
 
 pub(super) struct Admission {
     limit: usize,
     max_limit: usize,
-    sample_started_at: Instant,
-    answer_count: usize,
-    /// The latest arrival among the submissions answered since `run_due_work` last ran.
-    latest_arrival: Option<Instant>,
-    shortest_latency: Duration,
-    longest_store_wait: Duration,
+    sampler: QueueSampler,
 }
 
 impl Admission {
     pub fn new(max_limit: usize) -> Self {
-        Self {
-            limit: max_limit,
-            max_limit,
-            sample_started_at: Instant(0),
-            answer_count: 0,
-            latest_arrival: None,
-            shortest_latency: Duration::MAX,
-            longest_store_wait: Duration::ZERO,
-        }
+        Self { limit: max_limit, max_limit, sampler: QueueSampler::default() }
     }
 
     pub fn get_limit(&self) -> usize {
@@ -46,39 +32,26 @@ impl Admission {
     }
 
     pub fn record_answer(&mut self, received_at: Instant) {
-        self.answer_count += 1;
-        self.latest_arrival = self.latest_arrival.max(Some(received_at));
+        self.sampler.record_answer(received_at, 1);
     }
 
-    /// `store_wait` is how long the leader has been waiting for the store.
-    pub fn run_due_work(&mut self, now: Instant, health: LeaderHealth, store_wait: Duration) {
-        let store_wait = if health == LeaderHealth::Unreachable { INBOX_PATH_LATENCY } else { store_wait };
-        if let Some(received_at) = self.latest_arrival.take() {
-            self.shortest_latency = self.shortest_latency.min(now - received_at);
-        }
-        self.longest_store_wait = self.longest_store_wait.max(store_wait);
-        let elapsed = now - self.sample_started_at;
-        if elapsed < SAMPLE_INTERVAL {
-            return;
-        }
-        let target_latency = self.longest_store_wait + TARGET_DELAY;
-        let limit = if self.answer_count > 0 && self.shortest_latency > target_latency {
-            let sustainable = self.answer_count as f64 * target_latency.div_duration_f64(elapsed);
+    pub fn run_due_work(&mut self, now: Instant, base_latency: Duration, node_count: usize, pending_count: usize) {
+        let limit = match self.sampler.poll_sample(now, base_latency, TARGET_DELAY) {
+            None => return,
             // One slow sample, as after a pause, must not empty the pipeline.
-            (sustainable as usize).max(self.limit * 3 / 4)
-        } else {
-            self.limit + self.limit / 8
+            Some(Sample::Queueing { sustainable_amount }) => {
+                sustainable_amount.max(self.limit.min(pending_count) * 3 / 4)
+            }
+            Some(Sample::NoAnswers | Sample::Timely) => self.limit + self.limit.div_ceil(8),
         };
-        *self = Self {
-            limit: limit.max(MIN_LIMIT).min(self.max_limit),
-            sample_started_at: now,
-            ..Self::new(self.max_limit)
-        };
+        let min_limit = (MIN_LIMIT * MIN_LIMIT_NODE_COUNT).div_ceil(node_count.max(MIN_LIMIT_NODE_COUNT));
+        self.limit = limit.max(min_limit).min(self.max_limit);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::queueing::SAMPLE_INTERVAL;
     use super::*;
 
     /// Answers 2,000 submissions in each of `sample_count` samples, all with the same latency.
@@ -92,7 +65,7 @@ mod tests {
         for _ in 0..sample_count {
             *now = *now + SAMPLE_INTERVAL;
             (0..2000).for_each(|_| admission.record_answer(*now - Duration::from_millis(latency_ms)));
-            admission.run_due_work(*now, LeaderHealth::Responsive, Duration::from_millis(store_wait_ms));
+            admission.run_due_work(*now, Duration::from_millis(store_wait_ms), 3, admission.get_limit());
         }
     }
 
@@ -103,6 +76,16 @@ mod tests {
         assert_eq!(admission.get_limit(), 6000);
         run_samples(&mut admission, &mut now, 30, 60, 50);
         assert_eq!(admission.get_limit(), 65_536);
+    }
+
+    #[test]
+    fn nodes_of_a_large_cluster_share_the_lowest_limit() {
+        for (node_count, expected) in [(1, MIN_LIMIT), (3, MIN_LIMIT), (60, 205)] {
+            let (mut admission, now) = (Admission::new(65_536), Instant(10_000_000));
+            admission.record_answer(Instant(0));
+            admission.run_due_work(now, Duration::ZERO, node_count, 100);
+            assert_eq!(admission.get_limit(), expected);
+        }
     }
 
     #[test]
@@ -118,7 +101,7 @@ mod tests {
         for _ in 0..20 {
             now = now + SAMPLE_INTERVAL;
             admission.record_answer(now - Duration::from_millis(250));
-            admission.run_due_work(now, LeaderHealth::Unreachable, Duration::ZERO);
+            admission.run_due_work(now, super::super::INBOX_PATH_LATENCY, 3, 0);
         }
         assert_eq!(admission.get_limit(), 65_536);
     }
