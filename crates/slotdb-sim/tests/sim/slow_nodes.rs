@@ -11,12 +11,13 @@ use crate::failover::{SECOND, start_cluster, wait_for_successor};
 const STEP: Duration = Duration::from_millis(10);
 const SEED_COUNT: u64 = 5;
 
-/// Each node runs for 10 to 50 ms at a time, between pauses of up to `max_pause_ms`.
-fn starve_nodes(simulation: &mut Simulation, node_count: usize, max_pause_ms: u64, random: &mut Random) {
-    let end = simulation.get_time() + 20 * SECOND;
+/// A node that leads or takes over runs for 10 to 50 ms at a time, between pauses of up to `max_pause_ms`.
+fn starve_leaders(simulation: &mut Simulation, node_count: usize, max_pause_ms: u64, random: &mut Random) {
+    let end = simulation.get_time() + 10 * SECOND;
     let mut pause_times = vec![simulation.get_time(); node_count];
     while simulation.get_time() < end {
-        for (node_index, pause_at) in pause_times.iter_mut().enumerate() {
+        for node_index in [NodeRole::Leader, NodeRole::Candidate].map(|role| simulation.list_nodes(role)).concat() {
+            let pause_at = &mut pause_times[node_index];
             if *pause_at <= simulation.get_time() {
                 let pause = random.draw_duration(0..=max_pause_ms);
                 simulation.inject_fault(Fault::Node(Target::Node(node_index), NodeFault::Pause(pause)));
@@ -27,26 +28,28 @@ fn starve_nodes(simulation: &mut Simulation, node_count: usize, max_pause_ms: u6
     }
 }
 
-/// Asserts that `slow_down` costs at most one takeover a run on average, and that writes go on.
-fn check_stability(node_count: usize, slow_down: impl Fn(&mut Simulation, &mut Random)) {
-    let runs = (0..SEED_COUNT).map(|seed| {
-        let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, node_count));
-        let committed_count = simulation.get_statistics().committed_count;
-        slow_down(&mut simulation, &mut Random::new(seed));
-        let statistics = simulation.get_statistics();
-        (statistics.epoch_count - 1, statistics.committed_count - committed_count)
-    });
-    let (takeover_counts, commit_counts): (Vec<u64>, Vec<u64>) = runs.unzip();
-    let summary = format!("{node_count} nodes had {takeover_counts:?} takeovers and {commit_counts:?} commits");
-    println!("{summary}");
-    assert!(takeover_counts.iter().sum::<u64>() <= SEED_COUNT, "{summary}");
-    assert!(commit_counts.iter().all(|commit_count| *commit_count >= 5 * node_count as u64), "{summary}");
+/// `run_slowly` takes 10 s. Its sudden start may cost takeovers, which must then cease while writes go on.
+fn check_stability(node_count: usize, mut run_slowly: impl FnMut(&mut Simulation, &mut Random)) {
+    for seed in 0..SEED_COUNT {
+        let ((mut simulation, _), random) =
+            (start_cluster(Scenario::new_healthy(seed, node_count)), &mut Random::new(seed));
+        let [first, second] = [(); 2].map(|()| {
+            run_slowly(&mut simulation, random);
+            simulation.get_statistics()
+        });
+        let epoch_counts = [first.epoch_count, second.epoch_count];
+        assert!(
+            first.epoch_count <= 4 && second.epoch_count == first.epoch_count,
+            "seed {seed}: {epoch_counts:?} epochs"
+        );
+        assert!(second.committed_count - first.committed_count >= 3 * node_count as u64, "seed {seed}");
+    }
 }
 
 #[test]
-fn starved_nodes_settle_on_one_leader() {
+fn nodes_that_starve_while_they_lead_settle_on_one_leader() {
     for (node_count, max_pause_ms) in [(3, 300), (20, 300), (20, 800)] {
-        check_stability(node_count, |simulation, random| starve_nodes(simulation, node_count, max_pause_ms, random));
+        check_stability(node_count, |simulation, random| starve_leaders(simulation, node_count, max_pause_ms, random));
     }
 }
 
@@ -55,12 +58,12 @@ fn starved_nodes_settle_on_one_leader() {
 fn leader_with_a_saturated_link_is_kept() {
     for node_count in [3, 20] {
         check_stability(node_count, |simulation, random| {
-            let mut delay_ms: i64 = 0;
-            for _ in 0..200 {
-                delay_ms = (delay_ms + random.draw_signed(-90..=110)).clamp(0, 1200);
+            for _ in 0..100 {
+                // The queue builds up within 4 s, and its length then varies.
+                let max_delay_ms = ((simulation.get_time().0 / 1000).saturating_sub(3000) / 4).min(1000);
+                let delay = random.draw_duration(max_delay_ms / 2..=max_delay_ms);
                 simulation.inject_fault(Fault::ReconnectStore);
-                let delay = NodeFault::DelayStore(Duration::from_millis(delay_ms as u64));
-                simulation.inject_fault(Fault::Node(Target::Leaders, delay));
+                simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::DelayStore(delay)));
                 simulation.run_for(SECOND / 10).unwrap();
             }
         });
@@ -68,10 +71,24 @@ fn leader_with_a_saturated_link_is_kept() {
 }
 
 #[test]
+fn slow_leader_does_not_step_down_when_its_links_break() {
+    for seed in 0..SEED_COUNT {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        for put_latency_ms in (1..=15).map(|step| step * 200) {
+            simulation.set_put_latency(put_latency_ms);
+            simulation.run_for(SECOND).unwrap();
+            simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::ResetConnections));
+            simulation.run_for(SECOND / 10).unwrap();
+            assert_eq!(simulation.list_nodes(NodeRole::Leader), [leader_index], "seed {seed} at {put_latency_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn slow_cluster_replaces_a_lost_leader_and_recovers_its_speed() {
     for seed in 0..SEED_COUNT {
         let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 4));
-        starve_nodes(&mut simulation, 4, 300, &mut Random::new(seed));
+        starve_leaders(&mut simulation, 4, 300, &mut Random::new(seed));
         for (follower_count, max_duration) in [(2, 3 * SECOND / 2), (1, SECOND / 2)] {
             simulation.run_for(SECOND / 2).unwrap();
             let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
