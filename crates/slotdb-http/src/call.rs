@@ -17,6 +17,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use slotdb::json::{ObjectWriter, append_object};
 use slotdb::{Consistency, Database, Position, Timestamp};
 
 use crate::budget::Reservation;
@@ -148,7 +149,22 @@ impl Call {
 
     /// The response to a read. It may be refused for its size, so a write must not use it.
     pub fn create_read_response(&self, result: &impl Serialize) -> CallResult {
-        let body = self.context.response_budget.track_buffer(serde_json::to_vec(result)?)?;
+        self.create_json_response(serde_json::to_vec(result)?)
+    }
+
+    /// The object with the fields that `write_fields` adds. `size_bytes` estimates its size.
+    pub fn create_row_response(
+        &self,
+        size_bytes: usize,
+        write_fields: impl FnOnce(&mut ObjectWriter<'_>) -> serde_json::Result<()>,
+    ) -> CallResult {
+        let mut text = Vec::with_capacity(size_bytes);
+        append_object(&mut text, write_fields)?;
+        self.create_json_response(text)
+    }
+
+    fn create_json_response(&self, text: Vec<u8>) -> CallResult {
+        let body = self.context.response_budget.track_buffer(text)?;
         Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
     }
 }

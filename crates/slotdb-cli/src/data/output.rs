@@ -8,26 +8,40 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 use slotdb::Value;
-use slotdb::json::{JsonKey, JsonRow};
+use slotdb::json::{JsonKey, JsonObject, JsonRow};
 
 /// The row is absent, or the transaction did not commit. Usage errors exit with 2.
 pub const EXIT_NEGATIVE: u8 = 3;
 const EXIT_OUTCOME_UNKNOWN: u8 = 4;
+/// The capacity of a pipe.
+const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct Printer {
     is_json: bool,
     stdout: BufWriter<Stdout>,
+    line: Vec<u8>,
 }
 
 impl Printer {
     pub fn new(is_json: bool) -> Self {
-        Self { is_json, stdout: BufWriter::new(io::stdout()) }
+        Self { is_json, stdout: BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout()), line: Vec::new() }
     }
 
     /// Prints `item` as one line of JSON, or as the text that `format_text` returns.
     pub fn print_item<T: Serialize>(&mut self, item: &T, format_text: impl FnOnce(&T) -> String) -> io::Result<()> {
         let text = if self.is_json { serde_json::to_string(item)? } else { format_text(item) };
         writeln!(self.stdout, "{text}")
+    }
+
+    /// As [`Self::print_item`], for an item that holds row values.
+    pub fn print_object<T: JsonObject>(&mut self, item: &T, format_text: impl FnOnce(&T) -> String) -> io::Result<()> {
+        if !self.is_json {
+            return writeln!(self.stdout, "{}", format_text(item));
+        }
+        self.line.clear();
+        item.append_to(&mut self.line)?;
+        self.line.push(b'\n');
+        self.stdout.write_all(&self.line)
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
@@ -77,6 +91,10 @@ pub fn format_time(time_ms: u64) -> String {
 
 /// Keeps JSON text valid and on one line.
 pub fn escape_controls(text: &str) -> String {
+    // A control character is below 0x20, is 0x7f, or starts with 0xc2. Without an early exit, this vectorizes.
+    if !text.bytes().fold(false, |is_found, byte| is_found | matches!(byte, ..0x20 | 0x7f | 0xc2)) {
+        return text.to_owned();
+    }
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
         match character {

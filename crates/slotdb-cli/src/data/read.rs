@@ -117,7 +117,7 @@ pub async fn get_row(args: GetArgs, database: &Database, printer: &mut Printer) 
         eprintln!("table {table} has no row {} at position {}", format_key(&key), lookup.position);
         return Ok(ExitCode::from(EXIT_NEGATIVE));
     };
-    printer.print_item(&JsonRow::from(row), format_row)?;
+    printer.print_object(&JsonRow::from(row), format_row)?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -129,10 +129,11 @@ pub async fn scan_rows(args: ScanArgs, database: &Database, printer: &mut Printe
     if let Some(limit) = args.limit {
         scan = scan.limit(limit);
     }
-    let mut pages = args.snapshot.apply_to(database).scan_pages(if args.reverse { scan.reverse() } else { scan });
+    let mut pages =
+        args.snapshot.apply_to(database).scan_incrementally(if args.reverse { scan.reverse() } else { scan });
     while let Some(page) = pages.next_page().await? {
         for row in page.rows {
-            printer.print_item(&JsonRow::from(row), format_row)?;
+            printer.print_object(&JsonRow::from(row), format_row)?;
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -149,7 +150,7 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
         let change_set = watch.next_change_set().await.map_err(|error| {
             anyhow::Error::new(error).context(format!("the watch stopped at --after {}", watch.get_resume_position()))
         })?;
-        printer.print_item(&JsonChangeSet::from(change_set), format_change_set)?;
+        printer.print_object(&JsonChangeSet::from(change_set), format_change_set)?;
         printer.flush()?;
     }
     Ok(ExitCode::SUCCESS)

@@ -12,8 +12,7 @@ use anyhow::{Context, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use slotdb::json::{JsonKey, JsonValue};
-use slotdb::limits::MAX_PAGE_ROWS;
+use slotdb::json::{JsonKey, JsonObject, JsonValue, append_object, estimate_row_bytes};
 use slotdb::{Database, Error, Pages, Position, RefusalReason, Row, Scan, Value};
 
 use super::{EXPORT_COLUMNS, Format, create_progress_bar, is_standard_stream};
@@ -44,20 +43,10 @@ struct Summary {
     position: Position,
 }
 
-/// Has no version, so that equal tables give equal files.
-#[derive(Serialize)]
-struct ExportedRow {
-    key: JsonKey,
-    #[serde(flatten)]
-    value: JsonValue,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    expires_at_ms: Option<u64>,
-}
-
 pub async fn export_rows(args: ExportArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     let (path, format) = (args.file.as_path(), Format::select_for_path(args.format, &args.file)?);
-    let scan = Scan::new(&args.table, args.range.into_range()).page_rows(MAX_PAGE_ROWS);
-    let pages = args.snapshot.apply_to(database).scan_pages(scan);
+    let scan = Scan::new(&args.table, args.range.into_range());
+    let pages = args.snapshot.apply_to(database).scan_incrementally(scan);
     if is_standard_stream(path) {
         write_pages(pages, format, &mut std::io::stdout()).await?;
         return Ok(ExitCode::SUCCESS);
@@ -117,11 +106,15 @@ async fn write_pages(pages: Pages, format: Format, output: &mut impl Write) -> a
     Ok(summary)
 }
 
+/// A line has no version, so that equal tables give equal files.
 fn encode_json_lines(rows: Vec<Row>) -> anyhow::Result<Vec<u8>> {
-    let mut text = Vec::new();
+    let mut text = Vec::with_capacity(estimate_row_bytes(&rows));
     for Row { key, value, expires_at, .. } in rows {
-        let expires_at_ms = expires_at.map(|time| time.0);
-        serde_json::to_writer(&mut text, &ExportedRow { key: JsonKey(key), value: JsonValue(value), expires_at_ms })?;
+        append_object(&mut text, |object| {
+            object.add_field("key", JsonKey(key))?;
+            JsonValue(value).write_fields(object)?;
+            object.add_optional_field("expires_at_ms", expires_at.map(|time| time.0))
+        })?;
         text.push(b'\n');
     }
     Ok(text)

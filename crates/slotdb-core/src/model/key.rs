@@ -3,6 +3,7 @@
 //!
 //! Parts of different types sort in the order bytes, string, integer, boolean.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use bytes::Bytes;
@@ -31,6 +32,26 @@ pub enum KeyPart {
     Boolean(bool),
 }
 
+/// A [`KeyPart`] that borrows from its key, unless the encoding escapes some of its bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum KeyPartRef<'a> {
+    Bytes(Cow<'a, [u8]>),
+    String(Cow<'a, str>),
+    Integer(i64),
+    Boolean(bool),
+}
+
+impl From<KeyPartRef<'_>> for KeyPart {
+    fn from(part: KeyPartRef<'_>) -> Self {
+        match part {
+            KeyPartRef::Bytes(bytes) => Self::Bytes(bytes.into_owned()),
+            KeyPartRef::String(text) => Self::String(text.into_owned()),
+            KeyPartRef::Integer(integer) => Self::Integer(integer),
+            KeyPartRef::Boolean(boolean) => Self::Boolean(boolean),
+        }
+    }
+}
+
 /// An encoded tuple of [`KeyPart`]s.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key(Bytes);
@@ -54,17 +75,30 @@ impl Key {
     }
 
     pub fn to_parts(&self) -> Result<Vec<KeyPart>, InvalidInput> {
-        let mut parts = Vec::with_capacity(self.count_parts()?);
-        parts.extend(split_parts(&self.0).map(decode_part));
-        Ok(parts)
+        self.decode_parts().map(|part| part.map(KeyPart::from)).collect()
+    }
+
+    /// A malformed part is an error, and the last item.
+    pub fn decode_parts(&self) -> impl Iterator<Item = Result<KeyPartRef<'_>, InvalidInput>> {
+        let mut remaining = &self.0[..];
+        std::iter::from_fn(move || {
+            let bytes = Some(std::mem::take(&mut remaining)).filter(|bytes| !bytes.is_empty())?;
+            let Some(length) = get_part_length(bytes) else { return Some(Err(create_encoding_error())) };
+            remaining = &bytes[length..];
+            Some(Ok(decode_part(&bytes[..length])))
+        })
     }
 
     /// Checks the encoding without allocating.
     pub fn count_parts(&self) -> Result<usize, InvalidInput> {
         let (count, length) =
             split_parts(&self.0).fold((0, 0), |(count, length), part| (count + 1, length + part.len()));
-        if length == self.0.len() { Ok(count) } else { Err(InvalidInput::new("the key is not a valid tuple encoding")) }
+        if length == self.0.len() { Ok(count) } else { Err(create_encoding_error()) }
     }
+}
+
+fn create_encoding_error() -> InvalidInput {
+    InvalidInput::new("the key is not a valid tuple encoding")
 }
 
 /// The encoded parts at the start of `bytes`, up to the first that is malformed or truncated.
@@ -133,13 +167,16 @@ fn get_part_length(bytes: &[u8]) -> Option<usize> {
 }
 
 /// `part` is an item of [`split_parts`].
-fn decode_part(part: &[u8]) -> KeyPart {
+fn decode_part(part: &[u8]) -> KeyPartRef<'_> {
     match part[0] {
-        BYTES_TAG => KeyPart::Bytes(decode_escaped(part)),
-        STRING_TAG => KeyPart::String(String::from_utf8(decode_escaped(part)).expect("a split string part is UTF-8")),
-        FALSE_TAG => KeyPart::Boolean(false),
-        TRUE_TAG => KeyPart::Boolean(true),
-        tag => KeyPart::Integer(decode_integer(tag, &part[1..])),
+        BYTES_TAG => KeyPartRef::Bytes(decode_escaped(part)),
+        STRING_TAG => KeyPartRef::String(match decode_escaped(part) {
+            Cow::Borrowed(bytes) => str::from_utf8(bytes).expect("a split string part is UTF-8").into(),
+            Cow::Owned(bytes) => String::from_utf8(bytes).expect("a split string part is UTF-8").into(),
+        }),
+        FALSE_TAG => KeyPartRef::Boolean(false),
+        TRUE_TAG => KeyPartRef::Boolean(true),
+        tag => KeyPartRef::Integer(decode_integer(tag, &part[1..])),
     }
 }
 
@@ -147,13 +184,17 @@ fn decode_integer(tag: u8, bytes: &[u8]) -> i64 {
     bytes.iter().fold(if tag < ZERO_TAG { -1 } else { 0 }, |integer, byte| integer << 8 | i64::from(*byte))
 }
 
-fn decode_escaped(part: &[u8]) -> Vec<u8> {
-    let mut escaped = part[1..part.len() - 1].iter().copied();
+fn decode_escaped(part: &[u8]) -> Cow<'_, [u8]> {
+    let content = &part[1..part.len() - 1];
+    if !content.contains(&ESCAPE) {
+        return content.into();
+    }
+    let mut escaped = content.iter().copied();
     let mut bytes = Vec::with_capacity(escaped.len());
     while let Some(byte) = escaped.next() {
         bytes.extend(if byte == ESCAPE { escaped.next().map(|next| next - 1) } else { Some(byte) });
     }
-    bytes
+    bytes.into()
 }
 
 impl fmt::Display for Key {

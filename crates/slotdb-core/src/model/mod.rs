@@ -11,7 +11,7 @@ mod verdict;
 
 pub use intent::{Insert, Intent, Operation, Route, SizedSubmission, Submission, TableOptions};
 pub(crate) use key::split_parts;
-pub use key::{Key, KeyPart, KeyRange};
+pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
 pub use query::{
     Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexInfo, Query, QueryResult, ReadRequest, ReadResponse,
     TableInfo,

@@ -6,22 +6,18 @@ use axum::http::StatusCode;
 use axum::http::header::ETAG;
 use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
-use slotdb::json::{JsonConflict, JsonKey, JsonRow, decode_range_token, encode_range_token};
+use slotdb::json::{
+    JsonConflict, JsonKey, JsonObject, JsonRow, append_array, decode_range_token, encode_range_token,
+    estimate_row_bytes,
+};
 use slotdb::limits::MAX_PAGE_ROWS;
 use slotdb::model::{Name, Query, QueryResult};
-use slotdb::{Check, Consistency, Database, KeyRange, Position, Scan, create_key_range};
+use slotdb::{Check, Consistency, Database, KeyRange, Position, Row, Scan, create_key_range};
 
 use crate::call::{Call, CallResult};
 use crate::error::ApiError;
 
 const DEFAULT_PAGE_ROWS: u32 = 1000;
-
-#[derive(Serialize)]
-struct RowResult {
-    #[serde(flatten)]
-    row: JsonRow,
-    position: Position,
-}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,15 +32,8 @@ struct RowAddress {
     key: JsonKey,
 }
 
-#[derive(Serialize)]
-struct GetResult {
-    rows: Vec<Option<JsonRow>>,
-    position: Position,
-}
-
-#[derive(Serialize)]
 struct ScanResult {
-    rows: Vec<JsonRow>,
+    rows: Vec<Row>,
     position: Position,
     /// The rest of the range and the snapshot; `None` on the last page.
     cursor: Option<String>,
@@ -65,7 +54,11 @@ pub async fn get_row(call: Call) -> CallResult {
         return Err(ApiError::new(StatusCode::NOT_FOUND, "row_absent", message).with_position(lookup.position));
     };
     let etag = [(ETAG, format!("\"{}\"", row.version))];
-    Ok((etag, call.create_read_response(&RowResult { row: row.into(), position: lookup.position })?).into_response())
+    let response = call.create_row_response(estimate_row_bytes([&row]), |object| {
+        JsonRow::from(row).write_fields(object)?;
+        object.add_field("position", lookup.position)
+    });
+    Ok((etag, response?).into_response())
 }
 
 pub async fn get_rows(call: Call) -> CallResult {
@@ -73,8 +66,10 @@ pub async fn get_rows(call: Call) -> CallResult {
     let _permit = call.context.bulk_reads.acquire().await;
     let response = call.get_database()?.query(Query::Get { keys }).await?;
     let QueryResult::Rows(rows) = response.result else { return Err(create_mismatch_error()) };
-    let rows = rows.into_iter().map(|row| row.map(JsonRow::from)).collect();
-    call.create_read_response(&GetResult { rows, position: response.position })
+    call.create_row_response(estimate_row_bytes(rows.iter().flatten()), |object| {
+        append_array(object.start_field("rows"), rows.into_iter().map(|row| row.map(JsonRow::from)))?;
+        object.add_field("position", response.position)
+    })
 }
 
 pub async fn scan_rows(call: Call) -> CallResult {
@@ -93,7 +88,12 @@ pub async fn scan_rows(call: Call) -> CallResult {
         let position = database.wait_until_folded().await?;
         result = read_page(&call, &database.with_consistency(Consistency::AtPosition(position)), &range).await?;
     }
-    call.create_read_response(&result)
+    call.create_row_response(estimate_row_bytes(&result.rows), |object| {
+        append_array(object.start_field("rows"), result.rows.into_iter().map(|row| Some(JsonRow::from(row))))?;
+        object.add_field("position", result.position)?;
+        object.add_field("cursor", result.cursor)?;
+        object.add_field("range_check", result.range_check)
+    })
 }
 
 pub async fn list_conflicts(call: Call) -> CallResult {
@@ -146,7 +146,7 @@ async fn read_page(call: &Call, database: &Database, range: &KeyRange) -> Result
     };
     let cursor = (!remaining.is_empty())
         .then(|| encode_range_token(&Check::RangeUnchanged { table, index, range: remaining, position }));
-    Ok(ScanResult { rows: page.rows.into_iter().map(JsonRow::from).collect(), position, cursor, range_check })
+    Ok(ScanResult { rows: page.rows, position, cursor, range_check })
 }
 
 fn create_mismatch_error() -> ApiError {

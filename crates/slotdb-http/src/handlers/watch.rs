@@ -13,7 +13,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use slotdb::json::JsonChangeSet;
+use slotdb::json::{JsonChangeSet, JsonObject};
 use slotdb::model::Query;
 use slotdb::{Consistency, Position, Watch};
 use tokio::sync::OwnedSemaphorePermit;
@@ -71,7 +71,7 @@ impl Feed {
         };
         let change_set = JsonChangeSet::from(result?);
         let mut event = format!("id: {}\nevent: change\ndata: ", change_set.position).into_bytes();
-        serde_json::to_writer(&mut event, &change_set)?;
+        change_set.append_to(&mut event)?;
         event.extend_from_slice(b"\n\n");
         self.context.response_budget.track_buffer(event)
     }

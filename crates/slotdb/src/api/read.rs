@@ -56,7 +56,10 @@ impl Database {
 
     /// Runs any query. The other read methods are built on the same request.
     pub async fn query(&self, query: Query) -> Result<ReadResponse> {
-        Ok(self.execute_read(query, None).await?.0)
+        match self.execute_request(self.create_read_request(query, None)).await.result? {
+            Reply::Read { response, .. } => Ok(response),
+            _ => Err(create_mismatch_error()),
+        }
     }
 
     pub(super) async fn get_rows(&self, keys: Vec<(Name, Key)>) -> Result<Vec<Lookup>> {
@@ -68,17 +71,9 @@ impl Database {
         }
     }
 
-    /// Also returns the unfolded inserts that were merged in; `unfolded` overrides the client's own.
-    pub(super) async fn execute_read(
-        &self,
-        query: Query,
-        unfolded: Option<Vec<Insert>>,
-    ) -> Result<(ReadResponse, Vec<Insert>)> {
+    /// `unfolded` overrides the client's own unfolded inserts.
+    pub(super) fn create_read_request(&self, query: Query, unfolded: Option<Vec<Insert>>) -> Request {
         let unfolded = unfolded.or_else(|| (!self.merges_unfolded).then(Vec::new));
-        let request = Request::Read { query, consistency: self.consistency, min_position: self.min_position, unfolded };
-        match self.execute_request(request).await.result? {
-            Reply::Read { response, unfolded } => Ok((response, unfolded)),
-            _ => Err(create_mismatch_error()),
-        }
+        Request::Read { query, consistency: self.consistency, min_position: self.min_position, unfolded }
     }
 }

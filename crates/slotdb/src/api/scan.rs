@@ -1,9 +1,14 @@
 //! Range scans. All pages of one scan come from the snapshot of its first page.
+//!
+//! While the caller processes a page, the next one is read ahead.
 
+use slotdb_core::client::{Reply, Request};
 use slotdb_core::limits::MAX_PAGE_ROWS;
 use slotdb_core::model::{Insert, Name, Query, QueryResult};
+use tokio::time::Instant;
 
 use super::{Database, create_mismatch_error};
+use crate::runtime::StartedRequest;
 use crate::{Check, Consistency, InvalidInput, Key, KeyRange, Position, Result, Row};
 
 const DEFAULT_PAGE_ROWS: usize = 1000;
@@ -73,12 +78,6 @@ impl Page {
         let (table, index, range) = (self.table.clone(), self.index.clone(), self.covered_range.clone());
         Check::RangeUnchanged { table, index, range, position: self.position }
     }
-
-    fn append_page(&mut self, page: Self) {
-        self.rows.extend(page.rows);
-        self.covered_range.start = page.covered_range.start.min(self.covered_range.start.clone());
-        self.covered_range.end = page.covered_range.end.max(self.covered_range.end.clone());
-    }
 }
 
 /// A scan in progress.
@@ -90,19 +89,31 @@ pub struct Pages {
     scan: Option<Scan>,
     /// The inserts merged into the first page. They may be folded after the snapshot, so later pages need them too.
     unfolded: Option<Vec<Insert>>,
+    /// The whole range, if the caller reads all of it.
+    whole_range: Option<KeyRange>,
+    /// The read of the next page.
+    read_ahead: Option<StartedRequest>,
 }
 
 impl Database {
+    /// Many callers take only the first page, so reading ahead starts after the second.
     pub fn scan_pages(&self, scan: Scan) -> Pages {
-        Pages { database: self.clone(), scan: Some(scan), unfolded: None }
+        Pages { database: self.clone(), scan: Some(scan), unfolded: None, whole_range: None, read_ahead: None }
+    }
+
+    /// The pages of [`Self::scan`], for a caller that takes all of them. They have the largest size,
+    /// reading ahead starts after the first, and a page's check also covers the pages before it.
+    pub fn scan_incrementally(&self, scan: Scan) -> Pages {
+        Pages { whole_range: Some(scan.range.clone()), ..self.scan_pages(scan.page_rows(MAX_PAGE_ROWS)) }
     }
 
     /// Reads all pages into memory and returns them as one.
     pub async fn scan(&self, scan: Scan) -> Result<Page> {
-        let mut pages = self.scan_pages(scan.page_rows(MAX_PAGE_ROWS));
+        let mut pages = self.scan_incrementally(scan);
         let mut merged_page = pages.next_page().await?.ok_or_else(create_mismatch_error)?;
         while let Some(page) = pages.next_page().await? {
-            merged_page.append_page(page);
+            merged_page.rows.extend(page.rows);
+            merged_page.covered_range = page.covered_range;
         }
         Ok(merged_page)
     }
@@ -117,24 +128,57 @@ impl Pages {
             let message = format!("limit must be at least 1, and page_rows between 1 and {MAX_PAGE_ROWS}");
             return Err(InvalidInput(message).into());
         }
-        let Scan { table, index, range, is_reverse, .. } = scan.clone();
-        let query = Query::Scan { table, index, range, is_reverse, limit: scan.limit.min(scan.page_rows) as u32 };
         if matches!(self.database.consistency, Consistency::Strong | Consistency::StrongPage) {
             // Later pages reuse the first one's position, which must then be current for the whole range.
             let is_single_page = scan.limit <= scan.page_rows;
             self.database.consistency = if is_single_page { Consistency::StrongPage } else { Consistency::Strong };
         }
-        let (response, unfolded) = self.database.execute_read(query, self.unfolded.clone()).await?;
+        let Reply::Read { response, unfolded } = self.read_page(&scan).await? else {
+            return Err(create_mismatch_error());
+        };
         let QueryResult::Page { rows, remaining } = response.result else { return Err(create_mismatch_error()) };
+        let range = self.whole_range.as_ref().unwrap_or(&scan.range).clone();
         let covered_range = match &remaining {
-            None => scan.range.clone(),
-            Some(rest) if is_reverse => KeyRange { start: rest.end.clone(), end: scan.range.end.clone() },
-            Some(rest) => KeyRange { start: scan.range.start.clone(), end: rest.start.clone() },
+            None => range,
+            Some(rest) if scan.is_reverse => KeyRange { start: rest.end.clone(), ..range },
+            Some(rest) => KeyRange { end: rest.start.clone(), ..range },
         };
         let limit = scan.limit.saturating_sub(rows.len());
         self.scan = remaining.filter(|_| limit > 0).map(|range| Scan { range, limit, ..scan.clone() });
-        self.unfolded = Some(unfolded);
+        let is_first_page = self.unfolded.replace(unfolded).is_none();
         self.database.consistency = Consistency::AtPosition(response.position);
+        if let Some(rest) = self.scan.as_ref().filter(|_| !is_first_page || self.whole_range.is_some()) {
+            self.read_ahead =
+                self.database.sessions.try_start_request(self.create_request(rest), self.database.timeout);
+        }
         Ok(Some(Page { rows, position: response.position, table: scan.table, index: scan.index, covered_range }))
+    }
+
+    /// Whether the last page has been returned.
+    pub fn is_finished(&self) -> bool {
+        self.scan.is_none()
+    }
+
+    async fn read_page(&mut self, scan: &Scan) -> Result<Reply> {
+        let mut timeout = self.database.timeout;
+        if let Some(read_ahead) = &mut self.read_ahead {
+            let start = Instant::now();
+            let result = read_ahead.wait_for_result().await;
+            self.read_ahead = None;
+            timeout = timeout.saturating_sub(start.elapsed());
+            match result {
+                // The cause may have ended while the caller was busy, or may be that the caller blocked the runtime.
+                Some(Err(_)) if timeout > self.database.timeout / 2 => {}
+                Some(result) => return result,
+                None => {}
+            }
+        }
+        self.database.sessions.execute_request(self.create_request(scan), timeout).await.result
+    }
+
+    fn create_request(&self, scan: &Scan) -> Request {
+        let Scan { table, index, range, is_reverse, limit, page_rows } = scan.clone();
+        let query = Query::Scan { table, index, range, is_reverse, limit: limit.min(page_rows) as u32 };
+        self.database.create_read_request(query, self.unfolded.clone())
     }
 }

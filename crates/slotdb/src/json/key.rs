@@ -3,10 +3,12 @@
 
 use std::str::FromStr;
 
+use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::{Value as Json, json};
 
 use super::{decode_base64, encode_base64};
+use crate::model::KeyPartRef;
 use crate::{InvalidInput, Key, KeyPart};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -14,12 +16,16 @@ pub struct JsonKey(pub Key);
 
 impl Serialize for JsonKey {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.to_parts().map_err(ser::Error::custom)?.into_iter().map(|part| match part {
-            KeyPart::Bytes(bytes) => json!({ "base64": encode_base64(&bytes) }),
-            KeyPart::String(text) => text.into(),
-            KeyPart::Integer(integer) => integer.into(),
-            KeyPart::Boolean(boolean) => boolean.into(),
-        }))
+        let mut parts = serializer.serialize_seq(None)?;
+        for part in self.0.decode_parts() {
+            match part.map_err(ser::Error::custom)? {
+                KeyPartRef::Bytes(bytes) => parts.serialize_element(&json!({ "base64": encode_base64(&bytes) })),
+                KeyPartRef::String(text) => parts.serialize_element(&text),
+                KeyPartRef::Integer(integer) => parts.serialize_element(&integer),
+                KeyPartRef::Boolean(boolean) => parts.serialize_element(&boolean),
+            }?;
+        }
+        parts.end()
     }
 }
 

@@ -7,11 +7,13 @@ mod key;
 mod range;
 mod results;
 mod transaction;
+mod writer;
 
 pub use key::JsonKey;
 pub use range::{decode_range_token, encode_range_token};
-pub use results::{JsonChangeSet, JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict};
+pub use results::{JsonChangeSet, JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict, estimate_row_bytes};
 pub use transaction::{JsonTransaction, deserialize_present, parse_value_fields};
+pub use writer::{JsonObject, ObjectWriter, append_array, append_object};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 

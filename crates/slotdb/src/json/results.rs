@@ -2,44 +2,81 @@
 
 use std::borrow::Cow;
 
-use serde::ser::{Error, SerializeMap};
+use serde::ser::Error;
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 
-use super::{JsonKey, encode_base64};
+use super::writer::serialize_object;
+use super::{JsonKey, JsonObject, ObjectWriter, append_array, encode_base64};
 use crate::model::Name;
 use crate::{ChangeKind, ChangeSet, Conflict, FailedCheck, FailureReason, Outcome, Position, Row, Value, Verdict};
+
+/// The names, punctuation, version and expiry of a row.
+const ROW_OVERHEAD_BYTES: usize = 64;
 
 /// An object with one field, `value` or `value_base64`. It is meant to be flattened.
 #[derive(Clone, Debug)]
 pub struct JsonValue(pub Value);
 
-impl Serialize for JsonValue {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut fields = serializer.serialize_map(Some(1))?;
-        match &self.0 {
-            Value::Bytes(bytes) => fields.serialize_entry("value_base64", &encode_base64(bytes))?,
-            Value::Json(bytes) => {
-                let mut text = Cow::Borrowed(std::str::from_utf8(bytes).map_err(Error::custom)?);
-                // In valid JSON, a line break can only be white space between tokens.
-                if bytes.contains(&b'\n') || bytes.contains(&b'\r') {
-                    text = text.replace(['\n', '\r'], " ").into();
-                }
-                fields.serialize_entry("value", serde_json::from_str::<&RawValue>(&text).map_err(Error::custom)?)?;
+impl JsonValue {
+    /// The field's name and its JSON text.
+    fn get_field(&self) -> (&'static str, Cow<'_, [u8]>) {
+        let text = match &self.0 {
+            Value::Bytes(bytes) => {
+                return ("value_base64", format!("\"{}\"", encode_base64(bytes)).into_bytes().into());
             }
+            Value::Json(text) => text.trim_ascii(),
+        };
+        if memchr::memchr2(b'\n', b'\r', text).is_none() {
+            return ("value", text.into());
         }
-        fields.end()
+        // In valid JSON, a line break can only be white space between tokens.
+        ("value", text.iter().map(|&byte| if matches!(byte, b'\n' | b'\r') { b' ' } else { byte }).collect())
     }
 }
 
-#[derive(Clone, Debug, Serialize)]
+impl JsonObject for JsonValue {
+    fn write_fields(&self, object: &mut ObjectWriter<'_>) -> serde_json::Result<()> {
+        let (name, text) = self.get_field();
+        object.start_field(name).extend_from_slice(&text);
+        Ok(())
+    }
+}
+
+impl Serialize for JsonValue {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (name, text) = self.get_field();
+        serializer.collect_map([(name, serde_json::from_slice::<&RawValue>(&text).map_err(Error::custom)?)])
+    }
+}
+
+#[derive(Clone, Debug)]
 pub struct JsonRow {
     pub key: JsonKey,
-    #[serde(flatten)]
     pub value: JsonValue,
     pub version: Position,
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_at_ms: Option<u64>,
+}
+
+impl JsonObject for JsonRow {
+    fn write_fields(&self, object: &mut ObjectWriter<'_>) -> serde_json::Result<()> {
+        object.add_field("key", &self.key)?;
+        self.value.write_fields(object)?;
+        object.add_field("version", self.version)?;
+        object.add_optional_field("expires_at_ms", self.expires_at_ms)
+    }
+}
+
+impl Serialize for JsonRow {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serialize_object(self, serializer)
+    }
+}
+
+/// A capacity that usually holds the JSON text of `rows` and a few other fields, so that it is not copied as it grows.
+pub fn estimate_row_bytes<'a>(rows: impl IntoIterator<Item = &'a Row>) -> usize {
+    let estimate_bytes = |row: &Row| row.key.as_bytes().len() * 2 + row.value.as_bytes().len() + ROW_OVERHEAD_BYTES;
+    rows.into_iter().map(estimate_bytes).sum::<usize>() + ROW_OVERHEAD_BYTES
 }
 
 impl From<Row> for JsonRow {
@@ -102,22 +139,43 @@ impl From<FailedCheck> for JsonFailedCheck {
     }
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct JsonChangeSet {
     pub position: Position,
     pub time_ms: u64,
     pub changes: Vec<JsonChange>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct JsonChange {
     /// `put` or `delete`.
     pub op: &'static str,
     pub key: JsonKey,
-    #[serde(flatten)]
     pub value: Option<JsonValue>,
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_at_ms: Option<u64>,
+}
+
+impl JsonObject for JsonChangeSet {
+    fn write_fields(&self, object: &mut ObjectWriter<'_>) -> serde_json::Result<()> {
+        object.add_field("position", self.position)?;
+        object.add_field("time_ms", self.time_ms)?;
+        append_array(object.start_field("changes"), self.changes.iter().map(Some))
+    }
+}
+
+impl Serialize for JsonChangeSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serialize_object(self, serializer)
+    }
+}
+
+impl JsonObject for JsonChange {
+    fn write_fields(&self, object: &mut ObjectWriter<'_>) -> serde_json::Result<()> {
+        object.add_field("op", self.op)?;
+        object.add_field("key", &self.key)?;
+        self.value.iter().try_for_each(|value| value.write_fields(object))?;
+        object.add_optional_field("expires_at_ms", self.expires_at_ms)
+    }
 }
 
 impl From<ChangeSet> for JsonChangeSet {

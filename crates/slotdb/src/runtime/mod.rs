@@ -10,7 +10,7 @@ mod timer;
 
 pub(crate) use connector::Connector;
 pub use options::ConnectOptions;
-pub(crate) use session::{Completion, Sessions};
+pub(crate) use session::{Completion, Sessions, StartedRequest};
 
 /// Reads the operating system's generator, because a user-space one repeats itself after a fork.
 pub(crate) fn generate_random() -> u128 {

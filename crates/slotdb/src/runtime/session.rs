@@ -41,9 +41,28 @@ pub(super) enum Command {
     Close,
 }
 
+#[derive(Debug)]
 pub(crate) struct Completion {
     pub intent_id: Option<IntentId>,
     pub result: Result<Reply>,
+}
+
+/// A request that runs whether or not its caller waits.
+#[derive(Debug)]
+pub(crate) struct StartedRequest {
+    process_id: u32,
+    receiver: oneshot::Receiver<Completion>,
+}
+
+impl StartedRequest {
+    /// Returns `None` if no driver will answer: the client is closed, or this process is a forked child.
+    /// It may be called again only if its future was dropped.
+    pub async fn wait_for_result(&mut self) -> Option<Result<Reply>> {
+        if self.process_id != std::process::id() {
+            return None;
+        }
+        Some((&mut self.receiver).await.ok()?.result)
+    }
 }
 
 impl Sessions {
@@ -66,6 +85,14 @@ impl Sessions {
         // A closed client answers at once, and a caller that retries must still yield.
         coop::consume_budget().await;
         Completion { intent_id: None, result: Err(RefusalReason::Closed.into()) }
+    }
+
+    /// Starts a request without waiting. Returns `None` if the driver's queue is full or the client is closed.
+    pub fn try_start_request(&self, request: Request, timeout: Duration) -> Option<StartedRequest> {
+        let (session, (responder, receiver)) = (self.get_session(), oneshot::channel());
+        let command = Command::Start { request, start: Instant::now(), timeout, responder };
+        session.commands.as_ref()?.try_send(command).ok()?;
+        Some(StartedRequest { process_id: session.process_id, receiver })
     }
 
     pub async fn close(&self) {

@@ -1,6 +1,9 @@
 //! Snapshots, paging and consistency levels.
 
+use std::time::Duration;
+
 use serde_json::json;
+use slotdb::limits::MAX_PAGE_BYTES;
 use slotdb::{Consistency, Database, IndexDefinition, KeyRange, Scan};
 
 use crate::cluster::{Cluster, connect_to, get_integer_keys, parse_json};
@@ -49,6 +52,40 @@ async fn page_check_covers_only_what_the_page_read() {
             let verdict = database.transaction().add_check(check.clone()).commit().await.unwrap();
             assert_eq!(verdict.is_committed(), is_expected_to_commit, "after a write of key {key}");
         }
+    }
+}
+
+#[tokio::test]
+async fn check_of_a_whole_scan_covers_all_its_pages() {
+    let cluster = Cluster::start(1).await;
+    let database = &cluster.database;
+    for key in 1..=10 {
+        let value = vec![0u8; MAX_PAGE_BYTES / 4];
+        assert!(database.transaction().put("rows", key * 2, value).commit().await.unwrap().is_committed());
+    }
+    let forward = || Scan::new("rows", KeyRange::between(2, 21));
+    for (scan, key) in [(forward(), 3), (forward(), 19), (forward().reverse(), 3), (forward().reverse(), 19)] {
+        let check = database.scan(scan).await.unwrap().to_check();
+        for (key, is_expected_to_commit) in [(0, true), (30, true), (key, false)] {
+            put_rows(database, key..key + 1).await;
+            let verdict = database.transaction().add_check(check.clone()).commit().await.unwrap();
+            assert_eq!(verdict.is_committed(), is_expected_to_commit, "after a write of key {key}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_read_ahead_that_timed_out_while_the_caller_was_busy_is_repeated() {
+    let cluster = Cluster::start(1).await;
+    put_rows(&cluster.database, 0..3).await;
+    let timeout = Duration::from_secs(3);
+    let mut pages = cluster.database.with_timeout(timeout).scan_pages(Scan::new("rows", KeyRange::all()).page_rows(1));
+    for key in 0..3 {
+        if key == 2 {
+            // This blocks the driver task, which has not sent the read.
+            std::thread::sleep(timeout);
+        }
+        assert_eq!(get_integer_keys(&pages.next_page().await.unwrap().unwrap().rows), [key]);
     }
 }
 
