@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyInt, PyString, PyTuple};
 use slotdb::{Comparison, Consistency, InvalidInput, Key, KeyPart, Position, Route, Scan, Timestamp, Value};
 
+use crate::encoder::encode_json;
 use crate::results::convert_error;
 
 pub fn create_input_error(message: impl Into<String>) -> PyErr {
@@ -51,12 +51,6 @@ pub fn parse_value(value: &Bound<'_, PyAny>) -> PyResult<Value> {
         Ok(bytes) => Ok(bytes.as_bytes().to_vec().into()),
         Err(_) => encode_json(value).map(|text| Value::Json(text.into())),
     }
-}
-
-pub fn encode_json(value: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
-    static ENCODE_JSON: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    let encoded = ENCODE_JSON.import(value.py(), "slotdb._json", "encode_json")?.call1((value,))?;
-    Ok(encoded.cast::<PyBytes>()?.as_bytes().to_vec())
 }
 
 pub fn parse_duration(name: &str, seconds: f64) -> PyResult<Duration> {

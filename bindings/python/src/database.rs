@@ -10,7 +10,7 @@ use crate::arguments::{
 };
 use crate::operation::Operation;
 use crate::results::convert_error;
-use crate::streams::{Pages, Watch};
+use crate::streams::{MergedPage, Pages, Watch};
 use crate::transaction::{ReadWriteTransaction, TransactionBuilder};
 
 #[pyclass(frozen, module = "slotdb._native")]
@@ -94,8 +94,7 @@ impl Database {
     }
 
     fn scan(&self, table: &str, options: &Bound<'_, PyDict>) -> PyResult<Operation> {
-        let scan = parse_scan(table, options)?;
-        Ok(self.create_operation(|database| async move { database.scan(scan).await }))
+        Ok(Operation::new(MergedPage::read_pages(self.0.scan_incrementally(parse_scan(table, options)?))))
     }
 
     fn scan_pages(&self, table: &str, page_rows: usize, options: &Bound<'_, PyDict>) -> PyResult<Pages> {

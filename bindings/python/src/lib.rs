@@ -1,10 +1,12 @@
 //! `slotdb._native`: converts arguments and results, and runs the Rust client's futures.
 //!
-//! Every request is an [`operation::Operation`], which the Python layer either waits for or polls
-//! from an event loop. Resends, deduplication and read-your-writes stay in the Rust client.
+//! Every request is an [`operation::Operation`], which the Python layer either waits for or awaits
+//! on an event loop. Resends, deduplication and read-your-writes stay in the Rust client.
 
 mod arguments;
 mod database;
+mod encoder;
+mod event_loop;
 mod objects;
 mod operation;
 mod results;
@@ -16,7 +18,8 @@ mod _native {
     #[pymodule_export]
     use crate::{
         database::Database,
-        operation::{Notifier, Operation},
+        event_loop::Dispatcher,
+        operation::Operation,
         results::RangeCheck,
         streams::{Pages, Watch},
         transaction::{ReadWriteTransaction, TransactionBuilder},

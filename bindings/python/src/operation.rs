@@ -4,14 +4,15 @@
 //! A future is polled only by its caller, so cancelling it cannot lose a result that it had produced.
 
 use std::pin::Pin;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
-use pyo3::exceptions::PyRuntimeError;
+use pyo3::exceptions::{PyRuntimeError, PyStopIteration};
 use pyo3::prelude::*;
-use slotdb::host::{HostRuntime, ReadyQueue};
+use slotdb::host::HostRuntime;
 
+use crate::event_loop::Waiter;
 use crate::results::{ToPython, convert_error};
 
 /// How often a blocked caller runs Python's signal handlers.
@@ -22,15 +23,20 @@ type BoxedFuture = Pin<Box<dyn Future<Output = Output> + Send>>;
 
 /// A request that starts when it is first polled.
 #[pyclass(frozen, generic, module = "slotdb._native")]
-pub struct Operation(Mutex<Option<BoxedFuture>>);
+pub struct Operation {
+    future: Mutex<Option<BoxedFuture>>,
+    /// Set when it is first awaited.
+    waiter: OnceLock<Py<Waiter>>,
+}
 
 impl Operation {
     pub fn new<T: ToPython + Send + 'static>(future: impl Future<Output = slotdb::Result<T>> + Send + 'static) -> Self {
-        Self(Mutex::new(Some(Box::pin(async move { Ok(Box::new(future.await?) as _) }))))
+        let future: BoxedFuture = Box::pin(async move { Ok(Box::new(future.await?) as _) });
+        Self { future: Mutex::new(Some(future)), waiter: OnceLock::new() }
     }
 
     fn take_future(&self) -> PyResult<BoxedFuture> {
-        lock_mutex(&self.0).take().ok_or_else(|| PyRuntimeError::new_err("the operation has finished"))
+        lock_mutex(&self.future).take().ok_or_else(|| PyRuntimeError::new_err("the operation has finished"))
     }
 }
 
@@ -50,39 +56,26 @@ impl Operation {
         }
     }
 
-    /// Returns `(result,)`, or `None` after arranging for `notifier` to report `token`.
-    fn poll<'py>(&self, py: Python<'py>, notifier: &Notifier, token: u64) -> PyResult<Option<(Bound<'py, PyAny>,)>> {
+    fn __await__(operation: Py<Self>) -> Py<Self> {
+        operation
+    }
+
+    /// An exception in the awaiting coroutine, such as a cancellation, drops the operation and so its future.
+    fn __next__(&self, py: Python<'_>) -> PyResult<&Py<Waiter>> {
+        let waiter = match self.waiter.get() {
+            Some(waiter) => waiter,
+            None => {
+                let waiter = Py::new(py, Waiter::for_running_loop(py)?)?;
+                self.waiter.get_or_init(|| waiter)
+            }
+        };
         let mut future = self.take_future()?;
-        if let Poll::Ready(output) = get_runtime(py)?.poll_future(&mut future, &notifier.0.create_waker(token)) {
-            return Ok(Some((convert_output(py, output)?,)));
+        if let Poll::Ready(output) = get_runtime(py)?.poll_future(&mut future, &waiter.get().create_waker()) {
+            return Err(PyStopIteration::new_err((convert_output(py, output)?.unbind(),)));
         }
-        *lock_mutex(&self.0) = Some(future);
-        Ok(None)
-    }
-
-    fn cancel(&self) {
-        lock_mutex(&self.0).take();
-    }
-}
-
-/// Tells one event loop which operations to poll again.
-#[pyclass(frozen, module = "slotdb._native")]
-pub struct Notifier(ReadyQueue);
-
-#[pymethods]
-impl Notifier {
-    #[new]
-    fn new(py: Python<'_>) -> PyResult<Self> {
-        Ok(Self(get_runtime(py)?.create_ready_queue()?))
-    }
-
-    /// `take_tokens` is due whenever one of them is readable.
-    fn get_descriptors(&self) -> [i32; 2] {
-        self.0.get_descriptors()
-    }
-
-    fn take_tokens(&self) -> Vec<u64> {
-        self.0.take_tokens()
+        *lock_mutex(&self.future) = Some(future);
+        waiter.get().set_blocking(true);
+        Ok(waiter)
     }
 }
 
@@ -92,7 +85,7 @@ fn convert_output(py: Python<'_>, output: Output) -> PyResult<Bound<'_, PyAny>> 
 
 /// This process's runtime. A forked child starts its own, and leaves its copy of the parent's untouched.
 /// The lock is held only under the GIL, as `os.fork` is, so a child never inherits it locked.
-fn get_runtime(_py: Python<'_>) -> std::io::Result<&'static HostRuntime> {
+pub fn get_runtime(_py: Python<'_>) -> std::io::Result<&'static HostRuntime> {
     static RUNTIME: Mutex<Option<(u32, &HostRuntime)>> = Mutex::new(None);
     let mut current = lock_mutex(&RUNTIME);
     let process_id = std::process::id();

@@ -5,9 +5,10 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyList, PyTuple};
 use slotdb::json::{JsonFailedCheck, JsonVerdict};
+use slotdb::model::KeyPartRef;
 use slotdb::{
-    Change, ChangeKind, ChangeSet, Check, Conflict, Error, FailedCheck, IndexInfo, InsertReceipt, Key, KeyPart,
-    NodeStatus, Page, Position, Row, TableInfo, Value, Verdict,
+    Change, ChangeKind, ChangeSet, Check, Conflict, Error, FailedCheck, IndexInfo, InsertReceipt, Key, NodeStatus,
+    Page, Position, Row, TableInfo, Value, Verdict,
 };
 
 use crate::objects::{CollectorPause, Dataclass, decode_json};
@@ -68,12 +69,11 @@ implement_to_python! {
     () => |_, py| Ok(py.None().into_bound(py));
     Position => |position, py| position.0.into_bound_py_any(py);
     Key => |key, py| {
-        let parts = key.to_parts().map_err(|error| convert_error(py, error.into()))?;
-        let parts = parts.into_iter().map(|part| match part {
-            KeyPart::Bytes(bytes) => PyBytes::new(py, &bytes).into_bound_py_any(py),
-            KeyPart::String(text) => text.into_bound_py_any(py),
-            KeyPart::Integer(integer) => integer.into_bound_py_any(py),
-            KeyPart::Boolean(boolean) => boolean.into_bound_py_any(py),
+        let parts = key.decode_parts().map(|part| match part.map_err(|error| convert_error(py, error.into()))? {
+            KeyPartRef::Bytes(bytes) => PyBytes::new(py, &bytes).into_bound_py_any(py),
+            KeyPartRef::String(text) => text.into_bound_py_any(py),
+            KeyPartRef::Integer(integer) => integer.into_bound_py_any(py),
+            KeyPartRef::Boolean(boolean) => boolean.into_bound_py_any(py),
         });
         Ok(PyTuple::new(py, parts.collect::<PyResult<Vec<_>>>()?)?.into_any())
     };
@@ -86,9 +86,7 @@ implement_to_python! {
         let arguments = (key.to_python(py)?, value.to_python(py)?, version.0, expires_at.map(|time| time.0), unfolded_value);
         create_instance!(py, "Row", arguments)
     };
-    Page => |page, py| {
-        create_instance!(py, "Page", (page.rows.to_python(py)?, page.position.0, RangeCheck(page.to_check())))
-    };
+    Page => |page, py| create_page(page, page.rows.to_python(py)?);
     FailedCheck => |check, py| {
         let JsonFailedCheck { table, key, reason, path, index, .. } = check.clone().into();
         let arguments = (&*table, key.0.to_python(py)?, reason, check.row.to_python(py)?, path, index.as_deref());
@@ -123,6 +121,12 @@ implement_to_python! {
         create_instance!(py, "TableInfo", (&**name, options.direct, indexes.to_python(py)?))
     };
     NodeStatus => |status, py| Value::from(serde_json::json!(status)).to_python(py);
+}
+
+/// A `Page` with the position and the check of `page`.
+pub fn create_page<'py>(page: &Page, rows: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    let py = rows.py();
+    create_instance!(py, "Page", (rows, page.position.0, RangeCheck(page.to_check())))
 }
 
 pub fn convert_error(py: Python<'_>, error: Error) -> PyErr {

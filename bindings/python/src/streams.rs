@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 use tokio::sync::Mutex;
 
 use crate::arguments::parse_optional_duration;
 use crate::operation::Operation;
+use crate::results::{ToPython, create_page};
 
 #[pyclass(frozen, module = "slotdb._native")]
 pub struct Pages(Arc<Mutex<slotdb::Pages>>);
@@ -23,6 +25,41 @@ impl Pages {
     fn read_page(&self) -> Operation {
         let pages = self.0.clone();
         Operation::new(async move { pages.lock().await.next_page().await })
+    }
+}
+
+/// The result of a whole scan.
+pub struct MergedPage {
+    /// The lists of rows that precede `last_page`.
+    converted_rows: Vec<PyResult<Py<PyAny>>>,
+    last_page: slotdb::Page,
+}
+
+impl MergedPage {
+    /// Converts each page but the last while the node reads the next.
+    pub async fn read_pages(mut pages: slotdb::Pages) -> slotdb::Result<Self> {
+        let mut converted_rows = Vec::new();
+        loop {
+            let page = pages.next_page().await?.expect("an unfinished scan has a page");
+            if pages.is_finished() {
+                return Ok(Self { converted_rows, last_page: page });
+            }
+            // The next read is sent when this poll ends.
+            tokio::task::yield_now().await;
+            converted_rows.push(Python::attach(|py| page.rows.to_python(py).map(Bound::unbind)));
+        }
+    }
+}
+
+impl ToPython for MergedPage {
+    fn to_python<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let rows = PyList::empty(py);
+        for page_rows in &self.converted_rows {
+            rows.as_sequence()
+                .in_place_concat(page_rows.as_ref().map_err(|error| error.clone_ref(py))?.bind(py).cast()?)?;
+        }
+        rows.as_sequence().in_place_concat(self.last_page.rows.to_python(py)?.cast()?)?;
+        create_page(&self.last_page, rows.into_any())
     }
 }
 

@@ -8,9 +8,8 @@ use pyo3::types::{PyBytes, PyDict};
 use slotdb::model::{FieldUpdate, MutationKind};
 use slotdb::{Check, Condition, Lookup, Position, Row, Value};
 
-use crate::arguments::{
-    encode_json, parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_scan, parse_value,
-};
+use crate::arguments::{parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_scan, parse_value};
+use crate::encoder::encode_json;
 use crate::operation::{Operation, lock_mutex};
 use crate::results::{RangeCheck, ToPython, convert_error};
 

@@ -1,6 +1,7 @@
 """What is specific to the asyncio API: concurrency, cancellation and several event loops."""
 
 import asyncio
+import contextvars
 import gc
 import os
 
@@ -57,3 +58,44 @@ def test_client_outlives_event_loops_without_leaking_descriptors(client: slotdb.
         assert asyncio.run(client.get_status())["address"]
     gc.collect()
     assert len(os.listdir("/dev/fd")) < descriptor_count + 10
+
+
+def test_task_keeps_its_context_and_cancellation_keeps_its_message(client: slotdb.AsyncDatabase, table: str) -> None:
+    variable = contextvars.ContextVar[int]("variable")
+
+    async def read_variable(value: int) -> int:
+        variable.set(value)
+        await client.get(table, value)
+        return variable.get()
+
+    async def run_requests() -> None:
+        assert await asyncio.gather(*map(read_variable, range(10))) == list(range(10))
+        watch = client.watch(table, after=client.last_position)
+        with pytest.raises(TimeoutError):
+            async with asyncio.timeout(0.01):
+                await watch.read_change_set()
+        reader = asyncio.create_task(watch.read_change_set())
+        await asyncio.sleep(0)
+        assert reader.cancel("reason") and reader.cancel("reason")
+        with pytest.raises(asyncio.CancelledError, match="reason"):
+            await reader
+        # The cancelled tasks and their tracebacks do not keep the watch locked.
+        assert await client.insert(table, 1, 1)
+        assert await watch.read_change_set()
+
+    asyncio.run(asyncio.wait_for(run_requests(), TIMEOUT_SECONDS))
+
+
+def test_other_tasks_resume_after_one_interrupts_the_loop(client: slotdb.AsyncDatabase, table: str) -> None:
+    async def insert_and_interrupt() -> None:
+        await client.insert(table, 0, 0)
+        raise KeyboardInterrupt
+
+    with asyncio.Runner() as runner:
+        loop = runner.get_loop()
+        interrupter = loop.create_task(insert_and_interrupt())
+        tasks = [loop.create_task(client.insert(table, key, key)) for key in range(1, 100)]
+        with pytest.raises(KeyboardInterrupt):
+            loop.run_forever()
+        assert isinstance(interrupter.exception(), KeyboardInterrupt)
+        assert all(loop.run_until_complete(asyncio.wait_for(asyncio.gather(*tasks), TIMEOUT_SECONDS)))

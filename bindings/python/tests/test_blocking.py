@@ -4,10 +4,13 @@ import gc
 import json
 import os
 import pickle
+import random
 import re
 import signal
 import subprocess
+from collections import OrderedDict
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
@@ -65,9 +68,40 @@ def test_values_decode_as_the_json_module_does(addresses: str, database: slotdb.
     assert gc.isenabled()
 
 
+def test_values_encode_as_the_json_module_does(addresses: str, database: slotdb.Database, table: str) -> None:
+    generator = random.Random(1)
+    values: list[Any] = [
+        [generator.uniform(-10, 10) * 10.0 ** generator.randrange(-2, 13) + 1e13 * (n % 2) for n in range(2000)],
+        [0.0, -0.0, 1e-4, 1e14, 2.0**49 + 0.25, -(2**63), 2**63 - 1, True, False, None, (), {}],
+        {"".join(map(chr, range(0x300))): ("\u2028🎟", [[{"a": 1}]])},
+        *([value] for value in [1e-5, 1e15, 1e16, 2**63, {1: 2, None: 3}, OrderedDict(a=1), HTTPStatus.OK]),
+    ]
+    for key, value in enumerate(values):
+        assert database.with_options(route="log").insert(table, key, value)
+    output = subprocess.run([BINARY, "export", table, "--format=jsonl", "--nodes", addresses], capture_output=True)
+    rows = ({"key": [key], "value": value} for key, value in enumerate(values))
+    assert output.stdout.decode() == "".join(
+        json.dumps(row, ensure_ascii=False, separators=(",", ":")) + "\n" for row in rows
+    )
+
+
+def test_scan_of_several_pages_is_one_result(database: slotdb.Database, table: str) -> None:
+    # A page ends after 4 MiB.
+    expected = [((key,), str(key) * 500_000) for key in range(1, 16)]
+    for key, value in expected:
+        assert database.transaction().put(table, key, value).commit()
+    assert [(row.key, row.value) for row in database.scan(table, reverse=True).rows] == expected[::-1]
+    page = database.scan(table)
+    assert [(row.key, row.value) for row in page.rows] == expected and gc.isenabled()
+    assert database.transaction().check_range_unchanged(page).put(table, 0, 0).commit()
+    assert not database.transaction().check_range_unchanged(page).commit()
+
+
 def test_unconvertible_arguments_are_invalid_input(database: slotdb.Database, table: str) -> None:
     cases: list[tuple[Any, Any]] = [([1], 1), (None, 1), ("\ud800", 1), (1, "\ud800"), (1, float("nan")), (1, {2})]
-    for key, value in cases:
+    cycle: list[Any] = []
+    cycle.append(cycle)
+    for key, value in [*cases, (1, cycle)]:
         with pytest.raises(slotdb.InvalidInputError):
             database.insert(table, key, value)
     with pytest.raises(slotdb.InvalidInputError, match="ttl"):

@@ -66,3 +66,20 @@ def test_fork_during_requests_and_fork_of_a_fork(addresses: str, database: slotd
             run_child(depth=1)
         assert all(verdicts)
     assert database.scan(table).rows[0].value == {"count": 120}
+
+
+def test_child_continues_a_scan_that_was_reading_ahead(database: slotdb.Database, table: str) -> None:
+    for key in range(4):
+        assert database.transaction().put(table, key, key).commit()
+    pages = database.scan_pages(table, page_rows=1)
+    assert [next(pages).rows[0].value for _ in range(2)] == [0, 1]
+
+    def read_remaining_pages() -> None:
+        assert [row.value for page in pages for row in page.rows] == [2, 3]
+
+    child = get_context("fork").Process(target=read_remaining_pages)
+    child.start()
+    child.join(TIMEOUT_SECONDS)
+    child.kill()
+    assert child.exitcode == 0
+    read_remaining_pages()

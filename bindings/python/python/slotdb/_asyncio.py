@@ -8,7 +8,6 @@ from typing import Any, Self, TypeVar, Unpack
 
 from . import _native
 from ._base import BaseDatabase, BaseReadWriteTransaction, BaseTransactionBuilder, BaseWatch
-from ._event_loop import await_operation
 from ._types import ChangeSet, Conflict, InsertReceipt, Key, Page, Row, ScanOptions, TableInfo, Verdict
 
 T = TypeVar("T")
@@ -16,7 +15,7 @@ T = TypeVar("T")
 
 class AsyncTransactionBuilder(BaseTransactionBuilder):
     async def commit(self) -> Verdict:
-        return await await_operation(self._native.commit())
+        return await self._native.commit()
 
 
 class AsyncReadWriteTransaction(BaseReadWriteTransaction):
@@ -24,15 +23,15 @@ class AsyncReadWriteTransaction(BaseReadWriteTransaction):
         return (await self.get_many([(table, key)]))[0]
 
     async def get_many(self, keys: Iterable[tuple[str, Key]]) -> list[Row | None]:
-        return await await_operation(self._native.get_many(keys))
+        return await self._native.get_many(keys)
 
     async def scan(self, table: str, **options: Unpack[ScanOptions]) -> list[Row]:
-        return await await_operation(self._native.scan(table, options))
+        return await self._native.scan(table, options)
 
 
 class AsyncWatch(BaseWatch):
     async def read_change_set(self, timeout: float | None = None) -> ChangeSet | None:
-        return await await_operation(self._native.read_change_set(timeout))
+        return await self._native.read_change_set(timeout)
 
     async def __aiter__(self) -> AsyncIterator[ChangeSet]:
         while (change_set := await self.read_change_set()) is not None:
@@ -50,63 +49,63 @@ class AsyncDatabase(BaseDatabase):
         try:
             while True:
                 result = await body(AsyncReadWriteTransaction(attempt))
-                if (next_attempt := await await_operation(attempt.commit_or_retry())) is None:
+                if (next_attempt := await attempt.commit_or_retry()) is None:
                     return result
                 attempt = next_attempt
         finally:
             attempt.abort()
 
     async def insert(self, table: str, key: Key, value: object) -> InsertReceipt:
-        return await await_operation(self._native.insert(table, key, value))
+        return await self._native.insert(table, key, value)
 
     async def get(self, table: str, key: Key) -> Row | None:
-        return await await_operation(self._native.get(table, key))
+        return await self._native.get(table, key)
 
     async def get_many(self, keys: Iterable[tuple[str, Key]]) -> list[Row | None]:
-        return await await_operation(self._native.get_many(keys))
+        return await self._native.get_many(keys)
 
     async def scan(self, table: str, **options: Unpack[ScanOptions]) -> Page:
-        return await await_operation(self._native.scan(table, options))
+        return await self._native.scan(table, options)
 
     async def scan_pages(
         self, table: str, *, page_rows: int = 1000, **options: Unpack[ScanOptions]
     ) -> AsyncIterator[Page]:
         pages = self._native.scan_pages(table, page_rows, options)
-        while (page := await await_operation(pages.read_page())) is not None:
+        while (page := await pages.read_page()) is not None:
             yield page
 
     def watch(self, table: str, *, after: int, prefix: Key = ()) -> AsyncWatch:
         return AsyncWatch(self._native.watch(table, prefix, after))
 
     async def resolve_intent(self, intent_id: str) -> Verdict:
-        return await await_operation(self._native.resolve_intent(intent_id))
+        return await self._native.resolve_intent(intent_id)
 
     async def resolve_key(self, idempotency_key: str) -> Verdict:
-        return await await_operation(self._native.resolve_key(idempotency_key))
+        return await self._native.resolve_key(idempotency_key)
 
     async def wait_until_folded(self) -> int:
-        return await await_operation(self._native.wait_until_folded())
+        return await self._native.wait_until_folded()
 
     async def create_table(self, table: str, *, direct: bool = False) -> int:
-        return await await_operation(self._native.create_table(table, direct))
+        return await self._native.create_table(table, direct)
 
     async def create_index(self, table: str, name: str, paths: Sequence[str], *, unique: bool = False) -> None:
-        await await_operation(self._native.create_index(table, name, paths, unique))
+        await self._native.create_index(table, name, paths, unique)
 
     async def list_tables(self) -> list[TableInfo]:
-        return await await_operation(self._native.list_tables())
+        return await self._native.list_tables()
 
     async def list_conflicts(self, *, after: int = 0, limit: int = 1000) -> list[Conflict]:
-        return await await_operation(self._native.list_conflicts(after, limit))
+        return await self._native.list_conflicts(after, limit)
 
     async def set_retention(self, *, history: float | None = None, idempotency_keys: float | None = None) -> int:
-        return await await_operation(self._native.set_retention(history, idempotency_keys))
+        return await self._native.set_retention(history, idempotency_keys)
 
     async def get_status(self) -> dict[str, Any]:
-        return await await_operation(self._native.get_status())
+        return await self._native.get_status()
 
     async def close(self) -> None:
-        await await_operation(self._native.close())
+        await self._native.close()
 
     async def __aenter__(self) -> Self:
         return self
