@@ -78,7 +78,13 @@ export class Database {
 
   /** Reads all matching rows into memory, from one snapshot. */
   async scan<T = unknown>(table: string, options: types.ScanOptions = {}): Promise<types.Page<T>> {
-    return wire.decodePage(await executeCall(this.#native, { scan: [table, wire.encodeScan(options)] }));
+    const pages = callNative(() => this.#native.scanPages(encodeJson([table, wire.encodeScan(options)]), true));
+    const rows: types.Row<T>[] = [];
+    while (true) {
+      const page = decodeJson(await awaitNative(pages.readPage())) as wire.WirePage;
+      for (const row of page.rows) rows.push(wire.decodeRow(row));
+      if (page.is_last) return wire.createPage(page, rows);
+    }
   }
 
   /** Reads the matching rows a page at a time, from one snapshot. `pageRows` defaults to 1,000. */
@@ -86,11 +92,11 @@ export class Database {
     table: string,
     options: types.ScanOptions & { pageRows?: number } = {},
   ): AsyncGenerator<types.Page<T>, void> {
-    const pages = callNative(() => this.#native.scanPages(encodeJson([table, wire.encodeScan(options)])));
+    const pages = callNative(() => this.#native.scanPages(encodeJson([table, wire.encodeScan(options)]), false));
     while (true) {
-      const text = await awaitNative(pages.readPage());
-      if (text === null) return;
-      yield wire.decodePage(decodeJson(text) as wire.WirePage);
+      const page = decodeJson(await awaitNative(pages.readPage())) as wire.WirePage;
+      yield wire.createPage(page, page.rows.map(wire.decodeRow<T>));
+      if (page.is_last) return;
     }
   }
 
@@ -178,9 +184,9 @@ export class Watch<T = unknown> implements AsyncIterable<types.ChangeSet<T>> {
   /** Waits for the next transaction. Returns `null` once the watch is closed. */
   async readChangeSet(): Promise<types.ChangeSet<T> | null> {
     const text = await awaitNative(this.#native.readChangeSet());
-    const [changeSet, resumePosition] = decodeJson(text) as [wire.WireChangeSet | null, number];
-    this.#resumePosition = resumePosition;
-    return changeSet && wire.decodeChangeSet(changeSet);
+    const result = decodeJson(text) as { resume_position: number; change_set?: wire.WireChangeSet };
+    this.#resumePosition = result.resume_position;
+    return result.change_set ? wire.decodeChangeSet(result.change_set) : null;
   }
 
   /** Ends a pending read, which would otherwise keep the process alive. */

@@ -13,7 +13,7 @@ export interface NativeDatabase extends NativeExecutor {
   withOptions(optionsJson: string): NativeDatabase;
   getLastPosition(): number;
   advanceLastPosition(positionJson: string): void;
-  scanPages(argumentsJson: string): { readPage(): Promise<string | null> };
+  scanPages(argumentsJson: string, isWholeScan: boolean): { readPage(): Promise<string> };
   watch(argumentsJson: string): NativeWatch;
   beginTransaction(): NativeTransaction;
 }
@@ -33,8 +33,9 @@ export const nativeModule: { Database: new (argumentsJson: string) => NativeData
   "./slotdb.node",
 );
 
-export async function executeCall<T>(executor: NativeExecutor, call: unknown): Promise<T> {
-  return await executeEncodedCall(executor, encodeJson(call));
+/** Throws at once if `call` cannot be encoded. */
+export function executeCall<T>(executor: NativeExecutor, call: unknown): Promise<T> {
+  return executeEncodedCall(executor, encodeJson(call));
 }
 
 export async function executeEncodedCall<T>(executor: NativeExecutor, callJson: string): Promise<T> {

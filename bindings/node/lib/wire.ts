@@ -26,6 +26,8 @@ export interface WireRow extends WireValue {
   version: number;
   expires_at_ms?: number;
   unfolded_text?: string;
+  /** Present if the row has the fields of a `Row`. */
+  expiresAtMs?: number | null;
 }
 
 export interface WireVerdict extends Pick<Verdict, "outcome" | "position"> {
@@ -40,7 +42,12 @@ export interface WireVerdict extends Pick<Verdict, "outcome" | "position"> {
   };
 }
 
-export type WirePage = [rows: WireRow[], position: number, rangeCheck: string];
+export interface WirePage {
+  position: number;
+  range_check: string;
+  is_last: boolean;
+  rows: WireRow[];
+}
 
 export interface WireChangeSet {
   position: number;
@@ -100,8 +107,13 @@ function encodeBase64(bytes: Uint8Array): string {
   return Buffer.from(bytes.buffer, bytes.byteOffset, bytes.byteLength).toString("base64");
 }
 
-function decodeKey(key: WireKey): KeyPart[] {
-  return key.map((part) => (typeof part === "object" ? Buffer.from(part.base64, "base64") : part));
+/** Reuses the array, because a large result is bound by the garbage collector. */
+function decodeKey(key: (WireKey[number] | KeyPart)[]): KeyPart[] {
+  for (let index = 0; index < key.length; index++) {
+    const part = key[index];
+    if (typeof part === "object" && "base64" in part) key[index] = Buffer.from(part.base64, "base64");
+  }
+  return key as KeyPart[];
 }
 
 function decodeValue<T>({ value, value_base64 }: WireValue): T {
@@ -109,6 +121,10 @@ function decodeValue<T>({ value, value_base64 }: WireValue): T {
 }
 
 export function decodeRow<T>(wire: WireRow): Row<T> {
+  if (wire.expiresAtMs !== undefined) {
+    decodeKey(wire.key);
+    return wire as Row<T>;
+  }
   const { key, version, expires_at_ms, unfolded_text, value_base64 } = wire;
   const row = { key: decodeKey(key), value: decodeValue<T>(wire), version, expiresAtMs: expires_at_ms ?? null };
   if (version === 0) unfoldedValues.set(row, { unfolded_text, value_base64 });
@@ -119,9 +135,9 @@ export function decodeRows<T>(rows: (WireRow | null)[]): (Row<T> | null)[] {
   return rows.map((row) => row && decodeRow<T>(row));
 }
 
-export function decodePage<T>([rows, position, rangeCheck]: WirePage): Page<T> {
-  const page = { rows: rows.map(decodeRow<T>), position };
-  rangeChecks.set(page, rangeCheck);
+export function createPage<T>({ position, range_check }: WirePage, rows: Row<T>[]): Page<T> {
+  const page = { rows, position };
+  rangeChecks.set(page, range_check);
   return page;
 }
 

@@ -2,17 +2,15 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde::Deserialize;
 use serde_json::value::RawValue;
-use slotdb::json::{
-    JsonConflict, JsonKey, JsonRow, JsonTransaction, JsonVerdict, deserialize_present, parse_value_fields,
-};
+use slotdb::json::{JsonConflict, JsonKey, JsonTransaction, JsonVerdict, deserialize_present, parse_value_fields};
 use slotdb::{
-    Check, Consistency, Database, IndexDefinition, IntentId, InvalidInput, Key, Lookup, Page, Position,
-    ReadWriteTransaction, Result, Route, Row, Scan, TableOptions, Timestamp, Value, create_key_range,
+    Check, Consistency, Database, IndexDefinition, IntentId, InvalidInput, Key, Lookup, Position, ReadWriteTransaction,
+    Result, Route, Row, Scan, TableOptions, Timestamp, Value, create_key_range,
 };
 
+use crate::rows::encode_rows;
 use crate::text::{encode_json, parse_json};
 
 #[derive(Deserialize)]
@@ -21,7 +19,6 @@ pub enum DatabaseCall {
     Commit { transaction: JsonTransaction, range_checks: Vec<String>, unfolded_reads: Vec<RowWrite> },
     Insert(RowWrite),
     GetMany(Vec<(String, JsonKey)>),
-    Scan(String, ScanOptions),
     ResolveIntent(String),
     ResolveKey(String),
     WaitUntilFolded,
@@ -56,9 +53,8 @@ impl DatabaseCall {
             }
             Self::GetMany(keys) => {
                 let lookups = database.get_many(keys.into_iter().map(|(table, key)| (table, key.0))).await?;
-                encode_json(lookups.into_iter().map(|lookup| lookup.row.map(ReadRow::from)).collect::<Vec<_>>())
+                encode_rows(lookups.into_iter().map(|lookup| lookup.row).collect())
             }
-            Self::Scan(table, options) => encode_page(database.scan(options.into_scan(&table)).await?),
             Self::ResolveIntent(text) => {
                 let intent_id = text.parse::<IntentId>().map_err(|error| InvalidInput(error.to_string()))?;
                 encode_json(JsonVerdict::from(database.resolve_intent(intent_id).await?))
@@ -105,7 +101,7 @@ impl TransactionRead {
                 transaction.scan(options.into_scan(&table)).await?.into_iter().map(Some).collect()
             }
         };
-        encode_json(rows.into_iter().map(|row| row.map(JsonRow::from)).collect::<Vec<_>>())
+        encode_rows(rows)
     }
 }
 
@@ -150,30 +146,6 @@ impl RowWrite {
         };
         Ok((self.table, self.key.0, value))
     }
-}
-
-#[derive(Serialize)]
-struct ReadRow {
-    #[serde(skip_serializing_if = "Option::is_none")]
-    unfolded_text: Option<String>,
-    #[serde(flatten)]
-    row: JsonRow,
-}
-
-impl From<Row> for ReadRow {
-    fn from(row: Row) -> Self {
-        let unfolded_text = match &row.value {
-            Value::Json(text) if row.version == Position(0) => Some(String::from_utf8_lossy(text).into_owned()),
-            _ => None,
-        };
-        Self { unfolded_text, row: row.into() }
-    }
-}
-
-/// `[rows, position, range check]`. The check is opaque to the caller.
-pub fn encode_page(page: Page) -> Result<String> {
-    let check = json!(page.to_check()).to_string();
-    encode_json((page.rows.into_iter().map(ReadRow::from).collect::<Vec<_>>(), page.position, check))
 }
 
 #[derive(Deserialize)]

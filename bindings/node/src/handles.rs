@@ -5,13 +5,14 @@ use std::sync::Arc;
 use napi::bindgen_prelude::Object;
 use napi::{Env, Result};
 use napi_derive::napi;
-use slotdb::json::{JsonChangeSet, JsonKey};
-use slotdb::{ConnectOptions, KeyRange, Position};
+use slotdb::json::JsonKey;
+use slotdb::{ConnectOptions, InvalidInput, KeyRange, Position};
 use tokio::sync::{Mutex, watch};
 
-use crate::calls::{DatabaseCall, HandleOptions, ScanOptions, TransactionRead, TransactionWrite, encode_page};
+use crate::calls::{DatabaseCall, HandleOptions, ScanOptions, TransactionRead, TransactionWrite};
+use crate::rows::{encode_page, encode_watch_result};
 use crate::runtime::spawn_promise;
-use crate::text::{convert_error, encode_json, parse_json};
+use crate::text::{convert_error, parse_json};
 
 #[napi]
 pub struct Database(slotdb::Database);
@@ -48,9 +49,11 @@ impl Database {
     }
 
     #[napi]
-    pub fn scan_pages(&self, arguments_json: String) -> Result<Pages> {
+    pub fn scan_pages(&self, arguments_json: String, is_whole_scan: bool) -> Result<Pages> {
         let (table, options): (String, ScanOptions) = parse_json(&arguments_json).map_err(convert_error)?;
-        Ok(Pages(Arc::new(Mutex::new(self.0.scan_pages(options.into_scan(&table))))))
+        let scan = options.into_scan(&table);
+        let pages = if is_whole_scan { self.0.scan_incrementally(scan) } else { self.0.scan_pages(scan) };
+        Ok(Pages(Arc::new(Mutex::new(pages))))
     }
 
     #[napi]
@@ -71,10 +74,15 @@ pub struct Pages(Arc<Mutex<slotdb::Pages>>);
 
 #[napi]
 impl Pages {
+    /// It must not be called after the last page.
     #[napi]
     pub fn read_page<'env>(&self, env: &'env Env) -> Result<Object<'env>> {
         let pages = self.0.clone();
-        spawn_promise(env, async move { pages.lock().await.next_page().await?.map(encode_page).transpose() })
+        spawn_promise(env, async move {
+            let mut pages = pages.lock().await;
+            let page = pages.next_page().await?.ok_or_else(|| InvalidInput::new("the scan has no further page"))?;
+            encode_page(page, pages.is_finished())
+        })
     }
 }
 
@@ -86,7 +94,7 @@ pub struct Watch {
 
 #[napi]
 impl Watch {
-    /// Gives `[change set, resume position]`. The change set is `null` once the watch is closed.
+    /// The result has no change set once the watch is closed.
     #[napi]
     pub fn read_change_set<'env>(&self, env: &'env Env) -> Result<Object<'env>> {
         let (watch, is_closed) = (self.watch.clone(), self.is_closed.clone());
@@ -95,9 +103,9 @@ impl Watch {
             let change_set = tokio::select! {
                 biased;
                 _ = is_closed.wait_for(|is_closed| *is_closed) => None,
-                change_set = watch.next_change_set() => Some(JsonChangeSet::from(change_set?)),
+                change_set = watch.next_change_set() => Some(change_set?),
             };
-            encode_json((change_set, watch.get_resume_position()))
+            encode_watch_result(change_set, watch.get_resume_position())
         })
     }
 

@@ -6,5 +6,6 @@
 mod calls;
 mod event_loop;
 pub mod handles;
+mod rows;
 mod runtime;
 mod text;

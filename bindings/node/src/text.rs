@@ -9,6 +9,7 @@ use serde_json::json;
 use slotdb::{Error, InvalidInput};
 
 const MAX_SAFE_DIGITS: &[u8] = b"9007199254740991";
+pub const INITIAL_CAPACITY_BYTES: usize = 256;
 
 /// The message is JSON, from which `lib/errors.ts` builds the typed error.
 pub fn convert_error(error: Error) -> napi::Error {
@@ -30,13 +31,23 @@ pub fn parse_json<'a, T: Deserialize<'a>>(text: &'a str) -> slotdb::Result<T> {
     })
 }
 
-/// Integers that a JavaScript number cannot hold become strings, in the form that `lib/json.ts` decodes.
 pub fn encode_json(value: impl Serialize) -> slotdb::Result<String> {
+    write_json(INITIAL_CAPACITY_BYTES, |text| serde_json::to_writer(text, &value))
+}
+
+/// The JSON value that `write_value` appends. Integers that a JavaScript number cannot hold become
+/// strings, in the form that `lib/json.ts` decodes.
+pub fn write_json(
+    capacity_bytes: usize,
+    write_value: impl FnOnce(&mut Vec<u8>) -> serde_json::Result<()>,
+) -> slotdb::Result<String> {
     static MARKER: LazyLock<String> = LazyLock::new(|| {
         let hasher = RandomState::new();
         format!("{:016x}{:016x}", hasher.hash_one(0), hasher.hash_one(1))
     });
-    let text = serde_json::to_string(&value).map_err(|error| InvalidInput(error.to_string()))?;
+    let mut text = Vec::with_capacity(capacity_bytes);
+    write_value(&mut text).map_err(|error| InvalidInput(error.to_string()))?;
+    let text = String::from_utf8(text).map_err(|error| InvalidInput(error.to_string()))?;
     let (mut marked_text, mut offset) = (String::new(), 0);
     for range in find_unsafe_integers(text.as_bytes()) {
         if marked_text.is_empty() {

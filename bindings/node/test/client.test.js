@@ -65,6 +65,22 @@ test("a value is copied when it is added, and large numbers keep their type", as
   assert.deepEqual(await database.listTables(), [{ name: "rows", direct: false, indexes: [] }]);
 });
 
+test("a scan of several pages is one result, and every kind of row has the same fields", async (context) => {
+  const { database } = await startDatabase(context);
+  const expected = [];
+  // A page ends after 4 MiB.
+  for (let number = 1; number < 16; number++) {
+    const key = [number, Buffer.from([0, number])];
+    const value = number % 2 ? String(number).repeat(500_000) : Buffer.alloc(500_000, number);
+    const { position } = await database.transaction().put("rows", key, value).commit();
+    expected.push({ key, value, version: position, expiresAtMs: null });
+  }
+  const page = await database.scan("rows");
+  assert.deepEqual(page, { rows: expected, position: database.lastPosition });
+  assert.ok((await database.transaction().checkRangeUnchanged(page).put("rows", 0, 0).commit()).committed);
+  assert.ok(!(await database.transaction().checkRangeUnchanged(page).commit()).committed);
+});
+
 test("exact integers are told from text and fractions that look like them", async (context) => {
   const { database } = await startDatabase(context);
   const limit = Number.MAX_SAFE_INTEGER;

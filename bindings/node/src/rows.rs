@@ -1,0 +1,59 @@
+//! The JSON text of results that hold rows.
+
+use slotdb::json::{JsonChangeSet, JsonObject, JsonRow, ObjectWriter, append_array, append_object, estimate_row_bytes};
+use slotdb::{ChangeSet, Page, Position, Result, Row, Value};
+
+use crate::text::{INITIAL_CAPACITY_BYTES, write_json};
+
+/// An absent row is `null`.
+pub fn encode_rows(rows: Vec<Option<Row>>) -> Result<String> {
+    write_json(estimate_row_bytes(rows.iter().flatten()), |text| {
+        append_array(text, rows.into_iter().map(|row| row.map(ReadRow::from)))
+    })
+}
+
+/// The range check is opaque to the caller.
+pub fn encode_page(page: Page, is_last: bool) -> Result<String> {
+    write_json(estimate_row_bytes(&page.rows) + INITIAL_CAPACITY_BYTES, |text| {
+        append_object(text, |object| {
+            object.add_field("position", page.position)?;
+            object.add_field("range_check", serde_json::to_string(&page.to_check())?)?;
+            object.add_field("is_last", is_last)?;
+            append_array(object.start_field("rows"), page.rows.into_iter().map(|row| Some(ReadRow::from(row))))
+        })
+    })
+}
+
+pub fn encode_watch_result(change_set: Option<ChangeSet>, resume_position: Position) -> Result<String> {
+    write_json(INITIAL_CAPACITY_BYTES, |text| {
+        append_object(text, |object| {
+            object.add_field("resume_position", resume_position)?;
+            change_set.map_or(Ok(()), |set| JsonChangeSet::from(set).append_to(object.start_field("change_set")))
+        })
+    })
+}
+
+/// A folded row with a JSON value has the fields of the public `Row`, so that `JSON.parse` creates the
+/// object that the caller gets. `lib/wire.ts` converts any other row.
+struct ReadRow(JsonRow);
+
+impl From<Row> for ReadRow {
+    fn from(row: Row) -> Self {
+        Self(row.into())
+    }
+}
+
+impl JsonObject for ReadRow {
+    fn write_fields(&self, object: &mut ObjectWriter<'_>) -> serde_json::Result<()> {
+        let row = &self.0;
+        let Value::Json(text) = &row.value.0 else { return row.write_fields(object) };
+        if row.version == Position(0) {
+            object.add_field("unfolded_text", String::from_utf8_lossy(text))?;
+            return row.write_fields(object);
+        }
+        object.add_field("key", &row.key)?;
+        row.value.write_fields(object)?;
+        object.add_field("version", row.version)?;
+        object.add_field("expiresAtMs", row.expires_at_ms)
+    }
+}
