@@ -7,7 +7,8 @@
 //!
 //! A leader is backlogged if many submissions are pending or a recent verdict was late. One that fails
 //! was answering on time until then. Folds are timely while no acknowledged row is overdue, the state is
-//! fresh, and no recent verdict of a reachable leader took half of `max_fold_delay`.
+//! fresh, no recent verdict of a reachable leader took half of `max_fold_delay`, and a failed leader would
+//! be replaced in time.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub(super) struct DirectPath {
     backlogged_until: Instant,
     /// The same for a verdict so late that a fold would be too.
     fold_late_until: Instant,
+    /// By how much the cluster's slowness delays the replacement of a failed leader.
+    pub timeout_margin: Duration,
 }
 
 impl DirectPath {
@@ -45,6 +48,7 @@ impl DirectPath {
             earliest_answered: None,
             backlogged_until: Instant(0),
             fold_late_until: Instant(0),
+            timeout_margin: Duration::ZERO,
         }
     }
 
@@ -90,7 +94,8 @@ impl DirectPath {
         }
         self.is_fold_timely = self.unfolded.front().is_none_or(|(stored_at, _)| now - *stored_at < self.max_fold_delay)
             && staleness.is_some_and(|staleness| staleness < self.max_fold_delay)
-            && now >= self.fold_late_until;
+            && now >= self.fold_late_until
+            && self.timeout_margin <= self.max_fold_delay * 3 / 8;
         self.is_leader_bypassed = match health {
             LeaderHealth::Responsive => false,
             // A leader that is merely behind would get every insert twice, and fold them too late.
@@ -139,6 +144,16 @@ mod tests {
         assert_eq!(list_open_routes(&path), [Route::Direct, Route::Auto]);
         assert!(path.may_acknowledge(Route::Auto, MAX_FOLD_DELAY / 4));
         assert!(!path.may_acknowledge(Route::Auto, MAX_FOLD_DELAY / 2));
+    }
+
+    #[test]
+    fn slow_failure_detection_closes_every_route() {
+        let mut path = DirectPath::new(MAX_FOLD_DELAY);
+        for (margin_ms, expected) in [(300, vec![Route::Direct, Route::Auto]), (301, vec![])] {
+            path.timeout_margin = Duration::from_millis(margin_ms);
+            path.update_state(Instant(0), LeaderHealth::Unreachable, FRESH, 0, |_| true);
+            assert_eq!(list_open_routes(&path), expected, "margin_ms is {margin_ms}");
+        }
     }
 
     #[test]

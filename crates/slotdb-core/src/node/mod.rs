@@ -371,6 +371,7 @@ impl Node {
         let is_cut_off = matches!(&self.role, Role::Follower(follower) if follower.is_cut_off());
         self.ingress.redirects.set_cut_off(instant, is_cut_off);
         let pacing = Pacing::new(follower_count, matches!(self.role, Role::Leader(_)));
+        self.ingress.set_timeout_margin(self.timeouts.get_margin());
         self.ingress.update_limits(instant, health, base_latency, follower_count + 1);
         self.ingress.run_due_work(instant, health, pacing, replica, effects);
         let barrier_request = self.reads.poll_barrier_request(instant, &replica.state, effects);

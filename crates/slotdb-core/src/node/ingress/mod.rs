@@ -338,6 +338,10 @@ impl Ingress {
             .or_else(|| self.fold_requests.pop_front())
     }
 
+    pub fn set_timeout_margin(&mut self, margin: Duration) {
+        self.direct_path.timeout_margin = margin;
+    }
+
     /// `base_latency` is how long a verdict from a reachable leader takes now, without queueing.
     pub fn update_limits(&mut self, now: Instant, health: LeaderHealth, base_latency: Duration, node_count: usize) {
         let base_latency = if health == LeaderHealth::Unreachable { INBOX_PATH_LATENCY } else { base_latency };
