@@ -22,7 +22,7 @@ const LEADERLESS_AGE_DIVISOR: u32 = 4;
 const FIRST_EXCESS: Duration = Duration::from_millis(200);
 const MAX_EXCESS: Duration = Duration::from_millis(1500);
 const MARGIN_FACTOR: u32 = 3;
-const MAX_MARGIN: Duration = Duration::from_secs(3);
+pub(super) const MAX_MARGIN: Duration = Duration::from_secs(3);
 
 const CHANGE_WINDOW: Duration = Duration::from_secs(20);
 /// A start followed by one failover is ordinary.
@@ -57,8 +57,8 @@ pub(super) struct Timeouts {
 }
 
 impl Timeouts {
-    /// `delay` has just ended without a failure: a silence of the leader, a commit, a read of the lease,
-    /// or a stall of this node.
+    /// `delay` has just ended without a failure: a silence of the leader, a ping, a commit, a read
+    /// of the lease, or a stall of this node.
     pub fn record_delay(&mut self, now: Instant, delay: Duration) {
         let excess = delay.saturating_sub(ORDINARY_DELAY);
         if excess.is_zero() {

@@ -12,7 +12,7 @@ use crate::log::{LogTail, Slot};
 use crate::node::clock::LogClock;
 use crate::node::effects::Effects;
 use crate::node::lease::{Lease, RENEWAL_INTERVAL};
-use crate::node::timeouts::Timeouts;
+use crate::node::timeouts::{MAX_MARGIN, Timeouts};
 use crate::store::{PutCondition, StoreResponse};
 use crate::time::Instant;
 
@@ -54,6 +54,8 @@ pub(super) struct Election {
     node_id: NodeId,
     address: String,
     pub succession: Option<Succession>,
+    /// The latest heartbeat gave both standby ranks to other nodes.
+    has_standbys_ahead: bool,
     /// The latest sign of a leader that serves followers.
     pub leader_seen_at: Instant,
     /// Silence counts from no earlier than this, after a sign of a candidate or a stall of this node.
@@ -79,6 +81,7 @@ impl Election {
             node_id,
             address,
             succession: None,
+            has_standbys_ahead: false,
             leader_seen_at: now,
             postponed_until: Instant(0),
             rank_doubted_until: Instant(0),
@@ -111,7 +114,8 @@ impl Election {
     }
 
     pub fn record_heartbeat(&mut self, now: Instant, leader_clock: Instant, succession: Succession) {
-        if succession.rank >= STANDBY_COUNT {
+        self.has_standbys_ahead = succession.rank >= STANDBY_COUNT;
+        if self.has_standbys_ahead {
             // One of the standbys normally answers before the lease could name it.
             self.lease.next_read_at = now + TAKEOVER_ALLOWANCE;
         }
@@ -238,7 +242,11 @@ impl Election {
                 && lease.is_some_and(|lease| lease.has_followers || lease.address == self.address);
             log_silence >= TAKEOVER_ALLOWANCE && (is_abandoned || lease_age >= MIN_LEASE_AGE)
         } else {
+            // A standby that answers has its own margin, and has not given the leader up.
+            let is_deferring = self.has_standbys_ahead && links.has_answer_since(now - LEASE_TIMEOUT);
+            let log_silence = log_silence.saturating_sub(if is_deferring { MAX_MARGIN } else { Duration::ZERO });
             let is_isolated = lease.is_some_and(|lease| !lease.has_followers)
+                && now - self.lease.holder_seen_at >= LEASE_TIMEOUT + self.margin
                 && self.deposed_at.is_none_or(|deposed_at| now - deposed_at >= DEPOSED_HOLD_OFF);
             let write_stall = log_silence.min(log_read_at - (self.writes_stalled_since + self.margin));
             (write_stall >= IDLE_LOG_TIMEOUT && lease_age >= MIN_LEASE_AGE)

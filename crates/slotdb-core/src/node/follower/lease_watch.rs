@@ -29,6 +29,9 @@ pub(super) struct LeaseWatch {
     observed: Option<ObservedLease>,
     /// No earlier than the write of the observed lease.
     pub changed_at: Instant,
+    /// The latest holder, and when this node first read its lease.
+    holder: Option<NodeId>,
+    pub holder_seen_at: Instant,
     /// How many different leases this node has read.
     pub version_count: u64,
     /// The latest request, and when it was sent, until it is answered.
@@ -47,6 +50,8 @@ impl LeaseWatch {
             node_id,
             observed: None,
             changed_at: now,
+            holder: None,
+            holder_seen_at: now,
             version_count: 0,
             request: None,
             unanswered_since: None,
@@ -124,6 +129,10 @@ impl LeaseWatch {
                 if self.get_lease() != lease.as_ref() || self.observed.is_none() {
                     self.changed_at = now - clock.get_object_age(now, object.modified_at);
                     self.version_count += 1;
+                }
+                let holder = lease.as_ref().map(|lease| lease.node_id);
+                if std::mem::replace(&mut self.holder, holder) != holder {
+                    self.holder_seen_at = now;
                 }
                 self.observed = Some(ObservedLease::Present { lease, version: object.version });
             }

@@ -22,6 +22,7 @@ pub(super) struct Contact {
     pub is_extended: bool,
     /// When the link was opened or last carried a message.
     active_at: Instant,
+    answered_at: Option<Instant>,
     pinged_at: Option<Instant>,
     connect_at: Instant,
 }
@@ -45,6 +46,7 @@ impl Links {
                 is_vacant: false,
                 is_extended: false,
                 active_at,
+                answered_at: None,
                 pinged_at: None,
                 connect_at,
             });
@@ -54,6 +56,11 @@ impl Links {
     pub fn is_vacant(&self, address: &str) -> bool {
         address == self.own_address
             || self.contacts.iter().any(|contact| contact.address == address && contact.is_vacant)
+    }
+
+    /// Whether any of the nodes has sent a message since `time`.
+    pub fn has_answer_since(&self, time: Instant) -> bool {
+        self.contacts.iter().any(|contact| contact.answered_at > Some(time))
     }
 
     pub fn is_extended(&self, link: PeerLink) -> bool {
@@ -66,7 +73,7 @@ impl Links {
 
     pub fn record_message(&mut self, now: Instant, link: PeerLink) -> Option<&mut Contact> {
         let contact = self.contacts.iter_mut().find(|contact| contact.link == Some(link))?;
-        contact.active_at = now;
+        (contact.active_at, contact.answered_at) = (now, Some(now));
         Some(contact)
     }
 

@@ -17,7 +17,7 @@ use self::links::Links;
 use self::relay::Relay;
 use self::rounds::{RoundInputs, Rounds};
 pub(super) use self::session::{COMMIT_ALLOWANCE, MAX_LEADER_STALL, MAX_STORE_SILENCE, SLOW_LEADER_STALL};
-use self::session::{CommitWatch, Session, StoreAccess};
+use self::session::{DelayWatch, Session, StoreAccess, get_round_trip};
 use super::clock::LogClock;
 use super::effects::Effects;
 use super::inbox::Submissions;
@@ -72,7 +72,7 @@ pub(super) struct Follower {
     /// Of a ping to the current leader.
     shortest_round_trip: Option<Duration>,
     is_cut_off: bool,
-    commit_watch: CommitWatch,
+    delay_watch: DelayWatch,
     /// A copy of [`Timeouts::get_margin`].
     margin: Duration,
 }
@@ -91,7 +91,7 @@ impl Follower {
             follower_count: 0,
             shortest_round_trip: None,
             is_cut_off: false,
-            commit_watch: CommitWatch::default(),
+            delay_watch: DelayWatch::default(),
             margin: Duration::ZERO,
         }
     }
@@ -265,7 +265,7 @@ impl Follower {
             }
             _ => return None,
         };
-        self.commit_watch.record_heartbeat(now, &heartbeat, timeouts);
+        self.delay_watch.record_heartbeat(now, &heartbeat, timeouts);
         let store_access = StoreAccess::from_heartbeat(&heartbeat, &view, timeouts);
         if store_access != StoreAccess::Working {
             if let Some(session) = self.session.as_mut().filter(|session| session.link == link) {
@@ -300,8 +300,7 @@ impl Follower {
             self.awaited_cursor.get_or_insert((cursor, heartbeat.current_at));
             self.adopt_awaited_cursor(replica);
         }
-        // `current_at` is `stall` before the time at which the ping was sent.
-        let round_trip = heartbeat.current_at.map(|current_at| *now - (current_at + heartbeat.stall));
+        let round_trip = get_round_trip(*now, heartbeat);
         self.shortest_round_trip = self.shortest_round_trip.into_iter().chain(round_trip).min();
         let (rank, next_slot) = (heartbeat.rank, heartbeat.next_slot);
         let standby_addresses = [heartbeat.standby_address.clone(), view.second_standby_address];

@@ -56,14 +56,21 @@ impl Session {
     }
 }
 
-/// Tells a leader that commits late from one that commits nothing.
+/// From the ping to `now`. `None` for a candidate's heartbeat.
+pub(super) fn get_round_trip(now: Instant, heartbeat: &Heartbeat) -> Option<Duration> {
+    // `current_at` is `stall` before the time at which the ping was sent.
+    heartbeat.current_at.map(|current_at| now - (current_at + heartbeat.stall))
+}
+
+/// Tells a leader that is slow from one that has lost the store, which answers promptly and commits nothing.
 #[derive(Default)]
-pub(super) struct CommitWatch {
+pub(super) struct DelayWatch {
     reported_position: Position,
 }
 
-impl CommitWatch {
+impl DelayWatch {
     pub fn record_heartbeat(&mut self, now: Instant, heartbeat: &Heartbeat, timeouts: &mut Timeouts) {
+        timeouts.record_delay(now, get_round_trip(now, heartbeat).unwrap_or_default());
         if let Some(cursor) = heartbeat.cursor.filter(|cursor| cursor.head.position > self.reported_position) {
             self.reported_position = cursor.head.position;
             timeouts.record_delay(now, heartbeat.stall.saturating_sub(COMMIT_ALLOWANCE));
