@@ -114,9 +114,11 @@ impl Connection {
     }
 }
 
-/// Connects to `host:port` with Nagle's algorithm off.
+/// Connects to `host:port` with Nagle's algorithm off. Dropping the socket discards its unsent bytes,
+/// which would otherwise share a saturated link with their own copies on the next connection.
 pub async fn open_socket(address: &str) -> std::io::Result<TcpStream> {
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
+    stream.set_zero_linger()?;
     Ok(stream)
 }

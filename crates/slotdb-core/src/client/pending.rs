@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::collections::HashMap;
 use crate::ids::{IntentId, RequestId, Sequence, WriterId};
@@ -55,6 +56,11 @@ impl PendingRequest {
     pub fn new(body: Body, size_bytes: usize, start: Instant, deadline: Instant) -> Self {
         let phase = if matches!(body, Body::WaitUntilFolded(_)) { Phase::Delayed(deadline) } else { Phase::Queued };
         Self { body, size_bytes, start, deadline: Some(deadline), phase, refusal_count: 0, last_refusal: None }
+    }
+
+    /// `None` once the caller has its reply.
+    pub fn get_timeout(&self) -> Option<Duration> {
+        self.deadline.map(|deadline| deadline - self.start)
     }
 
     /// Whether this is an insert that was acknowledged by the direct path.

@@ -25,8 +25,7 @@ impl Client {
             ClientResponse::Stored { intent_id } => self.for_each_request(intent_id, Self::handle_stored),
             ClientResponse::Decided { intent_id, verdict } => {
                 self.advance_last_position(verdict.position);
-                self.throttle.record_verdict();
-                self.for_each_request(intent_id, |client, request_id| client.handle_decided(request_id, &verdict));
+                self.for_each_request(intent_id, |client, request_id| client.handle_decided(now, request_id, &verdict));
                 self.complete_fold_waiters();
             }
             ClientResponse::SubmitFailed { intent_id, error } => {
@@ -64,8 +63,9 @@ impl Client {
         }
     }
 
-    fn handle_decided(&mut self, request_id: RequestId, verdict: &Verdict) {
+    fn handle_decided(&mut self, now: Instant, request_id: RequestId, verdict: &Verdict) {
         let Some(request) = self.remove_request(request_id) else { return };
+        self.throttle.record_verdict(now, now - request.start, request.get_timeout(), self.pending.get_waiting_count());
         let verdict = verdict.clone();
         match request.get_intent_id().filter(|_| request.is_stored()) {
             Some(intent_id) => self.outputs.push_back(ClientOutput::Folded { intent_id, verdict }),

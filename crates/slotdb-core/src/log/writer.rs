@@ -7,7 +7,6 @@
 //! - A batch commits when it and every earlier batch is in a landed slot.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -267,9 +266,9 @@ impl LogWriter {
         committed.map(|committed| committed.batch)
     }
 
-    /// `link_delay` is how long packets queue on the network link that the PUTs use.
-    pub fn record_link_delay(&mut self, link_delay: Duration) {
-        self.pacer.put_window.record_link_delay(link_delay);
+    /// Reports whether packets queue on the network link that the PUTs use.
+    pub fn set_link_queueing(&mut self, is_queueing: bool) {
+        self.pacer.put_window.is_link_queueing = is_queueing;
     }
 
     /// Makes the PUT of every missing slot due at once.

@@ -11,6 +11,9 @@ const MAX_INBOX_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_UNPACED_FOLLOWERS: usize = 8;
 /// In a larger cluster a relay, and the leader, get at most 250 messages a second from each sender.
 const FORWARD_INTERVAL: Duration = Duration::from_millis(4);
+/// With this many pending submissions, a packet for each would cost the leader more than a short wait costs them.
+const BUSY_PENDING_COUNT: usize = 1536;
+const BUSY_FORWARD_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy)]
 pub(super) struct Pacing {
@@ -21,12 +24,16 @@ pub(super) struct Pacing {
 }
 
 impl Pacing {
-    pub fn new(follower_count: usize, is_leader: bool) -> Self {
+    pub fn new(follower_count: usize, is_leader: bool, pending_count: usize) -> Self {
         let node_count = follower_count as u32 + 1;
-        let is_paced = !is_leader && follower_count > MAX_UNPACED_FOLLOWERS;
         Self {
             inbox_interval: (INBOX_INTERVAL_PER_NODE * node_count).clamp(MIN_INBOX_INTERVAL, MAX_INBOX_INTERVAL),
-            forward_interval: if is_paced { FORWARD_INTERVAL } else { Duration::ZERO },
+            forward_interval: match () {
+                () if is_leader => Duration::ZERO,
+                () if follower_count > MAX_UNPACED_FOLLOWERS => FORWARD_INTERVAL,
+                () if pending_count >= BUSY_PENDING_COUNT => BUSY_FORWARD_INTERVAL,
+                () => Duration::ZERO,
+            },
         }
     }
 }

@@ -29,6 +29,20 @@ fn refusal_limits_new_writes_to_those_that_the_node_has_accepted() {
 }
 
 #[test]
+fn late_verdict_limits_new_writes_only_if_it_was_near_the_timeout() {
+    for (timeout_s, is_allowed) in [(4, false), (30, true)] {
+        let (mut scenario, timeout) = (Scenario::new(), Duration::from_secs(timeout_s));
+        let start_write =
+            |scenario: &mut Scenario| scenario.client.start_request(scenario.now, create_transaction(1), timeout);
+        let started: Vec<StartedRequest> = (0..20).map(|_| start_write(&mut scenario).unwrap()).collect();
+        scenario.run_step();
+        scenario.now = scenario.now + Duration::from_secs(2);
+        scenario.commit_intent(started[0], 1);
+        assert_eq!(start_write(&mut scenario).is_ok(), is_allowed, "timeout of {timeout_s} s");
+    }
+}
+
+#[test]
 fn refusal_after_an_ambiguous_attempt_is_an_unknown_outcome() {
     let mut scenario = Scenario::new();
     let (started, _) = scenario.send_transaction();

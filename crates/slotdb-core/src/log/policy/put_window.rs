@@ -3,9 +3,6 @@
 //! The limit follows the delay on the leader's links to its followers. Unlike the latency of PUTs, that
 //! delay does not rise when the store is slow, so a small rise can be acted on. See `journal/overload.md`.
 
-use std::time::Duration;
-
-const MAX_LINK_DELAY: Duration = Duration::from_millis(20);
 /// About twice what 15,000 writes/s of 300 bytes keep in flight, repeats included.
 const INITIAL_LIMIT_BYTES: usize = 3 << 20;
 /// A completed PUT removes this fraction of its size from the limit while the link queues.
@@ -20,7 +17,7 @@ const INCREASE_DIVISOR: usize = 16;
 pub(in crate::log) struct PutWindow {
     limit_bytes: usize,
     in_flight_bytes: usize,
-    is_link_queueing: bool,
+    pub is_link_queueing: bool,
     slow_growth_put_count: u32,
 }
 
@@ -33,10 +30,6 @@ impl Default for PutWindow {
 impl PutWindow {
     pub fn get_spare_bytes(&self) -> usize {
         self.limit_bytes.saturating_sub(self.in_flight_bytes)
-    }
-
-    pub fn record_link_delay(&mut self, link_delay: Duration) {
-        self.is_link_queueing = link_delay > MAX_LINK_DELAY;
     }
 
     pub fn record_put_start(&mut self, byte_count: usize) {

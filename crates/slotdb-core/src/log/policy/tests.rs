@@ -145,8 +145,8 @@ fn get_mean_depth(pacer: &Pacer, batch_bytes: usize) -> usize {
 }
 
 /// Keeps the window full of PUTs of 100 kB, and returns how many of them it holds after `put_count` more have ended.
-fn cycle_puts(window: &mut PutWindow, in_flight_count: &mut usize, put_count: usize, link_delay_ms: u64) -> usize {
-    window.record_link_delay(Duration::from_millis(link_delay_ms));
+fn cycle_puts(window: &mut PutWindow, in_flight_count: &mut usize, put_count: usize, is_queueing: bool) -> usize {
+    window.is_link_queueing = is_queueing;
     for _ in 0..put_count {
         while *in_flight_count == 0 || window.get_spare_bytes() >= 100_000 {
             window.record_put_start(100_000);
@@ -161,8 +161,8 @@ fn cycle_puts(window: &mut PutWindow, in_flight_count: &mut usize, put_count: us
 #[test]
 fn queueing_link_stops_repeats_and_they_return_slowly_at_first() {
     let (mut pacer, mut in_flight_count) = (Pacer::new(SlotPolicy::default()), 0);
-    cycle_puts(&mut pacer.put_window, &mut in_flight_count, 200, 50);
+    cycle_puts(&mut pacer.put_window, &mut in_flight_count, 200, true);
     assert_eq!(pacer.get_repeat_limit(SlotNumber(0), BATCH_BYTES).byte_count, 0);
-    let counts = [500, 500].map(|put_count| cycle_puts(&mut pacer.put_window, &mut in_flight_count, put_count, 5));
+    let counts = [500, 500].map(|put_count| cycle_puts(&mut pacer.put_window, &mut in_flight_count, put_count, false));
     assert!(counts[0] <= 5 && counts[1] >= 30, "{counts:?}");
 }

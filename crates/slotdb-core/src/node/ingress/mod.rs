@@ -9,6 +9,7 @@ mod inbox_results;
 mod pending;
 mod queueing;
 mod send_window;
+mod shedding;
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -19,6 +20,7 @@ use self::admission::Admission;
 pub(super) use self::admission::MIN_LIMIT;
 use self::pending::{InboxState, Pending};
 use self::send_window::SendWindow;
+use self::shedding::Shedding;
 use super::abort_list::{AbortListReader, ListCheck};
 use super::direct_path::DirectPath;
 use super::effects::{Effects, Operation};
@@ -71,6 +73,7 @@ pub(super) struct Ingress {
     pub abort_list: AbortListReader,
     pub resolver: Resolver,
     pub redirects: Redirects,
+    pub shedding: Shedding,
     swept_at: Instant,
 }
 
@@ -98,12 +101,18 @@ impl Ingress {
             abort_list,
             resolver: Resolver::default(),
             redirects: Redirects::default(),
+            shedding: Shedding::default(),
             swept_at: Instant(0),
         }
     }
 
     pub fn get_pending_count(&self) -> usize {
         self.pending.len()
+    }
+
+    /// Whether submissions wait here because the cluster has recently been too slow for them.
+    pub fn is_throttled(&self, now: Instant) -> bool {
+        !self.waiting.is_empty() && self.window.was_lowered_recently(now)
     }
 
     pub fn get_free_capacity(&self) -> usize {
@@ -140,6 +149,10 @@ impl Ingress {
                 } else if pending.inbox_state == InboxState::Stored {
                     effects.respond(connection_id, ClientResponse::Stored { intent_id });
                 }
+            }
+            Entry::Vacant(_) if self.shedding.take_refusal(now, connection_id) => {
+                let error = Refusal::Unavailable("it leads, and its followers have more capacity".to_owned()).into();
+                effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
             }
             Entry::Vacant(_) if is_full || replica.is_memory_full() => {
                 effects.counters.refusal_count += 1;

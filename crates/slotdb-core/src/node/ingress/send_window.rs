@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::queueing::{QueueSampler, Sample};
 use crate::time::Instant;
 
-const TARGET_DELAY: Duration = Duration::from_millis(25);
+const TARGET_DELAY: Duration = Duration::from_millis(50);
 /// The lowest limit, summed over all nodes. It carries 15,000 writes/s of 300 bytes at a latency of 170 ms.
 const MIN_CLUSTER_BYTES: usize = 768 << 10;
 /// The limit of an idle cluster. It holds what arrives during a failover at that rate.
@@ -47,6 +47,10 @@ impl SendWindow {
         self.in_flight_bytes < self.limit_bytes
     }
 
+    pub fn was_lowered_recently(&self, now: Instant) -> bool {
+        now < self.slow_growth_until
+    }
+
     /// Returns the charge, which the caller passes to `record_answer` or `record_drop`.
     pub fn record_send(&mut self, byte_count: usize) -> usize {
         let charge_bytes = byte_count.min(MAX_CHARGE_BYTES);
@@ -73,7 +77,7 @@ impl SendWindow {
                 sustainable_amount.clamp(peak_bytes.min(self.limit_bytes) / 2, self.limit_bytes)
             }
             Sample::NoAnswers if self.in_flight_bytes > 0 => self.limit_bytes,
-            _ if now < self.slow_growth_until => self.limit_bytes + MIN_CLUSTER_BYTES / node_count / 4,
+            _ if self.was_lowered_recently(now) => self.limit_bytes + MIN_CLUSTER_BYTES / node_count / 4,
             _ => self.limit_bytes + self.limit_bytes / 2,
         };
         let max_bytes = (IDLE_CLUSTER_BYTES / node_count).max(peak_bytes * HEADROOM_FACTOR);
@@ -116,7 +120,7 @@ mod tests {
         let (mut window, mut now) = (SendWindow::default(), Instant(10_000_000));
         for bytes_per_second in [5e6, 200e6, 10e6] {
             let latencies_ms = saturate(&mut window, &mut now, BASE_LATENCY, bytes_per_second);
-            assert!(latencies_ms[40..].iter().all(|latency_ms| (76..=120).contains(latency_ms)), "{latencies_ms:?}");
+            assert!(latencies_ms[40..].iter().all(|latency_ms| (76..=145).contains(latency_ms)), "{latencies_ms:?}");
         }
     }
 

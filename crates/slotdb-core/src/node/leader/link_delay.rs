@@ -10,6 +10,8 @@ use std::time::Duration;
 use crate::ids::Position;
 use crate::time::Instant;
 
+/// A longer delay shows that the link is saturated.
+pub(super) const MAX_LINK_DELAY: Duration = Duration::from_millis(20);
 /// About 2 s of a busy log.
 const MAX_COMMIT_COUNT: usize = 512;
 

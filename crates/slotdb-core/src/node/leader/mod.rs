@@ -137,6 +137,10 @@ impl Leader {
         self.get_store_wait(now).saturating_sub(self.followers.get_link_delay(now))
     }
 
+    pub fn is_link_queueing(&self, now: Instant) -> bool {
+        self.followers.is_link_queueing(now)
+    }
+
     fn get_store_wait(&self, now: Instant) -> Duration {
         self.get_progress(now).stall
     }
@@ -411,7 +415,7 @@ impl Leader {
             && get_uncommitted_bytes(writer) < MAX_UNCOMMITTED_BYTES
             && let Some((time, entries)) = sequencer.take_batch()
         {
-            writer.record_link_delay(self.followers.get_link_delay(now));
+            writer.set_link_queueing(self.followers.is_link_queueing(now));
             writer.follower_seen_at = self.followers.seen_at;
             self.slot_started_at = now;
             self.is_compressing = open_bytes >= self.config.tuning.min_offloaded_batch_bytes;
