@@ -148,7 +148,8 @@ impl Follower {
 
     /// How long a verdict takes now if nothing queues between this node and the store.
     pub fn get_base_latency(&self) -> Duration {
-        self.get_store_wait() + self.shortest_round_trip.unwrap_or_default()
+        let round_trip = self.shortest_round_trip.unwrap_or_default();
+        round_trip + self.session.as_ref().map_or(Duration::ZERO, |session| session.get_unqueued_store_wait(round_trip))
     }
 
     pub fn has_checkpoint_duty(&self, now: Instant) -> bool {

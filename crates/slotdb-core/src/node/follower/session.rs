@@ -17,6 +17,9 @@ pub(in crate::node) const SLOW_LEADER_STALL: Duration = Duration::from_millis(50
 pub(in crate::node) const MAX_STORE_SILENCE: Duration = Duration::from_millis(80);
 /// A commit on a healthy store takes this much longer than an ordinary delay.
 pub(in crate::node) const COMMIT_ALLOWANCE: Duration = Duration::from_millis(50);
+/// A leader whose answer to a ping takes this much longer than usual is short of CPU or of network capacity.
+const LATE_PING_DELAY: Duration = Duration::from_millis(50);
+const ORDINARY_STORE_WAIT: Duration = Duration::from_millis(125);
 
 /// The leader's access to the store. A heartbeat that reports anything but `Working` is ignored.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +57,13 @@ impl Session {
     pub fn new(now: Instant, link: PeerLink, heartbeat: Heartbeat) -> Self {
         Self { link, heartbeat, received_at: now, store_access: StoreAccess::Working, has_shared_outage: false }
     }
+
+    /// The leader's wait for the store, less the part that is probably a queue in the leader itself.
+    pub fn get_unqueued_store_wait(&self, shortest_round_trip: Duration) -> Duration {
+        let round_trip = get_round_trip(self.received_at, &self.heartbeat).unwrap_or_default();
+        let is_late = round_trip > shortest_round_trip + LATE_PING_DELAY;
+        self.heartbeat.stall.min(if is_late { ORDINARY_STORE_WAIT } else { Duration::MAX })
+    }
 }
 
 /// From the ping to `now`. `None` for a candidate's heartbeat.
@@ -75,5 +85,32 @@ impl DelayWatch {
             self.reported_position = cursor.head.position;
             timeouts.record_delay(now, heartbeat.stall.saturating_sub(COMMIT_ALLOWANCE));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{ConnectionId, SlotNumber};
+
+    #[test]
+    fn store_wait_of_a_leader_that_answers_pings_late_counts_as_queueing() {
+        let (pinged_at, stall) = (Instant(10_000_000), Duration::from_millis(900));
+        let heartbeat = Heartbeat {
+            sent_at: Instant(0),
+            cursor: None,
+            current_at: Some(pinged_at - stall),
+            stall,
+            next_slot: SlotNumber(0),
+            rank: 0,
+            standby_address: None,
+            has_checkpoint_duty: false,
+        };
+        let waits = [60, 61].map(|round_trip_ms| {
+            let received_at = pinged_at + Duration::from_millis(round_trip_ms);
+            let session = Session::new(received_at, PeerLink::Outbound(ConnectionId(1)), heartbeat.clone());
+            session.get_unqueued_store_wait(Duration::from_millis(10))
+        });
+        assert_eq!(waits, [stall, ORDINARY_STORE_WAIT]);
     }
 }

@@ -9,6 +9,8 @@ pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct QueueSampler {
     started_at: Instant,
+    /// The samples without an answer that directly precede this one.
+    silence: Duration,
     answered_amount: usize,
     /// The latest start among the answers since `poll_sample` last ran.
     latest_start: Option<Instant>,
@@ -42,15 +44,34 @@ impl QueueSampler {
         if elapsed < SAMPLE_INTERVAL {
             return None;
         }
-        let finished = std::mem::replace(self, Self { started_at: now, ..Self::default() });
+        let silence = if self.shortest_latency.is_none() { self.silence + elapsed } else { Duration::ZERO };
+        let finished = std::mem::replace(self, Self { started_at: now, silence, ..Self::default() });
         let target_latency = finished.longest_base_latency + target_delay;
         Some(match finished.shortest_latency {
             None => Sample::NoAnswers,
             Some(latency) if latency <= target_latency => Sample::Timely,
-            Some(_) => Sample::Queueing {
-                sustainable_amount: (finished.answered_amount as f64 * target_latency.div_duration_f64(elapsed))
-                    as usize,
-            },
+            Some(latency) => {
+                // A slow leader answers in bursts, each of which is the work of the silence before it too.
+                let work_duration = elapsed + finished.silence.min(latency);
+                let amount = finished.answered_amount as f64 * target_latency.div_duration_f64(work_duration);
+                Sample::Queueing { sustainable_amount: amount as usize }
+            }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn burst_of_answers_counts_as_the_work_of_the_silence_before_it() {
+        let mut sampler = QueueSampler::default();
+        let poll_sample = |sampler: &mut QueueSampler, index| {
+            sampler.poll_sample(Instant(0) + SAMPLE_INTERVAL * index, SAMPLE_INTERVAL, SAMPLE_INTERVAL)
+        };
+        (1..10).for_each(|index| assert_eq!(poll_sample(&mut sampler, index), Some(Sample::NoAnswers)));
+        sampler.record_answer(Instant(0), 5000);
+        assert_eq!(poll_sample(&mut sampler, 10), Some(Sample::Queueing { sustainable_amount: 1000 }));
     }
 }
