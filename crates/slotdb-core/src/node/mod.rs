@@ -418,7 +418,7 @@ impl Node {
 
     fn handle_leader_change(&mut self, now: Instant) {
         self.timeouts.record_leader_change(now);
-        self.ingress.forward_pending();
+        self.ingress.handle_leader_change(now);
         self.reads.request_barrier_again();
     }
 

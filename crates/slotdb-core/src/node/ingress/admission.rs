@@ -13,18 +13,22 @@ use crate::time::Instant;
 const TARGET_DELAY: Duration = Duration::from_millis(100);
 /// Holds what arrives during a failover or a slow spell of the store at ordinary loads.
 pub(in crate::node) const MIN_LIMIT: usize = 4096;
-/// In a larger cluster, the nodes share this many times `MIN_LIMIT`.
+/// In a larger cluster, the nodes share this many times `MIN_LIMIT`, but each keeps `MIN_SHARE`.
 const MIN_LIMIT_NODE_COUNT: usize = 3;
+const MIN_SHARE: usize = 512;
+/// After this many late samples in a row, the queue is no passing backlog and must stop growing.
+const LASTING_SAMPLE_COUNT: u32 = 3;
 
 pub(super) struct Admission {
     limit: usize,
     max_limit: usize,
+    late_sample_count: u32,
     sampler: QueueSampler,
 }
 
 impl Admission {
     pub fn new(max_limit: usize) -> Self {
-        Self { limit: max_limit, max_limit, sampler: QueueSampler::default() }
+        Self { limit: max_limit, max_limit, late_sample_count: 0, sampler: QueueSampler::default() }
     }
 
     pub fn get_limit(&self) -> usize {
@@ -36,16 +40,21 @@ impl Admission {
     }
 
     pub fn run_due_work(&mut self, now: Instant, base_latency: Duration, node_count: usize, pending_count: usize) {
-        let limit = match self.sampler.poll_sample(now, base_latency, TARGET_DELAY) {
-            None => return,
+        let Some(sample) = self.sampler.poll_sample(now, base_latency, TARGET_DELAY) else { return };
+        let limit = match sample {
             // One slow sample, as after a pause, must not empty the pipeline.
-            Some(Sample::Queueing { sustainable_amount }) => {
-                sustainable_amount.max(self.limit.min(pending_count) * 3 / 4)
+            Sample::Queueing { sustainable_amount } => {
+                self.late_sample_count = self.late_sample_count.saturating_add(1);
+                let is_lasting = self.late_sample_count >= LASTING_SAMPLE_COUNT;
+                sustainable_amount.max(if is_lasting { self.limit.min(pending_count) } else { self.limit } * 3 / 4)
             }
-            Some(Sample::NoAnswers | Sample::Timely) => self.limit + self.limit.div_ceil(8),
+            Sample::NoAnswers | Sample::Timely => self.limit + self.limit / 8,
         };
+        if sample == Sample::Timely {
+            self.late_sample_count = 0;
+        }
         let min_limit = (MIN_LIMIT * MIN_LIMIT_NODE_COUNT).div_ceil(node_count.max(MIN_LIMIT_NODE_COUNT));
-        self.limit = limit.max(min_limit).min(self.max_limit);
+        self.limit = limit.max(min_limit).max(MIN_SHARE).min(self.max_limit);
     }
 }
 
@@ -79,12 +88,15 @@ mod tests {
     }
 
     #[test]
-    fn nodes_of_a_large_cluster_share_the_lowest_limit() {
-        for (node_count, expected) in [(1, MIN_LIMIT), (3, MIN_LIMIT), (60, 205)] {
-            let (mut admission, now) = (Admission::new(65_536), Instant(10_000_000));
-            admission.record_answer(Instant(0));
-            admission.run_due_work(now, Duration::ZERO, node_count, 100);
-            assert_eq!(admission.get_limit(), expected);
+    fn lasting_queue_lowers_the_limit_to_the_share_of_one_node() {
+        for (node_count, expected) in [(1, MIN_LIMIT), (3, MIN_LIMIT), (12, 1024), (60, MIN_SHARE)] {
+            let mut admission = Admission::new(65_536);
+            let limits = [10, 11, 12].map(|second| {
+                admission.record_answer(Instant(0));
+                admission.run_due_work(Instant(second * 1_000_000), Duration::ZERO, node_count, 100);
+                admission.get_limit()
+            });
+            assert_eq!(limits, [49_152, 36_864, expected]);
         }
     }
 

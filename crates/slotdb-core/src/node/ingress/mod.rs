@@ -41,6 +41,8 @@ use crate::wire::{ClientResponse, PeerMessage, Refusal, RequestError};
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// The latency of a verdict that travels through the bucket in both directions, without queueing.
 const INBOX_PATH_LATENCY: Duration = Duration::from_millis(400);
+/// For this long after a change of leader, late answers are the backlog of the failover and show no overload.
+const FAILOVER_DURATION: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LeaderHealth {
@@ -55,6 +57,7 @@ pub(super) enum LeaderHealth {
 pub(super) struct Ingress {
     admission: Admission,
     window: SendWindow,
+    limits_fixed_until: Instant,
     /// Submissions that wait for the send window, oldest first.
     waiting: VecDeque<IntentId>,
     max_pending_bytes: usize,
@@ -85,6 +88,7 @@ impl Ingress {
         Self {
             admission: Admission::new(config.tuning.max_pending_intents),
             window: SendWindow::default(),
+            limits_fixed_until: Instant(0),
             waiting: VecDeque::new(),
             max_pending_bytes: config.tuning.max_pending_bytes,
             pending: HashMap::default(),
@@ -329,7 +333,12 @@ impl Ingress {
         submissions.into_iter().for_each(|submission| self.forward_queue.push(submission));
     }
 
-    /// Sends everything to a new leader.
+    pub fn handle_leader_change(&mut self, now: Instant) {
+        self.limits_fixed_until = now + FAILOVER_DURATION;
+        self.forward_pending();
+    }
+
+    /// Sends everything in the send window again.
     pub fn forward_pending(&mut self) {
         let mut forwarded: Vec<&Pending> = self.pending.values().filter(|pending| pending.is_forwarded).collect();
         forwarded.sort_unstable_by_key(|pending| (pending.received_at, pending.submission.intent.id));
@@ -357,6 +366,9 @@ impl Ingress {
 
     /// `base_latency` is how long a verdict from a reachable leader takes now, without queueing.
     pub fn update_limits(&mut self, now: Instant, health: LeaderHealth, base_latency: Duration, node_count: usize) {
+        if now < self.limits_fixed_until {
+            return;
+        }
         let base_latency = if health == LeaderHealth::Unreachable { INBOX_PATH_LATENCY } else { base_latency };
         self.admission.run_due_work(now, base_latency, node_count, self.pending.len());
         self.window.run_due_work(now, base_latency, node_count);
