@@ -193,6 +193,17 @@ fn leader_resumes_at_once_after_an_outage_of_all_nodes() {
 }
 
 #[test]
+fn leader_that_lost_its_followers_earlier_keeps_leading_through_an_outage() {
+    let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(1, 3));
+    let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: true };
+    for fault in [Fault::Node(Target::Followers, kill), Fault::Node(Target::Leaders, NodeFault::DisconnectStore)] {
+        simulation.inject_fault(fault);
+        simulation.run_for(3 * SECOND).unwrap();
+    }
+    assert_eq!(simulation.list_nodes(NodeRole::Leader), [leader_index]);
+}
+
+#[test]
 fn standby_keeps_its_rank_through_an_outage_in_which_the_leader_fails() {
     for seed in 0..10 {
         let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));

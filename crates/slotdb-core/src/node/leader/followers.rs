@@ -57,8 +57,8 @@ pub(super) struct Followers {
     pub seen_at: Instant,
     /// Added to the timeouts for pings.
     margin: Duration,
-    /// The latest standby whose link has closed.
-    lost_standby_address: Option<String>,
+    /// The address of the latest standby whose link has closed, and when.
+    lost_standby: Option<(String, Instant)>,
     lost_at: Option<Instant>,
     /// `None` gives the duty to the leader.
     checkpointer: Option<PeerLink>,
@@ -76,7 +76,7 @@ impl Followers {
             commit_times: CommitTimes::default(),
             seen_at: now,
             margin: Duration::ZERO,
-            lost_standby_address: None,
+            lost_standby: None,
             lost_at: None,
             checkpointer: None,
             has_leader_taken_duty: false,
@@ -227,7 +227,7 @@ impl Followers {
             self.lost_at = Some(now);
             let address = self.links.remove(index).address;
             if index == 0 {
-                self.lost_standby_address = Some(address);
+                self.lost_standby = Some((address, now));
             }
         }
     }
@@ -236,9 +236,10 @@ impl Followers {
         self.links.iter().find(|follower| follower.link == link).map(|follower| follower.address.as_str())
     }
 
-    /// The address of a former standby, if every follower has left.
-    pub fn get_abandoning_standby(&self) -> Option<&str> {
-        self.lost_standby_address.as_deref().filter(|_| self.links.is_empty())
+    /// The address of a standby that left after `time`, if every other follower has left too.
+    pub fn find_departed_standby(&self, time: Instant) -> Option<&str> {
+        let (address, lost_at) = self.lost_standby.as_ref()?;
+        (*lost_at > time && self.links.is_empty()).then_some(address)
     }
 
     /// Whether a follower may be cut off, and would depose a leader that writes nothing.

@@ -214,8 +214,8 @@ impl Leader {
 
     /// The same if that notice was lost, or the successor is of a release that sends none.
     pub fn find_unannounced_successor(&self, now: Instant, margin: Duration) -> Option<String> {
-        let address = self.followers.get_abandoning_standby()?;
-        (self.get_store_wait(now) >= MAX_LEADER_STALL + margin).then(|| address.to_owned())
+        let stall = Some(self.get_store_wait(now)).filter(|stall| *stall >= MAX_LEADER_STALL + margin)?;
+        self.followers.find_departed_standby(now - stall).map(str::to_owned)
     }
 
     pub fn handle_closed(&mut self, now: Instant, link: PeerLink) {
