@@ -6,6 +6,7 @@ mod fields;
 mod harness;
 mod indexes;
 mod model;
+mod probes;
 mod random_histories;
 mod ranges;
 mod reads;
