@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::filter::{KeyFilter, KeyHash};
 use super::keyspace::{CATALOG, CONFLICTS};
-use super::{BatchWrites, State, iter_written_keys};
+use super::{BatchWrites, State};
 use crate::ids::KeyspaceId;
 use crate::model::{InvalidInput, Query, split_parts};
 
@@ -38,12 +39,8 @@ impl WriteSummary {
             key_count += count;
             let is_filtered = key_count <= MAX_FILTERED_KEYS;
             keyspaces.insert(keyspace, is_filtered);
-            let mut previous_key: &[u8] = &[];
-            for key in iter_written_keys(batches, keyspace).map(|key| &key[..]).take_while(|_| is_filtered) {
-                let prefixes = iter_prefixes(key).filter(|prefix| prefix.len() < key.len());
-                let new_prefixes = prefixes.filter(|prefix| !previous_key.starts_with(prefix));
-                hashes.extend(new_prefixes.chain([key]).map(|prefix| KeyHash::new(keyspace, prefix)));
-                previous_key = key;
+            if is_filtered {
+                batches.iter().for_each(|batch| hashes.extend_from_slice(batch.get_summary_hashes(keyspace)));
             }
         }
         let mut filter = KeyFilter::with_capacity(hashes.len());
@@ -85,6 +82,18 @@ impl WriteSummary {
             (is_filtered, _) => is_filtered.is_some(),
         }
     }
+}
+
+/// The hashes of `keys` and of their prefixes. A prefix that consecutive keys share appears once.
+pub(super) fn hash_with_prefixes<'a>(keyspace: KeyspaceId, keys: impl Iterator<Item = &'a Bytes>) -> Vec<KeyHash> {
+    let (mut hashes, mut previous_key) = (Vec::new(), &[][..]);
+    for key in keys.map(|key| &key[..]) {
+        let prefixes = iter_prefixes(key).filter(|prefix| prefix.len() < key.len());
+        let new_prefixes = prefixes.filter(|prefix| !previous_key.starts_with(prefix));
+        hashes.extend(new_prefixes.chain([key]).map(|prefix| KeyHash::new(keyspace, prefix)));
+        previous_key = key;
+    }
+    hashes
 }
 
 /// The encodings of the first part of `key`, of its first two parts, and so on.

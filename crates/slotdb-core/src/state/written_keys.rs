@@ -1,12 +1,15 @@
 //! The keys that a few batches write, for deciding which waiting reads and watches they affect.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::filter::KeyHash;
 use super::keyspace::{CATALOG, CONFLICTS, FIRST_USER_KEYSPACE};
+use super::summary::hash_with_prefixes;
 use crate::ids::KeyspaceId;
 use crate::log::Batch;
 use crate::model::KeyRange;
@@ -15,8 +18,15 @@ use crate::model::KeyRange;
 /// It omits the keyspaces that no query reads.
 pub struct BatchWrites {
     batch: Arc<Batch>,
+    keyspaces: BTreeMap<KeyspaceId, KeyspaceWrites>,
+}
+
+#[derive(Default)]
+struct KeyspaceWrites {
     /// The index of each effect's entry, and its index in that entry.
-    effects: BTreeMap<KeyspaceId, Vec<(u32, u32)>>,
+    indexes: Vec<(u32, u32)>,
+    /// Computed for the first summary, since a batch stays uncommitted for many.
+    summary_hashes: OnceCell<Vec<KeyHash>>,
 }
 
 /// All keys of one keyspace that some batches write, in ascending order.
@@ -25,16 +35,16 @@ pub struct WrittenKeys(Vec<Bytes>);
 
 impl BatchWrites {
     pub fn new(batch: Arc<Batch>) -> Self {
-        let mut effects: BTreeMap<KeyspaceId, Vec<_>> = BTreeMap::new();
+        let mut keyspaces: BTreeMap<KeyspaceId, KeyspaceWrites> = BTreeMap::new();
         for (entry_index, entry) in batch.entries.iter().enumerate() {
             for (effect_index, effect) in entry.effects.iter().enumerate() {
                 let keyspace = effect.key.keyspace;
                 if keyspace >= FIRST_USER_KEYSPACE || keyspace == CATALOG || keyspace == CONFLICTS {
-                    effects.entry(keyspace).or_default().push((entry_index as u32, effect_index as u32));
+                    keyspaces.entry(keyspace).or_default().indexes.push((entry_index as u32, effect_index as u32));
                 }
             }
         }
-        Self { batch, effects }
+        Self { batch, keyspaces }
     }
 
     pub fn get_batch(&self) -> &Arc<Batch> {
@@ -42,18 +52,25 @@ impl BatchWrites {
     }
 
     pub(super) fn iter_key_counts(&self) -> impl Iterator<Item = (KeyspaceId, usize)> {
-        self.effects.iter().map(|(keyspace, effects)| (*keyspace, effects.len()))
+        self.keyspaces.iter().map(|(keyspace, writes)| (*keyspace, writes.indexes.len()))
+    }
+
+    pub(super) fn get_summary_hashes(&self, keyspace: KeyspaceId) -> &[KeyHash] {
+        let hash_keys = || hash_with_prefixes(keyspace, self.iter_keys(keyspace));
+        self.keyspaces.get(&keyspace).map_or(&[], |writes| writes.summary_hashes.get_or_init(hash_keys))
+    }
+
+    fn iter_keys(&self, keyspace: KeyspaceId) -> impl Iterator<Item = &Bytes> {
+        let indexes = self.keyspaces.get(&keyspace).into_iter().flat_map(|writes| &writes.indexes);
+        indexes.map(|&(entry_index, effect_index)| {
+            &self.batch.entries[entry_index as usize].effects[effect_index as usize].key.key
+        })
     }
 }
 
 /// The keys of `keyspace` that `batches` write, in log order.
 pub fn iter_written_keys(batches: &[BatchWrites], keyspace: KeyspaceId) -> impl Iterator<Item = &Bytes> {
-    batches.iter().flat_map(move |BatchWrites { batch, effects }| {
-        let indexes = effects.get(&keyspace).into_iter().flatten();
-        indexes.map(|&(entry_index, effect_index)| {
-            &batch.entries[entry_index as usize].effects[effect_index as usize].key.key
-        })
-    })
+    batches.iter().flat_map(move |batch| batch.iter_keys(keyspace))
 }
 
 impl WrittenKeys {
