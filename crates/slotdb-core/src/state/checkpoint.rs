@@ -9,6 +9,7 @@ use futures::future::{BoxFuture, ready};
 use super::keyspace::{create_writer_key, decode_stored_value, encode_stored_value};
 use super::layer::Layer;
 use super::load::load_records;
+use super::order::TreeKey;
 use super::writers::WriterRecord;
 use super::{BaseReader, BlockSlice, Catalog, LoadError, Record, ScanRequest, SharedBase};
 use crate::ids::{Position, WriterId};
@@ -79,10 +80,17 @@ pub async fn collect_changes(
     for sealed in layers.iter().rev() {
         changes.append(&mut sealed.layer.collect_newest(base.get_position()));
     }
-    // The stable sort merges the sorted runs and keeps the newest version of each key first.
-    changes.sort_by(|(left, _), (right, _)| left.cmp(right));
-    changes.dedup_by(|(left, _), (right, _)| left == right);
-    Ok(changes)
+    Ok(sort_changes(changes))
+}
+
+/// Keeps the first change of each key. Sorting prefixes reads each key once instead of at each comparison.
+fn sort_changes(changes: Vec<(StateKey, Option<Record>)>) -> Vec<(StateKey, Option<Record>)> {
+    let keys = changes.iter().map(|(key, _)| (key.keyspace, TreeKey::new(&key.key)));
+    let mut order: Vec<_> = keys.zip(0usize..).collect();
+    order.sort_unstable();
+    order.dedup_by(|(left, _), (right, _)| left == right);
+    let mut changes: Vec<_> = changes.into_iter().map(Some).collect();
+    order.into_iter().filter_map(|(_, index)| changes[index].take()).collect()
 }
 
 async fn collect_writer_changes(

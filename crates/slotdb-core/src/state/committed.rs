@@ -35,6 +35,7 @@ pub struct State {
     times: VecDeque<(Position, Timestamp)>,
     /// Each catalog with its first position, from the checkpoint's on.
     catalogs: VecDeque<(Position, Arc<Catalog>)>,
+    sealed_bytes: usize,
     writers: WriterRecords,
     conflict_count: u64,
 }
@@ -59,6 +60,7 @@ impl State {
             times: [(position, time)].into(),
             catalogs: [(position, catalog.clone())].into(),
             head: Snapshot { stack, catalog, position, time },
+            sealed_bytes: 0,
             writers: WriterRecords::default(),
             conflict_count: 0,
         }
@@ -79,7 +81,7 @@ impl State {
 
     /// Size of the memory layers that the checkpoint does not cover.
     pub fn get_memory_bytes(&self) -> usize {
-        self.head.stack.layers.iter().map(|layer| layer.get_memory_bytes()).sum()
+        self.sealed_bytes + self.get_unsealed_bytes()
     }
 
     /// Size of the layer that `apply_batch` is filling.
@@ -250,6 +252,7 @@ impl State {
     }
 
     fn replace_stack(&mut self, checkpoint: Checkpoint, unsealed_layer: Arc<Layer>) -> Arc<LayerStack> {
+        self.sealed_bytes = self.sealed_layers.iter().map(|sealed| sealed.get_memory_bytes()).sum();
         let sealed_layers = self.sealed_layers.iter().rev().map(|sealed| sealed.layer.clone());
         let layers = std::iter::once(unsealed_layer).chain(sealed_layers).collect();
         std::mem::replace(&mut self.head.stack, Arc::new(LayerStack { checkpoint, layers }))

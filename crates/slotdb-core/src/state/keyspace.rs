@@ -88,7 +88,7 @@ impl StoredValue {
         }
     }
 
-    pub(super) fn get_value_bytes(&self) -> usize {
+    pub fn get_value_bytes(&self) -> usize {
         match self {
             Self::Live { value, .. } => value.as_bytes().len(),
             Self::Tombstone => 0,

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use hashbrown::HashTable;
@@ -38,6 +39,8 @@ pub(super) struct Layer {
     /// The layer holds the positions after this one.
     pub start_position: Position,
     data: RwLock<LayerData>,
+    /// Outside the lock, because the node reads it for each submission.
+    memory_bytes: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -52,7 +55,6 @@ struct LayerData {
     /// The first position and the entries of each batch that has an effect.
     batches: Vec<(Position, Entries)>,
     version_count: usize,
-    memory_bytes: usize,
 }
 
 /// Locates a version's effect in `LayerData::batches`.
@@ -75,11 +77,12 @@ pub(super) struct Unsorted;
 impl Layer {
     pub fn new(start_position: Position, expected_key_count: usize) -> Self {
         let keys = HashTable::with_capacity(expected_key_count);
-        Self { start_position, data: RwLock::new(LayerData { keys, ..LayerData::default() }) }
+        let data = RwLock::new(LayerData { keys, ..LayerData::default() });
+        Self { start_position, data, memory_bytes: AtomicUsize::new(0) }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.data.read().memory_bytes
+        self.memory_bytes.load(Relaxed)
     }
 
     pub fn get_key_count(&self) -> usize {
@@ -91,7 +94,7 @@ impl Layer {
             return;
         }
         self.data.write().batches.push((batch.first_position, batch.entries.clone()));
-        let mut hashes = Vec::with_capacity(2 * ENTRIES_PER_LOCK);
+        let (mut hashes, mut memory_bytes) = (Vec::with_capacity(2 * ENTRIES_PER_LOCK), 0);
         for (first_index, entries) in (0..).step_by(ENTRIES_PER_LOCK).zip(batch.entries.chunks(ENTRIES_PER_LOCK)) {
             // Separate passes let the processor overlap cache misses.
             let keys = || entries.iter().flat_map(|entry| &entry.effects).map(|effect| &effect.key);
@@ -101,12 +104,14 @@ impl Layer {
             black_box(hashes.iter().filter(|hash| data.contains_hash(**hash)).count());
             let mut hashes = hashes.drain(..);
             for (entry_index, entry) in (first_index..).zip(entries) {
-                data.memory_bytes += size_of::<Entry>() + entry.get_outcome_bytes();
+                memory_bytes += size_of::<Entry>() + entry.get_outcome_bytes();
                 for ((effect_index, effect), hash) in (0..).zip(&entry.effects).zip(&mut hashes) {
                     data.append_version((entry_index, effect_index), effect, hash);
+                    memory_bytes += effect.get_payload_bytes() + VERSION_OVERHEAD_BYTES;
                 }
             }
         }
+        self.memory_bytes.fetch_add(memory_bytes, Relaxed);
     }
 
     /// The state of `key` at `position`, or `None` if this layer does not write it by then.
@@ -174,7 +179,7 @@ impl Layer {
         change.map(|version| version.effect.key.key.clone())
     }
 
-    /// The newest version of each key written after `position`, sorted by key.
+    /// The newest version of each key written after `position`.
     pub fn collect_newest(&self, position: Position) -> Vec<(StateKey, Option<Record>)> {
         let key_count = self.get_key_count();
         let mut changes = Vec::with_capacity(key_count);
@@ -184,7 +189,6 @@ impl Layer {
             let newer = indexes.map(|index| data.get_version(*index)).filter(|version| version.position > position);
             changes.extend(newer.map(|version| (version.effect.key.clone(), version.to_record())));
         }
-        changes.sort_by_cached_key(|(key, _)| (key.keyspace, TreeKey::new(&key.key)));
         changes
     }
 
@@ -235,7 +239,6 @@ impl LayerData {
         let version = VersionIndex { batch_index: self.batches.len() - 1, entry_index, effect_index, previous_index };
         self.chunks[self.version_count / VERSIONS_PER_CHUNK].push(version);
         self.version_count += 1;
-        self.memory_bytes += effect.get_payload_bytes() + VERSION_OVERHEAD_BYTES;
     }
 
     fn contains_hash(&self, hash: KeyHash) -> bool {

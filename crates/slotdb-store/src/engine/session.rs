@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ use slotdb_core::ids::CheckpointNumber;
 use slotdb_core::log::StateKey;
 use slotdb_core::state::Record;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 use ulid::Ulid;
 
 use super::adapter::{EngineStore, ROOT_PATH, TableStorage};
@@ -38,10 +40,15 @@ use crate::ObjectClient;
 const FLUSH_TABLE_BYTES: usize = 48 << 20;
 const COMPACTED_TABLE_BYTES: usize = 48 << 20;
 const WRITE_BATCH_BYTES: usize = 1 << 20;
+/// The keyspace and a typical record header.
+const CHANGE_FRAMING_BYTES: usize = 16;
+const MAX_BUILT_BATCHES: usize = 4;
 /// Closing waits for no request, only for CPU time.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Polling reads only process memory.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+type Change = (StateKey, Option<Record>);
 
 pub struct Session {
     database: Db,
@@ -83,15 +90,16 @@ impl Session {
         Ok(Self { database, admin, store, tables, clock, compaction_generations: Mutex::default() })
     }
 
-    pub async fn write_changes(&self, changes: Vec<(StateKey, Option<Record>)>) -> Result<EngineState, StorageError> {
+    pub async fn write_changes(&self, changes: Vec<Change>) -> Result<EngineState, StorageError> {
         let mut changes = changes.into_iter();
+        let chunks = std::iter::from_fn(move || take_chunk(&mut changes));
+        // Rows are scattered in memory, so several threads copy them while SlateDB's one writer inserts.
+        let start_build = |chunk| AbortOnDropHandle::new(tokio::spawn(async move { build_batch(chunk) }));
+        let mut batches = stream::iter(chunks).map(start_build).buffered(MAX_BUILT_BATCHES).boxed();
         let mut last_sequence = 0;
-        let mut batch = build_batch(&mut changes);
-        while !batch.is_empty() {
-            // The write runs on another thread while this one builds the next batch.
-            let (written, next_batch) =
-                tokio::join!(biased; self.database.write(batch), async { build_batch(&mut changes) });
-            (last_sequence, batch) = (written.map_err(to_engine_error)?.seqnum(), next_batch);
+        while let Some(batch) = batches.next().await {
+            let written = self.database.write(batch.map_err(to_engine_error)?).await;
+            last_sequence = written.map_err(to_engine_error)?.seqnum();
         }
         self.flush_writes().await?;
         self.capture_state(last_sequence).await
@@ -172,17 +180,28 @@ impl Session {
     }
 }
 
-/// The keys and values of a batch share one allocation.
-fn build_batch(changes: &mut impl Iterator<Item = (StateKey, Option<Record>)>) -> WriteBatch {
-    let mut buffer = Vec::with_capacity(WRITE_BATCH_BYTES + 4096);
-    let mut offsets = Vec::new();
-    while buffer.len() < WRITE_BATCH_BYTES
+/// The next changes, up to the one that takes their size past `WRITE_BATCH_BYTES`.
+fn take_chunk(changes: &mut impl Iterator<Item = Change>) -> Option<Vec<Change>> {
+    let (mut chunk, mut byte_count) = (Vec::new(), 0);
+    while byte_count < WRITE_BATCH_BYTES
         && let Some((key, record)) = changes.next()
     {
+        byte_count += CHANGE_FRAMING_BYTES + key.key.len();
+        byte_count += record.as_ref().map_or(0, |record| record.value.get_value_bytes());
+        chunk.push((key, record));
+    }
+    (!chunk.is_empty()).then_some(chunk)
+}
+
+/// The keys and values of a batch share one allocation.
+fn build_batch(changes: Vec<Change>) -> WriteBatch {
+    let mut buffer = Vec::with_capacity(WRITE_BATCH_BYTES + 4096);
+    let mut offsets = Vec::with_capacity(changes.len());
+    for (key, record) in &changes {
         let key_start = buffer.len();
         buffer.extend_from_slice(&encode_key(key.keyspace, &key.key));
         let value_start = buffer.len();
-        if let Some(record) = &record {
+        if let Some(record) = record {
             buffer = append_record(record, buffer);
         }
         offsets.push((key_start..value_start, value_start..buffer.len()));
