@@ -1,5 +1,6 @@
 /** The client and its watches. */
 
+import { InvalidInputError } from "./errors.js";
 import { decodeJson, encodeJson } from "./json.js";
 import { awaitNative, callNative, executeCall, type NativeDatabase, type NativeWatch, nativeModule } from "./native.js";
 import { ReadWriteTransaction, TransactionBuilder } from "./transaction.js";
@@ -18,6 +19,7 @@ export class Database {
   static connect(addresses: string | readonly string[], options: types.ConnectOptions = {}): Database {
     const { token, caCertificatePem, tlsServerName, ...handleOptions } = options;
     const list = typeof addresses === "string" ? addresses.split(",").map((address) => address.trim()) : addresses;
+    if (!Array.isArray(list)) throw new InvalidInputError(`addresses must be a string or an array, not ${list}`);
     const argumentsJson = encodeJson([list, token, caCertificatePem, tlsServerName]);
     const native = callNative(() => new nativeModule.Database(argumentsJson));
     return new Database(native, handleOptions);

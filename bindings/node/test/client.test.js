@@ -108,6 +108,7 @@ test("input that would be changed or ignored is invalid", async (context) => {
     () => database.transaction().put("rows", 1, 1, { ttl: 5 }).commit(),
     // @ts-expect-error
     () => database.scan("rows", { prefx: 1 }),
+    () => Database.connect(/** @type {any} */ (undefined)),
     // @ts-expect-error
     () => Database.connect("127.0.0.1:1", { timeout: 1 }),
   ];
