@@ -112,3 +112,59 @@ Requests are now exempt. Milliseconds against one in-memory node, six runs of ea
 |---|---|---|
 | 5,000 | 41-63 | 23-46 |
 | 50,000 | 2,040-2,680 | 270-460 |
+
+## Large results, second pass
+
+A scan of 50,000 rows (17 MB) still took 12 to 15 times Rust's time in Python and Node.js, and 4 to 7 times over HTTP and
+the CLI. All figures below are from a 32-core VM that other jobs held at a load average of 10 to 50, so they vary by 30%.
+
+| Floor for the same rows | ms | Scan before, in the same process |
+|---|---|---|
+| Python, `json.loads` | 610-830 | 330-610 |
+| The same with the cycle collector disabled | 170-320 | 200-350 |
+| Node.js, `JSON.parse`, after 55 for creating the string | 200-300 | 300-570 |
+
+So Python was at its floor already, apart from waiting for the node and one pass of the collector. Node.js was not.
+
+| Change | Evidence | Gain by itself |
+|---|---|---|
+| Copy a value's text instead of passing it through `RawValue`, which parses it again | 34% of the CLI's samples, and 6% of Node.js's | An HTTP scan, which does not read ahead, fell from 165 to 75 ms. That includes the next row |
+| Decode key parts without allocating | About 7% of the CLI's samples | Not timed alone |
+| Read the next page ahead, and convert a whole scan page by page | The CLI used 155 ms of CPU in 242 ms | With 10,000-row pages and the two rows above, the CLI fell from 253 to 89 ms. Python, which only this and the key change affect, fell from 425-514 to 281-312 |
+| Node.js: the native module writes the public `Row`'s fields, so `JSON.parse` creates the final object | The scavenger had the most samples | Not timed alone. With the others, 485 to 316 ms, and the native module has 7% of the samples instead of 18% |
+| Python: encode plain values natively | `JSONEncoder.encode` builds an encoder for each call | An insert of 500 kB fell from 36 to 21 ms, and 5,000 inserts from 149-222 to 124-174 |
+
+The native encoder must give the bytes of `json`, because a repeated insert is compared by them. It leaves floats outside
+1e-4 to 1e15, subclasses and keys that are not strings to `json`. Two million random floats gave equal text.
+
+A read ahead starts its timeout before the caller asks for the page. A caller that blocks its runtime for longer would get
+a timeout from a healthy node, so a read ahead that has failed is repeated within the caller's own timeout.
+
+| Not kept | Why |
+|---|---|
+| `RawValue::from_string_unchecked` instead of a writer | Its safety would rest on public fields, and it allocates for each row |
+| Node.js: probe every 16th byte for long runs of digits before the exact search for large integers | Built: 1.9% of the samples against 2.4%, since hexadecimal strings send many pages to the exact search |
+| Node.js: parse in parts of 200 rows, or escape to ASCII for one-byte strings | Timed on prepared text: 225-329 and 223-354 ms, against 253-356 |
+| Python: untrack the results, or move them to the oldest generation with `gc.freeze` | A cycle that the caller adds would leak, and the second changes the application's collector |
+
+## The cost of a request, second pass
+
+One asyncio process that sends 50 inserts a second uses 710-810 µs for each. With the client replaced by a future that a
+timer completes it uses 470-500, and with only the sleep 260-280. So a third was the client's, the rest asyncio's and the kernel's.
+
+CPU µs per request of on-sale workers at 37 requests/s. All versions ran at the same time, 12 workers each.
+
+| Version | Python | Node.js |
+|---|---|---|
+| Before | 858 | 1,005 |
+| Python: the reader callback resumes the task, without a `Future` and another iteration of the loop. Node.js: one promise fewer | 836 | 1,005 |
+| With link-time optimization | 786 | 948 |
+| Three later runs, before | 942, 1,001, 1,011 | 1,103, 1,151, 1,160 |
+| The same runs, after | 844, 900, 913 | 1,022, 1,072, 1,065 |
+| The same runs, with timer callbacks instead of `sleep` in the benchmark's worker | 816, 869, 877 | 992, 1,068, 1,041 |
+
+- **The guess that the extra iteration was 15% was wrong** at this rate: the code of the loop is still cached when it runs.
+  It matters in a burst: with the encoder, 5,000 inserts use 117-166 ms of CPU instead of 133-269, where `asyncio.gather` of
+  5,000 plain futures uses 35-120. The tests also pass on uvloop and on Python 3.14, and cancellation works under AnyIO.
+- Link-time optimization about doubles the time that building a package takes, to two minutes on 8 busy cores.
+- The change to the benchmark's worker gained 3% or less and was not kept, so that its figures stay comparable.

@@ -75,3 +75,29 @@ machine. So most of the cost is waking threads, and 400 workers need 10 to 14 co
 did not have free. In the worst run the cluster fell to 4,400 writes/s, and direct rows became visible
 over 8 s late; the checker found no other kind of violation. The workers' timers have 1 ms resolution,
 and their lag (3 to 8 ms at p99 with 100 workers, against 1 to 2 ms in Rust) is part of these figures.
+
+## One write in flight on a node that is cut off
+
+**Problem.** A client with one write in flight stayed for 4 s on a node that had lost only its peers. The first guess was the
+client's liveness check. But that node answers pings, and it moves a client by refusing a new submission. This client sends
+none until its write has gone through the bucket, after 600 ms or more. By then the node took its connection for a new one,
+which may come from another such node and so is served for 3 s.
+
+| Option | Why not |
+|---|---|
+| The client leaves after a slow write | It cannot tell this node from slow storage or a failover |
+| The client asks for the node's status | `Detached` is also every node's role during a failover |
+| Refuse the waiting write | It was forwarded, so it may still be applied, and a refusal says that it is not |
+| A new message | Released clients could not decode it |
+| **The node closes the connections that only wait, once, and knows old connections by their ids** | Chosen. Released clients resend after a close. A client that is refused within 20 ms is not closed |
+
+One blocking Python caller of the released client, three node processes on `brief`, eight cuts for each cell. Seconds from the
+cut to the first verdict from another node:
+
+| Caller | Before | After |
+|---|---|---|
+| Writes without a pause | 4.0-4.4; slowest write 0.63-0.93 | 0.43-0.55; slowest write 0.26-0.39 |
+| Pauses for 0.7 s before each write | 4.0-4.7 | 0.74-0.79, which is its first write |
+
+With no cut, such a caller did not move in 25 s on `degraded`. A client of only the cut-off node had all 26 increments applied once.
+A client that connects later than 200 ms after the cut is still served through the bucket for 3 s.

@@ -88,7 +88,7 @@ with a healthy node. That is within the checker's 6 s, so those histories were n
 |---|---|
 | A leader whose PUTs land while all their replies are lost stops the log, although the other nodes are healthy. Its slots make the followers drop their ranks, so they wait for the lease. It then writes the lease itself without learning so, which restarts that wait | `--seed 111 --duration-s 120 --faults outage,partition,lost-reply`. In a separate probe 9 of 12 trials stalled for 3 s. With the leader's peers also blocked for 2.5 s, 6 of 12 stalled for 3.5 to 10.1 s. The release stalled for 7.3 s in one trial. On 6a5da42 none of 36 trials stalled for over 1 s, and that seed's longest stall was 1.5 s; see `failover.md` |
 | The abort list protects an insert only once every node is upgraded | The mixed runs. The changelog says so |
-| A client with one write in flight leaves a cut-off node after 2 to 5 s. It misses the first 200 ms of redirects, because its write is still waiting | A separate probe, 3 of 3. Its writes took up to 0.9 s until then, and none failed |
+| A client with one write in flight leaves a cut-off node after 2 to 5 s. It misses the first 200 ms of redirects, because its write is still waiting | A separate probe, 3 of 3. Its writes took up to 0.9 s until then, and none failed. `client-failover.md` has the fix |
 | A leader that loses only the store is replaced | The same probe, 3 of 3: the slowest write took 417 to 448 ms |
 | The check against MinIO had begun to excuse a late fold after any transaction of 150 ms | A review of the changed tests. The option was removed |
 
