@@ -5,7 +5,7 @@
 //! | `direct` | folds are timely |
 //! | `auto` | folds are timely, and the leader is unreachable, or unresponsive without being backlogged |
 //!
-//! A leader is backlogged if many submissions are pending or a recent verdict was late. One that fails
+//! A leader is backlogged if submissions have queued or a recent verdict was late. One that fails
 //! was answering on time until then. Folds are timely while no acknowledged row is overdue, the state is
 //! fresh, no recent verdict of a reachable leader took half of `max_fold_delay`, and a failed leader would
 //! be replaced in time.
@@ -13,7 +13,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::ingress::{LeaderHealth, MIN_LIMIT};
+use super::ingress::LeaderHealth;
 use crate::ids::IntentId;
 use crate::model::Route;
 use crate::time::Instant;
@@ -80,7 +80,7 @@ impl DirectPath {
         now: Instant,
         health: LeaderHealth,
         staleness: Option<Duration>,
-        pending_count: usize,
+        has_backlog: bool,
         is_pending: impl Fn(&IntentId) -> bool,
     ) {
         while self.unfolded.pop_front_if(|(_, intent_id)| !is_pending(intent_id)).is_some() {}
@@ -99,7 +99,7 @@ impl DirectPath {
         self.is_leader_bypassed = match health {
             LeaderHealth::Responsive => false,
             // A leader that is merely behind would get every insert twice, and fold them too late.
-            LeaderHealth::Unresponsive => pending_count <= MIN_LIMIT && now >= self.backlogged_until,
+            LeaderHealth::Unresponsive => !has_backlog && now >= self.backlogged_until,
             LeaderHealth::Unreachable => true,
         };
     }
@@ -120,14 +120,14 @@ mod tests {
     #[test]
     fn auto_bypasses_only_a_leader_that_is_not_merely_behind() {
         let mut path = DirectPath::new(MAX_FOLD_DELAY);
-        for (health, pending_count, expected) in [
-            (LeaderHealth::Responsive, 0, vec![Route::Direct]),
-            (LeaderHealth::Unresponsive, 0, vec![Route::Direct, Route::Auto]),
-            (LeaderHealth::Unresponsive, MIN_LIMIT + 1, vec![Route::Direct]),
-            (LeaderHealth::Unreachable, MIN_LIMIT + 1, vec![Route::Direct, Route::Auto]),
+        for (health, has_backlog, expected) in [
+            (LeaderHealth::Responsive, false, vec![Route::Direct]),
+            (LeaderHealth::Unresponsive, false, vec![Route::Direct, Route::Auto]),
+            (LeaderHealth::Unresponsive, true, vec![Route::Direct]),
+            (LeaderHealth::Unreachable, true, vec![Route::Direct, Route::Auto]),
         ] {
-            path.update_state(Instant(0), health, FRESH, pending_count, |_| true);
-            assert_eq!(list_open_routes(&path), expected, "{health:?} with {pending_count} pending");
+            path.update_state(Instant(0), health, FRESH, has_backlog, |_| true);
+            assert_eq!(list_open_routes(&path), expected, "{health:?} with has_backlog {has_backlog}");
         }
     }
 
@@ -135,12 +135,12 @@ mod tests {
     fn leader_whose_verdicts_are_late_is_not_bypassed() {
         let (mut path, late) = (DirectPath::new(MAX_FOLD_DELAY), Instant(0) + MAX_FOLD_DELAY / 2);
         path.record_answer(Instant(0));
-        path.update_state(Instant(0) + MAX_FOLD_DELAY * 3 / 8, LeaderHealth::Unresponsive, FRESH, 0, |_| true);
+        path.update_state(Instant(0) + MAX_FOLD_DELAY * 3 / 8, LeaderHealth::Unresponsive, FRESH, false, |_| true);
         assert_eq!(list_open_routes(&path), [Route::Direct]);
         path.record_answer(Instant(0));
-        path.update_state(late, LeaderHealth::Responsive, FRESH, 0, |_| true);
+        path.update_state(late, LeaderHealth::Responsive, FRESH, false, |_| true);
         assert_eq!(list_open_routes(&path), []);
-        path.update_state(late + BACKLOG_DURATION, LeaderHealth::Unresponsive, FRESH, 0, |_| true);
+        path.update_state(late + BACKLOG_DURATION, LeaderHealth::Unresponsive, FRESH, false, |_| true);
         assert_eq!(list_open_routes(&path), [Route::Direct, Route::Auto]);
         assert!(path.may_acknowledge(Route::Auto, MAX_FOLD_DELAY / 4));
         assert!(!path.may_acknowledge(Route::Auto, MAX_FOLD_DELAY / 2));
@@ -151,7 +151,7 @@ mod tests {
         let mut path = DirectPath::new(MAX_FOLD_DELAY);
         for (margin_ms, expected) in [(300, vec![Route::Direct, Route::Auto]), (301, vec![])] {
             path.timeout_margin = Duration::from_millis(margin_ms);
-            path.update_state(Instant(0), LeaderHealth::Unreachable, FRESH, 0, |_| true);
+            path.update_state(Instant(0), LeaderHealth::Unreachable, FRESH, false, |_| true);
             assert_eq!(list_open_routes(&path), expected, "margin_ms is {margin_ms}");
         }
     }
@@ -160,11 +160,11 @@ mod tests {
     fn late_fold_or_stale_state_closes_every_route() {
         let (mut path, late) = (DirectPath::new(MAX_FOLD_DELAY), Instant(0) + MAX_FOLD_DELAY);
         path.record_acknowledgement(Instant(0), IntentId { writer_id: WriterId(1), sequence: Sequence(0) });
-        path.update_state(late, LeaderHealth::Unreachable, FRESH, 1, |_| true);
+        path.update_state(late, LeaderHealth::Unreachable, FRESH, false, |_| true);
         assert_eq!(list_open_routes(&path), []);
-        path.update_state(late, LeaderHealth::Unreachable, Some(MAX_FOLD_DELAY), 0, |_| false);
+        path.update_state(late, LeaderHealth::Unreachable, Some(MAX_FOLD_DELAY), false, |_| false);
         assert_eq!(list_open_routes(&path), []);
-        path.update_state(late, LeaderHealth::Unreachable, FRESH, 0, |_| false);
+        path.update_state(late, LeaderHealth::Unreachable, FRESH, false, |_| false);
         assert_eq!(list_open_routes(&path), [Route::Direct, Route::Auto]);
     }
 }

@@ -338,11 +338,11 @@ impl Node {
         let is_cut_off = matches!(&self.role, Role::Follower(follower) if follower.is_cut_off());
         self.ingress.redirects.set_cut_off(instant, is_cut_off);
         self.ingress.shedding.is_leader_saturated = matches!(&self.role, Role::Leader(leader)
-            if follower_count >= 2 && (leader.is_link_queueing(instant) || self.ingress.is_throttled(instant)));
-        let pacing =
-            Pacing::new(follower_count, matches!(self.role, Role::Leader(_)), self.ingress.get_pending_count());
+            if follower_count >= 2 && (leader.is_link_queueing(instant) || self.ingress.flow.is_throttled(instant)));
+        let pending_count = self.ingress.get_pending_count();
+        let pacing = Pacing::new(follower_count, matches!(self.role, Role::Leader(_)), pending_count);
         self.ingress.set_timeout_margin(self.timeouts.get_margin());
-        self.ingress.update_limits(instant, health, base_latency, follower_count + 1);
+        self.ingress.flow.update_limits(instant, health, base_latency, follower_count + 1, pending_count);
         self.ingress.run_due_work(instant, health, pacing, replica, effects);
         let barrier_request = self.reads.poll_barrier_request(instant, &replica.state, effects);
         let messages = std::iter::from_fn(|| self.ingress.poll_forward()).chain(barrier_request);

@@ -12,7 +12,7 @@ use crate::time::Instant;
 /// The tolerated wait beyond the latency without queueing.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
 /// Holds what arrives during a failover or a slow spell of the store at ordinary loads.
-pub(in crate::node) const MIN_LIMIT: usize = 4096;
+pub(super) const MIN_LIMIT: usize = 4096;
 /// In a larger cluster, the nodes share this many times `MIN_LIMIT`, but each keeps `MIN_SHARE`.
 const MIN_LIMIT_NODE_COUNT: usize = 3;
 const MIN_SHARE: usize = 512;
@@ -104,17 +104,6 @@ mod tests {
     fn a_slow_store_is_not_taken_for_queueing() {
         let (mut admission, mut now) = (Admission::new(65_536), Instant(10_000_000));
         run_samples(&mut admission, &mut now, 20, 900, 850);
-        assert_eq!(admission.get_limit(), 65_536);
-    }
-
-    #[test]
-    fn the_inbox_path_is_not_taken_for_queueing() {
-        let (mut admission, mut now) = (Admission::new(65_536), Instant(10_000_000));
-        for _ in 0..20 {
-            now = now + SAMPLE_INTERVAL;
-            admission.record_answer(now - Duration::from_millis(250));
-            admission.run_due_work(now, super::super::INBOX_PATH_LATENCY, 3, 0);
-        }
         assert_eq!(admission.get_limit(), 65_536);
     }
 }

@@ -1,13 +1,16 @@
 //! The submissions of this node's clients, from arrival until their verdict is applied here.
 //!
 //! A pending submission is answered by the first of: its entry in an applied batch, or a lookup
-//! that finds it already applied. Once the send window has room for it, it is sent to each new leader, and to the inbox when
-//! its route or the leader's health calls for that. An abort is sent nowhere until the resolver releases it.
+//! that finds it already applied. From when the send window has room for it until then, it is sent to each
+//! new leader, and to the inbox when its route or the leader's health calls for that. An abort is sent
+//! nowhere until the resolver releases it.
 
 mod admission;
+mod flow_control;
 mod inbox_results;
 mod pending;
 mod queueing;
+mod routing;
 mod send_window;
 mod shedding;
 
@@ -16,14 +19,12 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::admission::Admission;
-pub(super) use self::admission::MIN_LIMIT;
+use self::flow_control::FlowControl;
 use self::pending::{InboxState, Pending};
-use self::send_window::SendWindow;
 use self::shedding::Shedding;
 use super::abort_list::{AbortListReader, ListCheck};
 use super::direct_path::DirectPath;
-use super::effects::{Effects, Operation};
+use super::effects::Effects;
 use super::inbox::{InboxWriter, SubmissionQueue, Submissions};
 use super::pacing::Pacing;
 use super::redirects::Redirects;
@@ -33,16 +34,12 @@ use super::{NodeConfig, Output};
 use crate::collections::{HashMap, HashSet};
 use crate::ids::{ConnectionId, IntentId};
 use crate::log::Batch;
-use crate::model::{self, InvalidInput, Route, SizedSubmission, Submission};
-use crate::state::{DirectAdmission, IntentStatus, LoadRequest, LoadedRecords};
+use crate::model::{self, Route, SizedSubmission, Submission};
+use crate::state::LoadedRecords;
 use crate::time::Instant;
-use crate::wire::{ClientResponse, PeerMessage, Refusal, RequestError};
+use crate::wire::{ClientResponse, PeerMessage, Refusal};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
-/// The latency of a verdict that travels through the bucket in both directions, without queueing.
-const INBOX_PATH_LATENCY: Duration = Duration::from_millis(400);
-/// For this long after a change of leader, late answers are the backlog of the failover and show no overload.
-const FAILOVER_DURATION: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LeaderHealth {
@@ -55,11 +52,7 @@ pub(super) enum LeaderHealth {
 }
 
 pub(super) struct Ingress {
-    admission: Admission,
-    window: SendWindow,
-    limits_fixed_until: Instant,
-    /// Submissions that wait for the send window, oldest first.
-    waiting: VecDeque<IntentId>,
+    pub flow: FlowControl,
     max_pending_bytes: usize,
     pending: HashMap<IntentId, Pending>,
     pending_bytes: usize,
@@ -86,10 +79,7 @@ impl Ingress {
         let mut abort_list = AbortListReader::default();
         abort_list.request_check();
         Self {
-            admission: Admission::new(config.tuning.max_pending_intents),
-            window: SendWindow::default(),
-            limits_fixed_until: Instant(0),
-            waiting: VecDeque::new(),
+            flow: FlowControl::new(config.tuning.max_pending_intents),
             max_pending_bytes: config.tuning.max_pending_bytes,
             pending: HashMap::default(),
             pending_bytes: 0,
@@ -114,13 +104,8 @@ impl Ingress {
         self.pending.len()
     }
 
-    /// Whether submissions wait here because the cluster has recently been too slow for them.
-    pub fn is_throttled(&self, now: Instant) -> bool {
-        !self.waiting.is_empty() && self.window.was_lowered_recently(now)
-    }
-
     pub fn get_free_capacity(&self) -> usize {
-        self.admission.get_limit().saturating_sub(self.pending.len())
+        self.flow.get_pending_limit().saturating_sub(self.pending.len())
     }
 
     pub fn handle_submit(
@@ -144,7 +129,7 @@ impl Ingress {
                 if is_abort && !pending.is_withheld {
                     // The resolver needs a verdict, so nobody is told `Stored` from here on.
                     pending.route = Route::Log;
-                    pending.enter_window(now, &mut self.window);
+                    self.flow.start_flight(now, pending);
                     if pending.inbox_state != InboxState::Unused {
                         pending.inbox_state = InboxState::Queued;
                     }
@@ -186,122 +171,20 @@ impl Ingress {
                     is_loading: false,
                     inbox_state: InboxState::Unused,
                 });
-                if is_abort || (self.waiting.is_empty() && self.window.is_open()) {
-                    pending.enter_window(now, &mut self.window);
+                if is_abort || self.flow.is_open() {
+                    self.flow.start_flight(now, pending);
                     self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
                 } else {
-                    self.waiting.push_back(intent_id);
+                    self.flow.waiting.push_back(intent_id);
                 }
             }
         }
-    }
-
-    /// A failed load is tried again by the next sweep.
-    pub fn handle_loaded(
-        &mut self,
-        intent_id: IntentId,
-        loaded: Option<LoadedRecords>,
-        replica: &mut Replica,
-        effects: &mut Effects,
-    ) {
-        if let Some(pending) = self.pending.get_mut(&intent_id) {
-            pending.is_loading = false;
-        }
-        if let Some(loaded) = loaded {
-            self.advance_pending(intent_id, &loaded, replica, effects);
-        }
-    }
-
-    fn advance_pending(
-        &mut self,
-        intent_id: IntentId,
-        loaded: &LoadedRecords,
-        replica: &mut Replica,
-        effects: &mut Effects,
-    ) {
-        match self.route_pending(intent_id, loaded, replica) {
-            Ok(None) => {}
-            Ok(Some(response)) => self.finish_pending(intent_id, response, effects),
-            Err(request) => {
-                if let Some(pending) = self.pending.get_mut(&intent_id) {
-                    pending.is_loading = true;
-                    effects.start_load(Operation::LoadForIngress(intent_id), request);
-                }
-            }
-        }
-    }
-
-    /// Starts each path that the submission should be on. Returns the final response, if there is one.
-    fn route_pending(
-        &mut self,
-        intent_id: IntentId,
-        loaded: &LoadedRecords,
-        replica: &mut Replica,
-    ) -> Result<Option<ClientResponse>, LoadRequest> {
-        let Some(pending) =
-            self.pending.get_mut(&intent_id).filter(|pending| pending.flight.is_some() && !pending.is_loading)
-        else {
-            return Ok(None);
-        };
-        let submission = pending.submission.clone();
-        let direct_insert = match (&submission.intent.operation, pending.route) {
-            (model::Operation::Insert(insert), Route::Direct) => Some(insert),
-            (model::Operation::Insert(insert), Route::Auto) if self.direct_path.is_open(Route::Auto) => Some(insert),
-            _ => None,
-        };
-        let is_direct_only = direct_insert.is_some() && pending.route == Route::Direct;
-        let mut forward_once = |pending: &mut Pending| {
-            if !std::mem::replace(&mut pending.is_forwarded, true) {
-                self.forward_queue.push(submission.clone());
-            }
-        };
-        // The leader ignores duplicates, so forwarding need not wait for the lookup.
-        if !is_direct_only && !pending.is_withheld {
-            forward_once(pending);
-        }
-        let fail = |error: InvalidInput| {
-            Ok(Some(ClientResponse::SubmitFailed { intent_id, error: RequestError::Invalid(error) }))
-        };
-        if !pending.is_checked {
-            match replica.state.get_intent_status(intent_id, loaded)? {
-                IntentStatus::NotApplied => pending.is_checked = true,
-                IntentStatus::Decided(verdict) => return Ok(Some(ClientResponse::Decided { intent_id, verdict })),
-                IntentStatus::Settled => {
-                    return fail(InvalidInput::new(format!(
-                        "intent {intent_id} was already answered, and its verdict is no longer kept"
-                    )));
-                }
-            }
-        }
-        if pending.is_withheld {
-            self.resolver.add_id(intent_id);
-            return Ok(None);
-        }
-        if pending.inbox_state != InboxState::Unused {
-            return Ok(None);
-        }
-        match direct_insert.map(|insert| replica.state.admit_direct_insert(insert, loaded)).transpose()? {
-            Some(DirectAdmission::Allowed) if self.direct_path.is_open(pending.route) => {
-                pending.inbox_state = InboxState::Storing
-            }
-            Some(DirectAdmission::Invalid(error)) if !pending.is_forwarded => return fail(error),
-            _ => {
-                forward_once(pending);
-                if self.health < LeaderHealth::Unreachable {
-                    return Ok(None);
-                }
-                pending.inbox_state = InboxState::Queued;
-            }
-        }
-        self.inbox.queue.push(submission);
-        Ok(None)
     }
 
     fn finish_pending(&mut self, intent_id: IntentId, response: ClientResponse, effects: &mut Effects) {
         if let Some(pending) = self.pending.remove(&intent_id) {
             self.pending_bytes -= pending.submission.get_byte_count();
-            self.admission.record_answer(pending.received_at);
-            pending.flight.inspect(|flight| self.window.record_answer(flight.started_at, flight.charge_bytes));
+            self.flow.record_answer(&pending);
             self.direct_path.record_answer(pending.received_at);
             pending.respond(response, effects);
         }
@@ -334,7 +217,7 @@ impl Ingress {
     }
 
     pub fn handle_leader_change(&mut self, now: Instant) {
-        self.limits_fixed_until = now + FAILOVER_DURATION;
+        self.flow.record_leader_change(now);
         self.forward_pending();
     }
 
@@ -364,16 +247,6 @@ impl Ingress {
         self.direct_path.timeout_margin = margin;
     }
 
-    /// `base_latency` is how long a verdict from a reachable leader takes now, without queueing.
-    pub fn update_limits(&mut self, now: Instant, health: LeaderHealth, base_latency: Duration, node_count: usize) {
-        if now < self.limits_fixed_until {
-            return;
-        }
-        let base_latency = if health == LeaderHealth::Unreachable { INBOX_PATH_LATENCY } else { base_latency };
-        self.admission.run_due_work(now, base_latency, node_count, self.pending.len());
-        self.window.run_due_work(now, base_latency, node_count);
-    }
-
     pub fn run_due_work(
         &mut self,
         now: Instant,
@@ -387,15 +260,16 @@ impl Ingress {
         let (was_open, previous_health) = (self.direct_path.is_open(Route::Auto), self.health);
         self.health = health;
         let is_pending = |intent_id: &IntentId| self.pending.contains_key(intent_id);
-        self.direct_path.update_state(now, health, replica.get_staleness(now), self.pending.len(), is_pending);
+        let has_backlog = self.flow.has_backlog(now, self.pending.len());
+        self.direct_path.update_state(now, health, replica.get_staleness(now), has_backlog, is_pending);
         if (self.direct_path.is_open(Route::Auto) && !was_open)
             || (health == LeaderHealth::Unreachable && previous_health != health)
         {
             self.advance_matching(|pending| pending.inbox_state == InboxState::Unused, replica, effects);
         }
-        while let Some(intent_id) = self.waiting.pop_front_if(|_| self.window.is_open()) {
+        while let Some(intent_id) = self.flow.poll_waiting() {
             if let Some(pending) = self.pending.get_mut(&intent_id) {
-                pending.enter_window(now, &mut self.window);
+                self.flow.start_flight(now, pending);
                 self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
             }
         }
@@ -437,14 +311,6 @@ impl Ingress {
         }
     }
 
-    fn advance_matching(&mut self, predicate: impl Fn(&Pending) -> bool, replica: &mut Replica, effects: &mut Effects) {
-        let intent_ids: Vec<IntentId> =
-            self.pending.iter().filter(|(_, pending)| predicate(pending)).map(|(id, _)| *id).collect();
-        for intent_id in intent_ids {
-            self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
-        }
-    }
-
     fn drop_abandoned(&mut self) {
         let closed = std::mem::take(&mut self.closed_connections);
         if !closed.is_empty() {
@@ -454,7 +320,7 @@ impl Ingress {
                 if closed.contains(&pending.connection_id) && pending.inbox_state != InboxState::Stored {
                     let Some(other) = pending.other_connections.pop() else {
                         self.pending_bytes -= pending.submission.get_byte_count();
-                        pending.flight.inspect(|flight| self.window.record_drop(flight.charge_bytes));
+                        self.flow.record_drop(pending);
                         return false;
                     };
                     pending.connection_id = other;
@@ -462,7 +328,7 @@ impl Ingress {
                 true
             });
         }
-        self.waiting.retain(|intent_id| self.pending.contains_key(intent_id));
+        self.flow.waiting.retain(|intent_id| self.pending.contains_key(intent_id));
         self.inbox.retain_pending(|intent_id| self.pending.contains_key(intent_id));
     }
 }

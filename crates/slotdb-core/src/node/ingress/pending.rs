@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::send_window::SendWindow;
 use crate::ids::ConnectionId;
 use crate::model::{Route, SizedSubmission};
 use crate::node::effects::Effects;
@@ -52,14 +51,6 @@ pub(super) struct Pending {
 }
 
 impl Pending {
-    pub fn enter_window(&mut self, now: Instant, window: &mut SendWindow) {
-        if self.flight.is_none() {
-            // An abort can wait long for the resolver, and must not keep other submissions out meanwhile.
-            let charge_bytes = window.record_send(if self.is_withheld { 0 } else { self.submission.get_byte_count() });
-            (self.flight, self.sent_at) = (Some(Flight { started_at: now, charge_bytes }), now);
-        }
-    }
-
     pub fn is_resend_due(&self, now: Instant) -> bool {
         now - self.sent_at >= ((self.sent_at - self.received_at) * 2).clamp(MIN_RESEND_INTERVAL, MAX_RESEND_INTERVAL)
     }
