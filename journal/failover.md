@@ -42,7 +42,7 @@ standby answers from the old leader's last slots as it reads them. The slowest h
   reading every overlapping slot since the last checkpoint. Not improved.
 - **Nothing backed off.** A long run on a starved machine had 9 depositions within 45 s after one kill. By reading,
   a candidate that needed more than a second was deposed by the next, which a slow store would repeat for ever.
-  A candidate now gets 2 s, and that and the silence timeout grow while leaders change often (`node/churn.rs`).
+  A candidate now gets 2 s, and that and the silence timeout grow while leaders change often (`node/timeouts.rs`).
   That long run was not repeated with this change.
 - **The first backoff waited too long for a candidate that had no store.** It allowed a takeover up to 16 s in all.
   Once the simulation's progress timeout was tightened, 6 of 100,000 seeds failed; in the three that were traced, followers stayed with such a
@@ -107,3 +107,34 @@ The independent check found stalls of 3 to 10 s when one node's PUTs landed and 
   A node that reads back its own lease now uses it, and so stops competing.
 
 Of 8 runs before, 6 stalled for 3.1 to 10.1 s. Of 12 after, none stalled for over a second.
+
+## Overlapping faults
+
+The independent check saw the log stall for 4.1 s although one node was healthy, and 5.0 s in a later run of the release.
+Each of its samples takes two minutes, so `slotdb-sim stalls` now draws the same three sequences of faults, at four runs a second.
+The traces of its worst seeds showed five causes.
+
+| Cause | Change |
+|---|---|
+| A node without a rank waited 3 s for the lease, after a restart, a partition or its own deposition | With pending writes it waits for 1 s without a slot. A working leader would have folded them by then, so an idle one is not at risk |
+| A candidate without a store was kept for 4 s after any four changes of leader in 20 s | Only candidates that fail in a row double the time |
+| After an outage, a lease request that hung blocked the next, and reads and fences slept in a backoff of up to 4 s | The lease is read again after 500 ms, and the first answer after a second of silence resends the rest |
+| A standby that postponed its takeover, after a fence or a shared outage, took that for a sign of a leader and dropped its rank | The postponement has its own field |
+| Restarted nodes waited until their predecessor's lease was 1.25 s old, by a clock with a resolution of 1 s | The first lease that a starting node reads needs no age if its holder is known to be gone |
+
+Each run's longest stall, in seconds, over 400 seeds:
+
+| Build | p50 | p90 | p99 | Longest |
+|---|---|---|---|---|
+| Release | 2.21 | 3.63 | 5.57 | 7.44 |
+| All changes | 1.63 | 2.27 | 2.88 | 3.83 |
+| Without the wait of 1 s | 1.87 | 3.35 | 4.62 | 6.59 |
+| Without the count of candidates in a row | 1.67 | 2.66 | 4.83 | 5.92 |
+| Without the resends | 1.69 | 2.63 | 4.16 | 6.05 |
+| Without the separate postponement | 1.64 | 2.32 | 2.95 | 3.86 |
+| Without the rule for starting nodes | 1.63 | 2.28 | 3.07 | 6.49 |
+| Without the margin of [slow-leaders.md](slow-leaders.md) | 1.59 | 2.21 | 2.81 | 5.70 |
+
+The postponement looked like the main cause in the first traces, but gains little once the lease wait is short. The later rules for slow
+leaders gave 1.62, 2.31, 2.94 and 4.07. What remains are chains: a node wins the lease or fences, fails, and the next waits its turn.
+A lease timeout of 1.5 s for everybody was not built, since one slow renewal would let a cut-off node depose an idle leader.

@@ -82,7 +82,7 @@ The released binary fails the resolver race: two runs of 60 s lost 489 and 531 a
 Runs took 60 to 120 s on 8 cores, with 3 to 20 nodes. On 0d4974b, 40,052 acknowledged inserts were also
 resolved, 1,023 inserts were aborted in flight, four bursts changed their writer id, and the bindings made
 620,000 calls. The slowest direct row was visible after 717 ms. On 6a5da42 the log still stalled for up to 4.1 s
-with a healthy node. That is within the checker's 6 s, so those histories were not kept, and the cause is unknown.
+with a healthy node. That is within the checker's 6 s, so those histories were not kept. `failover.md` has the causes.
 
 | Finding | Evidence |
 |---|---|
@@ -102,6 +102,25 @@ Wrong guesses:
   `FuturesUnordered`; with a `JoinSet` it ends within the run.
 - No violation does not mean no defect. While these runs passed on afd51f9, 100,000 simulation seeds found a
   stale read and seven stalls in the code of a few commits earlier.
+
+## A node that ended without a message
+
+One run at load average 169 lost a node whose log just ended. The load suggested the out-of-memory killer or a thread limit, but
+the kernel's log had neither. Once the recorder printed exit statuses, it happened again at a load average near 12: SIGHUP, to a node
+that a fault had stopped. The check ran in the background, and the shell that had started it exited during that pause. That orphans
+the process group, and the kernel then sends SIGHUP to a stopped member. A script with one stopped and one running child confirmed
+it. The first case had no exit status recorded, so that it was the same is inferred.
+
+| Way to end | Before | Now |
+|---|---|---|
+| SIGHUP | Silent | Logged and ignored, unless standard error is a terminal |
+| SIGUSR1, SIGUSR2, SIGXFSZ | Silent | Logged and ignored |
+| SIGTERM or SIGINT during start-up | Silent, with status 0 | Logged with the signal's name, as at any other time |
+| A panic on the node's thread or in an essential task, a damaged log | A message and status 1 | Unchanged |
+| No descriptor for a connection | A warning; the node goes on | Unchanged |
+| SIGKILL, SIGQUIT | Silent | Unchanged; the recorder and the benchmark print the exit status |
+
+A process group for each node would have hidden the signal from the check only, and a paused production node would still die.
 
 ## Not covered
 
