@@ -134,6 +134,29 @@ So Python was at its floor already, apart from waiting for the node and one pass
 | Node.js: the native module writes the public `Row`'s fields, so `JSON.parse` creates the final object | The scavenger had the most samples | Not timed alone. With the others, 485 to 316 ms, and the native module has 7% of the samples instead of 18% |
 | Python: encode plain values natively | `JSONEncoder.encode` builds an encoder for each call | An insert of 500 kB fell from 36 to 21 ms, and 5,000 inserts from 149-222 to 124-174 |
 
+The whole change, with the old and new versions timed alternately, as the range of three medians:
+
+| Case | Rust | Python | Node.js | HTTP | CLI |
+|---|--:|--:|--:|--:|--:|
+| Get, 500 kB, before | 3.4-4.2 | 13-14 | 11-14 | 6.8-8.6 | 20-23 |
+| Get, 500 kB, after | 3.2-4.6 | 11-15 | 9.4-12 | 4.8-6.9 | 19-22 |
+| Multi-get, 5,000 keys, before | 19-25 | 72-81 | 62-79 | 34-47 | |
+| Multi-get, 5,000 keys, after | 20-25 | 64-70 | 59-61 | 26-31 | |
+| Scan, 50,000 rows, before | 63-130 | 529-585 | 446-511 | 138-155 | 219-249 |
+| Scan, 50,000 rows, after | 57-158 | 427-502 | 307-404 | 67-97 | 62-101 |
+| Index query, 50,000 rows, before | 125-127 | 551-602 | 573-596 | 205-250 | 323-378 |
+| Index query, 50,000 rows, after | 120-132 | 497-640 | 352-498 | 151-165 | 131-207 |
+| Insert, 500 kB, before | 22-30 | 36-39 | 21 | 15-18 | 26-30 |
+| Insert, 500 kB, after | 23-27 | 16-19 | 20-23 | 16-18 | 27-36 |
+| Insert, 5,000 at once, before | 104-116 | 296-359 | 144-187 | | |
+| Insert, 5,000 at once, after | 88-113 | 176-227 | 135-160 | | |
+| Transaction, 1,000 rows, before | 19-25 | 25-26 | 24-31 | 16-19 | 26-34 |
+| Transaction, 1,000 rows, after | 19-22 | 16-21 | 23-30 | 16-18 | 28-38 |
+| Closure, 1,000 rows, before | 29-34 | 51-55 | 36-52 | 31-42 | |
+| Closure, 1,000 rows, after | 24-35 | 35-45 | 40-48 | 27-37 | |
+| Watch, 100 x 100 rows, before | 11-22 | 98-126 | 80-122 | 43-68 | 54-74 |
+| Watch, 100 x 100 rows, after | 13-15 | 83-112 | 69-75 | 40-50 | 40-45 |
+
 The native encoder must give the bytes of `json`, because a repeated insert is compared by them. It leaves floats outside
 1e-4 to 1e15, subclasses and keys that are not strings to `json`. Two million random floats gave equal text.
 
