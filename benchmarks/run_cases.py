@@ -54,11 +54,11 @@ CASES: dict[str, tuple[str, str]] = {
     **{f"rate-{rate}": (f"--rate {rate} --request-timeout-ms 3000", "cpu") for rate in (30_000, 60_000, 100_000)},
     **{
         f"rate-{rate}": (f"--rate {rate} {HIGH_LOAD} 5", "cpu memory failed leaders")
-        for rate in (150_000, 200_000, 250_000, 300_000, 500_000)
+        for rate in (150_000, 200_000, 250_000, 300_000, 350_000, 400_000, 500_000, 800_000)
     },
     **{
         f"4000-workers-{rate}": (f"--workers 4000 --rate {rate} {HIGH_LOAD} {resolution_ms}", "cpu leaders")
-        for rate, resolution_ms in ((15_000, 0), (75_000, 0), (100_000, 10), (150_000, 10))
+        for rate, resolution_ms in {15_000: 0, 75_000: 0, 100_000: 10, 150_000: 10, 200_000: 10, 300_000: 10}.items()
     },
 }
 MIN_DURATIONS_S: dict[str, int] = {
