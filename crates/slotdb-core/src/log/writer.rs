@@ -7,6 +7,7 @@
 //! - A batch commits when it and every earlier batch is in a landed slot.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -269,6 +270,11 @@ impl LogWriter {
     /// Reports whether packets queue on the network link that the PUTs use.
     pub fn set_link_queueing(&mut self, is_queueing: bool) {
         self.pacer.put_window.is_link_queueing = is_queueing;
+    }
+
+    /// By how much recent PUTs were slower than usual.
+    pub fn get_put_delay(&self) -> Duration {
+        self.pacer.get_put_delay()
     }
 
     /// Makes the PUT of every missing slot due at once.

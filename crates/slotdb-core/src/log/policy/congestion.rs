@@ -30,10 +30,14 @@ impl CongestionControl {
         Self { baseline_latency: initial_latency, is_congested: false, byte_limit: BYTE_LIMIT_RANGE.1 }
     }
 
-    /// Called after each PUT with the moving average of the latency.
-    pub fn record_latency(&mut self, mean_latency: Duration) {
-        self.baseline_latency =
-            mean_latency.min(self.baseline_latency + self.baseline_latency / BASELINE_GROWTH_DIVISOR);
+    pub fn get_baseline_latency(&self) -> Duration {
+        self.baseline_latency
+    }
+
+    /// Called after each PUT with the moving average of the latency. `is_link_queueing` explains a rise.
+    pub fn record_latency(&mut self, mean_latency: Duration, is_link_queueing: bool) {
+        let growth = if is_link_queueing { Duration::ZERO } else { self.baseline_latency / BASELINE_GROWTH_DIVISOR };
+        self.baseline_latency = mean_latency.min(self.baseline_latency + growth);
         self.is_congested = mean_latency * 100 > self.baseline_latency * THRESHOLD_PERCENT;
         self.byte_limit = if self.is_congested {
             (self.byte_limit - self.byte_limit / DECREASE_DIVISOR).max(BYTE_LIMIT_RANGE.0)

@@ -169,6 +169,11 @@ impl Pacer {
         RepeatLimit { batch_count, byte_count: byte_count.min(spare_bytes) }
     }
 
+    /// By how much recent PUTs were slower than usual.
+    pub fn get_put_delay(&self) -> Duration {
+        self.put_latency.saturating_sub(self.congestion.get_baseline_latency())
+    }
+
     /// How long a PUT may go unanswered before the same slot is sent again.
     pub fn get_hedge_delay(&self) -> Duration {
         self.put_latency.saturating_mul(self.policy.hedge_factor).max(MIN_HEDGE_DELAY)
@@ -203,8 +208,8 @@ impl Pacer {
         // The caps keep one stalled request from postponing the hedges of the next ones, or hiding the effect of size.
         let outlier_threshold = (self.put_latency * 2).max(MIN_HEDGE_DELAY);
         self.put_latency = (self.put_latency * 15 + latency.min(outlier_threshold * 2)) / 16;
+        self.congestion.record_latency(self.put_latency, self.put_window.is_link_queueing);
         if self.policy.repeat_depth.is_none() {
-            self.congestion.record_latency(self.put_latency);
             self.size_model.record_put(byte_count, latency.min(outlier_threshold));
         }
         self.throttle_permille = (self.throttle_permille * 97 / 100).max(THROTTLE_RANGE.0);

@@ -166,3 +166,14 @@ fn queueing_link_stops_repeats_and_they_return_slowly_at_first() {
     let counts = [500, 500].map(|put_count| cycle_puts(&mut pacer.put_window, &mut in_flight_count, put_count, false));
     assert!(counts[0] <= 5 && counts[1] >= 30, "{counts:?}");
 }
+
+#[test]
+fn lasting_rise_in_latency_counts_as_delay_only_while_the_link_queues() {
+    for (is_link_queueing, expected_delay_ms) in [(true, 49), (false, 0)] {
+        let mut pacer = Pacer::new(SlotPolicy::default());
+        record_puts(&mut pacer, 200, |_, _| 50.0);
+        pacer.put_window.is_link_queueing = is_link_queueing;
+        record_puts(&mut pacer, 2000, |_, _| 99.5);
+        assert_eq!(pacer.get_put_delay().as_millis(), expected_delay_ms);
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::link_delay::{CommitTimes, LinkDelay, MAX_LINK_DELAY};
+use super::link_delay::{CommitTimes, LinkDelay};
 use super::relays::{Delivery, RelayCandidate, get_direct_count};
 use crate::collections::HashSet;
 use crate::ids::{Position, SlotNumber};
@@ -88,13 +88,9 @@ impl Followers {
         self.links.len()
     }
 
-    /// The queueing delay that all followers share, which is that of the leader's own network link.
+    /// The queueing delay that all followers share.
     pub fn get_link_delay(&self, now: Instant) -> Duration {
         self.iter_ranked(now).map(|follower| follower.link_delay.get_delay()).min().unwrap_or_default()
-    }
-
-    pub fn is_link_queueing(&self, now: Instant) -> bool {
-        self.get_link_delay(now) > MAX_LINK_DELAY
     }
 
     pub fn record_commit(&mut self, now: Instant, position: Position) {

@@ -16,6 +16,7 @@ use self::compute::Computed;
 pub use self::compute::{ComputeJob, ComputeResult};
 use self::fold::{FoldTag, FoldTask};
 use self::followers::{Followers, Progress};
+use self::link_delay::MAX_LINK_DELAY;
 pub(super) use self::queue::Work;
 use self::queue::{MAX_STEP_SUBMISSIONS, WorkQueue};
 use self::store_watch::StoreWatch;
@@ -133,12 +134,16 @@ impl Leader {
 
     /// How long a verdict takes now if nothing queues between this node and the store.
     pub fn get_base_latency(&self, now: Instant) -> Duration {
-        // The PUTs wait in the link's queue too, and the followers' submissions wait in it once more.
-        self.get_store_wait(now).saturating_sub(self.followers.get_link_delay(now))
+        self.get_store_wait(now).saturating_sub(self.get_own_link_delay(now))
     }
 
-    pub fn is_link_queueing(&self, now: Instant) -> bool {
-        self.followers.is_link_queueing(now)
+    pub fn is_link_saturated(&self, now: Instant) -> bool {
+        self.get_own_link_delay(now) > MAX_LINK_DELAY
+    }
+
+    /// A queue on this node's link delays both its followers and its PUTs. Either alone has other causes.
+    fn get_own_link_delay(&self, now: Instant) -> Duration {
+        self.followers.get_link_delay(now).min(self.get_writer().map_or(Duration::ZERO, LogWriter::get_put_delay))
     }
 
     fn get_store_wait(&self, now: Instant) -> Duration {
@@ -415,7 +420,7 @@ impl Leader {
             && get_uncommitted_bytes(writer) < MAX_UNCOMMITTED_BYTES
             && let Some((time, entries)) = sequencer.take_batch()
         {
-            writer.set_link_queueing(self.followers.is_link_queueing(now));
+            writer.set_link_queueing(self.followers.get_link_delay(now) > MAX_LINK_DELAY);
             writer.follower_seen_at = self.followers.seen_at;
             self.slot_started_at = now;
             self.is_compressing = open_bytes >= self.config.tuning.min_offloaded_batch_bytes;
