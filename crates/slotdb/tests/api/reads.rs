@@ -46,12 +46,7 @@ async fn page_check_covers_only_what_the_page_read() {
     put_rows(database, 0..10).await;
     let forward = || Scan::new("rows", KeyRange::all()).limit(3);
     for (scan, outside_key, inside_key) in [(forward(), 8, -5), (forward().reverse(), 1, 50)] {
-        let check = database.scan(scan).await.unwrap().to_check();
-        for (key, is_expected_to_commit) in [(outside_key, true), (inside_key, false)] {
-            put_rows(database, key..key + 1).await;
-            let verdict = database.transaction().add_check(check.clone()).commit().await.unwrap();
-            assert_eq!(verdict.is_committed(), is_expected_to_commit, "after a write of key {key}");
-        }
+        assert_covered_key(database, scan, &[outside_key], inside_key).await;
     }
 }
 
@@ -65,12 +60,17 @@ async fn check_of_a_whole_scan_covers_all_its_pages() {
     }
     let forward = || Scan::new("rows", KeyRange::between(2, 21));
     for (scan, key) in [(forward(), 3), (forward(), 19), (forward().reverse(), 3), (forward().reverse(), 19)] {
-        let check = database.scan(scan).await.unwrap().to_check();
-        for (key, is_expected_to_commit) in [(0, true), (30, true), (key, false)] {
-            put_rows(database, key..key + 1).await;
-            let verdict = database.transaction().add_check(check.clone()).commit().await.unwrap();
-            assert_eq!(verdict.is_committed(), is_expected_to_commit, "after a write of key {key}");
-        }
+        assert_covered_key(database, scan, &[0, 30], key).await;
+    }
+}
+
+/// Asserts that the check of `scan` passes after writes of `outside_keys`, and fails after one of `inside_key`.
+async fn assert_covered_key(database: &Database, scan: Scan, outside_keys: &[i64], inside_key: i64) {
+    let check = database.scan(scan).await.unwrap().to_check();
+    for &key in outside_keys.iter().chain([&inside_key]) {
+        put_rows(database, key..key + 1).await;
+        let verdict = database.transaction().add_check(check.clone()).commit().await.unwrap();
+        assert_eq!(verdict.is_committed(), key != inside_key, "after a write of key {key}");
     }
 }
 
