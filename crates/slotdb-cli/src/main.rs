@@ -16,6 +16,10 @@ use clap::{Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+/// How long the allocator keeps freed memory, unless `MIMALLOC_PURGE_DELAY` is set. With its default of
+/// 1 s, a busy node returns each released layer to the system and then faults the pages in again.
+/// See `journal/sequencer-throughput.md`.
+const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
 
 /// A transactional database on object storage.
 #[derive(Parser)]
@@ -48,6 +52,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    }
     run_command(Cli::parse().command).unwrap_or_else(|error| data::report_error(&error))
 }
 
