@@ -2,6 +2,8 @@
 //!
 //! Times are microseconds since the start of the run, on the recorder's monotonic clock.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 use slotdb::model::{Name, Operation, Verdict};
 use slotdb::{ChangeSet, Conflict, Consistency, IntentId, Key, KeyRange, Position, Row, Timestamp};
@@ -21,6 +23,9 @@ pub struct History {
     pub bulk_delete_count: u64,
     /// The writer ids that the client of `--burst-writes` used.
     pub burst_writer_id_count: u64,
+    pub backups: Vec<Backup>,
+    /// Events that show what the run covered, by name.
+    pub counts: BTreeMap<String, u64>,
     /// Node panics and exits that the recorder did not cause, and requests that failed after all faults ended.
     pub failures: Vec<String>,
 }
@@ -43,6 +48,12 @@ pub struct Write {
     pub result: WriteResult,
 }
 
+impl Write {
+    pub fn is_unknown_without_id(&self) -> bool {
+        self.result == WriteResult::Unknown && self.intent_id.is_none()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteResult {
     Decided(Verdict),
@@ -50,6 +61,7 @@ pub enum WriteResult {
     Stored,
     /// Refused, invalid, or a read-write transaction that conflicted.
     NotApplied(String),
+    /// Has no intent id if an HTTP connection was lost.
     Unknown,
 }
 
@@ -84,6 +96,17 @@ pub enum Filter {
     IndexedRange(i64, KeyRange),
 }
 
+/// A backup and its restored copy, whose rows at `position` are among the final reads.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Backup {
+    pub prefix: String,
+    pub start_us: u64,
+    /// The end of the restored log.
+    pub position: Position,
+    /// The keys of `ORDERS` after the restored inbox was folded.
+    pub order_keys: BTreeSet<Key>,
+}
+
 /// One result of a watch on a whole table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delivery {
@@ -97,6 +120,7 @@ pub struct Delivery {
 pub struct FaultWindow {
     pub description: String,
     pub affects_storage: bool,
+    pub limits_cpu: bool,
     /// The nodes that are stopped or whose storage requests are affected.
     pub impaired_nodes: Vec<usize>,
     pub start_us: u64,

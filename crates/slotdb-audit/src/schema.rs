@@ -15,6 +15,9 @@ pub const USERS: &str = "users";
 pub const DOCUMENTS: &str = "documents";
 pub const TABLES: [&str; 6] = [ORDERS, SEATS, COUNTERS, ACCOUNTS, USERS, DOCUMENTS];
 
+/// Has a row for each applied transaction of an overload wave. It is not in `TABLES`, since nothing watches it.
+pub const RECEIPTS: &str = "receipts";
+
 pub const TAG_FIELD: &str = "tag";
 /// The integer field of every index, and the name of the indexes of `ORDERS` and `USERS`. It is unique in `USERS`.
 pub const INDEXED_FIELD: &str = "reference";

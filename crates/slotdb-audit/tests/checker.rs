@@ -5,8 +5,10 @@ use slotdb::model::{Insert, Mutation, MutationKind, Operation, Transaction, Verd
 use slotdb::{
     Change, ChangeKind, ChangeSet, Consistency, IntentId, Key, KeyRange, Outcome, Position, Row, Timestamp, Value,
 };
-use slotdb_audit::history::{Call, Delivery, FaultWindow, Filter, History, Read, Selection, Write, WriteResult};
-use slotdb_audit::schema::{ACCOUNTS, COUNTERS, ORDERS, SEATS, USERS};
+use slotdb_audit::history::{
+    Backup, Call, Delivery, FaultWindow, Filter, History, Read, Selection, Write, WriteResult,
+};
+use slotdb_audit::schema::{ACCOUNTS, COUNTERS, ORDERS, RECEIPTS, SEATS, USERS};
 use slotdb_audit::{Promise, check_history};
 
 #[test]
@@ -174,13 +176,15 @@ fn a_decreasing_position_violates_monotonic_reads() {
 }
 
 #[test]
-fn a_late_fold_is_excused_only_by_a_storage_fault() {
+fn a_late_fold_is_excused_only_by_a_storage_fault_or_a_cpu_limit() {
     let mut reads: Vec<Read> = (1..15).map(|position| create_read(1, 100 * position, position, ORDERS, [])).collect();
     reads.push(create_read(1, 1500, 15, ORDERS, [(0, 15)]));
     let insert = Write { call: create_call(0, 100), ..create_direct_insert(15) };
     let mut history = create_history([insert], reads);
     history.faults.push(create_outage(500, 600));
-    assert_detected(Promise::DirectVisibility, history, |history| history.faults[0].affects_storage = false);
+    assert_detected(Promise::DirectVisibility, history.clone(), |history| history.faults[0].affects_storage = false);
+    (history.faults[0].affects_storage, history.faults[0].limits_cpu) = (false, true);
+    assert_detected(Promise::DirectVisibility, history, |history| history.faults[0].limits_cpu = false);
 }
 
 #[test]
@@ -202,6 +206,33 @@ fn a_stall_is_excused_only_while_every_node_has_a_fault() {
     let mut history = create_history([], [create_read(0, 0, 1, USERS, []), create_read(0, 9000, 2, USERS, [])]);
     (history.node_count, history.faults) = (1, vec![create_outage(100, 8000)]);
     assert_detected(Promise::Availability, history, |history| history.node_count = 2);
+}
+
+#[test]
+fn a_lost_connection_is_resolved_by_an_idempotency_key() {
+    let mut repeat = create_put(1, RECEIPTS, 0);
+    get_transaction(&mut repeat).idempotency_key = Some("key".to_owned());
+    let lost = Write { intent_id: None, result: WriteResult::Unknown, ..repeat.clone() };
+    assert_detected(Promise::Recovery, create_history([lost, repeat], []), |history| history.writes.truncate(1));
+}
+
+#[test]
+fn an_insert_with_a_lost_connection_may_be_applied_at_most_once() {
+    let insert = Write { intent_id: None, result: WriteResult::Unknown, ..create_direct_insert(1) };
+    let reads = [create_read(1, 200, 1, ORDERS, [(0, 1)]), create_read(1, 300, 2, ORDERS, [(0, 1)])];
+    assert_detected(Promise::ExactlyOnce, create_history([insert], reads), |history| {
+        history.reads[1].selection.rows[0].version = Position(2);
+    });
+}
+
+#[test]
+fn a_backup_without_an_acknowledged_write_is_detected() {
+    let writes = [create_put(1, ACCOUNTS, 0), create_direct_insert(2)];
+    let mut history = create_history(writes, [create_read(1, 400, 2, ORDERS, [(0, 2)])]);
+    let order_keys = [0.into()].into();
+    history.backups.push(Backup { start_us: 300_000, position: Position(1), order_keys, ..Backup::default() });
+    assert_detected(Promise::Backup, history.clone(), |history| history.backups[0].position = Position(0));
+    assert_detected(Promise::Backup, history, |history| history.backups[0].order_keys.clear());
 }
 
 #[track_caller]
@@ -273,7 +304,7 @@ fn create_delivery(after: u64, position: u64) -> Delivery {
 
 fn create_outage(start_ms: u64, end_ms: u64) -> FaultWindow {
     let (description, start_us, end_us) = ("outage".to_owned(), start_ms * 1000, end_ms * 1000);
-    FaultWindow { description, affects_storage: true, impaired_nodes: vec![0], start_us, end_us }
+    FaultWindow { description, affects_storage: true, limits_cpu: false, impaired_nodes: vec![0], start_us, end_us }
 }
 
 fn create_row(key: i64, version: u64) -> Row {

@@ -17,7 +17,7 @@ pub use report::{Promise, Report, Violation};
 use crate::history::{History, WriteResult};
 
 pub fn check_history(history: &History) -> Report {
-    let mut report = Report::default();
+    let mut report = Report { event_counts: history.counts.clone(), ..Report::default() };
     let timeline = timeline::Timeline::build(history, &mut report);
     let log_times = log_time::LogTimes::build(history, &timeline, &mut report);
     let freshness_checks = real_time::check_real_time(history, &timeline, &mut report);
@@ -29,11 +29,13 @@ pub fn check_history(history: &History) -> Report {
         report.increment_figure(match write.result {
             WriteResult::Decided(_) => "writes_decided",
             WriteResult::Stored => "writes_stored",
+            WriteResult::NotApplied(_) if write.intent_id.is_some() => "writes_refused_with_id",
             WriteResult::NotApplied(_) => "writes_not_applied",
             WriteResult::Unknown => "writes_unknown",
         });
     }
     report.figures.extend([("reads", history.reads.len() as u64), ("faults", history.faults.len() as u64)]);
+    report.figures.insert("backups", history.backups.len() as u64);
     report.figures.insert("bulk_deletes", history.bulk_delete_count);
     report.figures.insert("burst_writer_ids", history.burst_writer_id_count);
     report

@@ -3,14 +3,14 @@
 //! A read may name a position below one that had already completed, provided that its rows are
 //! the same there. Such reads are returned as [`FreshnessCheck`]s for the replay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use slotdb::model::Operation;
-use slotdb::{Consistency, Outcome, Position};
+use slotdb::{Consistency, Key, Outcome, Position};
 
 use super::timeline::{Timeline, get_idempotency_key};
 use super::{Promise, Report};
-use crate::history::{Call, History, Read, WriteResult};
+use crate::history::{Backup, Call, History, Read, Write, WriteResult};
 
 const MAX_LOCAL_STALENESS_US: u64 = 300_000;
 const MAX_VISIBILITY_DELAY_US: u64 = 1_000_000;
@@ -59,6 +59,7 @@ pub fn check_real_time<'a>(history: &'a History, timeline: &Timeline, report: &m
     check_monotonic_reads(history, &completions, report);
     check_direct_visibility(history, timeline, &frontier, report);
     check_availability(history, &frontier, report);
+    check_backups(history, timeline, &frontier, report);
     let mut freshness_checks = Vec::new();
     for read in &history.reads {
         let (promise, allowed_staleness_us) = match read.consistency {
@@ -109,11 +110,11 @@ fn check_monotonic_reads(history: &History, completions: &[(Call, Position)], re
     }
 }
 
-/// The second of a direct row starts again after each storage fault and each stall of the log.
+/// The second of a direct row starts again after each storage fault, each CPU limit and each stall of the log.
 fn check_direct_visibility(history: &History, timeline: &Timeline, frontier: &Frontier, report: &mut Report) {
     let mut interruptions: Vec<(u64, u64)> = frontier.list_stalls().collect();
-    let storage_faults = history.faults.iter().filter(|fault| fault.affects_storage);
-    interruptions.extend(storage_faults.map(|fault| (fault.start_us, fault.end_us)));
+    let faults = history.faults.iter().filter(|fault| fault.affects_storage || fault.limits_cpu);
+    interruptions.extend(faults.map(|fault| (fault.start_us, fault.end_us)));
     interruptions.sort_unstable();
     let mut reads: Vec<&Read> = list_current_reads(history).collect();
     reads.sort_by_key(|read| read.position);
@@ -155,6 +156,33 @@ fn check_availability(history: &History, frontier: &Frontier, report: &mut Repor
                 )
             });
         }
+    }
+}
+
+/// The replay compares a backup's rows at its position. A direct insert may also be in its inbox.
+fn check_backups(history: &History, timeline: &Timeline, frontier: &Frontier, report: &mut Report) {
+    for Backup { prefix, start_us, position, order_keys } in &history.backups {
+        let completed = frontier.get_position_before(*start_us);
+        let describe = || format!("{prefix} ends at {position}, but {completed} had completed before it started");
+        report.check_promise(Promise::Backup, *position >= completed, describe);
+        let entries = timeline.entries.range(..=position);
+        let logged_keys: HashSet<&Key> = entries.filter_map(|(_, entry)| get_inserted_key(entry.write)).collect();
+        for write in &history.writes {
+            if let Some(key) = get_inserted_key(write).filter(|key| !logged_keys.contains(key))
+                && write.result == WriteResult::Stored
+                && write.call.end_us < *start_us
+            {
+                let describe = || format!("{prefix}, which started at {start_us} us, lacks {write:?}");
+                report.check_promise(Promise::Backup, order_keys.contains(key), describe);
+            }
+        }
+    }
+}
+
+fn get_inserted_key(write: &Write) -> Option<&Key> {
+    match &write.operation {
+        Operation::Insert(insert) => Some(&insert.key),
+        _ => None,
     }
 }
 

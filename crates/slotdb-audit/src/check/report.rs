@@ -47,6 +47,8 @@ pub enum Promise {
     Watch,
     /// Log time never decreases and stays near real time, and an expiry is log time plus the TTL.
     LogTime,
+    /// A restored backup has every write that was acknowledged before the backup started.
+    Backup,
     /// The log advances while at least one node runs and reaches the bucket.
     Availability,
     /// No node crashes, and the cluster serves once the faults end.
@@ -65,6 +67,8 @@ pub struct Report {
     /// How often each promise was evaluated.
     pub check_counts: BTreeMap<Promise, u64>,
     pub figures: BTreeMap<&'static str, u64>,
+    /// The history's own counts.
+    pub event_counts: BTreeMap<String, u64>,
 }
 
 impl Report {
@@ -88,6 +92,7 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "  figures: {:?}\n  checks: {:?}", self.figures, self.check_counts)?;
+        writeln!(formatter, "  events: {:?}", self.event_counts)?;
         for promise in self.check_counts.keys() {
             let violations: Vec<_> = self.violations.iter().filter(|violation| violation.promise == *promise).collect();
             for violation in violations.iter().take(MAX_PRINTED_PER_PROMISE) {

@@ -1,7 +1,8 @@
 //! Finds the final verdict of every write and the write at every position.
 //!
 //! An unknown outcome takes its verdict from `resolve_intent`. A direct insert has no verdict, and
-//! takes its position from the version of the row that carries its tag.
+//! takes its position from the version of the row that carries its tag. An unknown outcome without an intent
+//! id is found in the same way if it is an insert, and otherwise by a repeat with its idempotency key.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -30,7 +31,7 @@ impl<'a> Timeline<'a> {
         for write in history.writes.iter().filter(|write| write.operation != Operation::Abort) {
             let verdict = match &write.result {
                 WriteResult::Decided(verdict) => verdict,
-                WriteResult::Unknown => {
+                WriteResult::Unknown if !write.is_unknown_without_id() => {
                     let verdict = write.intent_id.and_then(|intent_id| verdicts.get(&intent_id));
                     report.check_promise(Promise::Recovery, verdict.is_some(), || format!("unresolved: {write:?}"));
                     // `Aborted` then refers to the intent and says nothing about its idempotency key.
@@ -50,6 +51,11 @@ impl<'a> Timeline<'a> {
             if verdict.outcome != Outcome::Aborted && !matches!(write.operation, Operation::ResolveKey(_)) {
                 timeline.add_entry(verdict.position, Entry { write, outcome: &verdict.outcome }, report);
             }
+        }
+        for write in history.writes.iter().filter(|write| write.is_unknown_without_id()) {
+            let is_resolved = matches!(write.operation, Operation::Insert(_))
+                || get_idempotency_key(write).is_some_and(|key| key_uses.contains_key(key));
+            report.check_promise(Promise::Recovery, is_resolved, || format!("unresolved: {write:?}"));
         }
         timeline.check_invalid_outcomes(history, report);
         timeline.check_observed_versions(history, report);
@@ -114,11 +120,15 @@ impl<'a> Timeline<'a> {
             versions.entry(get_integer(value, TAG_FIELD).unwrap_or(i64::MIN)).or_default().insert(version);
         }
         let conflicts: HashSet<IntentId> = history.conflicts.iter().map(|conflict| conflict.intent_id).collect();
-        for write in history.writes.iter().filter(|write| write.result == WriteResult::Stored) {
+        for write in &history.writes {
+            let is_optional = write.is_unknown_without_id() && matches!(write.operation, Operation::Insert(_));
+            if write.result != WriteResult::Stored && !is_optional {
+                continue;
+            }
             let position = get_tag(write).and_then(|tag| versions.get(&tag)?.iter().min().copied());
             let is_listed = write.intent_id.is_some_and(|intent_id| conflicts.contains(&intent_id));
             let describe = || format!("neither a row nor a conflict: {write:?}");
-            report.check_promise(Promise::Durability, position.is_some() || is_listed, describe);
+            report.check_promise(Promise::Durability, position.is_some() || is_listed || is_optional, describe);
             // The entry exists already if this write repeats an earlier insert.
             if let Some(position) = position
                 && self.entries.get(&position).is_none_or(|entry| entry.write.operation != write.operation)

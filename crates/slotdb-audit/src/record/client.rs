@@ -14,7 +14,7 @@ use slotdb::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::history::{Call, Delivery, FaultWindow, Filter, History, Read, Selection, Write, WriteResult};
+use crate::history::{Backup, Call, Delivery, FaultWindow, Filter, History, Read, Selection, Write, WriteResult};
 use crate::schema::INDEXED_FIELD;
 
 pub struct Recorder {
@@ -22,18 +22,21 @@ pub struct Recorder {
     history: Mutex<History>,
     client_count: AtomicUsize,
     tag_count: AtomicI64,
+    /// The token and the certificate authority of every client.
+    pub connect_options: ConnectOptions,
     /// Intents that some client should resolve while the load runs.
     pub resolve_queue: Mutex<Vec<IntentId>>,
 }
 
 impl Recorder {
-    pub fn new() -> Self {
+    pub fn new(connect_options: ConnectOptions) -> Self {
         let start_time = Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         Self {
             start_us: get_monotonic_time_us(),
             history: Mutex::new(History { start_time, ..History::default() }),
             client_count: AtomicUsize::new(0),
             tag_count: AtomicI64::new(0),
+            connect_options,
             resolve_queue: Mutex::default(),
         }
     }
@@ -57,6 +60,18 @@ impl Recorder {
 
     pub fn allocate_tag(&self) -> i64 {
         self.tag_count.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn allocate_client_index(&self) -> usize {
+        self.client_count.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn increment_count(&self, name: &str) {
+        *self.history.lock().counts.entry(name.to_owned()).or_default() += 1;
+    }
+
+    pub fn add_backup(&self, backup: Backup) {
+        self.history.lock().backups.push(backup);
     }
 
     pub fn add_read(&self, read: Read) {
@@ -111,8 +126,12 @@ pub struct Client {
 }
 
 impl Client {
+    pub fn new(recorder: &Arc<Recorder>, database: Database) -> Self {
+        Self { database, recorder: recorder.clone(), index: recorder.allocate_client_index() }
+    }
+
     pub fn connect(recorder: &Arc<Recorder>, addresses: Vec<String>, timeout: Duration) -> slotdb::Result<Self> {
-        Self::connect_with_options(recorder, addresses, ConnectOptions { timeout, ..ConnectOptions::default() })
+        Self::connect_with_options(recorder, addresses, ConnectOptions { timeout, ..recorder.connect_options.clone() })
     }
 
     pub fn connect_with_options(
@@ -120,8 +139,7 @@ impl Client {
         addresses: Vec<String>,
         options: ConnectOptions,
     ) -> slotdb::Result<Self> {
-        let database = Database::connect_lazily(addresses, options)?;
-        Ok(Self { database, recorder: recorder.clone(), index: recorder.client_count.fetch_add(1, Ordering::Relaxed) })
+        Ok(Self::new(recorder, Database::connect_lazily(addresses, options)?))
     }
 
     pub fn with_route(&self, route: Route) -> Self {

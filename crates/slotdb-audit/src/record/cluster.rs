@@ -11,13 +11,19 @@ use futures::StreamExt;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
-use slotdb::{ConnectOptions, Database, NodeRole};
+use slotdb::{Bucket, BucketOptions, ConnectOptions, Database, NodeOptions, NodeRole, Position};
 use slotdb_emulator::{Emulator, EmulatorConfig, create_s3_builder};
 
 use super::client::Recorder;
 use super::{HEALTHY_TIMEOUT, RecordOptions};
 
 const BUCKET: &str = "audit";
+pub const LIVE_PREFIX: &str = "db";
+const SECURITY_DIRECTORY_NAME: &str = "security";
+const SECRET_ACCESS_KEY: &str = "dummy";
+/// Keeps the end of a restored log readable.
+const RESTORED_RETENTION_MS: u64 = 3_600_000;
+const HTTP_PREFIX: &str = "http on ";
 const READY_PREFIX: &str = "listening on ";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -32,6 +38,8 @@ pub struct Cluster {
 struct Node {
     /// Has port 0 until the first process has bound it.
     address: String,
+    /// The same for HTTP.
+    http_address: String,
     clock_offset_ms: i64,
     process: Option<Process>,
 }
@@ -49,20 +57,39 @@ impl Drop for Process {
 }
 
 impl Process {
-    fn read_bound_address(&self) -> Option<String> {
+    fn read_line_after(&self, prefix: &str) -> Option<String> {
         let log = std::fs::read_to_string(&self.log_path).ok()?;
-        Some(log.split_once(READY_PREFIX)?.1.split_once('\n')?.0.to_owned())
+        Some(log.split_once(prefix)?.1.split_once('\n')?.0.to_owned())
     }
+}
+
+/// With `options.tls`, creates the certificates and tokens in `directory`. Returns what clients connect with.
+pub fn prepare_security(options: &RecordOptions, directory: &Path) -> anyhow::Result<ConnectOptions> {
+    if !options.tls {
+        return Ok(ConnectOptions::default());
+    }
+    let (path, mut command) = (directory.join(SECURITY_DIRECTORY_NAME), Command::new(&options.binary));
+    let output = command.env_clear().args(["security", "init"]).arg(&path).args(["--host", &get_host()]).output()?;
+    anyhow::ensure!(output.status.success(), "security init failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(ConnectOptions {
+        token: Some(std::fs::read_to_string(path.join("admin.token"))?.trim().to_owned()),
+        ca_certificate_pem: Some(std::fs::read(path.join("ca.pem"))?),
+        ..ConnectOptions::default()
+    })
 }
 
 impl Cluster {
     pub async fn start(options: &RecordOptions, directory: &Path, recorder: Arc<Recorder>) -> anyhow::Result<Self> {
         let config = EmulatorConfig { profile: options.storage_profile, seed: options.seed, ..Default::default() };
-        // On a loopback address of its own, no other process takes a node's port while the node is down.
-        let [_, high, middle, low] = std::process::id().to_be_bytes();
-        let host =
-            if cfg!(target_os = "linux") { format!("127.{}.{middle}.{low}", high + 1) } else { "127.0.0.1".into() };
-        let create_node = |_| Mutex::new(Node { address: format!("{host}:0"), clock_offset_ms: 0, process: None });
+        let address = format!("{}:0", get_host());
+        let create_node = |_| {
+            Mutex::new(Node {
+                address: address.clone(),
+                http_address: address.clone(),
+                clock_offset_ms: 0,
+                process: None,
+            })
+        };
         let cluster = Self {
             emulator: Emulator::start(config)?,
             options: options.clone(),
@@ -85,6 +112,11 @@ impl Cluster {
         self.nodes.iter().map(|node| node.lock().address.clone()).collect()
     }
 
+    pub fn get_http_urls(&self) -> Vec<String> {
+        let scheme = if self.options.tls { "https" } else { "http" };
+        self.nodes.iter().map(|node| format!("{scheme}://{}", node.lock().http_address)).collect()
+    }
+
     pub fn get_access_key_id(index: usize) -> String {
         format!("node-{index}")
     }
@@ -93,7 +125,8 @@ impl Cluster {
     pub async fn find_leader(&self) -> Option<usize> {
         let queries = self.get_addresses().into_iter().enumerate().map(|(index, address)| {
             Box::pin(async move {
-                let options = ConnectOptions { timeout: Duration::from_millis(100), ..ConnectOptions::default() };
+                let options =
+                    ConnectOptions { timeout: Duration::from_millis(100), ..self.recorder.connect_options.clone() };
                 let database = Database::connect_lazily([address], options).map_err(drop)?;
                 let status = database.get_status().await;
                 status.ok().filter(|status| status.role == NodeRole::Leader).map(|_| index).ok_or(())
@@ -150,41 +183,69 @@ impl Cluster {
         for (index, node) in self.nodes.iter().enumerate() {
             if !node.lock().process.as_mut().is_some_and(|process| matches!(process.child.try_wait(), Ok(None))) {
                 self.kill_node(index);
-                self.start_node(index)?;
+                self.start_node(index, LIVE_PREFIX)?;
             }
         }
         Ok(())
     }
 
     /// Returns the address of a node with no cache and a correct clock.
-    pub async fn start_empty_node(&self) -> anyhow::Result<String> {
+    pub async fn start_empty_node(&self, prefix: &str) -> anyhow::Result<String> {
         self.delete_cache(0);
         self.set_clock_offset_ms(0, 0);
-        self.start_node(0)?;
+        self.start_node(0, prefix)?;
         self.wait_until_listening(0).await
     }
 
-    pub async fn wait_until_inbox_is_empty(&self) -> anyhow::Result<()> {
+    pub fn create_embedded_options(&self) -> anyhow::Result<NodeOptions> {
+        let bucket_options = BucketOptions::new(format_bucket_url(LIVE_PREFIX))
+            .with_endpoint(self.emulator.get_endpoint())
+            .with_credentials("embedded", SECRET_ACCESS_KEY);
+        let mut options = NodeOptions::new(Bucket::open(&bucket_options)?);
+        options.listen_address = format!("{}:0", get_host()).parse()?;
+        options.security = self.get_security_directory().as_deref().map(slotdb_node::Security::load).transpose()?;
+        options.storage.history_retention = Duration::from_millis(self.options.history_retention_ms);
+        options.tuning.layer_age = Duration::from_millis(self.options.layer_age_ms);
+        Ok(options)
+    }
+
+    /// Runs the `backup` or `restore` subcommand between two prefixes, and returns the end of the new log.
+    pub async fn copy_database(&self, subcommand: &str, source: &str, destination: &str) -> anyhow::Result<Position> {
+        let mut command = tokio::process::Command::from(self.create_command(subcommand, subcommand, source));
+        command.args(["--to", &format_bucket_url(destination), "--json"]).kill_on_drop(true);
+        let output = tokio::time::timeout(HEALTHY_TIMEOUT, command.output()).await;
+        let output = output.with_context(|| format!("{subcommand} did not end"))??;
+        anyhow::ensure!(output.status.success(), "{subcommand} failed: {}", String::from_utf8_lossy(&output.stderr));
+        let summary: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+        summary["last_position"]
+            .as_u64()
+            .map(Position)
+            .with_context(|| format!("{subcommand} printed no last_position: {summary}"))
+    }
+
+    pub async fn wait_until_inbox_is_empty(&self, prefix: &str) -> anyhow::Result<()> {
         let store = create_s3_builder(&self.emulator.get_endpoint(), BUCKET, "recorder").build()?;
         let poll = async {
-            while store.list(Some(&"db/inbox".into())).next().await.is_some() {
+            while store.list(Some(&format!("{prefix}/inbox").into())).next().await.is_some() {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
         tokio::time::timeout(HEALTHY_TIMEOUT, poll).await.context("the inbox is not folded after the final recovery")
     }
 
-    fn start_node(&self, index: usize) -> anyhow::Result<()> {
+    fn start_node(&self, index: usize, prefix: &str) -> anyhow::Result<()> {
         let mut node = self.nodes[index].lock();
         let log_path = self.get_node_path(index, &format!("{:09}us.log", self.recorder.get_time_us()));
         let log = File::options().create(true).append(true).open(&log_path)?;
-        let mut command = Command::new(&self.options.binary);
-        command.env_clear().env("AWS_ACCESS_KEY_ID", Self::get_access_key_id(index));
-        command.env("AWS_SECRET_ACCESS_KEY", "dummy").envs(std::env::vars().filter(|(name, _)| name == "SLOTDB_LOG"));
-        command.args(["serve", "--bucket", &format!("s3://{BUCKET}/db"), "--endpoint", &self.emulator.get_endpoint()]);
-        command.args(["--listen", &node.address, "--no-http", "--threads", "2"]);
+        let mut command = self.create_command("serve", &Self::get_access_key_id(index), prefix);
+        command.args(["--listen", &node.address, "--http-listen", &node.http_address, "--threads", "2"]);
+        if let Some(path) = self.get_security_directory() {
+            command.arg("--security-directory").arg(path);
+        }
+        let retention_ms =
+            if prefix == LIVE_PREFIX { self.options.history_retention_ms } else { RESTORED_RETENTION_MS };
         command.args(["--clock-offset-ms", &node.clock_offset_ms.to_string()]);
-        command.args(["--history-retention-ms", &self.options.history_retention_ms.to_string()]);
+        command.args(["--history-retention-ms", &retention_ms.to_string()]);
         command.args(["--layer-age-ms", &self.options.layer_age_ms.to_string()]);
         command.arg("--cache-directory").arg(self.get_node_path(index, "cache"));
         command.arg("--block-peers-while-exists").arg(self.get_node_path(index, "blocked"));
@@ -194,13 +255,23 @@ impl Cluster {
         Ok(())
     }
 
+    fn create_command(&self, subcommand: &str, access_key_id: &str, prefix: &str) -> Command {
+        let mut command = Command::new(&self.options.binary);
+        command.env_clear().env("AWS_ACCESS_KEY_ID", access_key_id).env("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY);
+        command.envs(std::env::vars().filter(|(name, _)| name == "SLOTDB_LOG"));
+        command.args([subcommand, "--bucket", &format_bucket_url(prefix), "--endpoint", &self.emulator.get_endpoint()]);
+        command
+    }
+
     async fn wait_until_listening(&self, index: usize) -> anyhow::Result<String> {
         let deadline = tokio::time::Instant::now() + HEALTHY_TIMEOUT;
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let mut node = self.nodes[index].lock();
             let process = node.process.as_mut().context("the node was not started")?;
-            if let Some(address) = process.read_bound_address() {
+            if let Some(address) = process.read_line_after(READY_PREFIX) {
+                let url = process.read_line_after(HTTP_PREFIX).context("the node printed no HTTP address")?;
+                node.http_address = url.rsplit('/').next().unwrap_or_default().to_owned();
                 node.address.clone_from(&address);
                 return Ok(address);
             }
@@ -210,7 +281,21 @@ impl Cluster {
         }
     }
 
+    fn get_security_directory(&self) -> Option<PathBuf> {
+        self.options.tls.then(|| self.directory.join(SECURITY_DIRECTORY_NAME))
+    }
+
     fn get_node_path(&self, index: usize, suffix: &str) -> PathBuf {
         self.directory.join(format!("node-{index}-{suffix}"))
     }
+}
+
+/// On a loopback address of its own, no other process takes a node's port while the node is down.
+fn get_host() -> String {
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    if cfg!(target_os = "linux") { format!("127.{}.{middle}.{low}", high + 1) } else { "127.0.0.1".into() }
+}
+
+fn format_bucket_url(prefix: &str) -> String {
+    format!("s3://{BUCKET}/{prefix}")
 }

@@ -25,6 +25,8 @@ pub enum FaultClass {
     Terminate,
     /// SIGSTOP.
     Pause,
+    /// SIGSTOP for 50 to 90 of every 100 ms, as under a CPU quota.
+    Starve,
     /// A restart with a wall clock that is wrong by 2 s or by an hour.
     ClockOffset,
     /// Deletes the cache directory of a running node.
@@ -48,7 +50,7 @@ pub enum FaultClass {
 use FaultClass::*;
 
 const SEQUENCES: [&[FaultClass]; 3] = [
-    &[Kill, Kill, KillAll, Terminate, Pause, Pause, Pause, ClockOffset, DeleteCache],
+    &[Kill, Kill, KillAll, Terminate, Pause, Pause, Pause, Starve, ClockOffset, DeleteCache],
     &[Partition],
     &[Outage, LostReply, LatePut, LatePut, ErrorStatus, Delay],
 ];
@@ -101,6 +103,7 @@ impl Injector<'_> {
                 let fits_long_fault = start + 2 * LONG_FAULT_DURATION < deadline;
                 let duration = match class {
                     Pause | LatePut | Outage if fits_long_fault && self.rng.random_bool(0.25) => LONG_FAULT_DURATION,
+                    Starve => Duration::from_millis(self.choose_value(&[2500, 4000, 7000])),
                     _ => Duration::from_millis(self.choose_value(&[60, 200, 400, 1000, 2500, 4000, 7000])),
                 };
                 self.inject_fault(class, duration).await?;
@@ -130,6 +133,16 @@ impl Injector<'_> {
                 sleep(duration).await;
                 cluster.send_signal(index, Signal::CONT);
             }
+            Starve => {
+                let (end, stopped_ms) = (Instant::now() + duration, self.choose_value(&[50, 80, 90]));
+                description += &format!(" for {stopped_ms}% of the time");
+                while Instant::now() < end {
+                    cluster.send_signal(index, Signal::STOP);
+                    sleep(Duration::from_millis(stopped_ms)).await;
+                    cluster.send_signal(index, Signal::CONT);
+                    sleep(Duration::from_millis(100 - stopped_ms)).await;
+                }
+            }
             DeleteCache => cluster.delete_cache(index),
             Partition => {
                 cluster.set_peers_blocked(index, true)?;
@@ -154,7 +167,15 @@ impl Injector<'_> {
             _ => vec![index],
         };
         let (affects_storage, end_us) = (!storage_faults.is_empty(), self.recorder.get_time_us());
-        self.recorder.add_fault(FaultWindow { description, affects_storage, impaired_nodes, start_us, end_us });
+        let limits_cpu = class == Starve;
+        self.recorder.add_fault(FaultWindow {
+            description,
+            affects_storage,
+            limits_cpu,
+            impaired_nodes,
+            start_us,
+            end_us,
+        });
         Ok(())
     }
 

@@ -57,7 +57,7 @@ pub async fn run_burst(
         max_pending_requests: write_count,
         ..ClientLimits::default()
     };
-    let options = ConnectOptions { timeout: BURST_TIMEOUT, limits, ..ConnectOptions::default() };
+    let options = ConnectOptions { timeout: BURST_TIMEOUT, limits, ..recorder.connect_options.clone() };
     let client = Client::connect_with_options(&recorder, addresses, options)?;
     let writes = (0..write_count).map(|index| {
         let (client, tag) = (client.clone(), recorder.allocate_tag());

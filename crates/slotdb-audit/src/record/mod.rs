@@ -1,11 +1,15 @@
 //! One run: start a cluster, apply load and faults, kill every node, then read everything back
 //! through a node with an empty disk. The seed fixes the random choices but not the thread schedule.
 
+mod backups;
 mod client;
 mod cluster;
+mod embedded;
 mod external;
 mod faults;
+mod http;
 mod intent_ids;
+mod overload;
 mod scans;
 mod workload;
 
@@ -17,21 +21,23 @@ use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use slotdb::model::Operation;
-use slotdb::{Consistency, IndexDefinition, KeyRange, Position, TableOptions};
+use slotdb::{Consistency, Error, IndexDefinition, KeyRange, Position, RefusalReason, TableOptions};
 use slotdb_emulator::StorageProfile;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use self::client::{Client, Recorder, ScanOptions};
-use self::cluster::Cluster;
+use self::cluster::{Cluster, LIVE_PREFIX};
 pub use self::faults::FaultClass;
-use crate::history::{Filter, History, WriteResult};
-use crate::schema::{INDEXED_FIELD, ORDERS, TABLES, USERS};
+use crate::history::{Backup, Filter, History, WriteResult};
+use crate::schema::{INDEXED_FIELD, ORDERS, RECEIPTS, TABLES, USERS};
 
 /// For requests made while no fault is active.
 const HEALTHY_TIMEOUT: Duration = Duration::from_secs(60);
 const TASKS_PER_CLIENT: usize = 3;
 const FINAL_REQUEST_CONCURRENCY: usize = 256;
+/// An overloaded run leaves tens of thousands of unknown outcomes.
+const FINAL_RESOLVE_CONCURRENCY: usize = 2048;
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct RecordOptions {
@@ -60,6 +66,21 @@ pub struct RecordOptions {
     /// Writes that one client starts at once, a third into the run. Over 262,144 make it change its writer id.
     #[arg(long, default_value_t = 0)]
     pub burst_writes: usize,
+    /// Writes in each wave of overload. A wave starts every few seconds and lasts up to 2.5 s.
+    #[arg(long, default_value_t = 0)]
+    pub overload_writes: usize,
+    /// Concurrent callers of the HTTP API.
+    #[arg(long, default_value_t = 0)]
+    pub http_callers: usize,
+    /// Also run an embedded node with its own clients.
+    #[arg(long)]
+    pub embedded: bool,
+    /// Require TLS and tokens on every connection.
+    #[arg(long, conflicts_with = "worker_command")]
+    pub tls: bool,
+    /// Backups to take during the faults and restore afterwards.
+    #[arg(long, default_value_t = 0)]
+    pub backups: u32,
     /// A program in `workers/` that records the calls of a language binding, such as "python3 worker.py".
     #[arg(long)]
     pub worker_command: Vec<String>,
@@ -70,24 +91,39 @@ pub struct RecordOptions {
 
 /// Node logs and cache directories are created in `output_directory`.
 pub fn record_history(options: &RecordOptions, output_directory: &Path) -> anyhow::Result<History> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
-    runtime.block_on(async {
-        let recorder = Arc::new(Recorder::new());
+    create_runtime(3)?.block_on(async {
+        let recorder = Arc::new(Recorder::new(cluster::prepare_security(options, output_directory)?));
         let cluster = Arc::new(Cluster::start(options, output_directory, recorder.clone()).await?);
         create_schema(&Client::connect(&recorder, cluster.get_addresses(), HEALTHY_TIMEOUT)?).await?;
-        run_load(options, &cluster, &recorder, output_directory).await?;
+        let backups = run_load(options, &cluster, &recorder, output_directory).await?;
         if let Err(error) = read_final_state(&cluster, &recorder).await {
             recorder.add_failure(format!("{error:#}"));
         }
         cluster.kill_nodes();
+        for backup in backups {
+            if let Err(error) = backups::read_backup(&cluster, &recorder, backup).await {
+                recorder.add_failure(format!("{error:#}"));
+            }
+            cluster.kill_nodes();
+        }
         let counters = cluster.emulator.get_counters();
         let bulk_delete_count = counters.get_operation(slotdb_emulator::Operation::BulkDelete).request_count;
         Ok(History { bulk_delete_count, node_count: cluster.get_node_count(), ..recorder.take_history() })
     })
 }
 
+fn create_runtime(thread_count: usize) -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
+}
+
+/// Every fourth client has one address, so it stays with a stale node.
+fn select_addresses(addresses: &[String], client_index: usize) -> Vec<String> {
+    let count = if client_index % 4 == 3 { 1 } else { addresses.len() };
+    addresses.iter().cycle().skip(client_index).take(count).cloned().collect()
+}
+
 async fn create_schema(client: &Client) -> anyhow::Result<()> {
-    for table in TABLES {
+    for table in TABLES.into_iter().chain([RECEIPTS]) {
         client.database.create_table(table, TableOptions { direct: table == ORDERS }).await?;
     }
     Ok(client.database.create_index(USERS, IndexDefinition::new(INDEXED_FIELD, [INDEXED_FIELD]).unique()).await?)
@@ -99,25 +135,24 @@ async fn build_order_index(client: Client, delay: Duration) {
     client.build_index(ORDERS, IndexDefinition::new(INDEXED_FIELD, [INDEXED_FIELD])).await;
 }
 
-/// Ends by killing every node while requests are in flight.
+/// Ends by killing every node while requests are in flight. Returns the backups that succeeded.
 async fn run_load(
     options: &RecordOptions,
     cluster: &Arc<Cluster>,
     recorder: &Arc<Recorder>,
     output_directory: &Path,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<Backup>> {
     let mut seeds = StdRng::seed_from_u64(options.seed);
     let mut create_rng = || StdRng::from_rng(&mut seeds);
     let addresses = cluster.get_addresses();
     let stop = CancellationToken::new();
+    // The runtime waits for its blocking tasks, so an error must stop them too.
+    let _stop_guard = stop.clone().drop_guard();
     let (mut tasks, mut clients) = (JoinSet::new(), Vec::new());
     for index in 0..usize::from(options.clients) {
-        // Short timeouts produce unknown outcomes. A client with one address stays with a stale node.
+        // Short timeouts produce unknown outcomes.
         let timeout = Duration::from_millis([10_000, 2000, 700, 250, 10_000][index % 5]);
-        let mut node_addresses = addresses.clone();
-        node_addresses.rotate_left(index % addresses.len());
-        node_addresses.truncate(if index % 4 == 3 { 1 } else { addresses.len() });
-        let client = Client::connect(recorder, node_addresses, timeout)?;
+        let client = Client::connect(recorder, select_addresses(&addresses, index), timeout)?;
         for _ in 0..TASKS_PER_CLIENT {
             tasks.spawn(workload::run_writer(client.clone(), create_rng(), stop.clone()));
         }
@@ -155,6 +190,20 @@ async fn run_load(
     let document_builds = tokio::spawn(scans::build_document_indexes(document_client, duration));
     let burst = intent_ids::run_burst(recorder.clone(), addresses.clone(), options.burst_writes, duration / 3);
     let burst = tokio::spawn(burst);
+    for _ in 0..options.http_callers {
+        tasks.spawn(http::run_caller(recorder.clone(), cluster.get_http_urls(), create_rng(), stop.clone()));
+    }
+    let mut blocking_tasks = JoinSet::new();
+    if options.overload_writes > 0 {
+        let (recorder, addresses, rng, stop) = (recorder.clone(), addresses.clone(), create_rng(), stop.clone());
+        let write_count = options.overload_writes;
+        blocking_tasks.spawn_blocking(move || overload::run_waves(&recorder, &addresses, write_count, rng, &stop));
+    }
+    if options.embedded {
+        let (cluster, recorder, rng, stop) = (cluster.clone(), recorder.clone(), create_rng(), stop.clone());
+        blocking_tasks.spawn_blocking(move || embedded::run_embedded_nodes(&cluster, &recorder, rng, &stop));
+    }
+    let backups = tokio::spawn(backups::take_backups(cluster.clone(), recorder.clone(), options.backups, duration));
     let workers = external::start_workers(&options.worker_command, &addresses, output_directory)?;
     faults::inject_faults(cluster, recorder, &options.faults, duration, fault_rng).await?;
     external::collect_workers(workers, recorder).await?;
@@ -164,7 +213,7 @@ async fn run_load(
     }
     for address in addresses {
         let client = Client::connect(recorder, vec![address.clone()], HEALTHY_TIMEOUT)?;
-        if let Err(error) = client.database.resolve_key(&format!("probe-{address}")).await {
+        if let Err(error) = decide_probe(&client, &format!("probe-{address}")).await {
             recorder.add_failure(format!("node {address} decides no write after all faults ended: {error}"));
         }
     }
@@ -172,26 +221,44 @@ async fn run_load(
     stop.cancel();
     futures::future::join_all(clients.iter().map(|client| client.database.close())).await;
     tasks.join_all().await;
-    Ok(())
+    blocking_tasks.join_all().await.into_iter().collect::<anyhow::Result<()>>()?;
+    Ok(backups.await?)
+}
+
+/// Retries while a wave of overload fills the node's queue.
+async fn decide_probe(client: &Client, key: &str) -> slotdb::Result<()> {
+    let deadline = tokio::time::Instant::now() + HEALTHY_TIMEOUT;
+    loop {
+        match client.database.resolve_key(key).await {
+            Err(Error::Refused(RefusalReason::Overloaded)) if tokio::time::Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            result => return result.map(drop),
+        }
+    }
 }
 
 async fn read_final_state(cluster: &Cluster, recorder: &Arc<Recorder>) -> anyhow::Result<()> {
-    let address = cluster.start_empty_node().await?;
+    let address = cluster.start_empty_node(LIVE_PREFIX).await?;
     let client = Client::connect(recorder, vec![address], HEALTHY_TIMEOUT)?;
     let writes = recorder.clone_writes();
     let unknown_writes = writes.iter().filter(|write| write.result == WriteResult::Unknown);
     let unknown_ids: Vec<_> = unknown_writes.filter_map(|write| write.intent_id).collect();
-    for intent_ids in unknown_ids.chunks(FINAL_REQUEST_CONCURRENCY) {
+    for intent_ids in unknown_ids.chunks(FINAL_RESOLVE_CONCURRENCY) {
         futures::future::join_all(intent_ids.iter().map(|intent_id| client.resolve_intent(*intent_id))).await;
     }
     let keyed_writes = writes.iter().filter(
         |write| matches!(&write.operation, Operation::Transaction(transaction) if transaction.idempotency_key.is_some()),
     );
+    let lost_writes: Vec<_> = keyed_writes.clone().filter(|write| write.is_unknown_without_id()).collect();
+    for writes in lost_writes.chunks(FINAL_REQUEST_CONCURRENCY) {
+        futures::future::join_all(writes.iter().map(|write| client.submit(write.operation.clone()))).await;
+    }
     let repeats = keyed_writes.filter(|write| matches!(write.result, WriteResult::Decided(_))).step_by(16);
     let repeats = repeats.take(FINAL_REQUEST_CONCURRENCY).map(|write| client.submit(write.operation.clone()));
     futures::future::join_all(repeats).await;
-    cluster.wait_until_inbox_is_empty().await?;
-    for table in TABLES {
+    cluster.wait_until_inbox_is_empty(LIVE_PREFIX).await?;
+    for table in TABLES.into_iter().chain([RECEIPTS]) {
         let read =
             client.scan_rows(table, Filter::Range(KeyRange::all()), Consistency::Strong, ScanOptions::default()).await;
         recorder.add_final_read(read.with_context(|| format!("the final scan of {table} failed"))?);

@@ -14,7 +14,8 @@ use crate::history::{Filter, Selection, WriteResult};
 use crate::schema::{ACCOUNTS, COUNTERS, INDEXED_FIELD, ORDERS, SEATS, TAG_FIELD, USERS, get_integer};
 
 pub const SEAT_COUNT: i64 = 120;
-const COUNTER_COUNT: i64 = 3;
+pub const COUNTER_COUNT: i64 = 3;
+pub const COUNTER_CEILING: i64 = 40;
 pub const USER_COUNT: i64 = 16;
 const BANK_COUNT: i64 = 12;
 const ACCOUNTS_PER_BANK: i64 = 5;
@@ -249,7 +250,8 @@ pub fn create_order(key: impl Into<Key>, period: i64, tag: i64) -> Operation {
 }
 
 pub fn create_increment(counter: i64, delta: i64, tag: i64) -> Vec<Mutation> {
-    let increment = MutationKind::Increment { path: "count".to_owned(), delta, floor: Some(0), ceiling: Some(40) };
+    let increment =
+        MutationKind::Increment { path: "count".to_owned(), delta, floor: Some(0), ceiling: Some(COUNTER_CEILING) };
     [increment, create_tag_update(tag)].map(|kind| create_mutation(COUNTERS, counter, kind)).into()
 }
 

@@ -1,0 +1,67 @@
+//! Backups during the faults. After the run, each is restored and read through a node of its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use slotdb::{Consistency, KeyRange};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::HEALTHY_TIMEOUT;
+use super::client::{Client, Recorder, ScanOptions};
+use super::cluster::{Cluster, LIVE_PREFIX};
+use crate::history::{Backup, Filter};
+use crate::schema::{ORDERS, RECEIPTS, TABLES};
+
+/// Starts `count` backups, spread evenly over `duration`.
+pub async fn take_backups(
+    cluster: Arc<Cluster>,
+    recorder: Arc<Recorder>,
+    count: u32,
+    duration: Duration,
+) -> Vec<Backup> {
+    let (start, mut backups) = (Instant::now(), Vec::new());
+    for number in 1..=count {
+        sleep_until(start + duration * number / (count + 1)).await;
+        match take_backup(&cluster, &recorder, number).await {
+            Ok(backup) => backups.push(backup),
+            Err(error) => recorder.add_failure(format!("{error:#}")),
+        }
+    }
+    backups
+}
+
+/// An attempt may fail during a storage fault, and then promises nothing.
+async fn take_backup(cluster: &Cluster, recorder: &Recorder, number: u32) -> anyhow::Result<Backup> {
+    let deadline = Instant::now() + HEALTHY_TIMEOUT;
+    loop {
+        let start_us = recorder.get_time_us();
+        let prefix = format!("backup-{number}-{start_us}");
+        match cluster.copy_database("backup", LIVE_PREFIX, &prefix).await {
+            Ok(_) => return Ok(Backup { prefix, start_us, ..Backup::default() }),
+            Err(error) if Instant::now() > deadline => return Err(error),
+            Err(error) => println!("  {prefix}: {error:#}"),
+        }
+        recorder.increment_count("backup_attempts_failed");
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// Expects that no node runs.
+pub async fn read_backup(cluster: &Cluster, recorder: &Arc<Recorder>, backup: Backup) -> anyhow::Result<()> {
+    let prefix = format!("restored-{}", backup.prefix);
+    let position = cluster.copy_database("restore", &backup.prefix, &prefix).await?;
+    let client = Client::connect(recorder, vec![cluster.start_empty_node(&prefix).await?], HEALTHY_TIMEOUT)?;
+    let scan_table = async |table, consistency| {
+        let read = client.scan_rows(table, Filter::Range(KeyRange::all()), consistency, ScanOptions::default()).await;
+        read.with_context(|| format!("the scan of {table} in {prefix} failed"))
+    };
+    // Past `position`, the restored log differs from the original, because it folds its copy of the inbox.
+    for table in TABLES.into_iter().chain([RECEIPTS]) {
+        recorder.add_final_read(scan_table(table, Consistency::AtPosition(position)).await?);
+    }
+    cluster.wait_until_inbox_is_empty(&prefix).await?;
+    let orders = scan_table(ORDERS, Consistency::Strong).await?.selection.rows;
+    recorder.add_backup(Backup { position, order_keys: orders.into_iter().map(|row| row.key).collect(), ..backup });
+    Ok(())
+}
