@@ -29,6 +29,8 @@ const WAVE_BYTES_PER_WRITE: usize = 2048;
 const LARGE_ROW_COUNT: i64 = 16;
 /// The period of the orders of a wave, which no reader scans.
 const WAVE_PERIOD: i64 = -200;
+/// Writes that race for a new key are fewer than this many tags apart.
+const RACE_TAG_COUNT: i64 = 2048;
 
 /// Blocks until `stop`. It has its own runtime, so that it does not delay the other clients.
 pub fn run_waves(
@@ -73,12 +75,19 @@ async fn run_wave(clients: &[Client], write_count: usize, rng: &mut StdRng, writ
 }
 
 fn create_operation(tag: i64, padding: Option<&Value>, rng: &mut StdRng) -> Operation {
-    let mut mutations = match (rng.random_range(0..10), padding) {
+    // A few writes race for each such key, so a row probe that found it absent can become outdated.
+    let raced_key = (WAVE_PERIOD - 1 - tag / RACE_TAG_COUNT, tag % (RACE_TAG_COUNT / 32));
+    let mut mutations = match (rng.random_range(0..12), padding) {
         (0..2, None) => return create_order((WAVE_PERIOD, tag), WAVE_PERIOD, tag),
         (2..5, _) => create_increment(rng.random_range(0..COUNTER_COUNT), rng.random_range(-5..=5), tag),
         (5..7, None) => {
             let kind = MutationKind::Create { value: json!({TAG_FIELD: tag}).into(), ttl_ms: Some(200) };
             vec![create_mutation(SEATS, rng.random_range(0..SEAT_COUNT), kind)]
+        }
+        (7, None) => return create_order(raced_key, WAVE_PERIOD, tag),
+        (8, _) => {
+            let kind = MutationKind::Create { value: json!({TAG_FIELD: tag}).into(), ttl_ms: None };
+            vec![create_mutation(RECEIPTS, raced_key, kind)]
         }
         _ => Vec::new(),
     };
