@@ -21,7 +21,7 @@ use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use slotdb::model::Operation;
-use slotdb::{Consistency, Error, IndexDefinition, KeyRange, Position, RefusalReason, TableOptions};
+use slotdb::{Consistency, Error, IndexDefinition, IntentId, KeyRange, Position, RefusalReason, TableOptions};
 use slotdb_emulator::StorageProfile;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -240,17 +240,16 @@ async fn decide_probe(client: &Client, key: &str) -> slotdb::Result<()> {
 
 async fn read_final_state(cluster: &Cluster, recorder: &Arc<Recorder>) -> anyhow::Result<()> {
     let address = cluster.start_empty_node(LIVE_PREFIX).await?;
-    let client = Client::connect(recorder, vec![address], HEALTHY_TIMEOUT)?;
+    let client = Client::connect(recorder, vec![address.clone()], HEALTHY_TIMEOUT)?;
     let writes = recorder.clone_writes();
     let unknown_writes = writes.iter().filter(|write| write.result == WriteResult::Unknown);
-    let unknown_ids: Vec<_> = unknown_writes.filter_map(|write| write.intent_id).collect();
-    for intent_ids in unknown_ids.chunks(FINAL_RESOLVE_CONCURRENCY) {
-        futures::future::join_all(intent_ids.iter().map(|intent_id| client.resolve_intent(*intent_id))).await;
-    }
+    resolve_intents(&client, unknown_writes.filter_map(|write| write.intent_id).collect()).await;
     let keyed_writes = writes.iter().filter(
         |write| matches!(&write.operation, Operation::Transaction(transaction) if transaction.idempotency_key.is_some()),
     );
     let lost_writes: Vec<_> = keyed_writes.clone().filter(|write| write.is_unknown_without_id()).collect();
+    // A refusal of the resolves limits their client for a while.
+    let client = Client::connect(recorder, vec![address], HEALTHY_TIMEOUT)?;
     for writes in lost_writes.chunks(FINAL_REQUEST_CONCURRENCY) {
         futures::future::join_all(writes.iter().map(|write| client.submit(write.operation.clone()))).await;
     }
@@ -270,5 +269,18 @@ async fn read_final_state(cluster: &Cluster, recorder: &Arc<Recorder>) -> anyhow
         let Some(last) = conflicts.last() else { return Ok(()) };
         after = last.position;
         recorder.add_conflicts(conflicts);
+    }
+}
+
+/// Repeats the requests that the node refuses, as long as it decides some. The checker reports the rest.
+async fn resolve_intents(client: &Client, mut intent_ids: Vec<IntentId>) {
+    while !intent_ids.is_empty() {
+        let batch = intent_ids.split_off(intent_ids.len().saturating_sub(FINAL_RESOLVE_CONCURRENCY));
+        let results = futures::future::join_all(batch.iter().map(|intent_id| client.resolve_intent(*intent_id))).await;
+        if !results.iter().any(|result| matches!(result, WriteResult::Decided(_))) {
+            return;
+        }
+        let refused = batch.into_iter().zip(results).filter(|(_, result)| matches!(result, WriteResult::NotApplied(_)));
+        intent_ids.extend(refused.map(|(intent_id, _)| intent_id));
     }
 }

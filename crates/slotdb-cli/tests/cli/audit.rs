@@ -1,11 +1,25 @@
-//! A short run of the black-box check in `slotdb-audit`.
+//! Short runs of the black-box check in `slotdb-audit`.
 
 use clap::Parser;
-use slotdb_audit::{Promise, RecordOptions, check_history, record_history};
+use slotdb_audit::{Promise, RecordOptions, Report, check_history, record_history};
 
 #[test]
 fn promises_hold_under_random_faults() {
-    let arguments = ["audit", env!("CARGO_BIN_EXE_slotdb"), "--duration-s", "20", "--clients", "8"];
+    check_run("--duration-s 20 --clients 8");
+}
+
+#[test]
+fn promises_hold_under_overload_through_every_interface() {
+    let report = check_run(
+        "--duration-s 8 --clients 4 --overload-writes 2000 --http-callers 2 --embedded --tls --backups 1 \
+         -- --max-pending-intents 300",
+    );
+    assert!(report.check_counts.contains_key(&Promise::Backup), "no backup was restored:\n{report}");
+    assert!(report.event_counts.contains_key("http_responses"), "no HTTP request was answered:\n{report}");
+}
+
+fn check_run(options: &str) -> Report {
+    let arguments = ["audit", env!("CARGO_BIN_EXE_slotdb")].into_iter().chain(options.split_whitespace());
     let directory = tempfile::tempdir().unwrap();
     let history = record_history(&RecordOptions::parse_from(arguments), directory.path()).unwrap();
     let report = check_history(&history);
@@ -16,4 +30,5 @@ fn promises_hold_under_random_faults() {
     for promise in [Promise::ExactlyOnce, Promise::NoDoubleBooking, Promise::Linearizability, Promise::Durability] {
         assert!(report.check_counts.contains_key(&promise), "{promise:?} was never evaluated:\n{report}");
     }
+    report
 }
