@@ -77,3 +77,73 @@ The number of pending submissions had been the only sign of a backlog, but admis
 stayed under the limit while verdicts took seconds. The causes in the last two rows were found by reading, and the
 machines differ in speed, so these runs show a direction only. The remaining late rows are probably acknowledged just before
 the leader slows down; no rule at the acknowledging node can foresee that.
+
+## A saturated network link
+
+### Problem
+
+Release `f8064f9` fell to 57,000-74,000 of 120,000 writes/s on one set of machines, and once to 3,000/s
+([multi-machine.md](multi-machine.md)). On the next set it did not: 112,000 and 126,000/s. The tunnel's speed varies too much to
+debug with. A cap of 200 Mbit/s on each node reproduced it at will, and showed that it was worse than known. The ordinary peak load
+needs 90 Mbit/s without repeats, yet had a hold p99 of 1,410 ms. At 60,000/s the cluster had not emptied its inbox 60 s after the load ended.
+`benchmarks/slow-link` does the same on one machine in 25 s. An earlier attempt had shaped the one loopback device that all
+processes share, which limits the wrong thing.
+
+The counters of each link showed these loops:
+
+| Loop | Evidence |
+|---|---|
+| Repeats never fell below 64 KiB a slot, 15 MB/s, and a rate limit does not bound a queue | The leader sent at the link's rate at 15,000 writes/s |
+| Admission subtracts the store's latency, which included the link's queue, and it took a second to fall from 65,536 | Seconds of pending writes, each resent and copied to the inbox |
+| A follower that missed the leader for 300 ms read the log, repeats included, and the round never reached the end | Its link stayed saturated with four clients on it |
+| A closed socket still delivers its buffer, beside the copies on the next connection | Clients sent 2.5 times the offered bytes; links were saturated after the load ended |
+| A refused write has already crossed the link | At three times capacity the requests alone filled it |
+
+### Options
+
+Single runs of 10 s with 100 workers, on a machine that was also compiling. Each row adds to the ones above it, so
+a change's own gain is the difference from the previous row. A cell is thousands of writes/s and hold p99 in ms.
+
+| Change | 200 Mbit/s, 15,000/s | 200 Mbit/s, 60,000/s | 100 Mbit/s, 60,000/s |
+|---|---|---|---|
+| Release | 15.3, 656, with refusals | Collapses (separate machines) | |
+| A send window at each node, and a window of PUT bytes for repeats | 15.0, 138-181 | 40.9, 1,427 | |
+| Additive growth after a decrease; admission falls from the pending count | 15.1, 149 | 38.9-47.2, 757-3,152 | 8.8-20.4, at the timeout; 119,000-237,000 unknown |
+| An unneeded round is cancelled; a refused client sends less | | 46.9, 878 | 17.9, 4,499; 6,495 unknown |
+| The leader sheds clients; forwarding is paced; [adaptive timeouts](slow-leaders.md) | 15.0, 121 | 47.3, 510 | 7.0, at the timeout; 459,000 unknown |
+| Sockets are reset on close; late verdicts throttle the client; the target is 50 ms | | 49.1, 446 | 21.4, 4,899; 63,000 unknown |
+
+The capacity of a 200 Mbit/s link is about 50,000/s, and 120,000/s offered gave 49,300 at p99 506. The last column is three times the capacity
+of 100 Mbit/s, where the requests alone take half of every link. It keeps its rate now, but some clients still time out.
+
+On 24 machines without a cap, at 120,000 and 240,000/s offered, in thousands of writes/s:
+
+| Build | 120,000 | 240,000 | Observation |
+|---|---|---|---|
+| Release | 112, 120 | 122, 126 | |
+| Both windows and the client throttle, target 25 ms | 79 | 99 | Stale followers refused local reads, so clients gathered on the leader: 61,000 packets/s against 13,000-16,000 |
+| With shedding and pacing | 106 | 106 | The tunnel's own delay kept the windows small |
+| Target 50 ms | 119 | 182 | The leader had shed nearly every client |
+| The same with 60 one-core worker machines | 84 | | Now both followers were saturated and the leader idle |
+| Shedding only if PUTs are delayed too, same machines | 114 (release 118) | 127 | Chosen. It sheds little on this network, and gives up the 182 |
+
+### Why this design
+
+- **Windows, not rates.** A limit on bytes in flight bounds the queue at once, before any signal arrives.
+- **Waiting, not refusing, at the window.** A small admission limit would do the same, but an idle database would refuse a burst.
+- **The followers' lag as the signal.** PUT latency alone cannot tell a slow store from a full link, and needs a threshold of 1.5 times
+  to survive noise. The lag is near 0 on a healthy link and needs no new message, since pings carry positions.
+- A baseline of the lowest recent latency, as in delay-based TCP, was considered and not built. It would throttle every slow episode of the store.
+- A limit on the leader's new batches was not built either. It makes batches larger, and the send windows already bound them.
+
+### Wrong guesses
+
+- The lead in `multi-machine.md`, rounding the repeat depth down, addresses one loop of five.
+- Checkpoint downloads looked like the reason for the followers' saturated links. The emulator's counters showed 5 MB of them in 190.
+- The lag of all followers was taken for the leader's link. It is also what saturated followers look like.
+- The first version took a failover's backlog for overload. On 60 nodes both limits fell to their minimum, about the offered rate, so one
+  backlog took 2.6 s to drain and 13,031 writes were refused in six failovers. With the limits fixed for 1.5 s: 986 ms and none.
+
+### Left open
+
+Clients never move back to a leader that has shed them, and none moves from a saturated follower to an idle one.
