@@ -76,6 +76,23 @@ PUTs), so the rate rises with its size. A node that falls behind writes larger o
 slept for a second after each checkpoint to respect the limit on overwriting the floor, which added to
 that latency; now only the floor's PUT waits.
 
+## Keeping up with 300,000 writes/s
+
+Once the leader carried 250,000 writes/s, each checkpoint was larger than the last, and a node reached 2.4 GiB within 14 s. Two serial
+steps mostly waited for rows that are scattered in memory: merging the layers' sorted runs compared keys through pointers, and one
+task copied the rows into SlateDB's batches. All changes are now sorted once by a 24-byte prefix, and four tasks build batches ahead
+of SlateDB's one writer. One run each at 260,000 writes/s offered, on a shared machine that was busier during the first:
+
+| For each row | Before | After |
+|---|---|---|
+| Collecting and sorting, with the publication's fixed latency | 1.2-1.6 µs | 0.9-1.1 µs in checkpoints of 500,000 rows |
+| Building batches and inserting them | 2.9-3.7 µs | 1.3-1.7 µs |
+| Rows a second, overall | 175,000-205,000 | 270,000-350,000 |
+
+On an idle machine at 300,000 writes/s, checkpoints of 500,000 to 620,000 rows took 1.4 to 1.8 s, and no write was refused for memory in
+12 s. That is little more than the load needs. What remains serial is SlateDB's insertion into its skip list, so the next step is
+still to write sorted changes straight to a table. SlateDB has no public interface for that.
+
 ## Failures
 
 - Dropping SlateDB's runtime without closing it made one of its tasks panic at a change of leader.
