@@ -78,6 +78,8 @@ In the simulation (`tests/sim/slow_nodes.rs`), five seeds of 20 s each:
   silence. The load follows the leader, so the test must too.
 - **The shorter lease wait for pending writes was harmless.** A relayed follower with a margin of 0.2 s overrode standbys that
   were rightly waiting. Such nodes now wait 3 s more while anybody answers them.
+- **A node without a leader's stream has no leader.** Seed 41638 of 100,000 missed its progress timeout: a cut-off node kept an old margin,
+  which decayed at the slow rate and spaced its rounds 0.5 s apart. Such a node now reads without the margin, and counts the leader in the log.
 
 ## What remains
 

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use slotdb_core::model::Route;
 use slotdb_core::wire::NodeRole;
 use slotdb_sim::environment::Random;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
+use slotdb_sim::workload::create_order;
 
 use crate::failover::{SECOND, start_cluster, wait_for_successor};
 
@@ -81,6 +83,25 @@ fn slow_leader_does_not_step_down_when_its_links_break() {
             simulation.run_for(SECOND / 10).unwrap();
             assert_eq!(simulation.list_nodes(NodeRole::Leader), [leader_index], "seed {seed} at {put_latency_ms} ms");
         }
+    }
+}
+
+#[test]
+fn node_that_was_slow_reads_the_log_promptly_once_it_is_cut_off() {
+    for seed in 0..SEED_COUNT {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        let node_index = (leader_index + 1) % 3;
+        for _ in 0..3 {
+            simulation.inject_fault(Fault::Node(Target::Node(node_index), NodeFault::Pause(SECOND / 2)));
+            simulation.run_for(SECOND * 6 / 10).unwrap();
+        }
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::BlockPathTo(node_index)));
+        simulation.run_for(4 * SECOND).unwrap();
+        let start = simulation.get_time();
+        let create_orders = |_| (0..10).map(|order_id| create_order(order_id, 0, Route::Log)).collect();
+        simulation.run_scripts([node_index], create_orders).unwrap();
+        let duration = simulation.get_time() - start;
+        assert!(duration < 6 * SECOND, "seed {seed} took {duration:?}");
     }
 }
 

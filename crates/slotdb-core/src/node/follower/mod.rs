@@ -116,8 +116,10 @@ impl Follower {
             .map(|succession| succession.leader_address.as_str())
     }
 
+    /// A node that is cut off sees its leader in the log.
     pub fn has_active_leader(&self, now: Instant) -> bool {
-        self.get_live_session(now).is_some_and(|session| session.heartbeat.cursor.is_some())
+        (self.is_cut_off && now - self.election.leader_seen_at < MAX_LEADER_STALL)
+            || self.get_live_session(now).is_some_and(|session| session.heartbeat.cursor.is_some())
     }
 
     pub fn get_leader_health(&self, now: Instant) -> LeaderHealth {
@@ -282,7 +284,8 @@ impl Follower {
             suspicion_time: self.election.get_suspicion_time(),
             is_leader_slow: demand.barrier_wait.max(self.get_store_wait()) >= SLOW_LEADER_STALL,
             is_relayed,
-            margin: self.margin,
+            // The log is the only source of verdicts for a node that is cut off.
+            margin: if self.is_cut_off { Duration::ZERO } else { self.margin },
         };
         self.rounds.run_due_work(now, &inputs, replica, effects);
         None
