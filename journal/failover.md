@@ -138,3 +138,29 @@ Each run's longest stall, in seconds, over 400 seeds:
 The postponement looked like the main cause in the first traces, but gains little once the lease wait is short. The later rules for slow
 leaders gave 1.62, 2.31, 2.94 and 4.07. What remains are chains: a node wins the lease or fences, fails, and the next waits its turn.
 A lease timeout of 1.5 s for everybody was not built, since one slow renewal would let a cut-off node depose an idle leader.
+
+With real processes, `slotdb-audit run --duration-s 120` on a shared machine of 32 cores gave these longest stalls, in seconds:
+
+| Build | Load average | Seeds 11, 31, 32, 33, 34 | Other seeds |
+|---|---|---|---|
+| Release | 12-40 | 3.2, 2.6, 1.9, 5.0, 1.4 | 1.5-2.0 in four runs |
+| `97f2a8f` | 35-105 | 4.2, 3.8, 1.5, 1.5, 2.0 | 1.2-3.3 in seven runs; 12.3 with seven nodes, a violation |
+| `97f2a8f` again | 44-67 | 2.5, 1.6, 1.5, 1.4, 1.1 | 1.1-2.1 in three runs; 1.1-1.6 in three with seven nodes, that seed included |
+
+In the stall of 12.3 s the emulator was starved: requests of nodes without any fault timed out after 3 s, and a fault of at most 7 s lasted 11.
+The standby also began 4.2 s after the leader was killed, with a margin of 3 s. Whether the margin or the starvation delayed it was not established.
+
+## What these changes cost a single failover
+
+The slowest hold at peak load, in milliseconds, in alternating runs on that machine. The new build is `97f2a8f`, or a slightly earlier one in the first runs.
+
+| Fault | Release | New |
+|---|---|---|
+| Leader killed | 342, 308, 251 | 341, 308, 296 |
+| Leader paused | 465, 432, 386 | 508, 422, 389 |
+| Leader cut off | 522, 459 | 435, 457 |
+| Leader loses only the store | 526 | 587 |
+| All nodes killed | 2,064, 1,955 | 1,343, 1,440 |
+
+The last gain is from the rule for starting nodes, by inference. A leader that loses only the store was left alone: counting all of its reported silence
+would save at most 40 ms, and the takeover itself is most of the rest.
