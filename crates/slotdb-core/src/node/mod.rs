@@ -338,7 +338,7 @@ impl Node {
         let is_cut_off = matches!(&self.role, Role::Follower(follower) if follower.is_cut_off());
         self.ingress.redirects.set_cut_off(instant, is_cut_off);
         self.ingress.shedding.is_leader_saturated = matches!(&self.role, Role::Leader(leader)
-            if follower_count >= 2 && (leader.is_link_saturated(instant) || self.ingress.flow.is_throttled(instant)));
+            if follower_count >= 2 && leader.is_saturated(instant, self.ingress.flow.is_throttled(instant)));
         let pending_count = self.ingress.get_pending_count();
         let pacing = Pacing::new(follower_count, matches!(self.role, Role::Leader(_)), pending_count);
         self.ingress.set_timeout_margin(self.timeouts.get_margin());

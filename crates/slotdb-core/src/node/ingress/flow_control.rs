@@ -19,7 +19,7 @@ const FAILOVER_DURATION: Duration = Duration::from_millis(1500);
 pub(in crate::node) struct FlowControl {
     admission: Admission,
     window: SendWindow,
-    limits_fixed_until: Instant,
+    failover_until: Instant,
     /// Submissions that wait for the send window, oldest first. Some may no longer be pending.
     pub(super) waiting: VecDeque<IntentId>,
 }
@@ -29,7 +29,7 @@ impl FlowControl {
         Self {
             admission: Admission::new(max_pending_count),
             window: SendWindow::default(),
-            limits_fixed_until: Instant(0),
+            failover_until: Instant(0),
             waiting: VecDeque::new(),
         }
     }
@@ -79,7 +79,7 @@ impl FlowControl {
     }
 
     pub(super) fn record_leader_change(&mut self, now: Instant) {
-        self.limits_fixed_until = now + FAILOVER_DURATION;
+        self.failover_until = now + FAILOVER_DURATION;
     }
 
     /// `base_latency` is how long a verdict from a reachable leader takes now, without queueing.
@@ -91,7 +91,8 @@ impl FlowControl {
         node_count: usize,
         pending_count: usize,
     ) {
-        if now >= self.limits_fixed_until {
+        self.window.raise_limit(now);
+        if now >= self.failover_until {
             let base_latency = if health == LeaderHealth::Unreachable { INBOX_PATH_LATENCY } else { base_latency };
             self.admission.run_due_work(now, base_latency, node_count, pending_count);
             self.window.run_due_work(now, base_latency, node_count);

@@ -18,7 +18,8 @@ const IDLE_CLUSTER_BYTES: usize = 4608 << 10;
 const HEADROOM_FACTOR: usize = 8;
 /// A larger submission counts as this size, so that it does not stop the small ones behind it.
 const MAX_CHARGE_BYTES: usize = 128 << 10;
-/// For this long after it fell, the limit grows by a constant in each sample, which evens out the nodes' shares.
+const FAST_ANSWER_TOLERANCE: Duration = Duration::from_millis(5);
+/// For this long after it fell, the limit grows slowly, and a small one by a constant, which evens out the nodes' shares.
 const SLOW_GROWTH_DURATION: Duration = Duration::from_secs(2);
 
 pub(super) struct SendWindow {
@@ -27,6 +28,9 @@ pub(super) struct SendWindow {
     /// The maximum of `in_flight_bytes` in the current sample.
     peak_bytes: usize,
     slow_growth_until: Instant,
+    /// The bytes answered since `raise_limit` last ran, and the latest time at which one of them was sent.
+    answered: (usize, Instant),
+    shortest_latency: Duration,
     sampler: QueueSampler,
 }
 
@@ -37,6 +41,8 @@ impl Default for SendWindow {
             in_flight_bytes: 0,
             peak_bytes: 0,
             slow_growth_until: Instant(0),
+            answered: (0, Instant(0)),
+            shortest_latency: Duration::MAX,
             sampler: QueueSampler::default(),
         }
     }
@@ -61,11 +67,24 @@ impl SendWindow {
 
     pub fn record_answer(&mut self, sent_at: Instant, charge_bytes: usize) {
         self.sampler.record_answer(sent_at, charge_bytes);
+        self.answered = (self.answered.0 + charge_bytes, self.answered.1.max(sent_at));
         self.record_drop(charge_bytes);
     }
 
     pub fn record_drop(&mut self, charge_bytes: usize) {
         self.in_flight_bytes -= charge_bytes;
+    }
+
+    /// Answers to a full window double it in each round trip, unless it was lowered recently. They must be about
+    /// as fast as the fastest ever: the store's current latency would include the queue that this growth builds.
+    pub fn raise_limit(&mut self, now: Instant) {
+        let (answered_bytes @ 1.., sent_at) = std::mem::take(&mut self.answered) else { return };
+        self.shortest_latency = self.shortest_latency.min(now - sent_at);
+        let is_fast = now - sent_at <= self.shortest_latency * 2 + FAST_ANSWER_TOLERANCE;
+        let was_full = self.in_flight_bytes + answered_bytes >= self.limit_bytes;
+        if was_full && is_fast && !self.was_lowered_recently(now) {
+            self.limit_bytes += answered_bytes;
+        }
     }
 
     pub fn run_due_work(&mut self, now: Instant, base_latency: Duration, node_count: usize) {
@@ -77,7 +96,9 @@ impl SendWindow {
                 sustainable_amount.clamp(peak_bytes.min(self.limit_bytes) / 2, self.limit_bytes)
             }
             Sample::NoAnswers if self.in_flight_bytes > 0 => self.limit_bytes,
-            _ if self.was_lowered_recently(now) => self.limit_bytes + MIN_CLUSTER_BYTES / node_count / 4,
+            _ if self.was_lowered_recently(now) => {
+                self.limit_bytes + (MIN_CLUSTER_BYTES / node_count / 4).max(self.limit_bytes / 16)
+            }
             _ => self.limit_bytes + self.limit_bytes / 2,
         };
         let max_bytes = (IDLE_CLUSTER_BYTES / node_count).max(peak_bytes * HEADROOM_FACTOR);
@@ -121,6 +142,19 @@ mod tests {
         for bytes_per_second in [5e6, 200e6, 10e6] {
             let latencies_ms = saturate(&mut window, &mut now, BASE_LATENCY, bytes_per_second);
             assert!(latencies_ms[40..].iter().all(|latency_ms| (76..=145).contains(latency_ms)), "{latencies_ms:?}");
+        }
+    }
+
+    #[test]
+    fn only_fast_answers_to_a_full_window_raise_it_at_once() {
+        for (sent_count, latency, is_raised) in
+            [(5000, BASE_LATENCY, true), (5000, BASE_LATENCY * 3, false), (10, BASE_LATENCY, false)]
+        {
+            let mut window = SendWindow { shortest_latency: BASE_LATENCY, ..SendWindow::default() };
+            let charges: Vec<usize> = (0..sent_count).map(|_| window.record_send(SUBMISSION_BYTES)).collect();
+            charges.into_iter().for_each(|charge_bytes| window.record_answer(Instant(0), charge_bytes));
+            window.raise_limit(Instant(0) + latency);
+            assert_eq!(window.limit_bytes - IDLE_CLUSTER_BYTES, if is_raised { 5000 * SUBMISSION_BYTES } else { 0 });
         }
     }
 

@@ -134,16 +134,17 @@ impl Leader {
 
     /// How long a verdict takes now if nothing queues between this node and the store.
     pub fn get_base_latency(&self, now: Instant) -> Duration {
-        self.get_store_wait(now).saturating_sub(self.get_own_link_delay(now))
+        // This node's own clients do not wait for the stream, and would otherwise take its bandwidth.
+        self.get_store_wait(now).saturating_sub(self.followers.get_link_delay(now))
     }
 
-    pub fn is_link_saturated(&self, now: Instant) -> bool {
-        self.get_own_link_delay(now) > MAX_LINK_DELAY
-    }
-
-    /// A queue on this node's link delays both its followers and its PUTs. Either alone has other causes.
-    fn get_own_link_delay(&self, now: Instant) -> Duration {
-        self.followers.get_link_delay(now).min(self.get_writer().map_or(Duration::ZERO, LogWriter::get_put_delay))
+    /// Whether fewer clients on this node would help. `is_throttled` says that their submissions wait.
+    pub fn is_saturated(&self, now: Instant, is_throttled: bool) -> bool {
+        if self.followers.get_link_delay(now) <= MAX_LINK_DELAY {
+            return is_throttled;
+        }
+        // Saturated followers lag too, but only a queue on this node's link delays its PUTs as well.
+        self.get_writer().is_some_and(|writer| writer.get_put_delay() > MAX_LINK_DELAY)
     }
 
     fn get_store_wait(&self, now: Instant) -> Duration {
