@@ -217,7 +217,10 @@ impl Ingress {
     }
 
     pub fn handle_leader_change(&mut self, now: Instant) {
-        self.flow.record_leader_change(now);
+        // A node that has just started has no backlog, and its first load may be an overload.
+        if !self.pending.is_empty() {
+            self.flow.record_leader_change(now);
+        }
         self.forward_pending();
     }
 
