@@ -87,6 +87,20 @@ fn slow_leader_does_not_step_down_when_its_links_break() {
 }
 
 #[test]
+fn restarted_nodes_that_keep_stalling_elect_a_leader() {
+    for seed in 0..SEED_COUNT {
+        let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
+        let restart = NodeFault::Kill { downtime: Duration::ZERO, closes_sockets: true };
+        simulation.inject_fault(Fault::Node(Target::AllNodes, restart));
+        for _ in 0..20 {
+            simulation.run_for(SECOND * 45 / 100).unwrap();
+            simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::Pause(SECOND * 15 / 100)));
+        }
+        assert!(simulation.get_statistics().epoch_count >= 2, "seed {seed} has no leader after 9 s");
+    }
+}
+
+#[test]
 fn node_that_was_slow_reads_the_log_promptly_once_it_is_cut_off() {
     for seed in 0..SEED_COUNT {
         let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));

@@ -135,7 +135,9 @@ impl Election {
     }
 
     pub fn discount_own_stall(&mut self, now: Instant, stall: Duration) {
-        self.postponed_until = self.postponed_until.max(now - LEADER_TIMEOUT / 3);
+        // The silence before the stall still counts. Otherwise a node that stalls often would never take over.
+        let silence_start = (self.get_silence_start() + stall).min(now - LEADER_TIMEOUT / 3);
+        self.postponed_until = self.postponed_until.max(silence_start);
         if stall >= TAKEOVER_ALLOWANCE {
             self.rank_doubted_until = now + TAKEOVER_ALLOWANCE;
         }
