@@ -4,14 +4,15 @@
 
 The simulator and the benchmark's checker share authors and assumptions with the product. A promise
 that both misread passes both. `crates/slotdb-audit` was written from the documented promises and the
-public API, without reading either checker. `Promise` in `src/check/report.rs` lists all 22.
+public API, without reading either checker. `Promise` in `src/check/report.rs` lists all 23.
 
 ```text
 cargo build --release -p slotdb-cli -p slotdb-audit
 target/release/slotdb-audit run target/release/slotdb --runs 10 --duration-s 180
 ```
 
-`promises_hold_under_random_faults` in the CLI's tests is a 20 s run.
+`promises_hold_under_random_faults` in the CLI's tests is a 20 s run, and
+`promises_hold_under_overload_through_every_interface` an 8 s run with the options of the third check.
 
 ## Options
 
@@ -122,10 +123,65 @@ it. The first case had no exit status recorded, so that it was the same is infer
 
 A process group for each node would have hidden the signal from the check only, and a paused production node would still die.
 
+## The third check
+
+It followed overload control, the timeout margin, and probes and compression on other threads. At 1,000 writes/s none of these run.
+
+```text
+slotdb-audit run SLOTDB_BINARY --seed 210 --runs 3 --duration-s 90 --overload-writes 30000 --http-callers 8 --embedded --tls --backups 2
+slotdb-audit run SLOTDB_BINARY --seed 200 --runs 2 --nodes 5 --overload-writes 30000 --http-callers 8 --embedded --tls --backups 2 -- --max-pending-intents 500
+slotdb-audit run SLOTDB_BINARY --seed 130 --runs 2 --duration-s 45 --overload-writes 100000 --http-callers 8
+```
+
+| Added | How |
+|---|---|
+| Overload | Eight clients start a wave of writes within 0 to 2.5 s, whatever the answers: counters, seat holds, inserts, races for new keys, and values up to 512 KiB. Each transaction increments a row of its own, so the final scan shows whether it was applied never, once or twice |
+| Little CPU | The fault `starve` stops a node for 50 to 90 of every 100 ms. It is among the default faults. The second of a direct row does not count it, as `guarantees.md` states |
+| HTTP | Keyed transactions, inserts on each route and scans, each to a random node. A 503 is never repeated, so any effect of it is a violation |
+| Embedded node | One in the recorder's process, with the whole workload. It is shut down or dropped every 1 to 10 s |
+| Backup | Taken during the faults and restored afterwards. Every table is compared with the model at the backup's last position, and every insert acknowledged before the backup must be in its log or inbox |
+
+Six defects were planted, one at a time, to see whether a whole run detects them.
+
+| Planted defect | Detected |
+|---|---|
+| A saturated leader refuses a submission and also accepts it | First run, 3 writes |
+| A submission that waits for the send window is refused and also kept | First run, 16 writes |
+| A probe ignores the rows written since it ran | First run |
+| HTTP answers 503 for an unknown outcome | First run, 21 writes |
+| A backup omits the inbox | First run, 6 inserts |
+| The client reports a refusal after an attempt that may have been applied | Third run; the first with `--max-pending-intents 500` |
+
+Runs took 40 to 120 s with 3 to 12 nodes, two or three at a time on 12 cores of a machine at load averages of 15 to 70.
+Write calls include resolves. No run had a wrong answer, a lost or repeated write, or a refused write that was applied.
+
+| Binary | Runs | Faults | Write calls | Not applied | Reads | Restores | Stalls over 6 s with a healthy node |
+|---|---|---|---|---|---|---|---|
+| Just before 08c6012 | 12 | 384 | 5.3 million | 1.1 million | 0.6 million | 11 | None; the longest was 2.0 s |
+| 08c6012 | 15 | 590 | 9.4 million | 2.9 million | 0.8 million | 19 | Two runs: the first and third findings below |
+| 3180d9a | 12 | 489 | 6.3 million | 1.6 million | 0.7 million | 15 | One run: the second finding. Otherwise at most 4.0 s |
+
+On 3180d9a the slowest direct row was visible after 798 ms. The release, in one run of the third command, kept 389 direct rows invisible for over a second.
+
+| Finding | Evidence |
+|---|---|
+| Nodes that stall often elected no leader. Each stall of over 50 ms started the leader's silence again and raised the margin. Since 3180d9a a stall is subtracted from the silence | Third command, 1 of 2 runs of seed 130: after all nodes were killed the log stood for 50 s, although they had replayed it within seconds. That this was the cause is inferred from a probe without load, which restarts three nodes and pauses them for 400 ms of every 1.6 s, after 3 s of denser pauses. The release elected a leader in 4.8 s, 08c6012 none in 25 s, and 3180d9a in 6.3 s. With 150 ms of every 450 ms the release elected none either, and 3180d9a took 2.3 s |
+| **Open.** Under overload, a candidate that cannot reach the store held up the only healthy node for 9.0 s | Third command on 3180d9a, 1 of 2 runs of seed 130. The leader died, and the standby, whose store requests hung, was a candidate for 9 s with a margin of 816 ms. The third node followed it, left after 3.1 s, followed it again 3.5 s later, and never took over. Its own margin was not logged |
+| Twelve overloaded nodes exhausted the 20,000 descriptors of the process that ran the emulator | Seed 121 with `--nodes 12`. The store accepted no connection, the log stalled for up to 7.2 s, and a node could not start. The same seed on 3180d9a passed, with about 5,300 descriptors at most and 880 in one node. Why the first run needed four times as many is unknown |
+| One 409 from the store fails a backup, which must then start again in an empty prefix | 6 attempts, under the fault that answers 15% of requests with 409 |
+
+Wrong guesses:
+
+- A run with `--max-pending-intents 500` gave 16,138 violations. The node had refused 3,200 of the recorder's final resolves,
+  which left those writes without a position. The recorder now repeats them.
+- The first defect planted in the client was in a branch that no request reaches, so three clean runs said nothing about the check.
+- The 50 s stall looked like the replay of a long log, since checkpoints had stopped. Reads during it already had the log's last position.
+
 ## Not covered
 
-HTTP, TLS, embedded nodes, backup and restore, damaged objects, reads at a time, field checks, idempotency key
-retention, builds of unique indexes, and data larger than memory. Load is about 1,000 writes/s outside a burst.
+Damaged objects, reads at a time, field checks, idempotency key retention, builds of unique indexes, data larger than
+memory, restores to a position or time, and token permissions. HTTP is called for transactions, inserts and one-page scans only.
+Overload comes in waves, so it never lasts for more than a few seconds, and it comes from CPU, never from a saturated link.
 A partition blocks all peer links of one node, so one-way partitions and a relay that loses only some links are left
-to the simulation. The bindings' workers use no closure, watch or rejected transaction. No defect was planted
-in strong pages to show that a whole run detects it; only `tests/checker.rs` shows that the checker does.
+to the simulation. The bindings' workers use no closure, watch or rejected transaction, and did not run in the third check. No defect was planted
+in strong pages or in compression to show that a whole run detects it; for strong pages, `tests/checker.rs` shows that the checker does.
