@@ -87,6 +87,36 @@ fn slow_leader_does_not_step_down_when_its_links_break() {
 }
 
 #[test]
+fn stalling_node_replaces_a_candidate_without_a_store_within_six_seconds() {
+    let durations = (0..10).map(|seed| {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        let pause_nodes = |simulation: &mut Simulation, target, pause| {
+            simulation.inject_fault(Fault::Node(target, NodeFault::Pause(pause)));
+            simulation.run_for(pause + SECOND / 5).unwrap();
+        };
+        [2, 2, 6, 6, 12, 12]
+            .into_iter()
+            .for_each(|tenths| pause_nodes(&mut simulation, Target::AllNodes, SECOND * tenths / 10));
+        simulation.run_for(SECOND / 5).unwrap();
+        assert_eq!(simulation.list_nodes(NodeRole::Leader), [leader_index], "seed {seed}");
+        let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: true };
+        simulation.inject_fault(Fault::Node(Target::Leaders, kill));
+        while simulation.list_nodes(NodeRole::Candidate).is_empty() {
+            simulation.run_for(STEP).unwrap();
+        }
+        let candidate_index = simulation.list_nodes(NodeRole::Candidate)[0];
+        simulation.inject_fault(Fault::Node(Target::Node(candidate_index), NodeFault::DisconnectStore));
+        let start = simulation.get_time();
+        while simulation.list_nodes(NodeRole::Leader).is_empty() && simulation.get_time() - start < 30 * SECOND {
+            pause_nodes(&mut simulation, Target::Node(3 - leader_index - candidate_index), SECOND / 10);
+        }
+        simulation.get_time() - start
+    });
+    let durations: Vec<Duration> = durations.collect();
+    assert!(durations.iter().all(|duration| *duration < 6 * SECOND), "{durations:?}");
+}
+
+#[test]
 fn restarted_nodes_that_keep_stalling_elect_a_leader() {
     for seed in 0..SEED_COUNT {
         let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));

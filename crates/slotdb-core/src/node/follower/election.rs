@@ -96,8 +96,8 @@ impl Election {
         }
     }
 
-    pub fn update_timeouts(&mut self, now: Instant, timeouts: &Timeouts, has_pending_writes: bool) {
-        self.margin = timeouts.get_margin();
+    pub fn update_timeouts(&mut self, now: Instant, timeouts: &Timeouts, margin: Duration, has_pending_writes: bool) {
+        self.margin = margin;
         let factor = timeouts.get_silence_factor(now).min(MAX_SILENCE_FACTOR);
         self.silence_timeout = (LEADER_TIMEOUT * factor).max(LEADER_TIMEOUT + self.margin);
         if !has_pending_writes {

@@ -246,8 +246,10 @@ impl Follower {
         replica: &mut Replica,
         effects: &mut Effects,
     ) -> Option<TakeoverPlan> {
-        self.margin = timeouts.get_margin();
-        self.election.update_timeouts(now, timeouts, demand.has_pending_writes);
+        // A candidate counts as stalled only after the margin, so it does not get the margin again as a silent one.
+        let is_candidate_stalled = self.session.as_ref().is_some_and(Session::is_stalled_candidate);
+        self.margin = if is_candidate_stalled { Duration::ZERO } else { timeouts.get_margin() };
+        self.election.update_timeouts(now, timeouts, self.margin, demand.has_pending_writes);
         self.adopt_awaited_cursor(replica);
         self.relay.run_due_work(now, replica, effects);
         let (is_heard, is_relayed) = (self.get_live_session(now).is_some(), self.relay.has_subscription());

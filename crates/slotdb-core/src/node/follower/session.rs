@@ -58,6 +58,10 @@ impl Session {
         Self { link, heartbeat, received_at: now, store_access: StoreAccess::Working, has_shared_outage: false }
     }
 
+    pub fn is_stalled_candidate(&self) -> bool {
+        self.store_access == StoreAccess::Stalled && self.heartbeat.cursor.is_none()
+    }
+
     /// The leader's wait for the store, less the part that is probably a queue in the leader itself.
     pub fn get_unqueued_store_wait(&self, shortest_round_trip: Duration) -> Duration {
         let round_trip = get_round_trip(self.received_at, &self.heartbeat).unwrap_or_default();
