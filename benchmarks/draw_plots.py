@@ -31,7 +31,7 @@ def draw_load(axes: Axes, data: dict[str, Any]) -> None:
     for label, values in data["peak_hold_p99_ms"].items():
         draw_ranges(axes, [15_000], [values], label, "s")
     axes.xaxis.set_major_formatter("{x:,.0f}")
-    axes.set(title="Hold latency on brief: median and range of 3 runs", xlabel="Offered writes/s", ylabel="ms")
+    axes.set(title="Hold latency on brief: median and range of 1 to 3 runs", xlabel="Offered writes/s", ylabel="ms")
 
 
 def draw_ranges(axes: Axes, rates: list[int], runs: list[list[float]], label: str, style: str) -> None:
