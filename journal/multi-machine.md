@@ -1,6 +1,6 @@
 # What separate machines showed
 
-Current figures are in `docs/multi-machine.md`, and those of the first rehearsal at the end of this page. No checked run lost, duplicated or misjudged a write.
+Current figures are in `docs/multi-machine.md`, and those of the first two rehearsals at the end of this page. No checked run lost, duplicated or misjudged a write.
 
 ## Admission refused writes on a detached node (fixed)
 
@@ -60,7 +60,7 @@ oldest stored row is unfolded for long and a leader exists. This was not tried.
   of 71-82%, but its slowest holds in six faults were 354-1,261 ms against 422-849 ms in the next default run. One run each.
 - **Two-core leaders have little slack.** In one run, holds were already slow for 9 s under a new leader when it was
   killed, and four more takeovers began before the cluster settled. A slow machine is the likely cause; its CPU was not sampled then.
-- **Past network saturation `9e4bcc4` is worse than the release (open).** Alternating runs on the same machines, with
+- **Past network saturation `9e4bcc4` is worse than the release (see [overload.md](overload.md#a-saturated-network-link)).** Alternating runs on the same machines, with
   one-core workers. The cause was not isolated.
 
   | Offered/s | Release: acknowledged/s, hold p99 | `9e4bcc4` |
@@ -77,6 +77,111 @@ oldest stored row is unfolded for long and a leader exists. This was not tried.
 A lead that was not confirmed: under congestion a slot still repeats one batch of up to 512 KiB, and saturation makes
 batches large. Rounding `CongestionControl::get_max_depth` down would stop that. A comparison on a loopback shaped to
 1.4 Gbit/s finished no run within 40 s, for any build, so the change was not kept.
+
+## The third rehearsal
+
+- **Whether a build collapses depends on the machines.** `f8064f9` answered 118,101 of 120,000/s, and 40 minutes later 40,829 on the same
+  machines. One good run says nothing about overload; a bandwidth cap reproduces it every time.
+- **Sixty one-core nodes had 3,639 late rows in one run of `3dc3c82`,** at most 1,263 ms. The load's start stalled the leader, and the
+  takeover took 1.2 s, during which no fold task ran. The checker allows for that only during a fault that it injected. `d955db3` also
+  keeps inserts off the direct path after a node's window has fallen. Six later runs had neither such a takeover nor a late row, so they
+  do not show that the change cures it. Rows acknowledged just before a slow takeover will still be late.
+- **Considered and not built:** a leader that reports itself current only up to its last complete fold would turn late rows into refused
+  reads. Nodes that read the bucket would bypass it, and they are the ones that answer during a takeover.
+
+## Figures of the second rehearsal
+
+Commit `9e4bcc4`, with the machines and the method of `docs/multi-machine.md`.
+
+### Peak load
+
+15,000 writes/s for 45 s. No run had a violation, a refusal or a leader change. The cluster sent 242 PUTs a
+second, and the leader used 1.1 to 1.3 cores.
+
+| Seed | Hold p50 | p99 | p99.9 | max | Order p99 | max |
+|---|---|---|---|---|---|---|
+| 1 | 59.1 | 86.0 | 103 | 143 | 85.7 | 153 |
+| 2 | 60.7 | 86.4 | 103 | 135 | 86.4 | 147 |
+| 3 | 58.6 | 82.8 | 94 | 117 | 82.4 | 135 |
+
+### Faults at peak load
+
+Three runs of 120 to 200 s, with 23 leader changes, no violation and no unknown outcome. `--timeline` attributes
+latencies to faults. A partition lasts 5 s. The worst order includes those of the faulty node's own clients.
+
+| Fault | Count | Worst hold | Worst order |
+|---|---|---|---|
+| The leader is killed | 2 | 402-444 | 209-445 |
+| The leader is paused for 5 s | 1 | 569 | 320 |
+| The leader's clock is set 2 s back or ahead, then it is paused for 8 s | 2 | 586-1,307 | 353-834 |
+| The leader is partitioned, then loses power | 1 | 515 | 431 |
+| The leader's machine is destroyed | 1 | 595 | 499 |
+| An empty machine replaces it; its node follows 1.4 s after it is started | 1 | 189 | 197 |
+| The leader is partitioned both ways | 1 | 587 | 415 |
+| A follower is partitioned both ways | 2 | 284-286 | 289-294 |
+| Packets from the leader are lost | 3 | 553-653 | 338-426 |
+| Packets to the leader are lost | 3 | 651-818 | 340-613 |
+| The leader is partitioned from the other nodes only | 3 | 623-902 | 317-418 |
+| The leader is partitioned from storage only | 3 | 653-767 | 658-719 |
+| All nodes are partitioned from storage for 10 s; 16,082 writes are refused | 1 | 10,461 | 10,459 |
+| All nodes are killed and restart after 0.1 s | 1 | 2,043 | 2,040 |
+| 1% of the packets from each node are lost for 10 s | 1 | 210 | 290 |
+| 5% of them are lost for 10 s | 1 | 802 | 809 |
+| The disk of every `--cache-directory` is full; the data fits in memory | 1 | 147 | 151 |
+| All nodes restart in turn, with those disks still full | 1 | 509 | 526 |
+
+Only the storage outage refused writes. After the slower of the two pauses under skew, holds took up to 444 ms
+until the next change of leader, 15 s later.
+
+### Higher load
+
+12 s for each run, with a request timeout of 5 s. The workers have two-core machines in one run of each rate
+except 90,000, and one-core machines in the others.
+
+| Offered/s | Runs | Acknowledged/s | Hold p50 | p99 | Leader changes | `late_visibility` violations |
+|---|---|---|---|---|---|---|
+| 60,000 | 2 | 60,081-60,101 | 90-99 | 152-306 | 0 | 0 |
+| 90,000 | 1 | 39,959 | 1,497 | 4,800 | 1 | 603 |
+| 120,000 | 3 | 57,477-73,693 | 1,082-1,887 | 4,505-4,879 | 0-1 | 0, 0 and 6,881 |
+| 180,000 | 1 | 77,557 | 1,319 | 4,804 | 0 | 0 |
+| 240,000 | 1 | 3,070 | 3,442 | 4,977 | 1 | 474 |
+| 300,000 | 1 | 56,598 | 2,612 | 4,942 | 0 | 0 |
+
+The network of the leader's machine saturates first: its single-threaded tunnel processes use 75-99% of a core each,
+while the sequencing thread uses at most 80%. **Past that point the cluster does not level off.** Admitted writes wait
+for seconds, many end as unknown, and a takeover makes direct rows visible late. No run had another kind of violation.
+
+### A node on every worker machine
+
+Sixty nodes share the machines of the 400 workers, each of which connects to a random node.
+[protocol.md](../docs/protocol.md#large-clusters) describes how the nodes relay the log.
+
+| Cores a machine | Writes/s | Faults | Hold p50 / p99 | Worst hold of each fault | Result |
+|---|---|---|---|---|---|
+| 2 | 15,000 | None, 45 s | 76 / 172 | | No leader change, no violation |
+| 2 | 15,000 | 3 kills and 3 pauses of the leader, 90 s | 70 / 453 | Kills 422-631, pauses 835-849 | One takeover for each fault, no violation |
+| 2 | 15,000 | The same, with `--slot-interval-ms 12` | 82 / 576 | Kills 354-1,261, pauses 680-1,207 | One takeover for each fault, no violation |
+| 2 | 15,000 | The same, with default settings | 85 / 4,266 | Kills 1,220-7,375, pauses 565-1,591 | Slow for 20 s around one kill, with 4 further takeovers; 8 `late_visibility` violations |
+| 1 | 3,000 | A kill and a pause, 45 s | 119 / 1,228 | 2,002 and 1,532 | 3 leader changes, no violation |
+| 1 | 15,000 | None, 20 s | | | **Collapses**: repeated takeovers. The history could not be checked |
+
+At peak load on two cores, the leader's machine is 71-82% busy, a relay's 51-64% and another follower's 30-34%. The
+node is about 40% of that, and the tunnel most of the rest. On this network, give each machine at least two cores, or
+run three nodes on machines of their own.
+
+In the clean runs with faults, the busiest second had 287 inbox PUTs and 1,396 GETs of slots. About 500 of those GETs
+are the checker's. Reads of checkpoint tables grow with the number of nodes, and reached 175 MB/s for a second.
+
+### Leader stability
+
+`slotdb bench onsale --duration 600` at 15,000 writes/s, with all processes on one 8-core machine. Busy loops leave no
+idle CPU. No run had a violation.
+
+| Condition | Acknowledged/s | Leader changes | Hold p50 / p99 / max |
+|---|---|---|---|
+| `--storage-profile degraded` | 15,007 | 0 | 43 / 311 / 632 |
+| 8 busy loops | 15,006 | 0 | 81 / 201 / 1,040 |
+| 16 busy loops, and workers at the nodes' priority | 13,415; the rest is refused | 1 | 496 / 3,491 / 8,937 |
 
 ## Figures of the first rehearsal
 
