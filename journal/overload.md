@@ -153,8 +153,8 @@ Clients never move back to a leader that has shed them, and none moves from a sa
 - **The window grew too slowly for a step to 300,000/s:** the first second had a p99 of 430-1,230 ms, against 126-132 with the window forced
   open. Answers now double it in each round trip. The first attempt accepted any answer within the store's current latency, and had two bad runs
   on limited links, for which the next two items are as likely a cause. The gain was not isolated, and starts at 250,000/s still refuse writes at times.
-- **Using the shedding signal for the leader's own window was wrong.** Thirty PUT connections take the link from two streams, so the PUTs stay
-  fast while the followers fall seconds behind: 55,000-63,000/s at p99 2,800-3,800 ms in three of five runs. The window follows the lag alone again.
+- **Using the shedding signal for the leader's own window was wrong.** Three of five runs gave 55,000-63,000/s, more than the link can stream, at p99
+  2,800-3,800 ms. Probably thirty PUT connections took the link from two streams, so the PUTs stayed fast while the followers fell behind. The window follows the lag alone again.
 - **A node that had just started also held its limits for 1.5 s.** With the load starting in that time, six runs gave 31,000-47,000/s at p99
   442-4,879; with a pause before the load, four gave 48,400-49,800 at 390-893. The limits are now held only if writes were pending:
   46,800-50,400 at 437-1,106 without the pause.
