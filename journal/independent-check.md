@@ -160,13 +160,14 @@ Write calls include resolves. No run had a wrong answer, a lost or repeated writ
 | Just before 08c6012 | 12 | 384 | 5.3 million | 1.1 million | 0.6 million | 11 | None; the longest was 2.0 s |
 | 08c6012 | 15 | 590 | 9.4 million | 2.9 million | 0.8 million | 19 | Two runs: the first and third findings below |
 | 3180d9a | 12 | 489 | 6.3 million | 1.6 million | 0.7 million | 15 | One run: the second finding. Otherwise at most 4.0 s |
+| 935c97a | 10 | 379 | | | | | None; the longest was 2.8 s |
 
 On 3180d9a the slowest direct row was visible after 798 ms. The release, in one run of the third command, kept 389 direct rows invisible for over a second.
 
 | Finding | Evidence |
 |---|---|
 | Nodes that stall often elected no leader. Each stall of over 50 ms started the leader's silence again and raised the margin. Since 3180d9a a stall is subtracted from the silence | Third command, 1 of 2 runs of seed 130: after all nodes were killed the log stood for 50 s, although they had replayed it within seconds. That this was the cause is inferred from a probe without load, which restarts three nodes and pauses them for 400 ms of every 1.6 s, after 3 s of denser pauses. The release elected a leader in 4.8 s, 08c6012 none in 25 s, and 3180d9a in 6.3 s. With 150 ms of every 450 ms the release elected none either, and 3180d9a took 2.3 s |
-| **Open.** Under overload, a candidate that cannot reach the store held up the only healthy node for 9.0 s | Third command on 3180d9a, 1 of 2 runs of seed 130. The leader died, and the standby, whose store requests hung, was a candidate for 9 s with a margin of 816 ms. The third node followed it, left after 3.1 s, followed it again 3.5 s later, and never took over. Its own margin was not logged |
+| Under overload, a candidate that cannot reach the store held up the only healthy node for 9.0 s | Third command on 3180d9a, 1 of 2 runs of seed 130. The leader died, and the standby, whose store requests hung, was a candidate for 9 s with a margin of 816 ms. The third node followed it, left after 3.1 s, followed it again 3.5 s later, and never took over. Its own margin was not logged. The margin counted towards the candidate's stall, again towards its silence, and again towards the takeover. A simulation of that took 6.0 s, and takes 3.3 s since 935c97a applies the margin once. That this was the whole cause is inferred; three more runs of seed 130 had stalls of at most 2.5 s |
 | Twelve overloaded nodes exhausted the 20,000 descriptors of the process that ran the emulator | Seed 121 with `--nodes 12`. The store accepted no connection, the log stalled for up to 7.2 s, and a node could not start. The same seed on 3180d9a passed, with about 5,300 descriptors at most and 880 in one node. Why the first run needed four times as many is unknown |
 | One 409 from the store fails a backup, which must then start again in an empty prefix | 6 attempts, under the fault that answers 15% of requests with 409 |
 
