@@ -22,6 +22,7 @@ mod redirects;
 mod replica;
 mod resolver;
 mod status;
+mod store_silence;
 mod timeouts;
 mod watch_filter;
 

@@ -6,6 +6,7 @@ use crate::ids::NodeId;
 use crate::node::clock::LogClock;
 use crate::node::effects::{Effects, Operation};
 use crate::node::lease::Lease;
+use crate::node::store_silence::StoreSilence;
 use crate::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
 use crate::time::Instant;
 
@@ -36,8 +37,7 @@ pub(super) struct LeaseWatch {
     pub version_count: u64,
     /// The latest request, and when it was sent, until it is answered.
     request: Option<(LeaseTag, Instant)>,
-    /// The start of the first request after the store's latest answer.
-    unanswered_since: Option<Instant>,
+    silence: StoreSilence,
     pub next_read_at: Instant,
     pub is_won: bool,
     /// The last attempt to write the lease may have landed, although no answer has said so.
@@ -54,7 +54,7 @@ impl LeaseWatch {
             holder_seen_at: now,
             version_count: 0,
             request: None,
-            unanswered_since: None,
+            silence: StoreSilence::default(),
             next_read_at: now,
             is_won: false,
             is_acquisition_unknown: false,
@@ -81,7 +81,7 @@ impl LeaseWatch {
     }
 
     pub fn forget_lease(&mut self) {
-        (self.observed, self.unanswered_since) = (None, None);
+        (self.observed, self.silence) = (None, StoreSilence::default());
     }
 
     /// A lease won while a leader turned out to be reachable is not used.
@@ -104,7 +104,7 @@ impl LeaseWatch {
             return;
         };
         self.request = Some((tag, now));
-        self.unanswered_since.get_or_insert(now);
+        self.silence.record_request(now);
         effects.start_store_request(Operation::Lease(tag), request);
     }
 
@@ -117,7 +117,7 @@ impl LeaseWatch {
         clock: &LogClock,
     ) -> Duration {
         self.request = None;
-        let silence = now - self.unanswered_since.take_if(|_| response != StoreResponse::Failed).unwrap_or(now);
+        let silence = self.silence.record_response(now, &response);
         match (tag, response) {
             (LeaseTag::Acquire, StoreResponse::Done) => self.is_won |= self.is_acquisition_unknown,
             (LeaseTag::Read { .. }, StoreResponse::NotFound) => self.observed = Some(ObservedLease::Absent),

@@ -64,7 +64,7 @@ pub(super) struct Follower {
     shortest_round_trip: Option<Duration>,
     is_cut_off: bool,
     delay_watch: DelayWatch,
-    /// A copy of [`Timeouts::get_margin`].
+    /// [`Timeouts::get_margin`], or 0 while this node follows a stalled candidate.
     margin: Duration,
 }
 

@@ -119,6 +119,12 @@ mod tests {
     }
 
     #[test]
+    fn backlog_starts_above_the_lowest_admission_limit() {
+        let flow = FlowControl::new(65_536);
+        assert_eq!([MIN_LIMIT, MIN_LIMIT + 1].map(|count| flow.has_backlog(Instant(0), count)), [false, true]);
+    }
+
+    #[test]
     fn neither_the_inbox_path_nor_a_failover_is_taken_for_queueing() {
         assert_eq!(get_limit_after_slow_verdicts(LeaderHealth::Responsive, false), MIN_LIMIT);
         assert_eq!(get_limit_after_slow_verdicts(LeaderHealth::Unreachable, false), 65_536);

@@ -20,11 +20,10 @@ const MAX_COMMIT_COUNT: usize = 512;
 pub(super) struct CommitTimes(VecDeque<(Position, Instant)>);
 
 impl CommitTimes {
+    /// `position` is above that of the previous call.
     pub fn record_commit(&mut self, now: Instant, position: Position) {
-        if self.0.back().is_none_or(|(last_position, _)| *last_position < position) {
-            self.0.push_back((position, now));
-            self.0.drain(..self.0.len().saturating_sub(MAX_COMMIT_COUNT));
-        }
+        self.0.push_back((position, now));
+        self.0.drain(..self.0.len().saturating_sub(MAX_COMMIT_COUNT));
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::LeaderTag;
 use crate::node::effects::{Effects, Operation};
+use crate::node::store_silence::StoreSilence;
 use crate::store::{ObjectName, StoreRequest, StoreResponse};
 use crate::time::Instant;
 
@@ -17,29 +18,29 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct StoreWatch {
-    /// The start of the first request after the latest answer.
-    waiting_since: Option<Instant>,
+    silence: StoreSilence,
     next_probe_at: Instant,
 }
 
 impl StoreWatch {
     pub fn get_silence(&self, now: Instant) -> Duration {
-        now - self.waiting_since.unwrap_or(now)
+        self.silence.get_duration(now)
     }
 
     pub fn record_request(&mut self, now: Instant) {
-        if self.waiting_since.is_none() {
-            (self.waiting_since, self.next_probe_at) = (Some(now), now + FIRST_PROBE_DELAY);
+        if !self.silence.is_waiting() {
+            self.next_probe_at = now + FIRST_PROBE_DELAY;
         }
+        self.silence.record_request(now);
     }
 
     /// Returns the silence that the response has ended.
     pub fn record_response(&mut self, now: Instant, response: &StoreResponse) -> Duration {
-        now - self.waiting_since.take_if(|_| *response != StoreResponse::Failed).unwrap_or(now)
+        self.silence.record_response(now, response)
     }
 
     pub fn run_due_work(&mut self, now: Instant, effects: &mut Effects) {
-        if self.waiting_since.is_some() && effects.is_due(now, self.next_probe_at) {
+        if self.silence.is_waiting() && effects.is_due(now, self.next_probe_at) {
             self.next_probe_at = now + (self.get_silence(now) / 16).clamp(PROBE_INTERVAL, MAX_PROBE_INTERVAL);
             effects.start_store_request(Operation::Lead(LeaderTag::ProbeStore), StoreRequest::Get(ObjectName::Floor));
         }
