@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The version of every object in the bucket.
-pub const FORMAT_VERSION: u16 = 1;
+/// The version of every object that this release writes, except a fence. It reads all earlier ones.
+pub const FORMAT_VERSION: u16 = 2;
 
 const MAGIC: &[u8; 4] = b"SLDB";
 const PREFIX_BYTES: usize = 11;
@@ -97,14 +97,20 @@ pub fn decode_object<T: DeserializeOwned>(kind: ObjectKind, bytes: &[u8]) -> Res
     }
 }
 
+/// The format version in the envelope at the start of `bytes`. It does not verify the checksum.
+pub fn get_format_version(bytes: &[u8]) -> Result<u16, DecodeError> {
+    let prefix = bytes.get(..PREFIX_BYTES).ok_or(DecodeError::Truncated)?;
+    match prefix.strip_prefix(MAGIC) {
+        Some(mut fields) => Ok(fields.get_u16_le()),
+        None => Err(DecodeError::Malformed("it is not a slotdb object".to_owned())),
+    }
+}
+
 /// Decodes the envelope at the start of `bytes`. Returns its body and its length.
 pub fn decode_envelope<T: DeserializeOwned>(kind: ObjectKind, bytes: &[u8]) -> Result<(T, usize), DecodeError> {
-    let mut prefix = bytes.get(..PREFIX_BYTES).ok_or(DecodeError::Truncated)?;
-    if !prefix.starts_with(MAGIC) {
-        return Err(DecodeError::Malformed("it is not a slotdb object".to_owned()));
-    }
-    prefix.advance(MAGIC.len());
-    let (version, found_kind) = (prefix.get_u16_le(), prefix.get_u8());
+    let version = get_format_version(bytes)?;
+    let mut prefix = &bytes[MAGIC.len() + size_of_val(&version)..PREFIX_BYTES];
+    let found_kind = prefix.get_u8();
     let body_end = PREFIX_BYTES + prefix.get_u32_le() as usize;
     if version > FORMAT_VERSION {
         return Err(DecodeError::NewerFormat(version));

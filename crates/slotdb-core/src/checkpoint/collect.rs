@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use super::{CHECKPOINT_DIRECTORY, CheckpointBucket, ListedObject, Publication, StorageError, TABLE_DIRECTORY};
 use crate::collections::HashSet;
 use crate::ids::SlotNumber;
-use crate::log::Slot;
+use crate::log::FENCE_OBJECT;
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::store::LOG_DIRECTORY;
 
@@ -32,7 +32,7 @@ pub async fn collect_garbage(
 
     // A fence is smaller than any other slot, so the listing identifies it. If a listed slot is
     // replaced by a fence before its late deletion, that fence is below the floor and fences nothing.
-    let fence_bytes = Slot::Fence.encode().iter().map(|chunk| chunk.len() as u64).sum::<u64>();
+    let fence_bytes = FENCE_OBJECT.len() as u64;
     let is_dead_slot = |object: &ListedObject| object.byte_count > fence_bytes || is_planted(PlantedBug::DeleteFences);
     let live_tables: HashSet<String> = oldest.engine.tables.iter().map(ToString::to_string).collect();
     let is_dead_table = |object: &ListedObject| !live_tables.contains(&object.path);

@@ -11,6 +11,12 @@ use crate::codec::{DecodeError, ObjectKind, decode_envelope, encode_object};
 use crate::ids::{EpochId, SlotNumber};
 use crate::time::Instant;
 
+/// A fence in every format version: the format 1 envelope of [`Slot::Fence`]. Every other slot is longer.
+///
+/// A collector tells fences from other slots by their size in a listing. It may be of any release,
+/// and may resume after any pause, so these bytes must never change.
+pub const FENCE_OBJECT: &[u8; 20] = b"SLDB\x01\x00\x02\x01\x00\x00\x00\x00\xa7\x0b\x42\xd7\x1a\xbd\x4c\x76";
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Slot<B = EncodedBatch> {
     /// Only occupies its number.
@@ -72,6 +78,9 @@ type BatchDescriptor = (BatchHeader, usize);
 impl Slot {
     /// The object is the concatenation of the returned chunks.
     pub fn encode(&self) -> Vec<Bytes> {
+        if *self == Self::Fence {
+            return vec![Bytes::from_static(FENCE_OBJECT)];
+        }
         let batches = self.get_batches();
         let descriptors: Vec<BatchDescriptor> =
             batches.iter().map(|batch| (batch.header, batch.payload.len())).collect();
@@ -99,5 +108,30 @@ impl Slot {
             return Err(DecodeError::Malformed("bytes follow the last batch".to_owned()));
         }
         Ok(envelope.with_batches(batches))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::NodeId;
+
+    #[test]
+    fn a_fence_has_the_bytes_of_format_1() {
+        let released_fence = include_bytes!("../../../slotdb-cli/tests/fixtures/format-1/log/00000000000000000017");
+        assert_eq!(Slot::Fence.encode().concat(), released_fence);
+        assert_eq!(Slot::decode(SlotNumber(7), &Bytes::from_static(FENCE_OBJECT)), Ok(Slot::Fence));
+    }
+
+    #[test]
+    fn the_shortest_other_slot_is_longer_than_a_fence() {
+        let header = EpochHeader {
+            slot_number: SlotNumber(0),
+            epoch_id: EpochId { claim_slot: SlotNumber(0), node_id: NodeId(0) },
+            window: 0,
+            complete_below: SlotNumber(0),
+            follower_seen_at: Instant(0),
+        };
+        assert!(Slot::Data { header, batches: Vec::new() }.encode().concat().len() > FENCE_OBJECT.len());
     }
 }

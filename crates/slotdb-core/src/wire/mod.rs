@@ -18,9 +18,9 @@ pub use peer::{Barrier, BarrierKeys, ClusterView, Heartbeat, PeerMessage};
 use crate::ids::DatabaseId;
 
 /// The version between nodes, and the lowest that a node accepts.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 3;
 /// The version that clients send, and the highest that a node accepts. It adds `Consistency::StrongPage`.
-pub const CLIENT_PROTOCOL_VERSION: u32 = 2;
+pub const CLIENT_PROTOCOL_VERSION: u32 = PROTOCOL_VERSION;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
