@@ -30,8 +30,10 @@ pub const IF_NONE_MATCH: &str = "If-None-Match";
 pub const LAST_EVENT_ID: &str = "Last-Event-ID";
 /// Holds the largest transaction with its values in base64.
 const MAX_BODY_BYTES: usize = 16 << 20;
-/// The client's default. All callers share one client, whose queue a longer wait would occupy.
-const MAX_TIMEOUT_MS: u64 = 10_000;
+/// The client's default.
+const DEFAULT_TIMEOUT_MS: u64 = 10_000;
+/// A write occupies the node's client until its timeout, even if its caller has gone.
+const MAX_TIMEOUT_MS: u64 = 3_600_000;
 
 pub type CallResult = Result<Response, ApiError>;
 
@@ -79,7 +81,7 @@ impl Call {
 
     /// The client with the request's `timeout_ms` and snapshot parameters.
     pub fn get_database(&self) -> Result<Database, ApiError> {
-        let timeout_ms = self.parse_parameter("timeout_ms")?.unwrap_or(MAX_TIMEOUT_MS);
+        let timeout_ms = self.parse_parameter("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
         if !(1..=MAX_TIMEOUT_MS).contains(&timeout_ms) {
             let message = format!("timeout_ms is {timeout_ms}, but must be from 1 to {MAX_TIMEOUT_MS}");
             return Err(ApiError::for_invalid_input(message));

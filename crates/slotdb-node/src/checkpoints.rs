@@ -39,8 +39,9 @@ impl Checkpoints {
     pub fn start_history_read(&self, connection_id: ConnectionId, request_id: RequestId, request: ReadRequest) {
         let (context, service) = (self.context.clone(), self.service.clone());
         self.context.spawn_task(&self.context.runtimes.background, async move {
+            let timeout = request.timeouts.total;
             let read = async { EncodedResponse::new(request_id, service.read_history(request).await) };
-            run_history_read(&context, connection_id, request_id, read).await;
+            run_history_read(&context, connection_id, request_id, timeout, read).await;
         });
     }
 }

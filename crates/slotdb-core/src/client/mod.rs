@@ -42,7 +42,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::codec::get_encoded_size;
 use crate::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, WriterId};
 use crate::limits::{MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS};
-use crate::model::{Consistency, Intent, InvalidInput, Operation, ReadRequest, Route, Submission};
+use crate::model::{Consistency, Intent, InvalidInput, Operation, ReadRequest, ReadTimeouts, Route, Submission};
 use crate::time::Instant;
 use crate::wire::ClientRequest;
 
@@ -189,7 +189,7 @@ impl Client {
         }
         let request_id = self.pending.find_sendable(self.limits.max_in_flight_requests)?;
         self.pending.set_phase(request_id, Phase::InFlight);
-        let (message, size_bytes) = self.create_message(request_id);
+        let (message, size_bytes) = self.create_message(now, request_id);
         self.link.get_liveness()?.handle_sent(now, size_bytes);
         Some((connection_id, message))
     }
@@ -260,7 +260,8 @@ impl Client {
             Request::Read { query, consistency, min_position, unfolded } => {
                 let selects_unfolded =
                     unfolded.is_none() && !matches!(consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
-                let request = ReadRequest { query, consistency, min_position, unfolded: unfolded.unwrap_or_default() };
+                let (unfolded, timeouts) = (unfolded.unwrap_or_default(), ReadTimeouts::default());
+                let request = ReadRequest { query, consistency, min_position, unfolded, timeouts };
                 request.validate()?;
                 let size_bytes = get_encoded_size(&request);
                 Ok((Body::Read { request, selects_unfolded }, size_bytes))
@@ -271,9 +272,10 @@ impl Client {
     }
 
     /// Builds the next attempt of a request and returns it with its approximate size.
-    fn create_message(&mut self, request_id: RequestId) -> (ClientRequest, usize) {
+    fn create_message(&mut self, now: Instant, request_id: RequestId) -> (ClientRequest, usize) {
         let pending = self.pending.get_mut(request_id).expect("a queued request is in the table");
         let (is_stored, size_bytes) = (pending.is_stored(), pending.size_bytes);
+        let read_timeouts = pending.get_read_timeouts(now, self.link.get_node_count());
         match &mut pending.body {
             // The insert is durable already; the resend only asks for its position.
             Body::Write(write) if is_stored => {
@@ -296,6 +298,7 @@ impl Client {
             }
             Body::Read { request, selects_unfolded } => {
                 request.min_position = request.min_position.max(self.last_position);
+                request.timeouts = read_timeouts;
                 let mut attached_bytes = 0;
                 if *selects_unfolded {
                     request.unfolded = self.unfolded.select_for_read(&request.query);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::collections::HashMap;
 use crate::ids::{IntentId, RequestId, Sequence, WriterId};
-use crate::model::{ReadRequest, Route, Submission};
+use crate::model::{ReadRequest, ReadTimeouts, Route, Submission};
 use crate::time::Instant;
 
 pub(super) struct PendingRequest {
@@ -61,6 +61,14 @@ impl PendingRequest {
     /// `None` once the caller has its reply.
     pub fn get_timeout(&self) -> Option<Duration> {
         self.deadline.map(|deadline| deadline - self.start)
+    }
+
+    /// The catch-up timeout doubles each time that all `node_count` nodes have refused, so a node
+    /// that needs longer for a proof, as on a slow store, is given that time.
+    pub fn get_read_timeouts(&self, now: Instant, node_count: usize) -> ReadTimeouts {
+        let total = self.deadline.map_or(Duration::ZERO, |deadline| deadline - now);
+        let factor = 2u32.saturating_pow((self.refusal_count / node_count) as u32);
+        ReadTimeouts { total, catch_up: ReadTimeouts::default().catch_up.saturating_mul(factor).min(total) }
     }
 
     /// Whether this is an insert that was acknowledged by the direct path.

@@ -14,7 +14,7 @@ pub(crate) use key::split_parts;
 pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
 pub use query::{
     Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexInfo, Query, QueryResult, ReadRequest, ReadResponse,
-    TableInfo,
+    ReadTimeouts, TableInfo,
 };
 pub use transaction::{Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, Transaction};
 pub use validation::InvalidInput;

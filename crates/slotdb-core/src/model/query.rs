@@ -1,5 +1,7 @@
 //! Reads and their results. Every result comes from one snapshot.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Insert, Key, KeyRange, Name, Row, TableOptions, Value};
@@ -15,6 +17,22 @@ pub struct ReadRequest {
     /// The reader's unfolded inserts that the query could return. The node merges in those whose
     /// key the snapshot does not have.
     pub unfolded: Vec<Insert>,
+    pub timeouts: ReadTimeouts,
+}
+
+/// How long a node may keep one attempt of a read waiting. The node adds no limit of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadTimeouts {
+    /// What is left of the caller's timeout.
+    pub total: Duration,
+    /// After this long without a current state the node refuses, so that the client can try another node.
+    pub catch_up: Duration,
+}
+
+impl Default for ReadTimeouts {
+    fn default() -> Self {
+        Self { total: Duration::MAX, catch_up: Duration::from_secs(1) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

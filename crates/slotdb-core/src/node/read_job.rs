@@ -81,6 +81,11 @@ impl ReadJob {
         self.read.request_id
     }
 
+    /// What was left of the caller's timeout when it sent the read.
+    pub fn get_timeout(&self) -> std::time::Duration {
+        self.read.request.timeouts.total
+    }
+
     /// Yields at intervals, so the first poll takes a bounded time.
     pub async fn execute(self) -> ReadOutcome {
         let Self { mut read, snapshot, batches, may_wait } = self;

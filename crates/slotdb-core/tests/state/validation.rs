@@ -90,8 +90,13 @@ fn invalid_submissions_and_reads_are_refused() {
     for limit in [0, MAX_PAGE_ROWS as u32 + 1] {
         let query =
             Query::Scan { table: "seats".into(), index: None, range: KeyRange::all(), is_reverse: false, limit };
-        let request =
-            ReadRequest { query, consistency: Consistency::Local, min_position: Position(0), unfolded: Vec::new() };
+        let request = ReadRequest {
+            query,
+            consistency: Consistency::Local,
+            min_position: Position(0),
+            unfolded: Vec::new(),
+            timeouts: Default::default(),
+        };
         assert!(request.validate().unwrap_err().0.contains("row limit"));
     }
 }

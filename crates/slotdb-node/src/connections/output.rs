@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{self, Poll, Waker};
-use std::time::Duration;
 
 use slotdb_core::collections::HashMap;
 use slotdb_core::ids::RequestId;
@@ -15,7 +14,6 @@ use slotdb_core::model::InvalidInput;
 use slotdb_core::wire::{ClientResponse, EncodedResponse, Refusal, RequestError};
 use slotdb_net::FrameWriter;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::Instant;
 
 use super::ClientRegistry;
 use super::budget::{Reservation, get_metered_bytes};
@@ -27,8 +25,6 @@ use crate::reads::ReadQueue;
 const BACKLOG_BYTES: usize = 1 << 20;
 /// Reads of one connection that are executing, or whose results are in its backlog.
 const CONNECTION_READ_PERMITS: usize = 32;
-/// How long a read waits for one of them, unless the client is slow to receive its results.
-const READ_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A read whose result would exceed this is refused. Any other response closes the connection.
 const MAX_OUTPUT_BYTES: usize = 192 << 20;
 /// An unanswered read counts as its frame plus `READ_OVERHEAD_BYTES`, here and in the node's read budget.
@@ -50,7 +46,6 @@ pub struct ClientOutput {
     read_sizes: HashMap<RequestId, usize>,
     read_queue: Arc<ReadQueue>,
     backlogged_permits: Vec<OwnedSemaphorePermit>,
-    backlog_ended_at: Option<Instant>,
 }
 
 pub enum ReadAdmission {
@@ -73,13 +68,8 @@ impl ClientOutput {
             buffer_reservation: Reservation::new(registry.buffer_budget.clone()),
             read_reservation: Reservation::new(registry.read_budget.clone()),
             read_sizes: HashMap::default(),
-            read_queue: Arc::new(ReadQueue::new(
-                CONNECTION_READ_PERMITS,
-                CONNECTION_READ_BYTES / READ_OVERHEAD_BYTES,
-                READ_PERMIT_TIMEOUT,
-            )),
+            read_queue: Arc::new(ReadQueue::new(CONNECTION_READ_PERMITS, CONNECTION_READ_BYTES / READ_OVERHEAD_BYTES)),
             backlogged_permits: Vec::new(),
-            backlog_ended_at: None,
         }
     }
 
@@ -98,10 +88,6 @@ impl ClientOutput {
 
     pub fn is_backlogged(&self) -> bool {
         self.get_queued_bytes() > BACKLOG_BYTES
-    }
-
-    pub fn was_backlogged_since(&self, instant: Instant) -> bool {
-        self.is_backlogged() || self.backlog_ended_at >= Some(instant)
     }
 
     pub fn get_sent_bytes(&self) -> u64 {
@@ -191,7 +177,6 @@ impl ClientOutput {
         if !self.is_backlogged() {
             self.backlogged_permits.clear();
             if previous_bytes > BACKLOG_BYTES {
-                self.backlog_ended_at = Some(Instant::now());
                 // The task may have stopped reading requests.
                 self.waker.wake_by_ref();
             }

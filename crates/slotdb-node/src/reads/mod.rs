@@ -33,11 +33,8 @@ use queue::{Permits, acquire_permits};
 /// Each executing read may hold a page of rows.
 const MAX_EXECUTING_READS: usize = 512;
 const MAX_WAITING_READS: usize = 4096;
-/// Longer than a few GETs, so that a cold cache alone refuses no read.
-const QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A read of history may replay part of the log.
 const MAX_EXECUTING_HISTORY_READS: usize = 16;
-const HISTORY_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a connection's task may execute the reads of one run of frames.
 const MAX_INLINE_DURATION: Duration = Duration::from_millis(2);
 /// How long one worker executes the reads that the node's thread has released, before it shares them out.
@@ -59,8 +56,8 @@ impl ReadExecutor {
     pub fn new(client_thread_count: usize) -> Self {
         Self {
             view: RwLock::new(None),
-            queue: ReadQueue::new(MAX_EXECUTING_READS, MAX_WAITING_READS, QUEUE_TIMEOUT),
-            history_queue: ReadQueue::new(MAX_EXECUTING_HISTORY_READS, MAX_WAITING_READS, HISTORY_QUEUE_TIMEOUT),
+            queue: ReadQueue::new(MAX_EXECUTING_READS, MAX_WAITING_READS),
+            history_queue: ReadQueue::new(MAX_EXECUTING_HISTORY_READS, MAX_WAITING_READS),
             inline_budget: InlineBudget::new(client_thread_count),
             view_read_count: AtomicU64::new(0),
         }
@@ -123,10 +120,11 @@ pub async fn run_history_read(
     context: &Context,
     connection_id: ConnectionId,
     request_id: RequestId,
+    timeout: Duration,
     read: impl Future<Output = EncodedResponse>,
 ) {
     let Some(output) = context.clients.find_output(connection_id) else { return };
-    let completion = match acquire_permits(&context.reads.history_queue, &output).await {
+    let completion = match acquire_permits(&context.reads.history_queue, &output, timeout).await {
         Some(Permits { connection, node: _node }) => Some((read.await, Some(connection))),
         None => refuse_read(context, request_id),
     };
@@ -149,7 +147,8 @@ fn poll_or_spawn(
 
 /// With `is_deferred`, the first poll does not execute the read.
 async fn execute_job(context: Arc<Context>, output: SharedOutput, job: ReadJob, is_deferred: bool) -> Completion {
-    let Some(Permits { connection, node: _node }) = acquire_permits(&context.reads.queue, &output).await else {
+    let permits = acquire_permits(&context.reads.queue, &output, job.get_timeout()).await;
+    let Some(Permits { connection, node: _node }) = permits else {
         return refuse_read(&context, job.get_request_id());
     };
     if is_deferred {

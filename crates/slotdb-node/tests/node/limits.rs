@@ -142,7 +142,13 @@ async fn reads_wait_for_a_slow_client_and_delay_no_other() {
     assert!(is_committed(&send_request(&mut connection, &create_insert(1, MAX_VALUE_BYTES)).await.unwrap()));
 
     let query = Query::Get { keys: vec![(TABLE.into(), 1.into())] };
-    let request = ReadRequest { query, consistency: Consistency::Strong, min_position: Position(0), unfolded: vec![] };
+    let request = ReadRequest {
+        query,
+        consistency: Consistency::Strong,
+        min_position: Position(0),
+        unfolded: vec![],
+        timeouts: Default::default(),
+    };
     for request_id in (0..READ_COUNT).map(RequestId) {
         connection.writer.queue_message(&ClientRequest::Read { request_id, request: request.clone() }).unwrap();
     }

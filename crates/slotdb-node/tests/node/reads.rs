@@ -38,7 +38,7 @@ async fn count_rows(database: Database) -> slotdb::Result<usize> {
 }
 
 /// Starts `read_count` blocked reads on each of `client_count` connections. All but `admitted_count`
-/// must be refused while they are blocked, a write must commit meanwhile, and the others must then succeed.
+/// must be refused while they are blocked, a write must commit meanwhile, and the others must wait and then succeed.
 async fn assert_excess_is_refused(
     consistency: Consistency,
     client_count: usize,
@@ -54,13 +54,16 @@ async fn assert_excess_is_refused(
     let writer = clients.pop().unwrap();
     assert!(writer.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
     block_table_reads(&emulator);
-    let mut reads: JoinSet<_> =
-        clients.iter().flat_map(|client| (0..read_count).map(|_| count_rows(client.clone()))).collect();
+    let mut reads: JoinSet<_> = clients
+        .iter()
+        .flat_map(|client| (0..read_count).map(|_| count_rows(client.with_timeout(Duration::from_secs(120)))))
+        .collect();
     while reads.len() > admitted_count {
         let result = reads.join_next().await.unwrap().unwrap();
         assert!(matches!(result, Err(Error::Refused(RefusalReason::Overloaded))), "{result:?}");
     }
     assert!(writer.insert(TABLE, -2, vec![1]).await.unwrap().is_accepted());
+    tokio::time::sleep(Duration::from_millis(1500)).await;
     assert!(reads.try_join_next().is_none(), "fewer than {admitted_count} reads were admitted");
     emulator.clear_faults();
     for result in reads.join_all().await {
@@ -74,13 +77,13 @@ async fn assert_excess_is_refused(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_beyond_the_capacity_of_the_node_are_refused_while_writes_commit() {
     for consistency in [Consistency::Local, Consistency::Strong] {
-        assert_excess_is_refused(consistency, 24, 32, 512).await;
+        assert_excess_is_refused(consistency, 150, 32, 512 + 4096).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn reads_beyond_the_capacity_of_one_connection_are_refused_while_writes_commit() {
-    assert_excess_is_refused(Consistency::Local, 1, 200, 32).await;
+async fn reads_beyond_the_permits_of_one_connection_wait_for_as_long_as_their_caller() {
+    assert_excess_is_refused(Consistency::Local, 1, 200, 200).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -19,7 +19,7 @@ async fn open_service(database: &TestDatabase) -> CheckpointService {
 }
 
 fn create_request(query: Query, consistency: Consistency) -> ReadRequest {
-    ReadRequest { query, consistency, min_position: Position(0), unfolded: Vec::new() }
+    ReadRequest { query, consistency, min_position: Position(0), unfolded: Vec::new(), timeouts: Default::default() }
 }
 
 #[tokio::test]

@@ -128,3 +128,23 @@ fn clients_spread_over_the_nodes_before_and_after_a_failover() {
     }
     assert!(pair_counts.len() == 6 && pair_counts.values().all(|count| (60..140).contains(count)), "{pair_counts:?}");
 }
+
+#[test]
+fn a_read_that_every_node_refused_may_wait_twice_as_long_within_its_timeout() {
+    let mut scenario = Scenario::with_config(7, 2, ClientLimits::default());
+    let (query, min_position) = (Query::Tables, Position(0));
+    let read = Request::Read { query, consistency: Consistency::Strong, min_position, unfolded: None };
+    let request_id = scenario.start_request(read).request_id;
+    let mut catch_up_seconds = Vec::new();
+    while catch_up_seconds.len() < 9 {
+        for message in scenario.take_messages() {
+            let ClientRequest::Read { request, .. } = message else { continue };
+            assert_eq!(scenario.now + request.timeouts.total, Instant(1_000_000) + TIMEOUT);
+            catch_up_seconds.push(request.timeouts.catch_up.as_secs());
+            let result = Err(Refusal::Unavailable("it is stale".to_owned()).into());
+            scenario.respond(ClientResponse::Read { request_id, result });
+        }
+        scenario.advance_ms(10);
+    }
+    assert_eq!(catch_up_seconds, [1, 1, 2, 2, 4, 4, 8, 8, 9]);
+}
