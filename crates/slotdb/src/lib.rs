@@ -6,6 +6,7 @@ mod api;
 #[cfg(feature = "json")]
 pub mod json;
 mod runtime;
+mod value;
 
 pub use api::{
     Conflicts, Database, IndexDefinition, InsertReceipt, Lookup, Page, Pages, ReadWriteTransaction, Scan,
@@ -25,5 +26,6 @@ pub use slotdb_core::wire::{NodeRole, NodeStatus};
 pub use slotdb_core::{limits, model};
 #[cfg(feature = "embedded")]
 pub use slotdb_node::{Bucket, BucketOptions, NodeError, NodeHandle, NodeOptions};
+pub use value::{decode_json, encode_json};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

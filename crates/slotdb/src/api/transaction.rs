@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use serde::Serialize;
 use slotdb_core::model::{FieldUpdate, Mutation, MutationKind, Name, Operation, Transaction};
 
 use super::{Database, Lookup, Verdict, convert_to_ms};
-use crate::{Check, Comparison, Condition, Consistency, Key, Position, Result, Value};
+use crate::value::encode_text;
+use crate::{Check, Comparison, Condition, Consistency, InvalidInput, Key, Position, Result, Value};
 
 /// Checks see the state before the transaction. Mutations apply in order, all or none.
 #[derive(Clone, Debug)]
@@ -15,11 +18,18 @@ pub struct TransactionBuilder {
     transaction: Transaction,
     /// Checked rows that were read before their fold, and so without a version.
     unfolded_reads: Vec<(Name, Key, Value)>,
+    /// The first operand or field value that could not be encoded. `commit` returns it.
+    input_error: Option<InvalidInput>,
 }
 
 impl Database {
     pub fn transaction(&self) -> TransactionBuilder {
-        TransactionBuilder { database: self.clone(), transaction: Transaction::default(), unfolded_reads: Vec::new() }
+        TransactionBuilder {
+            database: self.clone(),
+            transaction: Transaction::default(),
+            unfolded_reads: Vec::new(),
+            input_error: None,
+        }
     }
 }
 
@@ -55,14 +65,14 @@ impl TransactionBuilder {
 
     /// Requires that the row exists and that its field at the dot-separated `path` compares to `operand`.
     pub fn check_field(
-        self,
+        mut self,
         table: &str,
         key: impl Into<Key>,
         path: &str,
         comparison: Comparison,
-        operand: impl Into<serde_json::Value>,
+        operand: impl Serialize,
     ) -> Self {
-        let operand = operand.into().to_string().into();
+        let operand = self.encode_field("operand", path, &operand);
         self.check_row(table, key.into(), Condition::Field { path: path.to_owned(), comparison, operand })
     }
 
@@ -96,8 +106,8 @@ impl TransactionBuilder {
     }
 
     /// Sets one field of a JSON object. Rejects the transaction if the row is absent.
-    pub fn set_field(self, table: &str, key: impl Into<Key>, path: &str, value: impl Into<serde_json::Value>) -> Self {
-        let update = FieldUpdate { path: path.to_owned(), value: Some(value.into().to_string().into()) };
+    pub fn set_field(mut self, table: &str, key: impl Into<Key>, path: &str, value: impl Serialize) -> Self {
+        let update = FieldUpdate { path: path.to_owned(), value: Some(self.encode_field("value", path, &value)) };
         self.add_mutation(table, key, MutationKind::Update(vec![update]))
     }
 
@@ -136,6 +146,9 @@ impl TransactionBuilder {
 
     /// Sends the transaction. A failed check is a [`Verdict`], not an error.
     pub async fn commit(mut self) -> Result<Verdict> {
+        if let Some(error) = self.input_error {
+            return Err(error.into());
+        }
         if !self.unfolded_reads.is_empty() {
             Box::pin(self.check_unfolded_reads()).await?;
         }
@@ -153,6 +166,14 @@ impl TransactionBuilder {
             self.transaction.checks.push(Check::Row { table, key, condition: Condition::Version(version) });
         }
         Ok(())
+    }
+
+    /// The JSON text of `value`, the argument `parameter` for the field at `path`. A failure is kept for `commit`.
+    fn encode_field(&mut self, parameter: &str, path: &str, value: &impl Serialize) -> Bytes {
+        encode_text(parameter, value).unwrap_or_else(|error| {
+            self.input_error.get_or_insert(InvalidInput(format!("field {path:?}: {error}")));
+            Bytes::new()
+        })
     }
 
     fn check_row(self, table: &str, key: Key, condition: Condition) -> Self {

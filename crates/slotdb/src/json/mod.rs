@@ -18,6 +18,7 @@ pub use writer::{JsonObject, ObjectWriter, append_array, append_object};
 use base64::prelude::{BASE64_STANDARD, Engine};
 
 use crate::InvalidInput;
+pub use crate::value::numbers::{NumberToken, find_long_numbers};
 
 fn encode_base64(bytes: &[u8]) -> String {
     BASE64_STANDARD.encode(bytes)

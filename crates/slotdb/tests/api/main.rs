@@ -10,3 +10,4 @@ mod manual;
 mod proxy;
 mod reads;
 mod transactions;
+mod values;
