@@ -172,6 +172,9 @@ export class Database {
 export class Watch<T = unknown> implements AsyncIterable<types.ChangeSet<T>> {
   readonly #native: NativeWatch;
   #resumePosition: number;
+  #isClosed = false;
+  /** Concurrent calls of `readChangeSet` run in order, each after this promise. It never rejects. */
+  #previousRead: Promise<unknown> = Promise.resolve();
 
   constructor(native: NativeWatch, after: number) {
     this.#native = native;
@@ -184,15 +187,25 @@ export class Watch<T = unknown> implements AsyncIterable<types.ChangeSet<T>> {
   }
 
   /** Waits for the next transaction. Returns `null` once the watch is closed. */
-  async readChangeSet(): Promise<types.ChangeSet<T> | null> {
-    const text = await awaitNative(this.#native.readChangeSet());
-    const result = decodeJson(text) as { resume_position: number; change_set?: wire.WireChangeSet };
-    this.#resumePosition = result.resume_position;
-    return result.change_set ? wire.decodeChangeSet(result.change_set) : null;
+  readChangeSet(): Promise<types.ChangeSet<T> | null> {
+    const read = this.#previousRead.then(() => this.#waitForChangeSet());
+    this.#previousRead = read.catch(() => null);
+    return read;
+  }
+
+  async #waitForChangeSet(): Promise<types.ChangeSet<T> | null> {
+    while (!this.#isClosed) {
+      const text = await awaitNative(this.#native.readChangeSet());
+      const result = decodeJson(text) as { resume_position: number; change_set?: wire.WireChangeSet };
+      this.#resumePosition = result.resume_position;
+      if (result.change_set) return wire.decodeChangeSet(result.change_set);
+    }
+    return null;
   }
 
   /** Ends a pending read, which would otherwise keep the process alive. */
   close(): void {
+    this.#isClosed = true;
     this.#native.close();
   }
 

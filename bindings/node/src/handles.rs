@@ -94,7 +94,7 @@ pub struct Watch {
 
 #[napi]
 impl Watch {
-    /// The result has no change set once the watch is closed.
+    /// The result has no change set if the read found none, or once the watch is closed.
     #[napi]
     pub fn read_change_set<'env>(&self, env: &'env Env) -> Result<Object<'env>> {
         let (watch, is_closed) = (self.watch.clone(), self.is_closed.clone());
@@ -103,7 +103,7 @@ impl Watch {
             let change_set = tokio::select! {
                 biased;
                 _ = is_closed.wait_for(|is_closed| *is_closed) => None,
-                change_set = watch.next_change_set() => Some(change_set?),
+                change_set = watch.next_change_set_or_progress() => change_set?,
             };
             encode_watch_result(change_set, watch.get_resume_position())
         })

@@ -126,6 +126,18 @@ test("closing a watch ends its pending read, and a new watch resumes", async (co
   assert.equal((await database.watch("rows", { after: watch.resumePosition }).readChangeSet())?.position, position);
 });
 
+test("the resume position of a waiting watch follows writes outside its range", async (context) => {
+  const { database } = await startDatabase(context);
+  const watch = database.watch("rows", { prefix: 1, after: database.lastPosition });
+  const pendingReads = [watch.readChangeSet(), watch.readChangeSet()];
+  const put = async (key) => (await database.transaction().put("rows", key, 0).commit()).position;
+  const unwatchedPosition = await put(2);
+  while (watch.resumePosition < unwatchedPosition) await new Promise((resolve) => setTimeout(resolve, 10));
+  const expectedPositions = [await put(1), await put(1)];
+  const positions = (await Promise.all(pendingReads)).map((changeSet) => changeSet.position);
+  assert.deepEqual(positions, expectedPositions);
+});
+
 test("a write to a paused node is unknown and resolvable", async (context) => {
   const { server, database } = await startDatabase(context);
   server.kill("SIGSTOP");

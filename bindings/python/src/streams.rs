@@ -83,12 +83,19 @@ impl Watch {
         let (watch, resume_position) = (self.watch.clone(), self.resume_position.clone());
         Ok(Operation::new(async move {
             let mut watch = watch.lock().await;
-            let result = match timeout {
-                Some(timeout) => tokio::time::timeout(timeout, watch.next_change_set()).await.ok(),
-                None => Some(watch.next_change_set().await),
+            let read = async {
+                loop {
+                    let change_set = watch.next_change_set_or_progress().await?;
+                    resume_position.store(watch.get_resume_position().0, Ordering::Relaxed);
+                    if change_set.is_some() {
+                        return slotdb::Result::Ok(change_set);
+                    }
+                }
             };
-            resume_position.store(watch.get_resume_position().0, Ordering::Relaxed);
-            result.transpose()
+            match timeout {
+                Some(timeout) => tokio::time::timeout(timeout, read).await.unwrap_or(Ok(None)),
+                None => read.await,
+            }
         }))
     }
 

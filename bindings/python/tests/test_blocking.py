@@ -8,6 +8,7 @@ import random
 import re
 import signal
 import subprocess
+import time
 from collections import OrderedDict
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
@@ -121,6 +122,18 @@ def test_signal_interrupts_a_watch_without_losing_a_change(database: slotdb.Data
     signal.signal(signal.SIGALRM, previous_handler)
     position = database.transaction().put(table, 1, 1).commit().position
     assert next(iter(watch)).position == position <= watch.resume_position
+
+
+def test_resume_position_of_a_waiting_watch_follows_other_writes(database: slotdb.Database, table: str) -> None:
+    watch = database.watch(table, prefix=1, after=database.last_position)
+    with ThreadPoolExecutor() as executor:
+        pending_read = executor.submit(watch.read_change_set, TIMEOUT_SECONDS)
+        unwatched_position = database.transaction().put(table, 2, 0).commit().position
+        while watch.resume_position < unwatched_position and not pending_read.done():
+            time.sleep(0.01)
+        position = database.transaction().put(table, 1, 0).commit().position
+        change_set = pending_read.result()
+    assert change_set is not None and change_set.position == position
 
 
 def test_write_to_a_paused_node_is_unknown_and_resolvable() -> None:

@@ -1,14 +1,19 @@
 //! Gets, scans, watches and the conflicts listing.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
+use anyhow::Context;
 use slotdb::json::{JsonChangeSet, JsonConflict, JsonKey, JsonRow};
 use slotdb::model::Query;
-use slotdb::{Consistency, Database, KeyRange, Position, Scan, Timestamp};
+use slotdb::{Consistency, Database, KeyRange, Position, Scan, Timestamp, Watch};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 
 use super::output::{EXIT_NEGATIVE, Printer, format_key, format_row, format_value};
 
 const CONFLICT_PAGE_ROWS: u32 = 1000;
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct RowArgs {
@@ -144,16 +149,41 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
         Some(position) => Position(position),
         None => database.query(Query::Tables).await?.position,
     };
+    let mut stop_signal = register_stop_signals()?;
     eprintln!("watching table {} after position {after}", args.table);
     let mut watch = database.watch(&args.table, args.range.into_range(), after);
+    let describe_stop = |watch: &Watch| format!("the watch stopped at --after {}", watch.get_resume_position());
     for _ in 0..args.limit.unwrap_or(u64::MAX) {
-        let change_set = watch.next_change_set().await.map_err(|error| {
-            anyhow::Error::new(error).context(format!("the watch stopped at --after {}", watch.get_resume_position()))
-        })?;
+        let result = tokio::select! {
+            biased;
+            exit_status = &mut stop_signal => {
+                eprintln!("{}", describe_stop(&watch));
+                return Ok(ExitCode::from(exit_status?));
+            }
+            result = watch.next_change_set() => result,
+        };
+        let change_set = result.with_context(|| describe_stop(&watch))?;
         printer.print_object(&JsonChangeSet::from(change_set), format_change_set)?;
         printer.flush()?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The receiver gets the shell's exit status for the first SIGINT or SIGTERM. A caller that is
+/// blocked in a write to a full pipe cannot react, so the process exits `STOP_TIMEOUT` later anyway.
+fn register_stop_signals() -> std::io::Result<oneshot::Receiver<u8>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (sender, receiver) = oneshot::channel();
+    tokio::spawn(async move {
+        let exit_status = tokio::select! {
+            _ = interrupt.recv() => 130,
+            _ = terminate.recv() => 143,
+        };
+        let _ = sender.send(exit_status);
+        tokio::time::sleep(STOP_TIMEOUT).await;
+        std::process::exit(exit_status.into())
+    });
+    Ok(receiver)
 }
 
 pub async fn list_conflicts(

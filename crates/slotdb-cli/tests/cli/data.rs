@@ -1,5 +1,8 @@
 //! The data commands against `slotdb dev`.
 
+use std::io::{BufRead, BufReader};
+
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -141,4 +144,22 @@ fn status_reports_every_node_and_fails_without_them() {
     server.stop(rustix::process::Signal::KILL);
     let output = server.run_client(&["status", "--timeout-ms", "200"]).expect_exit_code(1);
     assert!(output.stdout.contains("leader: none"), "{output:?}");
+}
+
+#[test]
+fn a_stopped_watch_reports_a_position_past_the_writes_outside_its_range() {
+    let (server, _directory) = start_database();
+    let put = |key| run_json(&server, &["put", "seats", key, "0"], 0)[0]["position"].clone();
+    let (_, unwatched_position) = (put("watched"), put("other"));
+    for (signal, exit_code) in [(Signal::INT, 130), (Signal::TERM, 143)] {
+        let arguments = ["watch", "seats", "--prefix", "watched", "--after", "0", "--json"];
+        let mut child = server.create_client_command(&arguments).spawn().unwrap();
+        BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        kill_process(Pid::from_child(&child), signal).unwrap();
+        let output = child.wait_with_output().unwrap();
+        assert_eq!(output.status.code(), Some(exit_code));
+        let message = String::from_utf8(output.stderr).unwrap();
+        let position: u64 = message.split_once("stopped at --after ").unwrap().1.trim().parse().unwrap();
+        assert!(position >= unwatched_position.as_u64().unwrap(), "{message}");
+    }
 }

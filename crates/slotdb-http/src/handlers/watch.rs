@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use slotdb::json::{JsonChangeSet, JsonObject};
 use slotdb::model::Query;
-use slotdb::{Consistency, Position, Watch};
+use slotdb::{ChangeSet, Consistency, Position, Watch};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::read::parse_range;
@@ -23,13 +23,14 @@ use crate::call::{Call, CallResult, LAST_EVENT_ID};
 use crate::error::ApiError;
 use crate::server::Context;
 
-/// An idle stream sends its position this often. That keeps proxies from closing it, and keeps the
-/// caller's resume position within the retained history.
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
+/// A stream whose position does not advance repeats it this often, which keeps proxies from closing it.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
 struct Feed {
     context: Arc<Context>,
     watch: Watch,
+    /// The id of the last event. It must stay within the retained history, which can be as short as 5 s.
+    sent_position: Position,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -50,7 +51,8 @@ pub async fn watch_changes(call: Call) -> CallResult {
         database.with_consistency(Consistency::AtPosition(after)).query(Query::Tables).await?;
     }
 
-    let feed = Feed { context: call.context.clone(), watch: database.watch(table, range, after), _permit: permit };
+    let watch = database.watch(table, range, after);
+    let feed = Feed { context: call.context.clone(), watch, sent_position: after, _permit: permit };
     let changes = stream::unfold(Some(feed), async |feed| {
         let mut feed = feed?;
         Some(match feed.read_event().await {
@@ -66,14 +68,27 @@ pub async fn watch_changes(call: Call) -> CallResult {
 
 impl Feed {
     async fn read_event(&mut self) -> Result<Bytes, ApiError> {
-        let Ok(result) = tokio::time::timeout(PROGRESS_INTERVAL, self.watch.next_change_set()).await else {
-            return Ok(format_progress(self.watch.get_resume_position()));
+        let result = tokio::time::timeout(KEEP_ALIVE_INTERVAL, self.wait_for_advance()).await;
+        let Some(change_set) = result.unwrap_or(Ok(None))? else {
+            self.sent_position = self.watch.get_resume_position();
+            return Ok(format_progress(self.sent_position));
         };
-        let change_set = JsonChangeSet::from(result?);
+        self.sent_position = change_set.position;
+        let change_set = JsonChangeSet::from(change_set);
         let mut event = format!("id: {}\nevent: change\ndata: ", change_set.position).into_bytes();
         change_set.append_to(&mut event)?;
         event.extend_from_slice(b"\n\n");
         self.context.response_budget.track_buffer(event)
+    }
+
+    /// Returns the next change set, or `None` once the watch has passed `sent_position` without one.
+    async fn wait_for_advance(&mut self) -> slotdb::Result<Option<ChangeSet>> {
+        loop {
+            let change_set = self.watch.next_change_set_or_progress().await?;
+            if change_set.is_some() || self.watch.get_resume_position() > self.sent_position {
+                return Ok(change_set);
+            }
+        }
     }
 }
 

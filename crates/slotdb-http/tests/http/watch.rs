@@ -54,3 +54,17 @@ async fn watch_resumes_on_another_node_without_a_gap_or_a_repeat() {
     }
     expect_status(cluster.create_request(1, "GET /v1/tables/absent/watch"), 400).await;
 }
+
+#[tokio::test]
+async fn a_quiet_watch_reports_each_position_that_it_reaches() {
+    let cluster = Cluster::start().await;
+    let mut response = cluster.create_request(0, "GET /v1/tables/t/watch?prefix=a").send().await.unwrap();
+    let verdict = expect_status(cluster.create_request(0, "PUT /v1/tables/t/rows/b").body("0"), 200).await;
+    let position = verdict["position"].as_u64().unwrap();
+    let mut text = String::new();
+    let parse_last_id = |text: &str| text.lines().rev().find_map(|line| line.strip_prefix("id: ")?.parse::<u64>().ok());
+    while parse_last_id(&text) < Some(position) {
+        text += std::str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
+    }
+    assert!(!text.contains("event: change"), "{text}");
+}

@@ -50,23 +50,37 @@ impl Watch {
     /// without a gap or a repeat.
     pub async fn next_change_set(&mut self) -> Result<ChangeSet> {
         loop {
-            if let Some(change_set) = self.buffered.pop_front() {
+            if let Some(change_set) = self.next_change_set_or_progress().await? {
                 return Ok(change_set);
             }
-            let (after, process_id) = (self.examined_position, std::process::id());
-            self.pending_read.take_if(|(owner_id, _)| *owner_id != process_id);
-            let (_, read) = self.pending_read.get_or_insert_with(|| {
-                let query = Query::Changes { table: self.table.clone(), range: self.range.clone(), after };
-                let database = self.database.clone();
-                (process_id, Box::pin(async move { database.query(query).await }))
-            });
-            let result = read.await;
-            self.pending_read = None;
-            let response = result?;
-            let QueryResult::Changes(change_sets) = response.result else { return Err(create_mismatch_error()) };
-            self.buffered = change_sets.into();
-            self.examined_position = after.max(response.position);
         }
+    }
+
+    /// Like [`Self::next_change_set`], but returns `None` after each read that finds no change, about
+    /// once a second. The resume position may then have advanced. A caller that stores it each time
+    /// can resume although `table` was idle for longer than the history retention.
+    pub async fn next_change_set_or_progress(&mut self) -> Result<Option<ChangeSet>> {
+        if self.buffered.is_empty() {
+            self.read_changes().await?;
+        }
+        Ok(self.buffered.pop_front())
+    }
+
+    async fn read_changes(&mut self) -> Result<()> {
+        let (after, process_id) = (self.examined_position, std::process::id());
+        self.pending_read.take_if(|(owner_id, _)| *owner_id != process_id);
+        let (_, read) = self.pending_read.get_or_insert_with(|| {
+            let query = Query::Changes { table: self.table.clone(), range: self.range.clone(), after };
+            let database = self.database.clone();
+            (process_id, Box::pin(async move { database.query(query).await }))
+        });
+        let result = read.await;
+        self.pending_read = None;
+        let response = result?;
+        let QueryResult::Changes(change_sets) = response.result else { return Err(create_mismatch_error()) };
+        self.buffered = change_sets.into();
+        self.examined_position = after.max(response.position);
+        Ok(())
     }
 
     /// The `after` with which a new watch continues where this one is.
