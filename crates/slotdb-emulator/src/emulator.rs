@@ -58,8 +58,11 @@ impl Emulator {
         let run_server = move || match create_runtime(config.listen_address) {
             Ok((runtime, listener, address)) => {
                 let _ = address_sender.send(Ok(address));
-                runtime
-                    .block_on(thread_stop.run_until_cancelled(server::accept_connections(listener, thread_pipeline)));
+                runtime.block_on(thread_stop.run_until_cancelled(server::accept_connections(
+                    listener,
+                    address.ip(),
+                    thread_pipeline,
+                )));
             }
             Err(error) => drop(address_sender.send(Err(error))),
         };

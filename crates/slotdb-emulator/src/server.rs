@@ -3,19 +3,22 @@
 //! Each S3 request runs in its own task, so a client that disconnects cannot cancel it.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hyper::StatusCode;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use slotdb_origin::check_request_origin;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 
 use crate::control;
 use crate::pipeline::Pipeline;
+use crate::s3::error::S3Error;
 
 /// The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -43,10 +46,10 @@ pub fn reserve_descriptors() {
     let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest_descriptor as i32);
 }
 
-pub async fn accept_connections(listener: TcpListener, pipeline: Arc<Pipeline>) {
+pub async fn accept_connections(listener: TcpListener, listen_ip: IpAddr, pipeline: Arc<Pipeline>) {
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(serve_connection(stream, pipeline.clone()))),
+            Ok((stream, _)) => drop(tokio::spawn(serve_connection(stream, listen_ip, pipeline.clone()))),
             Err(error) => {
                 eprintln!("the emulator cannot accept a connection: {error}");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -55,13 +58,15 @@ pub async fn accept_connections(listener: TcpListener, pipeline: Arc<Pipeline>) 
     }
 }
 
-async fn serve_connection(stream: TcpStream, pipeline: Arc<Pipeline>) {
+async fn serve_connection(stream: TcpStream, listen_ip: IpAddr, pipeline: Arc<Pipeline>) {
     let _ = stream.set_nodelay(true);
     let service = service_fn(|request: hyper::Request<Incoming>| {
         let (reply_sender, reply_receiver) = oneshot::channel();
         let pipeline = pipeline.clone();
         tokio::spawn(async move {
-            if request.uri().path() == control::CONTROL_PATH {
+            if let Err(reason) = check_request_origin(request.headers(), listen_ip) {
+                let _ = reply_sender.send(S3Error::new(StatusCode::FORBIDDEN, "AccessDenied", reason).into());
+            } else if request.uri().path() == control::CONTROL_PATH {
                 let _ = reply_sender.send(control::handle_request(&pipeline, request).await);
             } else {
                 pipeline.handle_request(request, reply_sender).await;

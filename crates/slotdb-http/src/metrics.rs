@@ -1,6 +1,6 @@
 //! Prometheus metrics. HTTP figures are recorded as they occur; the node's come from its status.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::http::StatusCode;
 use prometheus::core::Collector;
@@ -33,6 +33,11 @@ impl Metrics {
     fn create_registered(node: &NodeHandle) -> prometheus::Result<Self> {
         let registry = Registry::new();
         register_metric(&registry, node.get_write_durations().clone())?;
+        if let Some(security) = node.get_security() {
+            let expiry = security.get_certificate_expiry().get_time().duration_since(UNIX_EPOCH).unwrap_or_default();
+            let gauge = Gauge::new("slotdb_certificate_expiry_timestamp_seconds", "When TLS handshakes start to fail")?;
+            register_metric(&registry, gauge)?.set(expiry.as_secs_f64());
+        }
         let durations = HistogramOpts::new("slotdb_http_request_duration_seconds", "Time until the response starts")
             .buckets(LATENCY_BUCKETS_SECONDS.to_vec());
         let errors = Opts::new("slotdb_http_errors_total", "Responses with a status of 400 or above");

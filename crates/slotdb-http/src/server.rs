@@ -2,12 +2,18 @@
 //!
 //! Every wait on a caller has a timeout, and connections, watches and buffered bytes have limits.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::Request;
+use axum::http::HeaderValue;
+use axum::http::header::CONNECTION;
+use axum::middleware::{Next, from_fn};
+use axum::response::{IntoResponse, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use slotdb::{ConnectOptions, Database};
@@ -15,12 +21,14 @@ use slotdb_node::{NodeError, NodeHandle, bind_listener, check_listen_address};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio_io_timeout::TimeoutStream;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::budget::ByteBudget;
 use crate::endpoints::create_router;
+use crate::error::ApiError;
 use crate::metrics::Metrics;
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,12 +39,17 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 /// Scans and multi-row gets in progress. Each can produce megabytes before the budget counts them.
 const MAX_BULK_READS: usize = 128;
+/// Connections past `max_connections` that are open for their one request. The oldest is closed
+/// for a new one, so idle connections cannot keep a health check out.
+const MAX_OVERFLOW_CONNECTIONS: usize = 256;
+const MONITORING_PATHS: [&str; 3] = ["/healthz", "/readyz", "/metrics"];
 
 #[derive(Clone, Debug)]
 pub struct HttpOptions {
     /// Any address but a loopback one requires a node with TLS and tokens.
     pub listen_address: SocketAddr,
-    /// Further connections are closed at once. Watches may use a quarter of them.
+    /// Watches may use a quarter of them. A further connection gets one response, which is 503
+    /// except for health checks and metrics.
     pub max_connections: usize,
     /// The limit for request bodies in memory, and the same limit for unsent read results.
     pub max_buffered_bytes: usize,
@@ -120,6 +133,8 @@ impl HttpServer {
 
 async fn accept_connections(context: Arc<Context>, listener: TcpListener, max_connections: usize, tasks: TaskTracker) {
     let router = create_router(&context);
+    let overflow_router = router.clone().layer(from_fn(answer_overflow_request)).with_state(());
+    let mut overflow_tasks: VecDeque<JoinHandle<()>> = VecDeque::new();
     let connections = Arc::new(Semaphore::new(max_connections));
     loop {
         let stream = match listener.accept().await {
@@ -132,6 +147,14 @@ async fn accept_connections(context: Arc<Context>, listener: TcpListener, max_co
         };
         let Ok(permit) = connections.clone().try_acquire_owned() else {
             context.metrics.refused_connections.inc();
+            overflow_tasks.retain(|task| !task.is_finished());
+            if overflow_tasks.len() == MAX_OVERFLOW_CONNECTIONS
+                && let Some(oldest_task) = overflow_tasks.pop_front()
+            {
+                oldest_task.abort();
+            }
+            let (context, router) = (context.clone(), overflow_router.clone());
+            overflow_tasks.push_back(tasks.spawn(async move { serve_socket(&context, router, stream).await }));
             continue;
         };
         let (context, router) = (context.clone(), router.clone());
@@ -142,6 +165,16 @@ async fn accept_connections(context: Arc<Context>, listener: TcpListener, max_co
             drop(permit);
         });
     }
+}
+
+/// A busy node must pass its health check, or its supervisor would restart it at peak load.
+async fn answer_overflow_request(request: Request, next: Next) -> Response {
+    let mut response = match MONITORING_PATHS.contains(&request.uri().path()) {
+        true => next.run(request).await,
+        false => ApiError::for_overload("the node has reached its limit of HTTP connections").into_response(),
+    };
+    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    response
 }
 
 async fn serve_socket(context: &Context, router: Router, stream: TcpStream) {

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -53,6 +55,8 @@ impl ClientTls {
 #[derive(Clone)]
 pub struct ServerTls {
     config: Arc<ServerConfig>,
+    /// Never empty.
+    chain: Arc<[CertificateDer<'static>]>,
 }
 
 impl ServerTls {
@@ -60,13 +64,25 @@ impl ServerTls {
         // The parser's error can quote the key, so it is not passed on.
         let private_key = PrivateKeyDer::from_pem_slice(private_key_pem)
             .map_err(|_| NetError::Tls("the private key is not valid PEM".to_owned()))?;
+        let chain = parse_certificates(certificate_chain_pem)?;
         let config = ServerConfig::builder_with_provider(create_provider())
             .with_safe_default_protocol_versions()
             .map_err(convert_error)?
             .with_no_client_auth()
-            .with_single_cert(parse_certificates(certificate_chain_pem)?, private_key)
+            .with_single_cert(chain.clone(), private_key)
             .map_err(convert_error)?;
-        Ok(Self { config: Arc::new(config) })
+        Ok(Self { config: Arc::new(config), chain: chain.into() })
+    }
+
+    /// Verifies the certificate chain as would a client that trusts `authority_der` and requires `server_name`.
+    pub fn verify_chain(&self, authority_der: &[u8], server_name: &str) -> Result<(), NetError> {
+        let mut roots = RootCertStore::empty();
+        roots.add(authority_der.into()).map_err(convert_error)?;
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), create_provider()).build();
+        let verifier = verifier.map_err(|error| NetError::Tls(error.to_string()))?;
+        let server_name = parse_server_name(server_name)?;
+        let result = verifier.verify_server_cert(&self.chain[0], &self.chain[1..], &server_name, &[], UnixTime::now());
+        result.map(drop).map_err(convert_error)
     }
 
     /// Performs the server's TLS handshake, for this protocol or for HTTP.

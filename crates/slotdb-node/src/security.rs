@@ -2,6 +2,8 @@
 //!
 //! No error or `Debug` output of this module contains a token or a key.
 
+mod validity;
+
 use std::fmt;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -11,6 +13,7 @@ use slotdb_core::model::Operation;
 use slotdb_net::{ClientTls, ServerTls};
 use subtle::ConstantTimeEq;
 
+use self::validity::CertificateExpiry;
 use crate::NodeError;
 
 const MIN_TOKEN_BYTES: usize = 16;
@@ -55,6 +58,7 @@ impl Permission {
 pub struct Security {
     server_tls: ServerTls,
     peer_tls: ClientTls,
+    certificate_expiry: CertificateExpiry,
     client_tokens: Arc<[(String, Permission)]>,
     /// Never empty. The node presents the first and accepts all.
     peer_tokens: Arc<[String]>,
@@ -76,7 +80,7 @@ impl Security {
             std::fs::read_to_string(directory.join(file_name)).map_err(|error| create_error(file_name, &error))
         };
         let read_tokens = |file_name: &str| {
-            let tokens: Vec<String> = read_file(file_name)?.split_whitespace().map(str::to_owned).collect();
+            let tokens = Self::parse_tokens(&read_file(file_name)?).map_err(|cause| create_error(file_name, &cause))?;
             if tokens.iter().any(|token| token.len() < MIN_TOKEN_BYTES) {
                 return Err(create_error(file_name, &format!("a token is shorter than {MIN_TOKEN_BYTES} bytes")));
             }
@@ -86,9 +90,12 @@ impl Security {
         let (certificate, private_key) = (read_file(Self::CERTIFICATE_FILE)?, read_file(Self::PRIVATE_KEY_FILE)?);
         let server_tls = ServerTls::from_pem(certificate.as_bytes(), private_key.as_bytes())
             .map_err(|error| create_error(Self::CERTIFICATE_FILE, &error))?;
-        let peer_tls = ClientTls::from_pem(read_file(Self::CA_CERTIFICATE_FILE)?.as_bytes())
+        let authorities = read_file(Self::CA_CERTIFICATE_FILE)?;
+        let peer_tls = ClientTls::from_pem(authorities.as_bytes())
             .and_then(|tls| tls.with_server_name(Self::NODE_SERVER_NAME))
             .map_err(|error| create_error(Self::CA_CERTIFICATE_FILE, &error))?;
+        let certificate_expiry = CertificateExpiry::verify_chain(&server_tls, &certificate, &authorities)
+            .map_err(|(file_name, cause)| create_error(file_name, &cause))?;
         let peer_tokens = read_tokens(Self::PEER_TOKEN_FILE)?;
         if peer_tokens.is_empty() {
             return Err(create_error(Self::PEER_TOKEN_FILE, &"it lists no token"));
@@ -98,7 +105,33 @@ impl Security {
             let tokens = read_tokens(permission.get_token_file_name())?;
             client_tokens.extend(tokens.into_iter().map(|token| (token, permission)));
         }
-        Ok(Self { server_tls, peer_tls, client_tokens: client_tokens.into(), peer_tokens: peer_tokens.into() })
+        Ok(Self {
+            server_tls,
+            peer_tls,
+            certificate_expiry,
+            client_tokens: client_tokens.into(),
+            peer_tokens: peer_tokens.into(),
+        })
+    }
+
+    /// Parses the `text` of a token file, for nodes and clients. A line holds at most one token, and a
+    /// word that starts with `#` begins a comment.
+    pub fn parse_tokens(text: &str) -> Result<Vec<String>, String> {
+        let mut tokens = Vec::new();
+        for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+            let mut words = line.split_whitespace().take_while(|word| !word.starts_with('#'));
+            tokens.extend(words.next().map(str::to_owned));
+            if words.next().is_some() {
+                return Err(format!(
+                    "line {line_number} has more than one word; put each token on its own line, and # before a comment"
+                ));
+            }
+        }
+        Ok(tokens)
+    }
+
+    pub fn get_certificate_expiry(&self) -> CertificateExpiry {
+        self.certificate_expiry
     }
 
     pub fn get_server_tls(&self) -> &ServerTls {

@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use slotdb::{ConnectOptions, Database};
+use slotdb_node::Security;
 
 use crate::server::DEFAULT_PORT;
 
@@ -39,9 +40,14 @@ impl ConnectArgs {
         let read_file = |path: &Option<PathBuf>, flag: &str| {
             path.as_ref().map(std::fs::read_to_string).transpose().with_context(|| format!("cannot read {flag}"))
         };
-        let tokens = read_file(&self.token_file, "--token-file")?.or_else(|| std::env::var("SLOTDB_TOKEN").ok());
+        let (token_source, token_text) = match read_file(&self.token_file, "--token-file")? {
+            Some(text) => ("--token-file", text),
+            None => ("SLOTDB_TOKEN", std::env::var("SLOTDB_TOKEN").unwrap_or_default()),
+        };
+        let tokens =
+            Security::parse_tokens(&token_text).map_err(|cause| anyhow!("cannot use {token_source}: {cause}"))?;
         Ok(ConnectOptions {
-            token: tokens.and_then(|tokens| tokens.split_whitespace().next().map(str::to_owned)),
+            token: tokens.into_iter().next(),
             ca_certificate_pem: read_file(&self.ca_certificate, "--ca-certificate")?.map(String::into_bytes),
             tls_server_name: self.tls_server_name.clone(),
             timeout: Duration::from_millis(self.timeout_ms.into()),

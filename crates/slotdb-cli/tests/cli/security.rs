@@ -2,11 +2,14 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::process::Signal;
 use slotdb_core::wire::{Hello, PROTOCOL_VERSION};
 use slotdb_emulator::{Emulator, EmulatorConfig};
 use slotdb_net::{ClientTls, Connection, NetError};
+use slotdb_node::Security;
 
 use crate::process::{Output, SECRET_ACCESS_KEY, Server, create_command};
 
@@ -135,4 +138,106 @@ async fn http_requires_tls_and_a_token_with_the_permission() {
 
     let mut command = create_command(&["serve", "--bucket", "memory", "--listen", "127.0.0.1:0"]);
     Output::collect(command.args(["--http-listen", "0.0.0.0:0"]), b"").expect_error("requires TLS and tokens");
+}
+
+#[test]
+fn comment_in_a_token_file_is_not_a_token() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    run_init(directory).expect_exit_code(0);
+    let token = read_token(directory, "admin");
+    let write_tokens = |text: String| std::fs::write(directory.join("admin.token"), text).unwrap();
+    write_tokens(format!("\u{feff}#revoked-token-of-last-year\r\n\r\n{token} #door-scanner-service a\r\n"));
+    let security = Security::load(directory).unwrap();
+    for comment in ["#door-scanner-service", "#revoked-token-of-last-year", "revoked-token-of-last-year"] {
+        assert_eq!(security.find_permission(Some(comment)), None);
+    }
+    let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
+    let node = start_node(&emulator, directory);
+    run_with_token(&node, directory, "admin", &["create-table", "rows"]).expect_exit_code(0);
+
+    write_tokens(format!("\n{token} door-scanner-service\n"));
+    let message = Security::load(directory).unwrap_err().to_string();
+    assert!(message.contains("admin.token: line 2 has more than one word") && !message.contains(&token), "{message}");
+    run_with_token(&node, directory, "admin", &["tables"]).expect_error("line 2 has more than one word");
+}
+
+/// The validity periods are offsets from now, in seconds.
+fn write_certificates(directory: &Path, name: &str, node_period: [i64; 2], authority_period: [i64; 2]) {
+    let create_parameters = |name: &str, period: [i64; 2]| {
+        let mut parameters = CertificateParams::new([name.to_owned()]).unwrap();
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        let now_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let convert_offset =
+            |offset| SystemTime::UNIX_EPOCH + Duration::from_secs(now_seconds.strict_add_signed(offset));
+        [parameters.not_before, parameters.not_after] = period.map(|offset| convert_offset(offset).into());
+        parameters
+    };
+    let mut authority = create_parameters("authority", authority_period);
+    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+    let key = KeyPair::generate().unwrap();
+    let certificate = create_parameters(name, node_period).signed_by(&key, &authority).unwrap();
+    for (name, text) in
+        [("ca.pem", authority.pem()), ("node.pem", certificate.pem()), ("node.key", key.serialize_pem())]
+    {
+        std::fs::write(directory.join(name), text).unwrap();
+    }
+}
+
+#[test]
+fn node_does_not_start_with_a_certificate_that_clients_reject() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    run_init(directory).expect_exit_code(0);
+    let (valid, expired, future) = ([-9000, 9000], [-9000, -8000], [8000, 9000]);
+    for (name, node_period, authority_period, expected_message) in [
+        (Security::NODE_SERVER_NAME, expired, valid, "node.pem: the certificate expired on"),
+        (Security::NODE_SERVER_NAME, future, valid, "node.pem: the certificate is not valid before"),
+        (Security::NODE_SERVER_NAME, valid, expired, "ca.pem: the certificate expired on"),
+        (Security::NODE_SERVER_NAME, valid, future, "ca.pem: the certificate is not valid before"),
+        ("other.test", valid, valid, "node.pem: it must have the name node.slotdb.internal"),
+    ] {
+        write_certificates(directory, name, node_period, authority_period);
+        assert!(Security::load(directory).is_err());
+        let mut command = create_command(&["serve", "--bucket", "memory", "--listen", "127.0.0.1:0"]);
+        Output::collect(command.arg("--security-directory").arg(directory), b"").expect_error(expected_message);
+    }
+
+    // An expired authority beside the issuer is harmless.
+    write_certificates(directory, Security::NODE_SERVER_NAME, valid, expired);
+    let old_authority = std::fs::read_to_string(directory.join("ca.pem")).unwrap();
+    write_certificates(directory, Security::NODE_SERVER_NAME, valid, valid);
+    let new_authority = std::fs::read_to_string(directory.join("ca.pem")).unwrap();
+    std::fs::write(directory.join("ca.pem"), &old_authority).unwrap();
+    assert!(Security::load(directory).unwrap_err().to_string().contains("an issuer in ca.pem"));
+    std::fs::write(directory.join("ca.pem"), old_authority + &new_authority).unwrap();
+    Security::load(directory).unwrap();
+}
+
+#[tokio::test]
+async fn certificate_that_expires_while_the_node_runs_is_reported() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    run_init(directory).expect_exit_code(0);
+    let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
+    write_certificates(directory, Security::NODE_SERVER_NAME, [-9000, 15], [-9000, 9000]);
+    let expiry = Security::load(directory).unwrap().get_certificate_expiry().get_time();
+    let mut node = start_node(&emulator, directory);
+    // An orchestrator's probe does not verify certificates either.
+    let client = reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true).build().unwrap();
+    let get_text = async |path: &str| {
+        let request = client.get(format!("{}{path}", node.http_urls)).bearer_auth(read_token(directory, "admin"));
+        request.send().await.unwrap().text().await.unwrap()
+    };
+    let expiry_seconds = expiry.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs();
+    assert!(
+        get_text("/metrics").await.contains(&format!("slotdb_certificate_expiry_timestamp_seconds {expiry_seconds}"))
+    );
+    tokio::time::sleep(expiry.duration_since(SystemTime::now()).unwrap_or_default() + Duration::from_secs(2)).await;
+    assert!(get_text("/readyz").await.contains("the certificate in node.pem expired on"));
+    assert!(get_text("/healthz").await.contains("ok"));
+    node.stop(Signal::TERM);
+    let log = node.read_log();
+    assert!(log.contains("node.pem expires on") && log.contains("node.pem expired on"), "{log}");
 }

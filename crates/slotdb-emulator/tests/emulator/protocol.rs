@@ -117,3 +117,17 @@ async fn invalid_requests_get_an_s3_error_and_store_nothing() {
     }
     assert_eq!(emulator.get_counters().object_count, 0);
 }
+
+#[tokio::test]
+async fn requests_of_web_pages_are_refused() {
+    let emulator = start_emulator();
+    let store = connect_store(&emulator, "client");
+    create_object(&store, "key", "data").await.unwrap();
+    for header in ["Host: page.test", "Origin: http://page.test", "Sec-Fetch-Site: cross-site"] {
+        for target in ["GET /bucket/key", "DELETE /bucket/key", "POST /_emulator"] {
+            let response = send_raw_request(&emulator, &format!("{target} HTTP/1.1\r\n{header}\r\n\r\n")).await;
+            assert!(response.starts_with("HTTP/1.1 403"), "{target}, {header}: {response}");
+        }
+    }
+    assert_eq!(read_object(&store, "key").await.unwrap(), "data");
+}

@@ -23,6 +23,9 @@ pub async fn get_health(call: Call) -> CallResult {
 }
 
 pub async fn get_readiness(call: Call) -> CallResult {
+    if let Some(security) = call.context.node.get_security() {
+        security.get_certificate_expiry().check_remaining_time().map_err(ApiError::for_unavailability)?;
+    }
     match read_status(&call).await?.staleness_ms {
         Some(..=MAX_READY_STALENESS_MS) => Ok(Json(json!({ "status": "ok" })).into_response()),
         Some(age_ms) => Err(ApiError::for_unavailability(format!("the node was last current {age_ms} ms ago"))),

@@ -59,7 +59,16 @@ async fn connections_and_watches_past_the_limit_are_refused() {
         assert_eq!(&status_line[9..], expected_status.as_bytes());
         streams.push(stream);
     }
-    assert!(cluster.create_request(0, "GET /healthz").send().await.is_err());
+    // More idle connections than the server keeps open past its limit.
+    for _ in 0..300 {
+        streams.push(send_text(&cluster, "").await);
+    }
+    for (path, expected_status) in [("/healthz", 200), ("/metrics", 200), ("/v1/tables", 503)] {
+        let request = format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        let response = read_until_closed(send_text(&cluster, &request).await).await;
+        assert!(response.starts_with(&format!("HTTP/1.1 {expected_status}")), "{response}");
+        assert!(response.contains("connection: close"), "{response}");
+    }
     drop(streams);
     wait_for_status(&cluster, "GET /v1/tables/t/watch", 200).await;
 }
