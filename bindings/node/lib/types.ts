@@ -1,6 +1,6 @@
 /** Arguments and results. Positions and versions are numbers. */
 
-/** A `number` must be a safe integer. A result has a `bigint` only for an integer outside that range. */
+/** In a row key, a `number` must be a safe integer. A result has a `bigint` only for an integer outside that range. */
 export type KeyPart = string | number | bigint | boolean | Uint8Array;
 /** A tuple, or one part, which means the tuple of that part. Results always hold tuples. */
 export type Key = KeyPart | readonly KeyPart[];

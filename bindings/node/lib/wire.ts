@@ -93,8 +93,14 @@ export function encodeRow(table: string, key: Key, value: unknown): object {
 }
 
 export function encodeScan({ prefix, start, end, ...options }: ScanOptions): object {
-  const encodeBound = (key?: Key): WireKey | undefined => (key === undefined ? undefined : encodeKey(key));
   return { ...options, prefix: encodeBound(prefix), start: encodeBound(start), end: encodeBound(end) };
+}
+
+/** Unlike a row key, a bound can hold any number, as an indexed value can. */
+function encodeBound(bound?: Key): unknown[] | undefined {
+  if (bound === undefined) return undefined;
+  const parts: readonly KeyPart[] = Array.isArray(bound) ? bound : [bound];
+  return parts.map((part) => (Number.isFinite(part) ? part : encodeKey([part])[0]));
 }
 
 /** Ignoring a misspelled option, such as a floor or an expiry, would commit a write without it. */

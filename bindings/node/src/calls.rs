@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use slotdb::json::{JsonConflict, JsonKey, JsonTransaction, JsonVerdict, deserialize_present, parse_value_fields};
+use slotdb::json::{
+    JsonBound, JsonConflict, JsonKey, JsonTransaction, JsonVerdict, deserialize_present, parse_value_fields,
+};
 use slotdb::{
     Check, Consistency, Database, IndexDefinition, IntentId, InvalidInput, Key, Lookup, Position, ReadWriteTransaction,
     Result, Route, Row, Scan, TableOptions, Timestamp, Value, create_key_range,
@@ -151,9 +153,9 @@ impl RowWrite {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct ScanOptions {
-    prefix: Option<JsonKey>,
-    start: Option<JsonKey>,
-    end: Option<JsonKey>,
+    prefix: Option<JsonBound>,
+    start: Option<JsonBound>,
+    end: Option<JsonBound>,
     index: Option<String>,
     #[serde(default)]
     reverse: bool,
@@ -163,7 +165,8 @@ pub struct ScanOptions {
 
 impl ScanOptions {
     pub fn into_scan(self, table: &str) -> Scan {
-        let [prefix, start, end] = [self.prefix, self.start, self.end].map(|key| key.map(|key| key.0));
+        let [prefix, start, end] =
+            [self.prefix, self.start, self.end].map(|bound| Some(bound?.into_key(self.index.is_some())));
         let mut scan = Scan::new(table, create_key_range(prefix, start, end)).limit(self.limit.unwrap_or(usize::MAX));
         scan = self.index.iter().fold(scan, |scan, index| scan.index(index));
         scan = self.page_rows.into_iter().fold(scan, Scan::page_rows);

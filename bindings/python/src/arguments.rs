@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
-use pyo3::types::{PyBool, PyBytes, PyDict, PyInt, PyString, PyTuple};
-use slotdb::{Comparison, Consistency, InvalidInput, Key, KeyPart, Position, Route, Scan, Timestamp, Value};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString, PyTuple, PyType};
+use slotdb::{Comparison, Consistency, Decimal, InvalidInput, Key, KeyPart, Position, Route, Scan, Timestamp, Value};
 
 use crate::encoder::encode_json;
 use crate::results::convert_error;
@@ -16,9 +17,13 @@ pub fn create_input_error(message: impl Into<String>) -> PyErr {
 
 /// A tuple of parts, or one part.
 pub fn parse_key(key: &Bound<'_, PyAny>) -> PyResult<Key> {
+    parse_parts(key, parse_key_part)
+}
+
+fn parse_parts(key: &Bound<'_, PyAny>, parse_part: impl Fn(&Bound<'_, PyAny>) -> PyResult<KeyPart>) -> PyResult<Key> {
     let parts = match key.cast::<PyTuple>() {
-        Ok(tuple) => tuple.iter().map(|part| parse_key_part(&part)).collect::<PyResult<_>>()?,
-        Err(_) => vec![parse_key_part(key)?],
+        Ok(tuple) => tuple.iter().map(|part| parse_part(&part)).collect::<PyResult<_>>()?,
+        Err(_) => vec![parse_part(key)?],
     };
     Ok(Key::from_parts(parts))
 }
@@ -36,6 +41,21 @@ fn parse_key_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
     } else {
         Err(create_input_error(format!("a key part must be str, int, bool or bytes, not {}", part.get_type().name()?)))
     }
+}
+
+/// A key part, or any number. A number has the digits that a row value would store for it.
+fn parse_bound_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
+    static DECIMAL: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+    parse_key_part(part).or_else(|error| {
+        let is_number = part.is_instance_of::<PyInt>()
+            || part.is_instance_of::<PyFloat>()
+            || part.is_instance(DECIMAL.import(part.py(), "decimal", "Decimal")?)?;
+        if !is_number {
+            return Err(error);
+        }
+        let decimal = String::from_utf8_lossy(&encode_json(part)?).parse::<Decimal>();
+        decimal.map(KeyPart::from).map_err(|error| create_input_error(error.0))
+    })
 }
 
 pub fn parse_keys(keys: &Bound<'_, PyAny>) -> PyResult<Vec<(String, Key)>> {
@@ -107,9 +127,9 @@ pub fn parse_scan(table: &str, options: &Bound<'_, PyDict>) -> PyResult<Scan> {
     let (mut index, mut is_reverse, mut limit) = (None::<String>, false, usize::MAX);
     for (name, value) in options.iter().filter(|(_, value)| !value.is_none()) {
         match &*name.extract::<PyBackedStr>()? {
-            "prefix" => prefix = Some(parse_key(&value)?),
-            "start" => start = Some(parse_key(&value)?),
-            "end" => end = Some(parse_key(&value)?),
+            "prefix" => prefix = Some(parse_parts(&value, parse_bound_part)?),
+            "start" => start = Some(parse_parts(&value, parse_bound_part)?),
+            "end" => end = Some(parse_parts(&value, parse_bound_part)?),
             "index" => index = Some(value.extract()?),
             "reverse" => is_reverse = value.is_truthy()?,
             "limit" => limit = value.extract().map_err(|_| create_input_error("limit must be a positive integer"))?,

@@ -73,6 +73,7 @@ implement_to_python! {
             KeyPartRef::Bytes(bytes) => PyBytes::new(py, &bytes).into_bound_py_any(py),
             KeyPartRef::String(text) => text.into_bound_py_any(py),
             KeyPartRef::Integer(integer) => integer.into_bound_py_any(py),
+            KeyPartRef::Decimal(decimal) => decode_json(py, decimal.to_string().as_bytes()),
             KeyPartRef::Boolean(boolean) => boolean.into_bound_py_any(py),
         });
         Ok(PyTuple::new(py, parts.collect::<PyResult<Vec<_>>>()?)?.into_any())

@@ -18,8 +18,9 @@ pub use runtime::host;
 pub use slotdb_core::client::{Acknowledgement, ClientError as Error, ClientLimits, RefusalReason};
 pub use slotdb_core::ids::{IntentId, Position};
 pub use slotdb_core::model::{
-    Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, FailedCheck, FailureReason,
-    IndexInfo, InvalidInput, Key, KeyPart, KeyRange, Outcome, Route, Row, TableInfo, TableOptions, Value,
+    Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal, FailedCheck,
+    FailureReason, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, Outcome, Route, Row, TableInfo, TableOptions,
+    Value,
 };
 pub use slotdb_core::time::Timestamp;
 pub use slotdb_core::wire::{NodeRole, NodeStatus};

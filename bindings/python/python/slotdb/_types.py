@@ -1,6 +1,7 @@
 """Arguments and results. The native module sets the fields of the dataclasses in order, without `__init__`."""
 
 from dataclasses import dataclass, field
+from decimal import Decimal
 from typing import Any, Literal, TypedDict
 
 from ._native import RangeCheck
@@ -8,6 +9,8 @@ from ._native import RangeCheck
 KeyPart = str | int | bool | bytes
 Key = KeyPart | tuple[KeyPart, ...]
 """A key argument: a tuple, or one part, which means the tuple of that part. Results always hold tuples."""
+ScanBound = KeyPart | float | Decimal | tuple[KeyPart | float | Decimal, ...]
+"""A key whose numbers can have any precision, as indexed values can."""
 
 Route = Literal["auto", "direct", "log"]
 Operator = Literal["==", "!=", "<", "<=", ">", ">="]
@@ -37,9 +40,9 @@ class Options(TypedDict, total=False):
 class ScanOptions(TypedDict, total=False):
     """Rows under `prefix`, from `start` inclusive to `end` exclusive. With `index`, these bound the indexed values."""
 
-    prefix: Key | None
-    start: Key | None
-    end: Key | None
+    prefix: ScanBound | None
+    start: ScanBound | None
+    end: ScanBound | None
     index: str | None
     reverse: bool
     limit: int | None

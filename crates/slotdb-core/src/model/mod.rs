@@ -1,5 +1,6 @@
 //! The data model that applications see: keys, values, transactions, verdicts and queries.
 
+mod decimal;
 mod intent;
 pub(crate) mod json;
 mod key;
@@ -9,6 +10,7 @@ mod validation;
 mod value;
 mod verdict;
 
+pub use decimal::Decimal;
 pub use intent::{Insert, Intent, Operation, Route, SizedSubmission, Submission, TableOptions};
 pub(crate) use key::split_parts;
 pub use key::{Key, KeyPart, KeyPartRef, KeyRange};

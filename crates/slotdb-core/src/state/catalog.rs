@@ -109,9 +109,12 @@ impl Table {
 
     pub fn get_ready_index(&self, name: &str) -> Result<&Index, InvalidInput> {
         let problem = match self.indexes.iter().find(|index| &*index.name == name) {
-            Some(index @ Index { status: IndexStatus::Ready, .. }) => return Ok(index),
-            Some(Index { status: IndexStatus::Building { .. }, .. }) => "is still being built".to_owned(),
+            Some(index) if index.is_ready() => return Ok(index),
             Some(Index { status: IndexStatus::Failed(error), .. }) => format!("failed to build: {error}"),
+            Some(Index { status: IndexStatus::Format1Ready, .. }) => {
+                "is not yet rebuilt from format 1 at this position".to_owned()
+            }
+            Some(_) => "is still being built".to_owned(),
             None => "does not exist".to_owned(),
         };
         Err(InvalidInput(format!("index {name:?} of table {:?} {problem}", self.name)))

@@ -3,6 +3,9 @@
 //! An entry's key is the tuple of the indexed values, followed by the row key unless the index is
 //! unique. Its value is the row key, and it has the row's expiry. Every write of a row rewrites its
 //! entries, so an entry's version is never older than its row's.
+//!
+//! Only a row with a missing or `null` field is omitted. A field without an order, such as an array,
+//! is the empty byte string in an ordinary index, and is invalid under a unique one.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -10,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::KeyspaceId;
 use crate::limits::MAX_KEY_BYTES;
 use crate::log::{StateKey, StoredValue};
-use crate::model::{IndexInfo, InvalidInput, Key, Name, Value, json};
+use crate::model::{IndexInfo, InvalidInput, Key, KeyPart, Name, Value, json};
 use crate::time::Timestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,21 +27,40 @@ pub(super) struct Index {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum IndexStatus {
+    /// Format 1 had entries only for strings, booleans and 64-bit integers. Those are still valid.
+    Format1Building {
+        next_key: Bytes,
+    },
+    Format1Ready,
+    Failed(String),
     /// Rows below `next_key`, and rows written since the build started, have their entries.
     Building {
         next_key: Bytes,
     },
     Ready,
-    Failed(String),
 }
 
 impl Index {
+    /// Whether every row has its entry. A unique index of format 1 refused the rows that an ordinary one omitted.
+    pub fn is_ready(&self) -> bool {
+        self.status == IndexStatus::Ready || (self.status == IndexStatus::Format1Ready && self.is_unique)
+    }
+
+    /// The row key at which the next build step starts. `None` if the index is ready or its build has failed.
+    pub fn get_next_build_key(&self) -> Option<Bytes> {
+        match &self.status {
+            IndexStatus::Building { next_key } => Some(next_key.clone()),
+            IndexStatus::Format1Building { .. } | IndexStatus::Format1Ready if !self.is_ready() => Some(Bytes::new()),
+            _ => None,
+        }
+    }
+
     pub fn to_info(&self) -> IndexInfo {
         IndexInfo {
             name: self.name.clone(),
             paths: self.paths.clone(),
             is_unique: self.is_unique,
-            is_ready: self.status == IndexStatus::Ready,
+            is_ready: self.is_ready(),
             build_error: if let IndexStatus::Failed(error) = &self.status { Some(error.clone()) } else { None },
         }
     }
@@ -69,25 +91,24 @@ fn encode_entry_key(
         InvalidInput(format!("row {key} cannot be added to index {:?}: {problem}", name))
     };
     let Some(document) = json::get_text(value) else { return Ok(None) };
-    let mut parts = Vec::with_capacity(paths.len());
+    let mut values = Vec::with_capacity(32 + row_key.len());
     for path in paths {
         let Some(field) = json::get_field(document, path).filter(|field| *field != "null") else { return Ok(None) };
-        match json::parse_key_part(field) {
-            Some(part) => parts.push(part),
-            None if is_unique => {
-                return Err(create_error(format!("field {path:?} is not a string, 64-bit integer or boolean")));
+        if json::append_key_part(field, &mut values).is_none() {
+            if is_unique {
+                return Err(create_error(format!("field {path:?} is not a string, number or boolean")));
             }
-            None => return Ok(None),
+            values.extend_from_slice(Key::from_parts([KeyPart::Bytes(Vec::new())]).as_bytes());
         }
     }
-    let values = Key::from_parts(parts);
-    let values = values.as_bytes();
     if values.len() > MAX_KEY_BYTES {
         let problem = format!("the indexed values have {} bytes; the limit is {MAX_KEY_BYTES}", values.len());
         return Err(create_error(problem));
     }
-    let key = if is_unique { values.clone() } else { [&values[..], row_key].concat().into() };
-    Ok(Some(key))
+    if !is_unique {
+        values.extend_from_slice(row_key);
+    }
+    Ok(Some(values.into()))
 }
 
 pub(super) fn create_entry_value(row_key: &Bytes, expires_at: Option<Timestamp>) -> StoredValue {

@@ -1,7 +1,7 @@
 //! A naive model: one full copy of the database per position, with no layers, indexes or reclaiming.
 //!
-//! It covers the operations that `random_histories` generates: values are JSON objects with integer
-//! fields, `seats` has a unique index on `u`, and `orders` is direct.
+//! It covers the operations that `random_histories` generates: values are JSON objects whose fields are
+//! multiples of 0.5, `seats` has a unique index on `u`, and `orders` is direct.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +9,8 @@ use slotdb_core::ids::{IntentId, Position, Sequence, WriterId};
 use slotdb_core::model::*;
 use slotdb_core::state::IntentStatus;
 use slotdb_core::time::Timestamp;
+
+use crate::steps::create_number;
 
 /// Stands for every `Outcome::Invalid`, whose text the model does not predict.
 pub const INVALID: Outcome = Outcome::Invalid(InvalidInput(String::new()));
@@ -41,15 +43,14 @@ impl ModelState {
     /// An index is named after its path.
     pub fn scan(&self, table: &Name, index: Option<&str>, range: &KeyRange) -> Vec<Row> {
         let rows = self.rows.keys().filter(|(name, _)| name == table).filter_map(|(_, key)| self.get_row(table, key));
-        let sorted: BTreeMap<Key, Row> = (rows.filter_map(|row| {
-            let mut parts = row.key.to_parts().unwrap();
-            if let Some(path) = index {
-                parts.insert(0, get_field(&row, path)?.into());
-            }
-            Some((Key::from_parts(parts), row))
-        }))
-        .collect();
-        sorted.into_iter().filter(|(key, _)| range.contains(key)).map(|(_, row)| row).collect()
+        let Some(path) = index else { return rows.filter(|row| range.contains(&row.key)).collect() };
+        let mut entries: Vec<_> = rows.filter_map(|row| Some((get_field(&row, path)?, row))).collect();
+        // The sort is stable, so equal fields stay in the order of their row keys.
+        entries.sort_by(|(left, _), (right, _)| left.total_cmp(right));
+        let is_in_range = |(field, row): &(f64, Row)| {
+            range.contains(&Key::from_parts([create_number(*field)].into_iter().chain(row.key.to_parts().unwrap())))
+        };
+        entries.into_iter().filter(is_in_range).map(|(_, row)| row).collect()
     }
 
     pub fn merge_unfolded(&mut self, unfolded: &[Insert]) {
@@ -139,7 +140,7 @@ impl ModelState {
             }
             (Condition::Field { path, comparison: Comparison::Less, operand }, Some(row))
                 if get_field(&row, path)
-                    .is_none_or(|field| field >= serde_json::from_slice::<i64>(operand).unwrap()) =>
+                    .is_none_or(|field| field >= serde_json::from_slice::<f64>(operand).unwrap()) =>
             {
                 FailureReason::FieldMismatch { path: path.clone() }
             }
@@ -173,11 +174,11 @@ impl ModelState {
                 Some((encode_fields(fields), row.expires_at))
             }
             (MutationKind::Increment { path, delta, floor, ceiling }, row) => {
-                let count = fields.entry(path.clone()).or_default();
-                *count += delta;
-                if floor.is_some_and(|floor| *count < floor) {
+                let count = fields.get(path).map_or(0, |count| count.as_i64().unwrap()) + delta;
+                fields.insert(path.clone(), count.into());
+                if floor.is_some_and(|floor| count < floor) {
                     return reject(FailureReason::BelowFloor { path: path.clone() });
-                } else if ceiling.is_some_and(|ceiling| *count > ceiling) {
+                } else if ceiling.is_some_and(|ceiling| count > ceiling) {
                     return reject(FailureReason::AboveCeiling { path: path.clone() });
                 }
                 Some((encode_fields(fields), row.and_then(|row| row.expires_at)))
@@ -214,10 +215,10 @@ pub fn normalize_verdict(mut verdict: Verdict) -> Verdict {
     verdict
 }
 
-fn parse_fields(row: &Row) -> BTreeMap<String, i64> {
+fn parse_fields(row: &Row) -> BTreeMap<String, serde_json::Number> {
     serde_json::from_slice(row.value.as_bytes()).unwrap()
 }
 
-fn get_field(row: &Row, path: &str) -> Option<i64> {
-    parse_fields(row).get(path).copied()
+fn get_field(row: &Row, path: &str) -> Option<f64> {
+    parse_fields(row).get(path)?.as_f64()
 }

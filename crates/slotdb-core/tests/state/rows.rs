@@ -121,7 +121,7 @@ fn unfolded_inserts_are_logged_before_a_rejected_transaction_with_one_load() {
 #[test]
 fn small_intents_cannot_produce_an_unbounded_batch() {
     let mut database = TestDatabase::new();
-    let large_text = "1".repeat(MAX_VALUE_BYTES);
+    let large_text = format!("{:?}", "x".repeat(MAX_VALUE_BYTES - 2));
     (0..9).for_each(|key| _ = database.commit(write_rows([put_seat(key, &large_text)])));
     let extend_seats = (0..9).map(|key| mutate_seat(key, MutationKind::SetExpiry { ttl_ms: Some(5) }));
     assert_invalid(database.execute(write_rows(extend_seats)), "bytes of rows; the limit is");

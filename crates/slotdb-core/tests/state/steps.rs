@@ -112,7 +112,7 @@ fn generate_row_check() -> impl Strategy<Value = Check> {
         Just(Condition::Absent),
         Just(Condition::Exists),
         (0..8u64).prop_map(|offset| Condition::Version(Position(offset))),
-        Just(Condition::Field { path: "u".into(), comparison: Comparison::Less, operand: "5".into() }),
+        Just(Condition::Field { path: "u".into(), comparison: Comparison::Less, operand: "1.5".into() }),
     ];
     (generate_table(), generate_key(), condition).prop_map(|(table, key, condition)| Check::Row {
         table,
@@ -127,8 +127,8 @@ fn generate_mutation() -> impl Strategy<Value = Mutation> {
         2 => (generate_value(), generate_ttl_ms()).prop_map(|(value, ttl_ms)| MutationKind::Create { value, ttl_ms }),
         6 => (generate_value(), generate_ttl_ms()).prop_map(|(value, ttl_ms)| MutationKind::Put { value, ttl_ms }),
         3 => Just(MutationKind::Delete),
-        1 => option::of(0..10u8).prop_map(|number| {
-            MutationKind::Update(vec![FieldUpdate { path: "u".into(), value: number.map(|number| number.to_string().into()) }])
+        1 => option::of(generate_number_text()).prop_map(|number| {
+            MutationKind::Update(vec![FieldUpdate { path: "u".into(), value: number.map(Into::into) }])
         }),
         2 => (-1..3i64).prop_map(|delta| MutationKind::Increment { path: "n".into(), delta, floor: Some(0), ceiling: Some(3) }),
         1 => generate_ttl_ms().prop_map(|ttl_ms| MutationKind::SetExpiry { ttl_ms }),
@@ -165,13 +165,28 @@ fn generate_key() -> impl Strategy<Value = Key> {
 fn generate_range() -> impl Strategy<Value = KeyRange> {
     prop_oneof![
         Just(KeyRange::all()),
-        (0..6i64).prop_map(KeyRange::prefix),
-        (0..4i64, 0..10i64).prop_map(|(start, end)| KeyRange::between(start, end)),
+        generate_number().prop_map(|prefix| KeyRange::prefix((create_number(prefix),))),
+        (generate_number(), generate_number())
+            .prop_map(|(start, end)| KeyRange::between((create_number(start),), (create_number(end + 2.0),))),
     ]
 }
 
+fn generate_number() -> impl Strategy<Value = f64> {
+    (-3..7).prop_map(|half_count| f64::from(half_count) / 2.0)
+}
+
+/// An integer is written with or without `.0`.
+fn generate_number_text() -> impl Strategy<Value = String> {
+    (generate_number(), any::<bool>())
+        .prop_map(|(number, has_point)| if has_point { format!("{number:.1}") } else { number.to_string() })
+}
+
+pub fn create_number(number: f64) -> KeyPart {
+    Decimal::try_from(number).unwrap().into()
+}
+
 fn generate_value() -> impl Strategy<Value = Value> {
-    (0..3u8, option::of(0..10u8)).prop_map(|(count, unique)| match unique {
+    (0..3u8, option::of(generate_number_text())).prop_map(|(count, unique)| match unique {
         Some(unique) => create_json(&format!(r#"{{"n":{count},"u":{unique}}}"#)),
         None => create_json(&format!(r#"{{"n":{count}}}"#)),
     })

@@ -39,7 +39,7 @@ fn input_at_the_limits_is_accepted() {
     let deepest = "[".repeat(MAX_JSON_DEPTH) + &"]".repeat(MAX_JSON_DEPTH);
     let brackets_in_string = format!(r#""\"{}""#, "[".repeat(1000));
     let many_siblings = format!("[{}[]]", "{},".repeat(1000));
-    for text in [deepest, brackets_in_string, many_siblings, "1".repeat(MAX_VALUE_BYTES)] {
+    for text in [deepest, brackets_in_string, many_siblings, format!("0.{}", "1".repeat(MAX_VALUE_BYTES - 2))] {
         assert_eq!(write_rows([put_seat("x".repeat(MAX_KEY_BYTES - 2), &text)]).validate(), Ok(()));
     }
     assert_eq!(write_rows(vec![put_seat(1, "1"); MAX_MUTATIONS]).validate(), Ok(()));

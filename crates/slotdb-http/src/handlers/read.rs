@@ -7,7 +7,7 @@ use axum::http::header::ETAG;
 use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
 use slotdb::json::{
-    JsonConflict, JsonKey, JsonObject, JsonRow, append_array, decode_range_token, encode_range_token,
+    JsonBound, JsonConflict, JsonKey, JsonObject, JsonRow, append_array, decode_range_token, encode_range_token,
     estimate_row_bytes,
 };
 use slotdb::limits::MAX_PAGE_ROWS;
@@ -105,7 +105,9 @@ pub async fn list_conflicts(call: Call) -> CallResult {
 }
 
 pub fn parse_range(call: &Call) -> Result<KeyRange, ApiError> {
-    let parse_bound = |name| call.parse_parameter(name).map(|bound| bound.map(|JsonKey(key)| key));
+    let is_index_scan = call.get_parameter("index").is_some();
+    let parse_bound =
+        |name| call.parse_parameter(name).map(|bound| bound.map(|bound: JsonBound| bound.into_key(is_index_scan)));
     Ok(create_key_range(parse_bound("prefix")?, parse_bound("start")?, parse_bound("end")?))
 }
 

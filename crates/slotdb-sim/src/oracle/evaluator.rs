@@ -152,20 +152,20 @@ impl Evaluator {
             (MutationKind::Update(updates), Some(_)) => {
                 for update in updates {
                     match &update.value {
-                        Some(text) => document.insert(update.path.clone(), parse_integer(text)),
+                        Some(text) => document.insert(update.path.clone(), parse_number(text)),
                         None => document.remove(&update.path),
                     };
                 }
                 (encode_document(&document), old_expiry)
             }
             (MutationKind::Increment { path, delta, floor, ceiling }, _) => {
-                let sum = document.get(path).unwrap_or(&0) + delta;
+                let sum = document.get(path).map_or(0, |count| *count as i64) + delta;
                 if floor.is_some_and(|floor| sum < floor) {
                     return reject(FailureReason::BelowFloor { path: path.clone() });
                 } else if ceiling.is_some_and(|ceiling| sum > ceiling) {
                     return reject(FailureReason::AboveCeiling { path: path.clone() });
                 }
-                document.insert(path.clone(), sum);
+                document.insert(path.clone(), sum as f64);
                 (encode_document(&document), old_expiry)
             }
         };
@@ -230,7 +230,7 @@ fn find_failure(condition: &Condition, row: Option<&Row>) -> Option<FailureReaso
         (_, None) => Some(FailureReason::RowAbsent),
         (Condition::Exists, Some(_)) => None,
         (Condition::Field { path, comparison, operand }, Some(row)) => {
-            let ordering = parse_document(&row.value).get(path).map(|field| field.cmp(&parse_integer(operand)));
+            let ordering = parse_document(&row.value).get(path).map(|field| field.total_cmp(&parse_number(operand)));
             let is_match = ordering.is_some_and(|ordering| match comparison {
                 Comparison::Equal => ordering.is_eq(),
                 Comparison::NotEqual => ordering.is_ne(),
@@ -244,8 +244,8 @@ fn find_failure(condition: &Condition, row: Option<&Row>) -> Option<FailureReaso
     }
 }
 
-fn parse_integer(text: &[u8]) -> i64 {
-    serde_json::from_slice(text).expect("the workload's operands are integers")
+fn parse_number(text: &[u8]) -> f64 {
+    serde_json::from_slice(text).expect("the workload's operands are numbers")
 }
 
 fn create_rejection(table: &Name, key: &Key, reason: FailureReason, row: Option<Row>) -> Outcome {

@@ -1,21 +1,27 @@
 //! A naive model of the tables that keeps every version of every row.
 //!
-//! Values are flat JSON objects of integers with sorted field names, so equal documents are equal bytes.
+//! Values are flat JSON objects with sorted field names. Their numbers are multiples of 0.5, which an
+//! `f64` holds exactly, in the shortest notation, so equal documents are equal bytes.
 
 use std::collections::BTreeMap;
 
 use slotdb_core::ids::Position;
-use slotdb_core::model::{Conflict, Insert, Key, KeyRange, Name, Query, QueryResult, Row, Value};
+use slotdb_core::model::{Conflict, Decimal, Insert, Key, KeyRange, Name, Query, QueryResult, Row, Value};
 use slotdb_core::time::Timestamp;
 
-pub type Document = BTreeMap<String, i64>;
+pub type Document = BTreeMap<String, f64>;
 
 pub fn parse_document(value: &Value) -> Document {
-    serde_json::from_slice(value.as_bytes()).expect("the workload writes flat objects of integers")
+    serde_json::from_slice(value.as_bytes()).expect("the workload writes flat objects of numbers")
 }
 
 pub fn encode_document(document: &Document) -> Value {
-    Value::Json(serde_json::to_vec(document).expect("a map of integers is valid JSON").into())
+    let members: Vec<_> = document.iter().map(|(name, number)| format!("{name:?}:{number}")).collect();
+    Value::Json(format!("{{{}}}", members.join(",")).into())
+}
+
+fn create_number_key(number: f64) -> Key {
+    Decimal::try_from(number).expect("the workload's numbers are finite").into()
 }
 
 #[derive(Debug, Default)]
@@ -81,17 +87,18 @@ impl Tables {
         let index = if let Some(name) = index { Some(table.indexes.get(name)?) } else { None };
         let keys = table.versions.keys().chain(unfolded.iter().map(|insert| &insert.key));
         let rows = keys.filter(|key| index.is_some() || range.contains(key));
-        let sorted: BTreeMap<Key, Row> = rows
-            .filter_map(|key| {
-                let row = self.get_merged_row(table_name, key, position, unfolded)?;
-                let Some((path, is_unique)) = index else { return Some((key.clone(), row)) };
-                let field = Key::from(*parse_document(&row.value).get(path)?);
-                let suffix = if *is_unique { &[][..] } else { key.as_bytes() };
-                Some((Key::from_encoded([field.as_bytes(), suffix].concat().into()), row))
-            })
-            .filter(|(sort_key, _)| range.contains(sort_key))
-            .collect();
-        Some(sorted.into_values().collect())
+        let rows: BTreeMap<&Key, Row> =
+            rows.filter_map(|key| Some((key, self.get_merged_row(table_name, key, position, unfolded)?))).collect();
+        let Some((path, is_unique)) = index else { return Some(rows.into_values().collect()) };
+        let mut entries: Vec<(f64, Row)> =
+            rows.into_values().filter_map(|row| Some((*parse_document(&row.value).get(path)?, row))).collect();
+        // The sort is stable, so equal fields stay in the order of their row keys.
+        entries.sort_by(|(left, _), (right, _)| left.total_cmp(right));
+        let is_in_range = |(field, row): &(f64, Row)| {
+            let suffix = if *is_unique { &[][..] } else { row.key.as_bytes() };
+            range.contains_encoded(&[create_number_key(*field).as_bytes(), suffix].concat())
+        };
+        Some(entries.into_iter().filter(is_in_range).map(|(_, row)| row).collect())
     }
 
     fn get_merged_row(&self, table: &Name, key: &Key, position: Position, unfolded: &[Insert]) -> Option<Row> {

@@ -135,7 +135,7 @@ impl Workload {
                 Some(Step::new(request, Continuation::ReadNextPage))
             }
             (Continuation::Transfer, _, QueryResult::Page { rows, .. }) => {
-                let total: i64 = rows.iter().map(|row| parse_document(&row.value)["balance"]).sum();
+                let total: i64 = rows.iter().map(|row| parse_document(&row.value)["balance"] as i64).sum();
                 let expected = ACCOUNT_COUNT * INITIAL_BALANCE;
                 require!(total == expected, ApplicationInvariant, "the balances sum to {total}; expected {expected}");
                 Some(Step::new(create_transfer(rows, random), Continuation::Done))

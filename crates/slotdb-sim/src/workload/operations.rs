@@ -3,8 +3,8 @@
 use slotdb_core::client::Request;
 use slotdb_core::ids::Position;
 use slotdb_core::model::{
-    Check, Comparison, Condition, Consistency, FieldUpdate, Insert, Key, KeyPart, KeyRange, Mutation, MutationKind,
-    Name, Operation, Query, Route, Row, Transaction, Value,
+    Check, Comparison, Condition, Consistency, Decimal, FieldUpdate, Insert, Key, KeyPart, KeyRange, Mutation,
+    MutationKind, Name, Operation, Query, Route, Row, Transaction, Value,
 };
 use slotdb_core::time::Timestamp;
 
@@ -89,7 +89,7 @@ fn draw_query(random: &mut Random) -> Query {
         8 => (BADGES, Some("owner"), KeyRange::all()),
         _ => {
             let (table, path, _) = random.choose(&LIVE_INDEXES);
-            (table, Some(path), KeyRange::prefix(draw_cart(random)))
+            (table, Some(path), KeyRange::prefix(Decimal::try_from(draw_cart(random)).expect("a cart is finite")))
         }
     };
     Query::Scan {
@@ -103,7 +103,7 @@ fn draw_query(random: &mut Random) -> Query {
 
 fn draw_hold(random: &mut Random) -> Request {
     let (event, first_seat) = (random.draw_signed(0..=1), random.draw_signed(0..=7));
-    let value = create_value([("cart", draw_cart(random)), ("paid", 0)]);
+    let value = create_value([("cart", draw_cart(random)), ("paid", 0.0)]);
     let kind = MutationKind::Create { value, ttl_ms: Some(random.draw_integer(1..=1500)) };
     let seats = first_seat..=first_seat + random.draw_signed(0..=2);
     create_transaction(Vec::new(), seats.map(|seat| create_mutation(SEATS, (event, seat), kind.clone())).collect())
@@ -124,9 +124,9 @@ fn draw_row_change(table: &str, key: Key, random: &mut Random) -> Request {
     let ttl_ms = random.draw_bool(0.8).then(|| random.draw_integer(1..=1500));
     let kinds = match random.draw_index(5) {
         0 => vec![MutationKind::SetExpiry { ttl_ms }],
-        1 => vec![create_update("paid", 1), MutationKind::SetExpiry { ttl_ms: None }],
+        1 => vec![create_update("paid", 1.0), MutationKind::SetExpiry { ttl_ms: None }],
         2 => vec![create_update("cart", draw_cart(random))],
-        3 => vec![MutationKind::Put { value: create_value([("cart", draw_cart(random)), ("paid", 0)]), ttl_ms }],
+        3 => vec![MutationKind::Put { value: create_value([("cart", draw_cart(random)), ("paid", 0.0)]), ttl_ms }],
         _ => vec![MutationKind::Delete],
     };
     let check = condition.map(|condition| Check::Row { table: table.into(), key: key.clone(), condition });
@@ -145,7 +145,8 @@ fn draw_badge_change(random: &mut Random) -> Request {
     let first_badge = random.draw_signed(0..=3);
     let mutations = (first_badge..=first_badge + random.draw_signed(0..=1)).map(|badge| {
         let ttl_ms = random.draw_bool(0.5).then(|| random.draw_integer(1..=800));
-        let put = MutationKind::Put { value: create_value([("owner", random.draw_signed(0..=4))]), ttl_ms };
+        let put =
+            MutationKind::Put { value: create_value([("owner", random.draw_signed(-2..=2) as f64 / 2.0)]), ttl_ms };
         create_mutation(BADGES, badge, if random.draw_bool(0.8) { put } else { MutationKind::Delete })
     });
     create_transaction(Vec::new(), mutations.collect())
@@ -178,7 +179,7 @@ pub fn create_transfer(mut accounts: Vec<Row>, random: &mut Random) -> Request {
     let amount = random.draw_signed(1..=30);
     let (checks, mutations) = (accounts.into_iter().zip([-amount, amount]))
         .map(|(row, delta)| {
-            let update = create_update("balance", parse_document(&row.value)["balance"] + delta);
+            let update = create_update("balance", parse_document(&row.value)["balance"] + delta as f64);
             let check =
                 Check::Row { table: ACCOUNTS.into(), key: row.key.clone(), condition: Condition::Version(row.version) };
             (check, create_mutation(ACCOUNTS, row.key, update))
@@ -202,7 +203,7 @@ pub fn create_booking(
     };
     let mutation = if bookings.len() < ROOM_CAPACITY {
         let ttl_ms = random.draw_bool(0.5).then(|| random.draw_integer(1..=800));
-        let kind = MutationKind::Create { value: create_value([("room", room)]), ttl_ms };
+        let kind = MutationKind::Create { value: create_value([("room", room as f64)]), ttl_ms };
         create_mutation(BOOKINGS, (room, random.draw_signed(0..=20)), kind)
     } else {
         create_mutation(BOOKINGS, &bookings[0].key, MutationKind::Delete)
@@ -210,9 +211,12 @@ pub fn create_booking(
     create_transaction(vec![Check::RangeUnchanged { table: BOOKINGS.into(), index, range, position }], vec![mutation])
 }
 
-pub fn create_order(order_id: i64, cart: i64, route: Route) -> Request {
-    let insert =
-        Insert { table: ORDERS.into(), key: order_id.into(), value: create_value([("cart", cart), ("paid", 0)]) };
+pub fn create_order(order_id: i64, cart: impl Into<f64>, route: Route) -> Request {
+    let insert = Insert {
+        table: ORDERS.into(),
+        key: order_id.into(),
+        value: create_value([("cart", cart.into()), ("paid", 0.0)]),
+    };
     Request::Write { operation: Operation::Insert(insert), route }
 }
 
@@ -236,7 +240,7 @@ pub fn create_mutation(table: &str, key: impl Into<Key>, kind: MutationKind) -> 
     Mutation { table: table.into(), key: key.into(), kind }
 }
 
-pub fn create_value<const N: usize>(fields: [(&str, i64); N]) -> Value {
+pub fn create_value<const N: usize>(fields: [(&str, f64); N]) -> Value {
     encode_document(&fields.into_iter().map(|(name, value)| (name.to_owned(), value)).collect())
 }
 
@@ -248,7 +252,7 @@ fn create_increment(event: i64, delta: i64) -> Mutation {
     )
 }
 
-fn create_update(path: &str, value: i64) -> MutationKind {
+fn create_update(path: &str, value: f64) -> MutationKind {
     MutationKind::Update(vec![FieldUpdate { path: path.to_owned(), value: Some(value.to_string().into()) }])
 }
 
@@ -256,6 +260,6 @@ fn draw_seat(random: &mut Random) -> Key {
     (random.draw_signed(0..=1), random.draw_signed(0..=9)).into()
 }
 
-fn draw_cart(random: &mut Random) -> i64 {
-    random.draw_signed(0..=3)
+fn draw_cart(random: &mut Random) -> f64 {
+    random.draw_signed(-1..=2) as f64 / 2.0
 }

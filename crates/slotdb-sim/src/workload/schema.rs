@@ -33,7 +33,7 @@ pub fn create_schema() -> Vec<Request> {
     let tables = TABLES
         .map(|name| Operation::CreateTable { name: name.into(), options: TableOptions { direct: name == ORDERS } });
     let accounts = (0..ACCOUNT_COUNT).map(|account| {
-        let value = create_value([("balance", INITIAL_BALANCE)]);
+        let value = create_value([("balance", INITIAL_BALANCE as f64)]);
         create_mutation(ACCOUNTS, account, MutationKind::Create { value, ttl_ms: None })
     });
     let indexes = INITIAL_INDEXES.map(create_index);

@@ -5,11 +5,14 @@ use std::str::FromStr;
 
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde_json::value::RawValue;
 use serde_json::{Value as Json, json};
 
 use super::{decode_base64, encode_base64};
 use crate::model::KeyPartRef;
-use crate::{InvalidInput, Key, KeyPart};
+use crate::{Decimal, InvalidInput, Key, KeyPart};
+
+const JSON_ARGUMENT_STARTS: [char; 3] = ['[', '"', '{'];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct JsonKey(pub Key);
@@ -22,6 +25,9 @@ impl Serialize for JsonKey {
                 KeyPartRef::Bytes(bytes) => parts.serialize_element(&json!({ "base64": encode_base64(&bytes) })),
                 KeyPartRef::String(text) => parts.serialize_element(&text),
                 KeyPartRef::Integer(integer) => parts.serialize_element(&integer),
+                KeyPartRef::Decimal(decimal) => {
+                    parts.serialize_element(&RawValue::from_string(decimal.to_string()).map_err(ser::Error::custom)?)
+                }
                 KeyPartRef::Boolean(boolean) => parts.serialize_element(&boolean),
             }?;
         }
@@ -53,13 +59,56 @@ impl FromStr for JsonKey {
     type Err = InvalidInput;
 
     fn from_str(text: &str) -> Result<Self, InvalidInput> {
-        if text.starts_with(['[', '"', '{']) {
+        if text.starts_with(JSON_ARGUMENT_STARTS) {
             let json = serde_json::from_str::<Json>(text);
             return json.map_err(|error| InvalidInput::new(format!("the key is not valid JSON: {error}")))?.try_into();
         }
         let integer = text.parse::<i64>().ok().filter(|integer| integer.to_string() == text);
         Ok(Self(integer.map_or_else(|| text.into(), Key::from)))
     }
+}
+
+/// A bound or prefix of a scan: a key whose numbers can have any precision.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct JsonBound {
+    key: Key,
+    /// The value of an argument such as `49.5`, which is a string in a row key.
+    unquoted_number: Option<Decimal>,
+}
+
+impl JsonBound {
+    /// `is_index_scan` decides whether an argument such as `49.5` is a number or a string.
+    pub fn into_key(self, is_index_scan: bool) -> Key {
+        self.unquoted_number.filter(|_| is_index_scan).map_or(self.key, Key::from)
+    }
+}
+
+impl<'de> Deserialize<'de> for JsonBound {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let json = Box::<RawValue>::deserialize(deserializer)?;
+        let parts = serde_json::from_str::<Vec<&RawValue>>(json.get()).unwrap_or_else(|_| vec![&json]);
+        let parts = parts.into_iter().map(|part| parse_bound_part(part.get())).collect::<Result<Vec<_>, _>>();
+        Ok(Self { key: Key::from_parts(parts.map_err(de::Error::custom)?), unquoted_number: None })
+    }
+}
+
+/// The form for arguments, as for a [`JsonKey`].
+impl FromStr for JsonBound {
+    type Err = InvalidInput;
+
+    fn from_str(text: &str) -> Result<Self, InvalidInput> {
+        if text.starts_with(JSON_ARGUMENT_STARTS) {
+            return serde_json::from_str(text).map_err(|error| InvalidInput::new(format!("invalid bound: {error}")));
+        }
+        Ok(Self { key: text.parse::<JsonKey>()?.0, unquoted_number: text.parse().ok() })
+    }
+}
+
+fn parse_bound_part(json: &str) -> Result<KeyPart, InvalidInput> {
+    if json.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
+        return json.parse::<Decimal>().map(KeyPart::from);
+    }
+    parse_part(serde_json::from_str(json).map_err(|error| InvalidInput::new(error.to_string()))?)
 }
 
 fn parse_part(part: Json) -> Result<KeyPart, InvalidInput> {

@@ -9,7 +9,7 @@ mod results;
 mod transaction;
 mod writer;
 
-pub use key::JsonKey;
+pub use key::{JsonBound, JsonKey};
 pub use range::{decode_range_token, encode_range_token};
 pub use results::{JsonChangeSet, JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict, estimate_row_bytes};
 pub use transaction::{JsonTransaction, deserialize_present, parse_value_fields};

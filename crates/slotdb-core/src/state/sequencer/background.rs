@@ -12,7 +12,6 @@ use super::view::{Stop, View};
 use crate::ids::KeyspaceId;
 use crate::log::{Effect, Entry, StateKey, StoredValue};
 use crate::model::Value;
-use crate::state::index::IndexStatus;
 use crate::state::keyspace::{
     EXPIRIES, IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, create_ordered_key, parse_expiry_key, split_ordered_key,
 };
@@ -100,7 +99,7 @@ impl Sequencer {
     pub fn has_index_work(&self) -> bool {
         self.catalog.iter_tables().any(|table| {
             !table.obsolete_keyspaces.is_empty()
-                || table.indexes.iter().any(|index| matches!(index.status, IndexStatus::Building { .. }))
+                || table.indexes.iter().any(|index| index.get_next_build_key().is_some())
         })
     }
 

@@ -72,8 +72,8 @@ pub(super) fn create_index(
 pub(super) fn continue_index_work(view: &mut View<'_, '_>) -> Result<Vec<Effect>, Missing> {
     for table in view.catalog.iter_tables() {
         for (index_number, index) in table.indexes.iter().enumerate() {
-            if let IndexStatus::Building { next_key } = &index.status {
-                return build_index(view, table.clone(), index_number, next_key);
+            if let Some(next_key) = index.get_next_build_key() {
+                return build_index(view, table.clone(), index_number, &next_key);
             }
         }
         if let Some(&(keyspace, ref next_key)) = table.obsolete_keyspaces.first() {
