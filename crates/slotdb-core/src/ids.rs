@@ -134,3 +134,17 @@ impl FromStr for IntentId {
         parse_parts().ok_or_else(|| ParseIntentIdError(text.to_owned()))
     }
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("database id {0:?} is not 32 hexadecimal digits; `slotdb status` shows it")]
+pub struct ParseDatabaseIdError(String);
+
+impl FromStr for DatabaseId {
+    type Err = ParseDatabaseIdError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_well_formed = text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let id = u128::from_str_radix(text, 16).ok().filter(|_| is_well_formed);
+        id.map(Self).ok_or_else(|| ParseDatabaseIdError(text.to_owned()))
+    }
+}

@@ -2,11 +2,11 @@
 
 use slotdb_core::ids::DatabaseId;
 use slotdb_core::limits::MAX_FRAME_BYTES;
-use slotdb_core::wire::{CLIENT_PROTOCOL_VERSION, Hello, HelloResponse, PROTOCOL_VERSION};
+use slotdb_core::wire::{Hello, HelloResponse, PROTOCOL_VERSION};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
-use crate::{ClientTls, FrameReader, FrameWriter, NetError, ServerTls};
+use crate::{ClientTls, FrameReader, FrameWriter, NetError, ServerTls, connect_to_any};
 
 /// The frame limit until the handshake is complete, so that an unauthenticated peer holds little memory.
 const MAX_HELLO_BYTES: usize = 4 << 10;
@@ -18,16 +18,21 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Connects to `host:port`. The caller continues with [`Self::send_hello`].
+    /// Connects to `host:port`. The caller continues with [`Self::send_hello`]. A paused process accepts
+    /// sockets, so a caller that must pass over one runs its whole handshake in [`connect_to_any`].
     pub async fn connect(address: &str, tls: Option<&ClientTls>) -> Result<Self, NetError> {
-        let stream = open_socket(address).await?;
+        connect_to_any(address, 0, |stream| Self::connect_over_tcp(stream, address, tls)).await
+    }
+
+    /// Like [`Self::connect`], over a socket that is connected to `address`.
+    pub async fn connect_over_tcp(stream: TcpStream, address: &str, tls: Option<&ClientTls>) -> Result<Self, NetError> {
         match tls {
             Some(_) => Self::connect_over(stream, address, tls).await,
             None => Ok(Self::from_tcp(stream)),
         }
     }
 
-    /// Like [`Self::connect`], over a stream that wraps the result of [`open_socket`].
+    /// Like [`Self::connect`], over a stream that wraps such a socket.
     pub async fn connect_over(
         stream: impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static,
         address: &str,
@@ -65,39 +70,41 @@ impl Connection {
         match self.read_handshake_message().await? {
             HelloResponse::Accepted { database_id } => Ok(database_id),
             HelloResponse::Denied { reason } => Err(NetError::Denied(reason)),
+            HelloResponse::WrongDatabase { reason } => Err(NetError::WrongDatabase(reason)),
+            HelloResponse::Sealed(seal) => Err(NetError::Sealed(seal)),
         }
     }
 
-    /// The node's handshake. Checks the version and the database id, then calls `authorize`, whose
-    /// error is the reason that the other side is given.
+    /// The node's handshake. Checks the version, calls `authorize`, and then checks the database id. The
+    /// other side is given the error.
     pub async fn receive_hello<T>(
         &mut self,
         database_id: DatabaseId,
-        authorize: impl FnOnce(&Hello) -> Result<T, String>,
+        authorize: impl FnOnce(&Hello) -> Result<T, NetError>,
     ) -> Result<T, NetError> {
-        let hello: Hello = match self.read_handshake_message().await {
-            Err(NetError::Denied(reason)) => {
-                // Without an answer the other side would see only a closed connection, and retry.
-                self.writer.send_message(&HelloResponse::Denied { reason: reason.clone() }).await?;
+        let result = self.read_handshake_message().await.and_then(|hello: Hello| {
+            if hello.protocol_version != PROTOCOL_VERSION {
+                let reason =
+                    format!("the node uses protocol version {PROTOCOL_VERSION}, not {}", hello.protocol_version);
                 return Err(NetError::Denied(reason));
             }
-            result => result?,
-        };
-        let result = match hello.database_id {
-            _ if !(PROTOCOL_VERSION..=CLIENT_PROTOCOL_VERSION).contains(&hello.protocol_version) => {
-                Err(format!("the node uses protocol version {CLIENT_PROTOCOL_VERSION}, not {}", hello.protocol_version))
+            let role = authorize(&hello)?;
+            match hello.database_id.filter(|expected_id| *expected_id != database_id) {
+                Some(expected_id) => Err(NetError::WrongDatabase(format!(
+                    "the node serves a different database, {database_id}, than the expected {expected_id}"
+                ))),
+                None => Ok(role),
             }
-            Some(expected_id) if expected_id != database_id => {
-                Err(format!("the node serves a different database than {expected_id}"))
-            }
-            _ => authorize(&hello),
-        };
+        });
         let response = match &result {
             Ok(_) => HelloResponse::Accepted { database_id },
-            Err(reason) => HelloResponse::Denied { reason: reason.clone() },
+            Err(NetError::Denied(reason)) => HelloResponse::Denied { reason: reason.clone() },
+            Err(NetError::WrongDatabase(reason)) => HelloResponse::WrongDatabase { reason: reason.clone() },
+            Err(NetError::Sealed(seal)) => HelloResponse::Sealed(seal.clone()),
+            Err(_) => return result,
         };
         self.writer.send_message(&response).await?;
-        result.map_err(NetError::Denied)
+        result
     }
 
     async fn read_handshake_message<T: serde::de::DeserializeOwned>(&mut self) -> Result<T, NetError> {
@@ -112,13 +119,4 @@ impl Connection {
         self.reader.set_frame_limit(MAX_FRAME_BYTES);
         Ok(message)
     }
-}
-
-/// Connects to `host:port` with Nagle's algorithm off. Dropping the socket discards its unsent bytes,
-/// which would otherwise share a saturated link with their own copies on the next connection.
-pub async fn open_socket(address: &str) -> std::io::Result<TcpStream> {
-    let stream = TcpStream::connect(address).await?;
-    stream.set_nodelay(true)?;
-    stream.set_zero_linger()?;
-    Ok(stream)
 }

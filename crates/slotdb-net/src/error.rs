@@ -1,6 +1,7 @@
 //! Failures of a connection. Each one ends it.
 
 use slotdb_core::codec::DecodeError;
+use slotdb_core::log::DatabaseSeal;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
@@ -12,9 +13,13 @@ pub enum NetError {
     FrameTooLarge { size_bytes: usize, limit_bytes: usize },
     #[error("a frame cannot be decoded: {0}")]
     Decode(#[from] DecodeError),
-    /// The node rejected the protocol version, the database id or the token.
+    /// The node rejected the protocol version or the token.
     #[error("the node denied the connection: {0}")]
     Denied(String),
+    #[error("{0}")]
+    WrongDatabase(String),
+    #[error("{0}")]
+    Sealed(DatabaseSeal),
     /// A certificate or key is invalid or not trusted.
     #[error("TLS failed: {0}")]
     Tls(String),
@@ -23,7 +28,7 @@ pub enum NetError {
 impl NetError {
     /// Whether the same settings would fail on this node again.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, Self::Denied(_) | Self::Tls(_))
+        matches!(self, Self::Denied(_) | Self::WrongDatabase(_) | Self::Sealed(_) | Self::Tls(_))
     }
 
     /// Whether nothing listens at the address.

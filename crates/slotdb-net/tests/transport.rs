@@ -31,7 +31,7 @@ async fn run_handshake(
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
-        let authorize = |hello: &Hello| hello.token.clone().ok_or_else(|| "no token".to_owned());
+        let authorize = |hello: &Hello| hello.token.clone().ok_or_else(|| NetError::Denied("no token".to_owned()));
         let mut connection = Connection::accept(listener.accept().await?.0, server_tls.as_ref()).await?;
         connection.receive_hello(DATABASE_ID, authorize).await
     });

@@ -1,11 +1,13 @@
 //! What the node's thread and all its tasks share.
 
+use std::collections::HashSet;
 use std::future::Future;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use slotdb_core::ids::{ConnectionId, DatabaseId};
 use slotdb_core::wire::NodeStatus;
 use tokio::runtime::Handle;
@@ -14,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::connections::ClientRegistry;
+use crate::identity::Identity;
 use crate::reactor::InputQueue;
 use crate::reads::ReadExecutor;
 use crate::{NodeError, NodeOptions, Runtimes};
@@ -21,7 +24,9 @@ use crate::{NodeError, NodeOptions, Runtimes};
 pub struct Context {
     pub options: NodeOptions,
     pub runtimes: Runtimes,
-    pub database_id: DatabaseId,
+    pub identity: Identity,
+    /// The addresses of former peers that a task is watching.
+    pub watched_addresses: Mutex<HashSet<String>>,
     pub inputs: InputQueue,
     pub clients: ClientRegistry,
     pub reads: ReadExecutor,
@@ -47,9 +52,10 @@ impl Context {
             inputs: InputQueue::new(&options.tuning),
             clients: ClientRegistry::new(runtimes.client.metrics().num_workers()),
             reads: ReadExecutor::new(runtimes.client.metrics().num_workers()),
+            identity: Identity::new(database_id, &options),
+            watched_addresses: Mutex::default(),
             options,
             runtimes,
-            database_id,
             are_peers_blocked: watch::Sender::new(false),
             is_potential_standby: AtomicBool::new(true),
             output_tasks: TaskTracker::new(),
@@ -96,8 +102,9 @@ impl Context {
         });
     }
 
-    /// Adds what the state machine cannot see: checkpoint requests, local reads and early refusals.
+    /// Adds what the state machine cannot see: the database id, checkpoint requests, local reads and early refusals.
     pub fn complete_status(&self, status: &mut NodeStatus) {
+        status.database_id = self.identity.database_id.to_string();
         let counts = self.options.bucket.get_request_counts();
         status.put_count = status.put_count.max(counts.put_count);
         status.put_bytes = status.put_bytes.max(counts.put_bytes);

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use slotdb_core::ids::NodeId;
+use slotdb_core::ids::{DatabaseId, NodeId};
 use slotdb_core::node::{Input, Node, NodeConfig};
 use slotdb_core::wire::NodeStatus;
+use slotdb_net::NetError;
 use slotdb_store::{BucketError, ObjectClient, read_complete_below};
 use tokio::io::DuplexStream;
 use tokio::sync::oneshot;
 
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
+use crate::identity::select_database;
 use crate::reactor::{Clock, Event, Reactor};
 use crate::{NodeError, NodeOptions, Permission, Runtimes, Security, connections};
 
@@ -43,10 +45,7 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes) -> Result<NodeHandl
     let convert_error = |error: BucketError| NodeError::from_bucket(&bucket, &error);
     let (clock_sample, database_id) =
         tokio::try_join!(bucket.probe_conditional_puts(), bucket.read_database_id()).map_err(convert_error)?;
-    let database_id = match database_id {
-        Some(database_id) => database_id,
-        None => bucket.create_database_id().await.map_err(convert_error)?,
-    };
+    let database_id = select_database(&options, database_id).await?;
 
     let context = Arc::new(Context::new(options, runtimes, database_id));
     let cancel_on_error = context.cancellation.clone().drop_guard();
@@ -91,7 +90,12 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes) -> Result<NodeHandl
     context.spawn_client_task(connections::accept_connections(context.clone(), listener));
     context.spawn_task(&runtimes.commit, keep_connections_warm(context.clone()));
     context.spawn_task(&runtimes.commit, connections::poll_peer_block_file(context.clone()));
-    Ok(NodeHandle { address, owner: Arc::new(Owner(context)) })
+    let handle = NodeHandle { address, owner: Arc::new(Owner(context.clone())) };
+    if context.identity.accepts_notices {
+        // Callers over HTTP cannot compare database ids, so a cluster that watches this address gets to speak first.
+        tokio::time::sleep(2 * connections::WATCH_INTERVAL).await;
+    }
+    Ok(handle)
 }
 
 /// Cancels all tasks once the outputs are delivered, or at once if the runtime is gone.
@@ -136,6 +140,15 @@ impl NodeHandle {
     /// The bound address.
     pub fn get_address(&self) -> SocketAddr {
         self.address
+    }
+
+    pub fn get_database_id(&self) -> DatabaseId {
+        self.owner.0.identity.database_id
+    }
+
+    /// Fails if the database is sealed, or while a running cluster of another database expects this node's address.
+    pub fn check_serving(&self) -> Result<(), NetError> {
+        self.owner.0.identity.check_serving()
     }
 
     pub fn get_security(&self) -> Option<&Security> {

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
+use slotdb_core::ids::DatabaseId;
 use slotdb_core::node::NodeTuning;
 use slotdb_store::{Bucket, StorageConfig};
 use tokio::runtime::Handle;
@@ -15,6 +16,8 @@ const MAX_CONNECTIONS: usize = 1 << 20;
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
     pub bucket: Bucket,
+    /// The node starts only if the bucket holds this database. By default it serves any, and creates one in an empty prefix.
+    pub database_id: Option<DatabaseId>,
     /// For clients and other nodes. The default is a free loopback port.
     pub listen_address: SocketAddr,
     /// The `HOST:PORT` at which other nodes connect. The default is the bound address.
@@ -67,6 +70,7 @@ impl NodeOptions {
     pub fn new(bucket: Bucket) -> Self {
         Self {
             bucket,
+            database_id: None,
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             advertise_address: None,
             storage: StorageConfig::default(),

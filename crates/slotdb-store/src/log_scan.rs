@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt};
 use object_store::ObjectStore;
 use slotdb_core::checkpoint::{CheckpointBucket, StorageError, read_newest};
 use slotdb_core::ids::SlotNumber;
-use slotdb_core::log::{LogCursor, LogError, LogReader, ReaderEvent, ReaderTag, SealedBatch};
+use slotdb_core::log::{LogCursor, LogError, LogReader, LogTail, ReaderEvent, ReaderTag, SealedBatch};
 use slotdb_core::node::decode_complete_below;
 use slotdb_core::state::State;
 use slotdb_core::store::{ObjectName, StoreRequest, StoreResponse, StoredObject};
@@ -76,9 +76,13 @@ impl LogScanner {
         self.reader.tail.get_cursor()
     }
 
-    /// The number after the highest slot read so far.
+    /// The number after the highest slot read so far, or that of the seal, which a copy must not include.
     pub fn get_end_slot(&self) -> SlotNumber {
-        self.reader.tail.get_end_slot()
+        self.reader.tail.get_seal().map_or(self.reader.tail.get_end_slot(), |(slot_number, _)| *slot_number)
+    }
+
+    pub fn into_tail(self) -> LogTail {
+        self.reader.tail
     }
 
     /// Makes the next `None` reflect a read of the bucket that starts after this call.

@@ -34,6 +34,12 @@ pub enum RefusalReason {
     NotRetained { oldest_position: Position },
     #[error("the transaction conflicted with other writers in each of {attempt_count} attempts")]
     Contention { attempt_count: u32 },
+    /// The client's addresses serve different databases, or not the one that the client is bound to.
+    #[error("{0}")]
+    WrongDatabase(String),
+    /// The database has been retired. The message names its successor, for which a new client is needed.
+    #[error("{0}")]
+    Sealed(String),
     #[error("the client is closed")]
     Closed,
 }
@@ -47,6 +53,8 @@ impl RefusalReason {
             Self::PermissionDenied(_) => "permission_denied",
             Self::NotRetained { .. } => "not_retained",
             Self::Contention { .. } => "contention",
+            Self::WrongDatabase(_) => "wrong_database",
+            Self::Sealed(_) => "sealed",
             Self::Closed => "closed",
         }
     }
@@ -86,6 +94,7 @@ impl From<RequestError> for ClientError {
             Refusal::Overloaded => RefusalReason::Overloaded,
             Refusal::Unavailable(_) => RefusalReason::Unavailable(refusal.to_string()),
             Refusal::PermissionDenied(_) => RefusalReason::PermissionDenied(refusal.to_string()),
+            Refusal::Sealed(seal) => RefusalReason::Sealed(seal.to_string()),
             Refusal::NotRetained { oldest_position } => RefusalReason::NotRetained { oldest_position },
         })
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::ClientError;
+use super::{ClientError, RefusalReason};
 use crate::ids::{ConnectionId, IntentId, Position, RequestId};
 use crate::limits::MAX_UNFOLDED_BYTES;
 use crate::model::{Consistency, Insert, Operation, Query, ReadResponse, Route, Verdict};
@@ -107,8 +107,8 @@ pub struct StartedRequest {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CloseReason {
     Failed(String),
-    /// The token, certificate, protocol version or database is wrong; this node will deny a retry too.
-    Denied(String),
+    /// The token, certificate, protocol version or database is wrong, or the database is sealed; this node will deny a retry too.
+    Denied(RefusalReason),
 }
 
 /// How long a request may take unless the caller sets a timeout.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::liveness::Liveness;
-use super::{ClientOutput, CloseReason};
+use super::{Client, ClientOutput, CloseReason, RefusalReason};
 use crate::ids::ConnectionId;
 use crate::time::Instant;
 
@@ -23,6 +23,8 @@ const DRAIN_TIMEOUT: Duration = Duration::from_millis(20);
 pub(super) struct Link {
     seed: u128,
     node_order: Vec<usize>,
+    /// Exceeds the length of `node_order` if a host name leads to several nodes.
+    known_node_count: usize,
     /// Index into `node_order`.
     cursor: usize,
     connection_id: ConnectionId,
@@ -31,13 +33,20 @@ pub(super) struct Link {
     failure_count: usize,
     last_failure: Option<String>,
     /// A denial since the last successful handshake.
-    denial: Option<String>,
+    denial: Option<RefusalReason>,
 }
 
 enum State {
     Closed { backoff_end: Instant },
     Connecting { start: Instant, deadline: Instant },
     Open { liveness: Liveness, drain_deadline: Option<Instant> },
+}
+
+impl Client {
+    /// Records that the addresses lead to `node_count` nodes. The driver takes a host name's addresses in turn.
+    pub fn set_known_node_count(&mut self, node_count: usize) {
+        self.link.known_node_count = node_count;
+    }
 }
 
 impl Link {
@@ -48,6 +57,7 @@ impl Link {
         Self {
             seed,
             node_order,
+            known_node_count: 0,
             cursor: 0,
             connection_id: ConnectionId(0),
             state: State::Closed { backoff_end: Instant::default() },
@@ -58,7 +68,7 @@ impl Link {
     }
 
     pub fn get_node_count(&self) -> usize {
-        self.node_order.len()
+        self.node_order.len().max(self.known_node_count)
     }
 
     /// The connection that is open or being opened.
@@ -104,8 +114,8 @@ impl Link {
 
     /// Stops sending, so that the connection can move to the next node.
     pub fn start_drain(&mut self, now: Instant) {
-        if let State::Open { drain_deadline, .. } = &mut self.state
-            && self.node_order.len() > 1
+        if self.get_node_count() > 1
+            && let State::Open { drain_deadline, .. } = &mut self.state
         {
             drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
         }
@@ -127,15 +137,16 @@ impl Link {
     }
 
     /// Selects the next node. Returns a denial if a round with one has ended without a handshake.
-    pub fn handle_closed(&mut self, now: Instant, reason: CloseReason) -> Option<String> {
+    pub fn handle_closed(&mut self, now: Instant, reason: CloseReason) -> Option<RefusalReason> {
         let was_drained = matches!(self.state, State::Open { drain_deadline: Some(_), .. });
         self.state = State::Closed { backoff_end: now };
         self.cursor = (self.cursor + 1) % self.node_order.len();
-        if let CloseReason::Denied(message) = &reason {
-            self.denial = Some(message.clone());
-        }
-        let (CloseReason::Failed(message) | CloseReason::Denied(message)) = reason;
-        self.last_failure = Some(message);
+        self.last_failure = Some(match reason {
+            CloseReason::Failed(message) => message,
+            // A seal explains why the other addresses serve another database, and names it.
+            CloseReason::Denied(denial) if matches!(self.denial, Some(RefusalReason::Sealed(_))) => denial.to_string(),
+            CloseReason::Denied(denial) => self.denial.insert(denial).to_string(),
+        });
         // The retry delay of the refused request already limits the rate of drains.
         if was_drained {
             return None;
@@ -162,7 +173,7 @@ impl Link {
     }
 
     fn scale_timeout(&self, timeout: Duration) -> Duration {
-        let doubling_count = if self.node_order.len() == 1 { MAX_TIMEOUT_DOUBLINGS } else { self.get_round_count() };
+        let doubling_count = if self.get_node_count() == 1 { MAX_TIMEOUT_DOUBLINGS } else { self.get_round_count() };
         timeout * (1 << doubling_count.min(MAX_TIMEOUT_DOUBLINGS))
     }
 

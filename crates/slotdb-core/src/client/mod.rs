@@ -148,7 +148,7 @@ impl Client {
         if self.is_current(connection_id) {
             self.pending.requeue_in_flight();
             if let Some(denial) = self.link.handle_closed(now, reason) {
-                self.fail_waiting_requests(&RefusalReason::PermissionDenied(denial));
+                self.fail_waiting_requests(&denial);
             }
         }
     }

@@ -127,7 +127,8 @@ impl Client {
         self.fail_request(request_id, RefusalReason::Unavailable(message).into());
     }
 
-    pub(super) fn fail_waiting_requests(&mut self, reason: &RefusalReason) {
+    /// Ends every request whose caller is waiting. A write that has been sent gets an unknown outcome.
+    pub fn fail_waiting_requests(&mut self, reason: &RefusalReason) {
         for request_id in self.pending.find_requests(|request| !request.is_stored()) {
             self.fail_request(request_id, reason.clone().into());
         }

@@ -1,5 +1,6 @@
 //! Damage to the log. It is reported by object name and never skipped.
 
+use super::DatabaseSeal;
 use crate::codec::DecodeError;
 use crate::ids::Position;
 use crate::store::ObjectName;
@@ -14,4 +15,7 @@ pub enum LogError {
     Disconnected { name: ObjectName },
     #[error("the leader's log differs from this node's at or before position {position}, so the store has lost slots")]
     Diverged { position: Position },
+    /// Not damage: the log has ended, so a node can neither lead nor follow.
+    #[error("{0}")]
+    Sealed(DatabaseSeal),
 }

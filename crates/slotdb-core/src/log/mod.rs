@@ -22,7 +22,7 @@ pub use entry::{Effect, Entry, Origin, StateKey, StoredValue};
 pub use error::LogError;
 pub use policy::SlotPolicy;
 pub use reader::{LogReader, ReaderEvent, ReaderTag};
-pub use slot::{EpochHeader, FENCE_OBJECT, Slot};
+pub use slot::{DatabaseSeal, EpochHeader, FENCE_OBJECT, Slot};
 pub use tail::LogTail;
 pub use takeover::{Takeover, TakeoverEvent, TakeoverTag};
 pub use writer::{LogWriter, WriterEvent, WriterTag};

@@ -32,6 +32,24 @@ pub enum Slot<B = EncodedBatch> {
         header: EpochHeader,
         batches: Vec<B>,
     },
+    /// Ends the log for good. It is written where a claim would be, and no epoch starts after it.
+    Seal(DatabaseSeal),
+}
+
+/// The record that a database has been retired. `Display` gives the message for its clients.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DatabaseSeal {
+    /// The URL of the database that replaces this one.
+    pub successor: Option<String>,
+}
+
+impl std::fmt::Display for DatabaseSeal {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match &self.successor {
+            Some(successor) => write!(formatter, "the database is sealed; its successor is {successor}"),
+            None => formatter.write_str("the database is sealed and has no successor"),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,14 +67,14 @@ pub struct EpochHeader {
 impl<B> Slot<B> {
     pub fn get_header(&self) -> Option<&EpochHeader> {
         match self {
-            Self::Fence => None,
+            Self::Fence | Self::Seal(_) => None,
             Self::Claim { header, .. } | Self::Data { header, .. } => Some(header),
         }
     }
 
     pub fn get_batches(&self) -> &[B] {
         match self {
-            Self::Fence => &[],
+            Self::Fence | Self::Seal(_) => &[],
             Self::Claim { batches, .. } | Self::Data { batches, .. } => batches,
         }
     }
@@ -64,6 +82,7 @@ impl<B> Slot<B> {
     fn with_batches<C>(&self, batches: Vec<C>) -> Slot<C> {
         match self {
             Self::Fence => Slot::Fence,
+            Self::Seal(seal) => Slot::Seal(seal.clone()),
             Self::Claim { header, start, leader_address, .. } => {
                 Slot::Claim { header: *header, start: *start, leader_address: leader_address.clone(), batches }
             }
@@ -133,5 +152,6 @@ mod tests {
             follower_seen_at: Instant(0),
         };
         assert!(Slot::Data { header, batches: Vec::new() }.encode().concat().len() > FENCE_OBJECT.len());
+        assert!(Slot::Seal(DatabaseSeal { successor: None }).encode().concat().len() > FENCE_OBJECT.len());
     }
 }

@@ -2,12 +2,12 @@
 //!
 //! A slot is *verified* once a floor read that started after the slot was seen shows that the
 //! floor is at most the resume slot. Until then it may be a stray below the floor. A batch in a data
-//! slot needs no verification, since only a valid epoch writes data slots; a claim does.
+//! slot needs no verification, since only a valid epoch writes data slots; a claim or a seal does.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{EpochHeader, Floor, LogCursor, LogError, SealedBatch, Slot};
+use super::{DatabaseSeal, EpochHeader, Floor, LogCursor, LogError, SealedBatch, Slot};
 use crate::ids::SlotNumber;
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::store::{ObjectName, StoreResponse, StoredObject};
@@ -33,6 +33,8 @@ pub struct LogTail {
     complete_below: SlotNumber,
     /// A leader has committed other entries than those that this process applied.
     has_diverged: bool,
+    /// The verified seal, once every batch before it has been returned.
+    seal: Option<(SlotNumber, DatabaseSeal)>,
 }
 
 impl LogTail {
@@ -44,11 +46,17 @@ impl LogTail {
             passed_check_count: 0,
             complete_below: SlotNumber(0),
             has_diverged: false,
+            seal: None,
         }
     }
 
     pub fn get_cursor(&self) -> LogCursor {
         self.cursor
+    }
+
+    /// The seal and its slot, once `poll_committed` has reached it. The head is then final.
+    pub fn get_seal(&self) -> Option<&(SlotNumber, DatabaseSeal)> {
+        self.seal.as_ref()
     }
 
     /// Accepts a batch that another source knows to be committed, if it is the next one.
@@ -105,6 +113,12 @@ impl LogTail {
             }
             let is_applied = held.slot.get_batches().iter().all(|batch| batch.header.head.position <= head.position);
             if !is_applied && !is_drained {
+                break;
+            }
+            if let Slot::Seal(seal) = &*held.slot {
+                if is_drained {
+                    self.seal = Some((slot_number, seal.clone()));
+                }
                 break;
             }
             if let Slot::Claim { header, start, .. } = &*held.slot {

@@ -101,13 +101,13 @@ impl Replica {
         }
     }
 
-    /// Applies what the slots read from the bucket commit.
+    /// Applies what the slots read from the bucket commit. Fails at a seal, so that no epoch starts after it.
     pub fn apply_from_tail(&mut self) -> Result<(), LogError> {
         while let Some(batch) = self.reader.tail.poll_committed()? {
             self.apply_batch(batch);
         }
         self.apply_streamed();
-        Ok(())
+        self.reader.tail.get_seal().map_or(Ok(()), |(_, seal)| Err(LogError::Sealed(seal.clone())))
     }
 
     fn apply_batch(&mut self, batch: SealedBatch) {

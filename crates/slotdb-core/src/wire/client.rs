@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{IntentId, Position, RequestId};
+use crate::log::DatabaseSeal;
 use crate::model::{InvalidInput, ReadRequest, ReadResponse, Route, Submission, Verdict};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +72,8 @@ pub enum Refusal {
     PermissionDenied(String),
     #[error("the requested history is no longer retained; the oldest readable position is {oldest_position}")]
     NotRetained { oldest_position: Position },
+    #[error("{0}")]
+    Sealed(DatabaseSeal),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +90,8 @@ pub enum NodeRole {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub address: String,
+    /// 32 hexadecimal digits.
+    pub database_id: String,
     pub role: NodeRole,
     pub leader_address: Option<String>,
     pub uptime_ms: u64,

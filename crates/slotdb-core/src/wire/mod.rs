@@ -16,18 +16,18 @@ pub use page::{EncodedResponse, decode_client_response};
 pub use peer::{Barrier, BarrierKeys, ClusterView, Heartbeat, PeerMessage};
 
 use crate::ids::DatabaseId;
+use crate::log::DatabaseSeal;
 
-/// The version between nodes, and the lowest that a node accepts.
+/// Both sides of a connection must have the same version.
 pub const PROTOCOL_VERSION: u32 = 3;
-/// The version that clients send, and the highest that a node accepts. It adds `Consistency::StrongPage`.
-pub const CLIENT_PROTOCOL_VERSION: u32 = PROTOCOL_VERSION;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     pub protocol_version: u32,
     /// Whether the connecting side is a node.
     pub is_peer: bool,
-    /// The database that the connecting side expects, once it knows one.
+    /// The database that the connecting side expects, once it knows one. A node sets it only for an
+    /// address at which it has seen a node of that database.
     pub database_id: Option<DatabaseId>,
     pub token: Option<String>,
 }
@@ -37,8 +37,13 @@ pub enum HelloResponse {
     Accepted {
         database_id: DatabaseId,
     },
-    /// A wrong version, database or token. Retrying this node cannot help.
+    /// A wrong version or token. Retrying this node cannot help.
     Denied {
         reason: String,
     },
+    /// The node's database is not the expected one, or another database's cluster expects its address.
+    WrongDatabase {
+        reason: String,
+    },
+    Sealed(DatabaseSeal),
 }

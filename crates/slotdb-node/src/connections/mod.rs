@@ -8,6 +8,7 @@ mod latency;
 mod output;
 mod peer;
 mod responses;
+mod watch;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub use latency::LATENCY_BUCKETS_SECONDS;
 pub use peer::{connect_peer, poll_peer_block_file};
 pub use responses::{ClientRegistry, ResponseBatcher, SharedOutput};
+pub use watch::WATCH_INTERVAL;
 
 use crate::context::Context;
 use crate::{NodeError, Permission, Security};
@@ -85,7 +87,7 @@ pub async fn accept_connections(context: Arc<Context>, listener: TcpListener) {
 
 pub async fn serve_local(context: Arc<Context>, stream: DuplexStream, permission: Permission) {
     let mut connection = Connection::from_stream(stream);
-    if connection.receive_hello(context.database_id, |_| Ok(())).await.is_ok() {
+    if connection.receive_hello(context.identity.database_id, |_| context.identity.check_serving()).await.is_ok() {
         client::serve_client(&context, connection, permission).await;
     }
 }
@@ -118,7 +120,19 @@ async fn serve_socket(
 async fn run_handshake(context: &Context, stream: TcpStream) -> Result<(Connection, Role), NetError> {
     let security = context.options.security.as_ref();
     let mut connection = Connection::accept(stream, security.map(Security::get_server_tls)).await?;
-    let role = connection.receive_hello(context.database_id, |hello| authorize_hello(security, hello)).await?;
+    let identity = &context.identity;
+    let admit_hello = |hello: &Hello| {
+        let role = authorize_hello(security, hello).map_err(NetError::Denied)?;
+        match role {
+            Role::Client(_) => identity.check_serving()?,
+            Role::Peer => {
+                identity.seal.get().map_or(Ok(()), |seal| Err(NetError::Sealed(seal.clone())))?;
+                hello.database_id.into_iter().for_each(|expected_id| identity.record_notice(expected_id));
+            }
+        }
+        Ok(role)
+    };
+    let role = connection.receive_hello(identity.database_id, admit_hello).await?;
     Ok((connection, role))
 }
 

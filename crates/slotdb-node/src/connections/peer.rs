@@ -6,12 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use slotdb_core::ids::DatabaseId;
 use slotdb_core::limits::MAX_FRAME_BYTES;
 use slotdb_core::node::{Input, PeerLink};
 use slotdb_core::wire::{Hello, PROTOCOL_VERSION, PeerMessage};
-use slotdb_net::{Connection, FrameReader, FrameWriter, NetError};
+use slotdb_net::{Connection, FrameReader, FrameWriter, NetError, connect_to_any};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::watch::start_watch;
 use super::{HANDSHAKE_TIMEOUT, STALL_TIMEOUT};
 use crate::Security;
 use crate::context::Context;
@@ -34,8 +36,6 @@ enum LinkError {
     Net(#[from] NetError),
     #[error("the handshake timed out")]
     HandshakeTimeout,
-    #[error("the node serves a different database")]
-    OtherDatabase,
     #[error("the node does not read its messages")]
     SlowReceiver,
     #[error("peer links are blocked")]
@@ -47,13 +47,13 @@ pub fn connect_peer(context: &Arc<Context>, link: PeerLink, address: String) -> 
     let (sender, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
     let task_context = context.clone();
     spawn_link(context, link, async move {
-        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, open_connection(&task_context, &address)).await;
+        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, open_connection(&task_context, &address, None)).await;
         let connection = handshake.map_err(|_| LinkError::HandshakeTimeout)?.inspect_err(|error| {
-            if matches!(error, LinkError::Net(error) if error.is_permanent()) {
+            if matches!(error, NetError::Denied(_) | NetError::Tls(_)) {
                 tracing::warn!(address, %error, "cannot join another node; compare the security directories");
             }
         })?;
-        exchange_messages(&task_context, link, connection, receiver).await
+        exchange_messages(&task_context, link, Some(address), connection, receiver).await
     });
     sender
 }
@@ -65,7 +65,7 @@ pub fn accept_peer(context: &Arc<Context>, connection: Connection, permit: Owned
     let task_context = context.clone();
     spawn_link(context, link, async move {
         let _permit = permit;
-        exchange_messages(&task_context, link, connection, receiver).await
+        exchange_messages(&task_context, link, None, connection, receiver).await
     });
 }
 
@@ -94,8 +94,9 @@ fn spawn_link(
         if let Err(error) = result {
             tracing::debug!(?link, %error, "a peer link closed");
             let is_refused = match error {
+                LinkError::Net(NetError::WrongDatabase(_) | NetError::Sealed(_)) => true,
                 LinkError::Net(error) => error.is_connection_refused(),
-                error => matches!(error, LinkError::OtherDatabase),
+                _ => false,
             };
             task_context.inputs.push_peer_event(Event::Input(Input::PeerClosed { link, is_refused }));
         }
@@ -103,26 +104,49 @@ fn spawn_link(
     context.spawn_essential_task(&context.runtimes.commit, "peer link", task);
 }
 
-async fn open_connection(context: &Context, address: &str) -> Result<Connection, LinkError> {
+/// `expected_id` is set only for an address at which this process has seen a node of that database. An address
+/// from the log may be that of the cluster from which this database was restored.
+pub(super) async fn open_connection(
+    context: &Context,
+    address: &str,
+    expected_id: Option<DatabaseId>,
+) -> Result<Connection, NetError> {
     let security = context.options.security.as_ref();
-    let mut connection = Connection::connect(address, security.map(Security::get_peer_tls)).await?;
-    // Comparing the ids on this side tells another database from a wrong token.
     let token = security.map(|security| security.get_peer_token().to_owned());
-    let hello = Hello { protocol_version: PROTOCOL_VERSION, is_peer: true, database_id: None, token };
-    if connection.send_hello(&hello).await? != context.database_id {
-        return Err(LinkError::OtherDatabase);
-    }
-    Ok(connection)
+    let hello = Hello { protocol_version: PROTOCOL_VERSION, is_peer: true, database_id: expected_id, token };
+    let hello = &hello;
+    connect_to_any(address, 0, |stream| async move {
+        let mut connection =
+            Connection::connect_over_tcp(stream, address, security.map(Security::get_peer_tls)).await?;
+        match connection.send_hello(hello).await? {
+            database_id if database_id == context.identity.database_id => Ok(connection),
+            database_id => Err(NetError::WrongDatabase(format!("the node serves a different database, {database_id}"))),
+        }
+    })
+    .await
 }
 
-/// Returns `Ok` after this node has closed the link.
+/// The address of a link's other node, which is watched once the link has ended.
+struct PeerAddress<'a> {
+    context: &'a Arc<Context>,
+    address: Option<String>,
+}
+
+impl Drop for PeerAddress<'_> {
+    fn drop(&mut self) {
+        self.address.take().into_iter().for_each(|address| start_watch(self.context, address));
+    }
+}
+
+/// Returns `Ok` after this node has closed the link. `address` is `None` for an inbound link, whose pings give it.
 async fn exchange_messages(
-    context: &Context,
+    context: &Arc<Context>,
     link: PeerLink,
+    address: Option<String>,
     Connection { reader, writer }: Connection,
     receiver: mpsc::Receiver<PeerMessage>,
 ) -> Result<(), LinkError> {
-    let mut receiving = std::pin::pin!(receive_messages(context, link, reader));
+    let mut receiving = std::pin::pin!(receive_messages(PeerAddress { context, address }, link, reader));
     let send_result = tokio::select! {
         result = &mut receiving => return result,
         result = send_messages(receiver, writer) => result,
@@ -134,7 +158,8 @@ async fn exchange_messages(
     send_result
 }
 
-async fn receive_messages(context: &Context, link: PeerLink, mut reader: FrameReader) -> Result<(), LinkError> {
+async fn receive_messages(mut peer: PeerAddress<'_>, link: PeerLink, mut reader: FrameReader) -> Result<(), LinkError> {
+    let context = peer.context;
     let quota = Arc::new(Semaphore::new(RECEIVE_QUOTA_BYTES));
     loop {
         let buffered_bytes = reader.get_buffered_bytes();
@@ -142,6 +167,9 @@ async fn receive_messages(context: &Context, link: PeerLink, mut reader: FrameRe
             reader.fill_buffer().await?;
             continue;
         };
+        if let PeerMessage::Ping { address, .. } = &message {
+            peer.address.get_or_insert_with(|| address.clone());
+        }
         let size_bytes = buffered_bytes - reader.get_buffered_bytes() + MESSAGE_OVERHEAD_BYTES;
         let permit = quota.clone().acquire_many_owned(size_bytes.min(RECEIVE_QUOTA_BYTES) as u32).await;
         let quota = permit.expect("the semaphore is never closed");

@@ -48,7 +48,7 @@ impl CommandKind {
             Command::Put { path, bytes, .. } => match parse_slot_number(path) {
                 Some(slot_number) => match Slot::decode(slot_number, bytes).ok()? {
                     Slot::Fence => Self::PutFence,
-                    Slot::Claim { .. } => Self::PutClaim,
+                    Slot::Claim { .. } | Slot::Seal(_) => Self::PutClaim,
                     Slot::Data { .. } => Self::PutData,
                 },
                 None if path.starts_with(INBOX_DIRECTORY) => Self::PutInbox,

@@ -21,7 +21,7 @@ impl Database {
 
     /// A new client of a running node. The token and TLS settings in `options` are not used.
     pub fn from_node(node: NodeHandle, options: ConnectOptions) -> Self {
-        Self::from_connector(Connector::for_node(node), &options)
+        Self::from_connector(Connector::for_node(node, &options), &options)
     }
 
     /// The embedded node, if there is one. Its `shutdown` hands leadership over.

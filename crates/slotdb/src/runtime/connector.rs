@@ -1,17 +1,32 @@
 //! Opens connections to nodes. All of one client's connections go to the same database.
 
+use std::net::SocketAddr;
 use std::sync::OnceLock;
 
 use slotdb_core::ids::DatabaseId;
 use slotdb_core::model::InvalidInput;
-use slotdb_core::wire::{CLIENT_PROTOCOL_VERSION, Hello};
-use slotdb_net::{ClientTls, Connection, NetError};
+use slotdb_core::wire::{Hello, PROTOCOL_VERSION};
+use slotdb_net::{ClientTls, Connection, NetError, connect_to_any, open_socket};
+use tokio::net::TcpStream;
 
 use super::ConnectOptions;
 
+pub(super) struct Handshake {
+    pub connection: Connection,
+    pub database_id: DatabaseId,
+    /// `None` for an embedded node.
+    pub socket_address: Option<SocketAddr>,
+}
+
+pub(super) type HandshakeResult = Result<Handshake, NetError>;
+
 pub(crate) struct Connector {
     target: Target,
-    /// Learned from the first handshake.
+    tls: Option<ClientTls>,
+    token: Option<String>,
+    /// See [`ConnectOptions::database_id`].
+    pinned_id: Option<DatabaseId>,
+    /// `pinned_id`, or else the database that all answering addresses served before the first request was sent.
     database_id: OnceLock<DatabaseId>,
 }
 
@@ -26,8 +41,6 @@ pub(super) enum Reactor {
 enum Target {
     Remote {
         addresses: Vec<String>,
-        tls: Option<ClientTls>,
-        token: Option<String>,
     },
     /// The node's threads exist only in the process that started it.
     #[cfg(feature = "embedded")]
@@ -52,13 +65,17 @@ impl Connector {
             (None, None) => None,
         };
         let tls = tls.transpose().map_err(|error| InvalidInput(error.to_string()))?;
-        let target = Target::Remote { addresses, tls, token: options.token.clone() };
-        Ok(Self { target, database_id: OnceLock::new() })
+        Ok(Self { tls, token: options.token.clone(), ..Self::new(Target::Remote { addresses }, options) })
+    }
+
+    fn new(target: Target, options: &ConnectOptions) -> Self {
+        let database_id = options.database_id.map_or_else(OnceLock::new, OnceLock::from);
+        Self { target, tls: None, token: None, pinned_id: options.database_id, database_id }
     }
 
     #[cfg(feature = "embedded")]
-    pub fn for_node(node: slotdb_node::NodeHandle) -> Self {
-        Self { target: Target::Embedded { node, process_id: std::process::id() }, database_id: OnceLock::new() }
+    pub fn for_node(node: slotdb_node::NodeHandle, options: &ConnectOptions) -> Self {
+        Self::new(Target::Embedded { node, process_id: std::process::id() }, options)
     }
 
     #[cfg(feature = "embedded")]
@@ -85,34 +102,80 @@ impl Connector {
         }
     }
 
-    pub(super) async fn open_connection(&self, node_index: usize, reactor: &Reactor) -> Result<Connection, NetError> {
-        match (&self.target, reactor) {
-            (Target::Remote { addresses, tls, token }, Reactor::Tokio) => {
-                self.send_hello(Connection::connect(&addresses[node_index], tls.as_ref()).await?, token.clone()).await
-            }
-            #[cfg(feature = "host")]
-            (Target::Remote { addresses, tls, token }, Reactor::Host(sockets)) => {
-                let address = &addresses[node_index];
-                let handshake = async |socket| {
-                    self.send_hello(Connection::connect_over(socket, address, tls.as_ref()).await?, token.clone()).await
-                };
-                sockets.run_handshake(slotdb_net::open_socket(address).await?, handshake).await
-            }
+    pub(super) fn get_database_id(&self) -> Option<DatabaseId> {
+        self.database_id.get().copied()
+    }
+
+    /// Binds the client to `database_id`, unless it is bound.
+    pub(super) fn bind_database(&self, database_id: DatabaseId) {
+        self.database_id.get_or_init(|| database_id);
+    }
+
+    /// Whether the addresses may lead to more than one node.
+    pub(super) fn may_have_several_nodes(&self) -> bool {
+        match &self.target {
+            Target::Remote { addresses, .. } => addresses.len() > 1 || addresses[0].parse::<SocketAddr>().is_err(),
             #[cfg(feature = "embedded")]
-            (Target::Embedded { .. }, _) => {
-                let reason = "an embedded node does not survive a fork; open the database in the child process";
-                let node = self.get_node().ok_or_else(|| NetError::Denied(reason.to_owned()))?;
-                self.send_hello(Connection::from_stream(node.connect_local()), None).await
-            }
+            Target::Embedded { .. } => false,
         }
     }
 
-    async fn send_hello(&self, mut connection: Connection, token: Option<String>) -> Result<Connection, NetError> {
-        let database_id = self.database_id.get().copied();
-        let hello = Hello { protocol_version: CLIENT_PROTOCOL_VERSION, is_peer: false, database_id, token };
+    /// `first_index` selects which of a host name's addresses is tried first.
+    pub(super) async fn open_connection(
+        &self,
+        node_index: usize,
+        first_index: usize,
+        reactor: &Reactor,
+    ) -> HandshakeResult {
+        let expected_id = self.get_database_id();
+        #[cfg(feature = "embedded")]
+        if matches!(self.target, Target::Embedded { .. }) {
+            let reason = "an embedded node does not survive a fork; open the database in the child process";
+            let node = self.get_node().ok_or_else(|| NetError::Denied(reason.to_owned()))?;
+            return self.send_hello(Connection::from_stream(node.connect_local()), expected_id).await;
+        }
+        let address = self.get_address(node_index);
+        connect_to_any(address, first_index, |stream| self.run_handshake(stream, address, expected_id, reactor)).await
+    }
+
+    /// The database that is served at `socket_address`, which is an address of the node at `node_index`.
+    pub(super) async fn probe_database(
+        &self,
+        node_index: usize,
+        socket_address: SocketAddr,
+    ) -> Result<DatabaseId, NetError> {
+        let stream = open_socket(socket_address).await?;
+        Ok(self.run_handshake(stream, self.get_address(node_index), self.pinned_id, &Reactor::Tokio).await?.database_id)
+    }
+
+    async fn run_handshake(
+        &self,
+        stream: TcpStream,
+        address: &str,
+        expected_id: Option<DatabaseId>,
+        reactor: &Reactor,
+    ) -> HandshakeResult {
+        let (tls, socket_address) = (self.tls.as_ref(), Some(stream.peer_addr()?));
+        let result = match reactor {
+            Reactor::Tokio => {
+                self.send_hello(Connection::connect_over_tcp(stream, address, tls).await?, expected_id).await
+            }
+            #[cfg(feature = "host")]
+            Reactor::Host(sockets) => {
+                let handshake = |socket| async move {
+                    self.send_hello(Connection::connect_over(socket, address, tls).await?, expected_id).await
+                };
+                sockets.run_handshake(stream, handshake).await
+            }
+        };
+        Ok(Handshake { socket_address, ..result? })
+    }
+
+    async fn send_hello(&self, mut connection: Connection, database_id: Option<DatabaseId>) -> HandshakeResult {
+        let hello =
+            Hello { protocol_version: PROTOCOL_VERSION, is_peer: false, database_id, token: self.token.clone() };
         let accepted_id = connection.send_hello(&hello).await?;
-        self.database_id.get_or_init(|| accepted_id);
-        Ok(connection)
+        Ok(Handshake { connection, database_id: accepted_id, socket_address: None })
     }
 }
 

@@ -2,25 +2,27 @@
 //!
 //! Requests that are ready together share one write. An idle client has no timer.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
-use slotdb_core::client::{Client, ClientOutput, CloseReason};
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
+use slotdb_core::client::{Client, ClientOutput, CloseReason, RefusalReason};
 use slotdb_core::collections::HashMap;
-use slotdb_core::ids::{ConnectionId, IntentId, Position, RequestId};
+use slotdb_core::ids::{ConnectionId, DatabaseId, IntentId, Position, RequestId};
 use slotdb_core::model::InvalidInput;
 use slotdb_core::time::Instant;
 use slotdb_core::wire::{ClientRequest, ClientResponse, decode_client_response};
 use slotdb_net::{Connection, NetError};
 use tokio::sync::{mpsc, oneshot};
 
-use super::Connector;
-use super::connector::Reactor;
+use super::connector::{Handshake, HandshakeResult, Reactor};
 use super::session::{COMMAND_CAPACITY, Command, Completion};
+use super::survey::Survey;
 use super::timer::Timer;
+use super::{Connector, generate_random};
 
 /// No further request is encoded while this much is unwritten. It stays in the state machine,
 /// where a failover does not make it ambiguous.
@@ -38,6 +40,12 @@ pub(super) struct Driver {
     command_buffer: Vec<Command>,
     responders: HashMap<RequestId, (Option<IntentId>, oneshot::Sender<Completion>)>,
     socket: Option<Socket>,
+    /// By node index, the oldest connection attempt that timed out. It continues beside later attempts, so that
+    /// a name lookup or a handshake may take as long as the caller's timeout.
+    slow_attempts: HashMap<usize, MaybeDone<BoxFuture<'static, HandshakeResult>>>,
+    /// Random at first, and different for each connection attempt.
+    first_address_index: usize,
+    survey: Survey,
     origin: tokio::time::Instant,
     timer: Timer,
     is_closed: bool,
@@ -50,8 +58,8 @@ struct Socket {
 }
 
 enum SocketState {
-    Connecting(BoxFuture<'static, Result<Connection, NetError>>),
-    Open { connection: Connection, is_write_blocked: bool },
+    Connecting(BoxFuture<'static, HandshakeResult>),
+    Open { connection: Connection, database_id: DatabaseId, is_write_blocked: bool },
 }
 
 impl Driver {
@@ -64,6 +72,7 @@ impl Driver {
     ) -> Self {
         Self {
             client,
+            survey: Survey::new(connector.clone()),
             connector,
             reactor,
             last_position,
@@ -71,6 +80,8 @@ impl Driver {
             command_buffer: Vec::new(),
             responders: HashMap::default(),
             socket: None,
+            slow_attempts: HashMap::default(),
+            first_address_index: generate_random() as usize,
             origin: tokio::time::Instant::now(),
             timer: Timer::new(),
             is_closed: false,
@@ -90,7 +101,12 @@ impl Driver {
         let now = self.convert_instant(tokio::time::Instant::now());
         let read_result = self.read_socket(context, now);
         let mut has_progress = self.check_socket_result(now, read_result);
-        has_progress |= self.receive_commands(context);
+        if self.receive_commands(context) {
+            self.survey.start_round_if_due(now);
+            has_progress = true;
+        }
+        let survey_result = self.apply_survey(context, now);
+        has_progress |= self.check_socket_result(now, survey_result);
         self.client.handle_timeout(now);
         has_progress |= self.apply_outputs();
         let write_result = self.write_socket(context, now);
@@ -100,13 +116,19 @@ impl Driver {
     }
 
     fn read_socket(&mut self, context: &mut Context<'_>, now: Instant) -> Result<bool, NetError> {
-        let Some(Socket { connection_id, state, .. }) = &mut self.socket else { return Ok(false) };
+        self.slow_attempts.values_mut().for_each(|attempt| _ = Pin::new(attempt).poll(context));
+        let Some(Socket { connection_id, node_index, state }) = &mut self.socket else { return Ok(false) };
         match state {
             SocketState::Connecting(future) => {
-                let Poll::Ready(connection) = future.as_mut().poll(context)? else {
-                    return Ok(false);
-                };
-                *state = SocketState::Open { connection, is_write_blocked: false };
+                let slow_result = self.slow_attempts.get_mut(node_index).and_then(|slow| Pin::new(slow).take_output());
+                self.slow_attempts.retain(|_, attempt| !matches!(attempt, MaybeDone::Gone));
+                let result =
+                    slow_result.filter(Result::is_ok).map_or_else(|| future.as_mut().poll(context), Poll::Ready);
+                let Poll::Ready(handshake) = result? else { return Ok(false) };
+                self.survey.record_connection(now, *node_index, &handshake);
+                let Handshake { connection, database_id, .. } = handshake;
+                *state = SocketState::Open { connection, database_id, is_write_blocked: false };
+                self.slow_attempts.clear();
                 self.client.handle_connected(now, *connection_id);
             }
             SocketState::Open { connection, .. } => {
@@ -120,14 +142,32 @@ impl Driver {
         Ok(true)
     }
 
+    /// Refuses the waiting requests during a conflict. Fails if the connection was opened before the client
+    /// was bound, and leads to another database.
+    fn apply_survey(&mut self, context: &mut Context<'_>, now: Instant) -> Result<bool, NetError> {
+        self.survey.poll_progress(context, now);
+        self.client.set_known_node_count(self.survey.get_answer_count());
+        if let Some(conflict) = self.survey.get_conflict() {
+            self.client.fail_waiting_requests(&RefusalReason::WrongDatabase(conflict.to_owned()));
+        }
+        match (self.socket.as_ref().map(|socket| &socket.state), self.connector.get_database_id()) {
+            (Some(SocketState::Open { database_id, .. }), Some(bound_id)) if *database_id != bound_id => {
+                Err(NetError::WrongDatabase(format!("the node serves database {database_id}, not {bound_id}")))
+            }
+            _ => Ok(false),
+        }
+    }
+
     fn write_socket(&mut self, context: &mut Context<'_>, now: Instant) -> Result<bool, NetError> {
-        let Some(Socket { connection_id, state: SocketState::Open { connection, is_write_blocked }, .. }) =
+        let Some(Socket { connection_id, state: SocketState::Open { connection, is_write_blocked, .. }, .. }) =
             &mut self.socket
         else {
             return Ok(false);
         };
         let writer = &mut connection.writer;
-        while writer.get_queued_bytes() < MAX_UNWRITTEN_BYTES
+        let is_bound = self.connector.get_database_id().is_some();
+        while is_bound
+            && writer.get_queued_bytes() < MAX_UNWRITTEN_BYTES
             && let Some((_, request)) = self.client.poll_transmit(now)
         {
             match (writer.queue_message(&request), request) {
@@ -155,7 +195,12 @@ impl Driver {
             let Socket { connection_id, node_index, .. } = self.socket.take().expect("only a socket can fail");
             let message = format!("{}: {error}", self.connector.get_address(node_index));
             tracing::debug!("lost the connection to {message}");
-            let reason = if error.is_permanent() { CloseReason::Denied(message) } else { CloseReason::Failed(message) };
+            let reason = match error {
+                NetError::WrongDatabase(_) => CloseReason::Denied(RefusalReason::WrongDatabase(message)),
+                NetError::Sealed(_) => CloseReason::Denied(RefusalReason::Sealed(message)),
+                error if error.is_permanent() => CloseReason::Denied(RefusalReason::PermissionDenied(message)),
+                _ => CloseReason::Failed(message),
+            };
             self.client.handle_closed(now, connection_id, reason);
             true
         })
@@ -189,12 +234,18 @@ impl Driver {
             match output {
                 ClientOutput::Connect { connection_id, node_index } => {
                     let (connector, reactor) = (self.connector.clone(), self.reactor.clone());
-                    let future = Box::pin(async move { connector.open_connection(node_index, &reactor).await });
+                    let first_index = self.first_address_index;
+                    self.first_address_index = first_index.wrapping_add(1);
+                    let future =
+                        Box::pin(async move { connector.open_connection(node_index, first_index, &reactor).await });
                     self.socket = Some(Socket { connection_id, node_index, state: SocketState::Connecting(future) });
                     is_connecting = true;
                 }
                 ClientOutput::Disconnect(_) => {
-                    if let Some(Socket { node_index, .. }) = self.socket.take() {
+                    if let Some(Socket { node_index, state, .. }) = self.socket.take() {
+                        if let SocketState::Connecting(future) = state {
+                            self.slow_attempts.entry(node_index).or_insert_with(|| maybe_done(future));
+                        }
                         tracing::debug!("left {}: silent or unavailable", self.connector.get_address(node_index));
                     }
                 }
@@ -212,7 +263,8 @@ impl Driver {
     /// Returns whether the timer has fired.
     fn poll_timer(&mut self, context: &mut Context<'_>, now: Instant) -> bool {
         let convert_to_clock = |instant: Instant| self.origin + (instant - Instant::default());
-        let deadline = Some(self.client.get_deadline()).filter(|deadline| *deadline != Instant::NEVER);
+        let deadline = Some(self.client.get_deadline().min(self.survey.get_deadline()))
+            .filter(|deadline| *deadline != Instant::NEVER);
         let deadline = deadline.map(|deadline| convert_to_clock(deadline.min(now + MAX_TIMER_DURATION)));
         self.timer.poll_deadline(context, convert_to_clock(now), deadline)
     }

@@ -6,6 +6,7 @@ mod driver;
 pub mod host;
 mod options;
 mod session;
+mod survey;
 mod timer;
 
 pub(crate) use connector::Connector;

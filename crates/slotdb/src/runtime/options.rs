@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use slotdb_core::client::{ClientLimits, DEFAULT_TIMEOUT};
+use slotdb_core::ids::DatabaseId;
 use slotdb_core::model::Route;
 
 /// Has no `Debug`, so that the token cannot reach a log.
 #[derive(Clone)]
 pub struct ConnectOptions {
+    /// The client uses only nodes of this database. By default it compares the databases of all its addresses,
+    /// refuses requests while they differ, and otherwise keeps to the one that it found.
+    pub database_id: Option<DatabaseId>,
     pub token: Option<String>,
     /// Enables TLS. The nodes' certificates must chain to one of these.
     pub ca_certificate_pem: Option<Vec<u8>>,
@@ -23,6 +27,7 @@ pub struct ConnectOptions {
 impl Default for ConnectOptions {
     fn default() -> Self {
         Self {
+            database_id: None,
             token: None,
             ca_certificate_pem: None,
             tls_server_name: None,

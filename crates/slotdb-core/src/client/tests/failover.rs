@@ -100,7 +100,7 @@ fn denial_fails_requests_only_after_every_node_was_tried() {
     let started = scenario.start_request(Request::Status);
     for _ in 0..3 {
         assert_eq!(scenario.get_result(started), None);
-        scenario.close_connection(CloseReason::Denied("unknown token".to_owned()));
+        scenario.close_connection(CloseReason::Denied(RefusalReason::PermissionDenied("unknown token".to_owned())));
     }
     let expected = Err(RefusalReason::PermissionDenied("unknown token".to_owned()).into());
     assert_eq!(scenario.get_result(started), Some(&expected));

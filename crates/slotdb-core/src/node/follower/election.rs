@@ -145,7 +145,7 @@ impl Election {
 
     pub fn record_slot(&mut self, now: Instant, slot: &Slot) {
         let seen_at = match slot {
-            Slot::Fence => return self.postpone_takeover(now),
+            Slot::Fence | Slot::Seal(_) => return self.postpone_takeover(now),
             Slot::Claim { header, leader_address, .. } => {
                 self.claim_address = self.claim_address.take().max(Some((header.slot_number, leader_address.clone())));
                 self.clock_reference = Some((header.follower_seen_at, now));

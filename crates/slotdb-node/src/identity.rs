@@ -1,0 +1,97 @@
+//! Which database a node serves, and whether it may offer that database to clients.
+
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use slotdb_core::ids::DatabaseId;
+use slotdb_core::log::DatabaseSeal;
+use slotdb_net::NetError;
+
+use crate::{NodeError, NodeOptions};
+
+/// In the cache directory. It holds the URL of the last database that was served from there.
+const LAST_DATABASE_FILE: &str = "last-database";
+/// How long after another database's last notice a node refuses clients. Notices are repeated each second.
+const NOTICE_DURATION: Duration = Duration::from_secs(3);
+
+pub struct Identity {
+    pub database_id: DatabaseId,
+    pub seal: OnceLock<DatabaseSeal>,
+    /// False if the operator has named the database, or if no client or load balancer can know the address.
+    pub accepts_notices: bool,
+    /// The database of a running cluster that expects one of its nodes at this address, and when it last said so.
+    notice: Mutex<Option<(DatabaseId, Instant)>>,
+}
+
+impl Identity {
+    pub fn new(database_id: DatabaseId, options: &NodeOptions) -> Self {
+        let accepts_notices = options.database_id.is_none() && options.listen_address.port() != 0;
+        Self { database_id, seal: OnceLock::new(), accepts_notices, notice: Mutex::default() }
+    }
+
+    /// An authenticated node has said that this address belonged to a node of `expected_id`.
+    pub fn record_notice(&self, expected_id: DatabaseId) {
+        if expected_id == self.database_id || !self.accepts_notices {
+            return;
+        }
+        let was_serving = self.check_serving().is_ok();
+        *self.notice.lock() = Some((expected_id, Instant::now()));
+        if was_serving && let Err(error) = self.check_serving() {
+            tracing::error!("{error}");
+        }
+    }
+
+    /// Fails while clients must not use this node.
+    pub fn check_serving(&self) -> Result<(), NetError> {
+        if let Some(seal) = self.seal.get() {
+            return Err(NetError::Sealed(seal.clone()));
+        }
+        let notice = self.notice.lock().filter(|(_, received_at)| received_at.elapsed() < NOTICE_DURATION);
+        notice.map_or(Ok(()), |(expected_id, _)| {
+            Err(NetError::WrongDatabase(format!(
+                "the node has database {0}, but refuses clients while a running cluster of database {expected_id} \
+                 expects its address; correct --bucket, seal or stop that cluster, or pass --database-id {0}",
+                self.database_id
+            )))
+        })
+    }
+}
+
+/// Returns the id of the database to serve. `stored_id` is `None` for an empty prefix, where a database is
+/// created unless `options` show that an existing one was meant.
+pub async fn select_database(options: &NodeOptions, stored_id: Option<DatabaseId>) -> Result<DatabaseId, NodeError> {
+    let url = options.bucket.get_url();
+    let record_path = options.storage.cache_directory.as_ref().map(|directory| directory.join(LAST_DATABASE_FILE));
+    let database_id = match (stored_id, options.database_id) {
+        (Some(stored_id), Some(expected_id)) if stored_id != expected_id => {
+            return Err(NodeError::InvalidOptions(format!("{url} holds database {stored_id}, not {expected_id}")));
+        }
+        (Some(stored_id), _) => stored_id,
+        (None, Some(expected_id)) => {
+            return Err(NodeError::InvalidOptions(format!("{url} holds no database, but {expected_id} is expected")));
+        }
+        (None, None) => {
+            if let Some(path) = &record_path
+                && let Ok(last_url) = std::fs::read_to_string(path)
+                && !last_url.is_empty()
+                && last_url != url
+            {
+                return Err(NodeError::InvalidOptions(format!(
+                    "{url} holds no database, and the cache directory was last used for {last_url}; correct the \
+                     URL, or delete {} to create a new database",
+                    path.display()
+                )));
+            }
+            let bucket = &options.bucket;
+            bucket.create_database_id().await.map_err(|error| NodeError::from_bucket(bucket, &error))?
+        }
+    };
+    if let Some((directory, path)) = options.storage.cache_directory.as_ref().zip(record_path) {
+        // The cache directory is optional, so the node runs without this record.
+        if let Err(error) = std::fs::create_dir_all(directory).and_then(|()| std::fs::write(&path, url)) {
+            tracing::warn!(%error, path = %path.display(), "cannot record the database's URL");
+        }
+    }
+    Ok(database_id)
+}
