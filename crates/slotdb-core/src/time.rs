@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// A reading of the store's clock that took longer than this, as across a pause, is discarded: it
-/// would hold the log time back, and a row written meanwhile would expire early.
+/// A reading of the store's clock that took longer than this, as across a pause, is discarded.
 pub const MAX_CLOCK_SAMPLE_DURATION: Duration = Duration::from_secs(3);
 
 /// A reading of one process's monotonic clock, in microseconds since an arbitrary origin.
@@ -46,6 +45,25 @@ impl Sub for Instant {
 /// Milliseconds since the Unix epoch. In the log it never decreases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    /// How far this time is after `origin`; negative if it is before.
+    pub fn get_offset_ms(self, origin: Self) -> i64 {
+        self.0.wrapping_sub(origin.0).cast_signed()
+    }
+
+    pub fn add_offset_ms(self, offset_ms: i64) -> Self {
+        Self(self.0.saturating_add_signed(offset_ms))
+    }
+}
+
+impl Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(u64::try_from(duration.as_millis()).unwrap_or(u64::MAX)))
+    }
+}
 
 /// Both clocks of one process, read together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -95,6 +95,10 @@ impl History {
         let position = match target {
             Target::ChangesAfter(after) => return replay.collect_changes(&request.query, after),
             Target::Position(position) => Some(position),
+            Target::Time(time) if replay.scanner.get_cursor().head.time <= time => {
+                let message = format!("the log has not passed time {} ms; it ends at position {end_position}", time.0);
+                return Err(InvalidInput(message).into());
+            }
             Target::Time(time) => replay.state.find_position_at(time),
         };
         let snapshot = position.and_then(|position| replay.state.get_snapshot_at(position)).ok_or_else(|| {

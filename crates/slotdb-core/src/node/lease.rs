@@ -1,11 +1,14 @@
 //! The lease object. It says who tries to lead and where; it decides nothing.
+//!
+//! From format 2 on, a [`ClockReading`] follows the lease in the same envelope.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{ObjectKind, decode_object, encode_object};
+use super::clock::ClockReading;
+use crate::codec::{DecodeError, ObjectKind, decode_object, encode_object, get_format_version};
 use crate::ids::{NodeId, SlotNumber};
 use crate::store::{ObjectName, PutCondition, StoreRequest};
 use crate::time::Instant;
@@ -32,16 +35,36 @@ pub fn decode_complete_below(bytes: &[u8]) -> SlotNumber {
 /// A lease without a holder, which only records that every slot below `resume_slot` has landed.
 pub fn encode_vacant_lease(resume_slot: SlotNumber) -> Bytes {
     let (node_id, address, renewed_at) = (NodeId(0), String::new(), Instant(0));
-    encode_object(ObjectKind::Lease, &Lease { node_id, address, renewed_at, has_followers: false, resume_slot })
+    Lease { node_id, address, renewed_at, has_followers: false, resume_slot }.encode(None)
+}
+
+/// The reading from which log time continues after a restart of all nodes.
+pub(super) fn decode_clock_reading(bytes: &[u8]) -> Option<ClockReading> {
+    decode_body(bytes).ok()?.1
+}
+
+fn decode_body(bytes: &[u8]) -> Result<(Lease, Option<ClockReading>), DecodeError> {
+    match get_format_version(bytes)? {
+        1 => Ok((decode_object(ObjectKind::Lease, bytes)?, None)),
+        _ => decode_object(ObjectKind::Lease, bytes),
+    }
 }
 
 impl Lease {
     /// An unreadable lease is as good as an expired one.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        decode_object(ObjectKind::Lease, bytes).ok()
+        Some(decode_body(bytes).ok()?.0)
     }
 
     pub fn to_request(&self, condition: PutCondition) -> StoreRequest {
-        StoreRequest::Put { name: ObjectName::Lease, chunks: vec![encode_object(ObjectKind::Lease, self)], condition }
+        self.to_request_with_reading(condition, None)
+    }
+
+    pub fn to_request_with_reading(&self, condition: PutCondition, reading: Option<ClockReading>) -> StoreRequest {
+        StoreRequest::Put { name: ObjectName::Lease, chunks: vec![self.encode(reading)], condition }
+    }
+
+    fn encode(&self, reading: Option<ClockReading>) -> Bytes {
+        encode_object(ObjectKind::Lease, &(self, reading))
     }
 }

@@ -33,7 +33,7 @@ pub use io::{Input, OperationId, Output, PeerLink};
 pub use leader::{ComputeJob, ComputeResult};
 pub use lease::{decode_complete_below, encode_vacant_lease};
 pub use read_job::{ReadJob, ReadOutcome, ReadRetry};
-pub use reads::ReadView;
+pub use reads::{LocalSnapshot, ReadView};
 
 use self::clock::LogClock;
 use self::effects::{Effects, Operation};
@@ -81,10 +81,10 @@ impl Node {
             started_at: now.instant,
             ran_at: now.instant,
             role: Role::Follower(Box::new(Follower::new(now.instant, &config, false))),
+            clock: LogClock::new(now, config.store_clock, checkpoint.cursor.head.time),
             replica: Replica::new(now.instant, config.tuning.clone(), checkpoint),
             ingress: Ingress::new(&config),
             reads: Reads::default(),
-            clock: LogClock::new(config.store_clock),
             timeouts: Timeouts::default(),
             effects: Effects::default(),
             config,
@@ -120,7 +120,7 @@ impl Node {
 
     /// The state for `local` reads on other threads. `None` if the node has never been current, or has stopped.
     pub fn get_read_view(&self) -> Option<ReadView> {
-        ReadView::new(&self.replica).filter(|_| !matches!(self.role, Role::Stopped))
+        ReadView::new(&self.replica, self.clock).filter(|_| !matches!(self.role, Role::Stopped))
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -153,7 +153,8 @@ impl Node {
                         self.ingress.handle_submit(instant, connection_id, submission, route, replica, effects);
                     }
                     ClientRequest::Read { request_id, request } => {
-                        self.reads.handle_read(instant, connection_id, request_id, request, replica, effects);
+                        let arrival = (instant, &self.clock);
+                        self.reads.handle_read(arrival, connection_id, request_id, request, replica, effects);
                     }
                     ClientRequest::Status { request_id } => {
                         let status = Box::new(self.get_status(now));
@@ -163,6 +164,16 @@ impl Node {
                 }
             }
             Input::ClientClosed(connection_id) => self.ingress.handle_closed(connection_id),
+            Input::Peer { link, message: PeerMessage::RequestLogTime { requested_at } } => {
+                if let Role::Leader(_) = self.role {
+                    self.effects.send(link, PeerMessage::LogTime { requested_at, time: self.clock.get_time(instant) });
+                }
+            }
+            Input::Peer { message: PeerMessage::LogTime { requested_at, time }, .. } => {
+                if let Role::Follower(_) = self.role {
+                    self.clock.record_leader_time(now, requested_at, time);
+                }
+            }
             Input::Peer { link, message } => self.handle_peer_message(instant, link, message),
             Input::PeerClosed { link, is_refused } => match &mut self.role {
                 Role::Leader(leader) => leader.handle_closed(instant, link),
@@ -176,7 +187,9 @@ impl Node {
                     leader.handle_computed(result);
                 }
             }
-            Input::RetryRead(retry) => self.reads.handle_retry(instant, *retry, &self.replica, &mut self.effects),
+            Input::RetryRead(retry) => {
+                self.reads.handle_retry((instant, &self.clock), *retry, &self.replica, &mut self.effects)
+            }
             Input::Checkpoint(checkpoint) => self.replica.offer_checkpoint(checkpoint),
             Input::Shutdown => self.stop(Ok(())),
         }
@@ -228,6 +241,9 @@ impl Node {
     ) -> Result<(), LogError> {
         let Some(operation) = self.effects.finish_operation(operation_id) else { return Ok(()) };
         let instant = now.instant;
+        if let Operation::Lease(_) = operation {
+            self.clock.record_lease_response(now, &response);
+        }
         match (operation, &mut self.role) {
             (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,
             (Operation::WriteInbox(tag), _) => self.ingress.handle_inbox_response(instant, tag, &response),
@@ -289,6 +305,7 @@ impl Node {
         self.replica.apply_from_tail()?;
         self.answer_committed();
         self.handle_reader_events(instant);
+        self.clock.record_head(now, self.get_log_head().time);
         if self.replica.install_offered_checkpoint(!matches!(self.role, Role::Leader(_)), &mut self.effects) {
             self.ingress.recheck_pending(&mut self.replica, &mut self.effects);
         }
@@ -314,7 +331,7 @@ impl Node {
             }
         }
         self.run_role(now);
-        self.reads.run_due_work(instant, &self.replica, &mut self.effects);
+        self.reads.run_due_work((instant, &self.clock), &self.replica, &mut self.effects);
         let has_checkpoint_duty = match &self.role {
             Role::Leader(leader) => leader.has_checkpoint_duty(),
             Role::Follower(follower) => follower.has_checkpoint_duty(instant),
@@ -346,7 +363,8 @@ impl Node {
         self.ingress.flow.update_limits(instant, health, base_latency, follower_count + 1, pending_count);
         self.ingress.run_due_work(instant, health, pacing, replica, effects);
         let barrier_request = self.reads.poll_barrier_request(instant, &replica.state, effects);
-        let messages = std::iter::from_fn(|| self.ingress.poll_forward()).chain(barrier_request);
+        let advance_request = self.reads.poll_advance_request(instant, effects);
+        let messages = std::iter::from_fn(|| self.ingress.poll_forward()).chain(barrier_request).chain(advance_request);
         match &mut self.role {
             Role::Leader(leader) => {
                 messages.for_each(|message| leader.handle_request(instant, None, message));
@@ -356,7 +374,9 @@ impl Node {
                     self.reads.handle_barrier(&barrier, &keys, &replica.state);
                 }
             }
-            Role::Follower(follower) => messages.for_each(|message| follower.send_to_leader(message, effects)),
+            Role::Follower(follower) => messages
+                .chain(self.clock.poll_request(instant))
+                .for_each(|message| follower.send_to_leader(message, effects)),
             Role::Stopped => {}
         }
         self.answer_committed();
@@ -388,6 +408,7 @@ impl Node {
         self.timeouts.record_leader_change(now);
         self.ingress.handle_leader_change(now);
         self.reads.request_barrier_again();
+        self.clock.request_again(now);
     }
 
     fn step_down(&mut self, now: Instant, event: WriterEvent, successor_address: Option<&str>) {

@@ -1,14 +1,20 @@
 //! The part of a read that runs off the node's thread, on a snapshot.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use super::LocalSnapshot;
 use crate::ids::{ConnectionId, RequestId};
 use crate::log::{Batch, LogHead};
-use crate::model::{Query, QueryResult, ReadRequest, ReadResponse};
+use crate::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::state::{Snapshot, WrittenKeys};
 use crate::time::{Instant, Timestamp};
 use crate::wire::{ClientResponse, EncodedPage, EncodedResponse, RequestError};
+
+/// A read waits for the log rather than return a row this long after its expiry. It exceeds the
+/// staleness of a local read plus a usual commit, so reads wait only if the leader is late.
+const MAX_EXPIRY_DELAY: Duration = Duration::from_millis(500);
 
 /// A read that the node has accepted and not yet answered.
 pub struct ReadRetry {
@@ -16,6 +22,10 @@ pub struct ReadRetry {
     pub(super) request_id: RequestId,
     pub(super) request: ReadRequest,
     pub(super) received_at: Instant,
+    /// The node's estimate of log time at `received_at`.
+    pub(super) received_log_time: Timestamp,
+    /// The read needs a state with at least this log time.
+    pub(super) min_time: Timestamp,
     pub(super) needs_barrier: bool,
     /// The end of batches that others may already have seen. Except for `skipped_keys`, they write
     /// nothing that this read covers, but their log time could expire a row that it returns.
@@ -24,18 +34,36 @@ pub struct ReadRetry {
 }
 
 impl ReadRetry {
-    /// A read that needs no barrier and may not wait.
-    pub(super) fn new(connection_id: ConnectionId, request_id: RequestId, request: ReadRequest) -> Self {
-        let received_at = Instant::default();
+    /// A read that needs no barrier.
+    pub(super) fn new(
+        connection_id: ConnectionId,
+        request_id: RequestId,
+        request: ReadRequest,
+        (received_at, received_log_time): (Instant, Timestamp),
+    ) -> Self {
+        let min_time = match request.consistency {
+            _ if matches!(request.query, Query::Changes { .. }) => Timestamp(0),
+            // Until the log has passed that time, another batch can get it.
+            Consistency::AtTime(time) => time + Duration::from_millis(1),
+            _ => Timestamp(0),
+        };
         Self {
             connection_id,
             request_id,
             request,
             received_at,
+            received_log_time,
+            min_time,
             needs_barrier: false,
             skipped_head: None,
             skipped_keys: None,
         }
+    }
+
+    /// Whether a row that expires at `expires_at` is too old for this read to return.
+    fn is_overdue(&self, expires_at: Timestamp) -> bool {
+        let is_as_of = matches!(self.request.consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
+        !is_as_of && expires_at + MAX_EXPIRY_DELAY <= self.received_log_time
     }
 
     pub(super) fn to_response(&self, result: Result<ReadResponse, RequestError>) -> ClientResponse {
@@ -67,10 +95,10 @@ impl ReadJob {
         connection_id: ConnectionId,
         request_id: RequestId,
         request: ReadRequest,
-        snapshot: Snapshot,
+        snapshot: LocalSnapshot,
     ) -> Self {
-        let read = ReadRetry::new(connection_id, request_id, request);
-        Self { read, snapshot, batches: Vec::new(), may_wait: false }
+        let read = ReadRetry::new(connection_id, request_id, request, (snapshot.found_at, snapshot.log_time));
+        Self { read, snapshot: snapshot.snapshot, batches: Vec::new(), may_wait: false }
     }
 
     pub fn get_connection_id(&self) -> ConnectionId {
@@ -89,6 +117,7 @@ impl ReadJob {
     /// Yields at intervals, so the first poll takes a bounded time.
     pub async fn execute(self) -> ReadOutcome {
         let Self { mut read, snapshot, batches, may_wait } = self;
+        let mut covers_skipped_key = false;
         let (request_id, unfolded) = (read.request_id, &read.request.unfolded);
         let encode_response =
             |response: ReadResponse| (get_visible_until(&response), EncodedResponse::new(request_id, Ok(response)));
@@ -105,19 +134,23 @@ impl ReadJob {
                 result.map(encode_response)
             }
             query @ Query::Scan { .. } => snapshot.execute_scan(query, unfolded).await.map(|page| {
-                let is_written = read.skipped_keys.as_ref().is_some_and(|keys| covers_written_key(query, &page, keys));
-                // Timestamp 0 is reached by every skipped batch.
-                let visible_until = if is_written { Timestamp(0) } else { page.visible_until };
-                (visible_until, page.into_response(request_id, snapshot.get_position(), snapshot.get_time()))
+                covers_skipped_key =
+                    read.skipped_keys.as_ref().is_some_and(|keys| covers_written_key(query, &page, keys));
+                (page.visible_until, page.into_response(request_id, snapshot.get_position(), snapshot.get_time()))
             }),
             query => snapshot.execute_query(query, unfolded).await.map(encode_response),
         };
         let response = match result {
             Ok((visible_until, response)) => {
-                let is_outdated_by =
-                    |head: &mut LogHead| head.position > snapshot.get_position() && head.time >= visible_until;
+                let is_outdated_by = |head: &mut LogHead| {
+                    head.position > snapshot.get_position() && (covers_skipped_key || head.time >= visible_until)
+                };
                 if let Some(head) = read.skipped_head.take_if(is_outdated_by) {
                     read.request.min_position = head.position;
+                    return ReadOutcome::Retry(Box::new(read));
+                }
+                if read.is_overdue(visible_until) {
+                    read.min_time = visible_until;
                     return ReadOutcome::Retry(Box::new(read));
                 }
                 response

@@ -12,7 +12,7 @@ use crate::log::{LogCursor, LogHead, SealedBatch};
 use crate::model::SizedSubmission;
 use crate::state::{WriteSummary, WrittenKeys};
 use crate::store::InboxName;
-use crate::time::Instant;
+use crate::time::{Instant, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -58,6 +58,18 @@ pub enum PeerMessage {
     /// A follower's answer to a node that looks for the leader.
     LeaderHint {
         address: String,
+    },
+    /// Asks the leader for its estimate of the present log time. Answered by `LogTime`.
+    RequestLogTime {
+        requested_at: Instant,
+    },
+    LogTime {
+        requested_at: Instant,
+        time: Timestamp,
+    },
+    /// A read waits for a batch with a log time of at least `min_time`. Not answered.
+    AdvanceLog {
+        min_time: Timestamp,
     },
 }
 

@@ -16,8 +16,8 @@ use futures::FutureExt;
 use parking_lot::{RwLock, RwLockReadGuard};
 use slotdb_core::ids::{ConnectionId, RequestId};
 use slotdb_core::model::ReadRequest;
-use slotdb_core::node::{Input, ReadJob, ReadOutcome, ReadView};
-use slotdb_core::state::{Snapshot, yield_once};
+use slotdb_core::node::{Input, LocalSnapshot, ReadJob, ReadOutcome, ReadView};
+use slotdb_core::state::yield_once;
 use slotdb_core::wire::{EncodedResponse, Refusal};
 use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
@@ -71,7 +71,7 @@ impl ReadExecutor {
     }
 
     /// `None` if only the node's thread can decide when `request` may run. Otherwise the read is counted.
-    pub fn find_snapshot(&self, request: &ReadRequest) -> Option<Snapshot> {
+    pub fn find_snapshot(&self, request: &ReadRequest) -> Option<LocalSnapshot> {
         let (clock, view) = &*RwLockReadGuard::try_map(self.view.read(), Option::as_ref).ok()?;
         let snapshot = view.find_snapshot(clock.convert_from_std(Instant::now()), request)?;
         self.view_read_count.fetch_add(1, Relaxed);

@@ -65,11 +65,13 @@ async fn every_retained_position_and_time_can_be_read_and_no_earlier_one() {
         let expected = if position < oldest.position { not_retained.clone() } else { Ok(rows.clone()) };
         assert_eq!(scan(Consistency::AtPosition(position)).await.map(to_rows), expected, "position {position}");
     }
-    for time in (1000..database.cursor.head.time.0 + 1000).step_by(500).map(Timestamp) {
+    for time in (1000..database.cursor.head.time.0).step_by(500).map(Timestamp) {
         let rows = &database.history[1 + 3 * (time.0 as usize / 1000 - 1)];
         let expected = if time < oldest.time { not_retained.clone() } else { Ok(rows.clone()) };
         assert_eq!(scan(Consistency::AtTime(time)).await.map(to_rows), expected, "{time:?}");
     }
+    // Another batch can still get the time of the last one.
+    assert!(matches!(scan(Consistency::AtTime(database.cursor.head.time)).await, Err(RequestError::Invalid(_))));
     let next_position = Consistency::AtPosition(database.cursor.head.position.next());
     assert!(matches!(scan(next_position).await, Err(RequestError::Invalid(_))));
     database.write_batches(1).await;

@@ -127,7 +127,9 @@ impl LeaseWatch {
                 self.is_won |= self.is_acquisition_unknown
                     && lease.as_ref().is_some_and(|lease| lease.node_id == self.node_id && !lease.has_followers);
                 if self.get_lease() != lease.as_ref() || self.observed.is_none() {
-                    self.changed_at = now - clock.get_object_age(now, object.modified_at);
+                    // After a step back of the store's clock, every lease would otherwise look old.
+                    let max_age = if self.observed.is_some() { POLL_INTERVAL } else { Duration::MAX };
+                    self.changed_at = now - clock.get_object_age(now, object.modified_at).min(max_age);
                     self.version_count += 1;
                 }
                 let holder = lease.as_ref().map(|lease| lease.node_id);

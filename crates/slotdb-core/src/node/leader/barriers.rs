@@ -9,7 +9,7 @@ use crate::log::LogWriter;
 use crate::node::PeerLink;
 use crate::node::effects::Effects;
 use crate::state::{BatchWrites, State, WriteSummary, WrittenKeys};
-use crate::time::Instant;
+use crate::time::{Instant, Timestamp};
 use crate::wire::{Barrier, BarrierKeys, PeerMessage};
 
 const BARRIER_PROBE_INTERVAL: Duration = Duration::from_millis(3);
@@ -37,10 +37,16 @@ pub(super) struct Barriers {
     probed_at: Instant,
     /// The first uncommitted batches, each indexed by the first barrier that covers it.
     batches: Vec<BatchWrites>,
+    /// The latest log time that a read has waited for since `take_awaited_time`.
+    awaited_time: Timestamp,
 }
 
 impl Barriers {
-    /// Ignores a message that is not a request for a barrier.
+    pub fn take_awaited_time(&mut self) -> Timestamp {
+        std::mem::take(&mut self.awaited_time)
+    }
+
+    /// Ignores a message that is not a request for a barrier or for a log time.
     pub fn add_request(
         &mut self,
         now: Instant,
@@ -51,6 +57,10 @@ impl Barriers {
         let (requested_at, mut keyspaces) = match message {
             PeerMessage::RequestBarrier { requested_at } => (requested_at, Vec::new()),
             PeerMessage::RequestKeyBarrier { requested_at, keyspaces } => (requested_at, keyspaces),
+            PeerMessage::AdvanceLog { min_time } => {
+                self.awaited_time = self.awaited_time.max(min_time);
+                return;
+            }
             _ => return,
         };
         keyspaces.truncate(MAX_LISTED_KEYSPACES);

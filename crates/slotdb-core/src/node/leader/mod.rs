@@ -20,7 +20,7 @@ use self::link_delay::MAX_LINK_DELAY;
 pub(super) use self::queue::Work;
 use self::queue::{MAX_STEP_SUBMISSIONS, WorkQueue};
 use self::store_watch::StoreWatch;
-use super::clock::LogClock;
+use super::clock::{ClockReading, LogClock};
 use super::effects::{Effects, Operation};
 use super::follower::{COMMIT_ALLOWANCE, MAX_LEADER_STALL, MAX_STORE_SILENCE, SLOW_LEADER_STALL, TakeoverPlan};
 use super::ingress::LeaderHealth;
@@ -307,7 +307,7 @@ impl Leader {
             }
             (LeaderTag::SampleClock { sent_at }, _) => {
                 if let StoreResponse::Found(object) = response {
-                    context.clock.record_sample(now, sent_at, object.modified_at);
+                    context.clock.record_sample(context.now, sent_at, object.modified_at);
                 }
             }
             (LeaderTag::Takeover(_) | LeaderTag::Writer(_) | LeaderTag::ProbeStore, _) => {}
@@ -320,7 +320,7 @@ impl Leader {
         let LeaderContext { now, replica, clock, effects, .. } = context;
         replica.apply_from_tail()?;
         let start = replica.get_cursor().head;
-        self.log_time = clock.get_time(now).max(start.time);
+        self.log_time = clock.get_time(now.instant).max(start.time);
         let mut sequencer = Box::new(Sequencer::new(&replica.state));
         // The claim is the only slot for the length of a PUT, so it takes the whole queue.
         self.queue.fill_batch(
@@ -368,8 +368,8 @@ impl Leader {
         let LeaderContext { now: clocks, replica, clock, timeouts, effects } = context;
         let now = clocks.instant;
         self.followers.run_due_work(now, timeouts.get_margin(), replica, effects);
-        self.renew_lease(now, replica.get_cursor().resume_slot, effects);
-        self.log_time = self.log_time.max(clock.get_time(clocks));
+        self.renew_lease(now, replica.get_cursor().resume_slot, clock.get_reading(), effects);
+        self.log_time = self.log_time.max(clock.get_time(now));
         self.write_slot(now, replica, effects);
         self.fold.run_due_work(now, replica.state.get_position(), self.queue.has_capacity(), effects);
         match &mut self.phase {
@@ -411,6 +411,7 @@ impl Leader {
         {
             sequencer.append_tick(self.log_time);
         }
+        sequencer.advance_time(self.barriers.take_awaited_time(), self.log_time);
         let get_uncommitted_bytes = |writer: &LogWriter| -> usize {
             writer.iter_uncommitted().map(|batch| batch.encoded.header.uncompressed_bytes as usize).sum()
         };
@@ -441,7 +442,7 @@ impl Leader {
     }
 
     /// The first renewal waits a full interval, since the previous holder may just have written.
-    fn renew_lease(&mut self, now: Instant, resume_slot: SlotNumber, effects: &mut Effects) {
+    fn renew_lease(&mut self, now: Instant, resume_slot: SlotNumber, reading: ClockReading, effects: &mut Effects) {
         if now >= self.renew_lease_at
             && (now - self.committed_at < SLOW_LEADER_STALL || self.get_health(now) == LeaderHealth::Responsive)
         {
@@ -456,7 +457,7 @@ impl Leader {
             };
             effects.start_store_request(
                 Operation::Lead(LeaderTag::RenewLease { sent_at: now }),
-                lease.to_request(PutCondition::Overwrite),
+                lease.to_request_with_reading(PutCondition::Overwrite, Some(reading)),
             );
         }
     }

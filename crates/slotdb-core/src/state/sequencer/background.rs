@@ -95,6 +95,13 @@ impl Sequencer {
         result.map_err(|Missing| loader.into_request(state.get_checkpoint()).discard_consumed_results())
     }
 
+    /// Appends an entry at log time `time` unless one has reached `min_time`, or the open batch has a time already.
+    pub fn advance_time(&mut self, min_time: Timestamp, time: Timestamp) {
+        if self.open_bytes == 0 && self.last_time < min_time.min(time) {
+            self.append_tick(time);
+        }
+    }
+
     /// Whether an index is being built, or a failed one deleted.
     pub fn has_index_work(&self) -> bool {
         self.catalog.iter_tables().any(|table| {
