@@ -56,11 +56,7 @@ impl Lease {
         Some(decode_body(bytes).ok()?.0)
     }
 
-    pub fn to_request(&self, condition: PutCondition) -> StoreRequest {
-        self.to_request_with_reading(condition, None)
-    }
-
-    pub fn to_request_with_reading(&self, condition: PutCondition, reading: Option<ClockReading>) -> StoreRequest {
+    pub fn to_request(&self, condition: PutCondition, reading: Option<ClockReading>) -> StoreRequest {
         StoreRequest::Put { name: ObjectName::Lease, chunks: vec![self.encode(reading)], condition }
     }
 

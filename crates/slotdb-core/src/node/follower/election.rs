@@ -207,7 +207,8 @@ impl Election {
         let acquisition = self.get_lease_condition(now, links).filter(|_| tail.get_end_slot() >= resume_slot);
         let acquisition = acquisition.map(|condition| {
             let (node_id, address) = (self.node_id, self.address.clone());
-            Lease { node_id, address, renewed_at: now, has_followers: false, resume_slot }.to_request(condition)
+            Lease { node_id, address, renewed_at: now, has_followers: false, resume_slot }
+                .to_request(condition, self.lease.clock_reading)
         });
         self.lease.run_due_work(now, acquisition, effects);
         None

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::ids::NodeId;
-use crate::node::clock::LogClock;
+use crate::node::clock::{ClockReading, LogClock};
 use crate::node::effects::{Effects, Operation};
 use crate::node::lease::Lease;
 use crate::node::store_silence::StoreSilence;
@@ -40,6 +40,8 @@ pub(super) struct LeaseWatch {
     silence: StoreSilence,
     pub next_read_at: Instant,
     pub is_won: bool,
+    /// This node's clocks at the latest response, for the lease that it may write.
+    pub clock_reading: Option<ClockReading>,
     /// The last attempt to write the lease may have landed, although no answer has said so.
     is_acquisition_unknown: bool,
 }
@@ -57,6 +59,7 @@ impl LeaseWatch {
             silence: StoreSilence::default(),
             next_read_at: now,
             is_won: false,
+            clock_reading: None,
             is_acquisition_unknown: false,
         }
     }
@@ -116,7 +119,7 @@ impl LeaseWatch {
         response: StoreResponse,
         clock: &LogClock,
     ) -> Duration {
-        self.request = None;
+        (self.request, self.clock_reading) = (None, Some(clock.get_reading()));
         let silence = self.silence.record_response(now, &response);
         match (tag, response) {
             (LeaseTag::Acquire, StoreResponse::Done) => self.is_won |= self.is_acquisition_unknown,

@@ -457,7 +457,7 @@ impl Leader {
             };
             effects.start_store_request(
                 Operation::Lead(LeaderTag::RenewLease { sent_at: now }),
-                lease.to_request_with_reading(PutCondition::Overwrite, Some(reading)),
+                lease.to_request(PutCondition::Overwrite, Some(reading)),
             );
         }
     }
