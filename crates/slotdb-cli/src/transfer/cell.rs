@@ -20,70 +20,130 @@ pub enum Whitespace {
     Keep,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum EmptyCells {
+    Null,
+    String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Backslashes {
+    Keep,
+}
+
+#[derive(Clone, Copy)]
+pub struct Cell<'a> {
+    /// Without quotes and escapes.
+    pub text: &'a str,
+    pub form: CellForm,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CellForm {
+    Unquoted,
+    Quoted,
+    /// The NULL marker of a PostgreSQL format.
+    Null,
+}
+
+#[derive(Default)]
 pub struct CellRules {
+    /// The format marks every null, so no other cell is one.
+    pub is_postgres: bool,
+    pub delimiter: u8,
     pub decimal_separator: Option<char>,
-    /// The delimiter is not a comma, as in locales that write 1.234 for 1234.
-    pub may_group_with_period: bool,
     pub whitespace: Option<Whitespace>,
+    pub backslashes: Option<Backslashes>,
+    pub empty_cells: Option<EmptyCells>,
     pub null_texts: Vec<String>,
 }
 
 impl CellRules {
-    /// An empty cell is `""` in a string column and `null` in any other.
-    pub fn append_json(&self, cell: &str, cell_type: CellType, json: &mut Vec<u8>) -> anyhow::Result<()> {
-        match (cell_type, cell.trim()) {
+    /// Only a key column has no `cell_type`. Its cell gets the type that it has in the key.
+    pub fn append_json(&self, cell: Cell<'_>, cell_type: Option<CellType>, json: &mut Vec<u8>) -> anyhow::Result<()> {
+        match (cell_type.map_or_else(|| self.infer_key_type(cell), Ok)?, cell.text.trim()) {
+            (cell_type, _) if self.is_null(cell, cell_type) => json.extend_from_slice(b"null"),
             (CellType::String, _) => serde_json::to_writer(json, self.parse_string(cell)?)?,
-            (_, text) if text.is_empty() || self.null_texts.iter().any(|null| null == text) => {
-                json.extend_from_slice(b"null")
-            }
             (CellType::Integer, text) => serde_json::to_writer(json, &self.parse_integer(text)?)?,
             (CellType::Number, text) => json.extend_from_slice(self.normalize_number(text)?.as_bytes()),
             (CellType::Boolean, text) => serde_json::to_writer(json, &parse_boolean(text)?)?,
             (CellType::Json, text) => {
-                json.extend_from_slice(
-                    serde_json::from_str::<&RawValue>(text).context("invalid JSON")?.get().as_bytes(),
-                );
+                let value = serde_json::from_str::<&RawValue>(text);
+                let value = value.with_context(|| format!("{} is not valid JSON", quote_cell(text)))?;
+                self.check_backslashes(cell)?;
+                json.extend_from_slice(value.get().as_bytes());
             }
         }
         Ok(())
     }
 
-    /// Without a type, a canonical decimal integer is an integer, as in `slotdb get TABLE 42`.
-    pub fn parse_key(&self, cell: &str, cell_type: Option<CellType>) -> anyhow::Result<Key> {
-        ensure!(!cell.trim().is_empty(), "the key cell is empty");
+    pub fn is_null(&self, cell: Cell<'_>, cell_type: CellType) -> bool {
+        let is_string = cell_type == CellType::String;
+        let text = if is_string && self.whitespace != Some(Whitespace::Trim) { cell.text } else { cell.text.trim() };
+        match self.empty_cells {
+            _ if cell.form == CellForm::Null => true,
+            Some(choice) if is_string && text.is_empty() => choice == EmptyCells::Null,
+            _ if self.is_postgres || (is_string && cell.form == CellForm::Quoted) => false,
+            _ => text.is_empty() || self.null_texts.iter().any(|null_text| null_text == text),
+        }
+    }
+
+    pub fn parse_key(&self, cell: Cell<'_>, cell_type: Option<CellType>) -> anyhow::Result<Key> {
+        let text = cell.text.trim();
+        ensure!(cell.form != CellForm::Null, "the key cell is NULL; every row needs a key");
+        ensure!(!text.is_empty(), "the key cell is empty");
+        let cell_type = cell_type.map_or_else(|| self.infer_key_type(cell), Ok)?;
+        ensure!(
+            !self.is_null(cell, cell_type),
+            "the key cell {} is a text of --null; quote it if it is a string",
+            quote_cell(text)
+        );
         Ok(match cell_type {
-            None => {
-                let text = self.parse_string(cell)?;
-                let parse_canonical = |text: &str| text.parse::<i64>().ok().filter(|value| value.to_string() == text);
-                // A data frame writes 42 as 42.0 once its column has had an empty cell.
-                let has_zero_fraction = text.split_once(['.', ',']).is_some_and(|(whole, fraction)| {
-                    parse_canonical(whole).is_some()
-                        && !fraction.is_empty()
-                        && fraction.bytes().all(|byte| byte == b'0')
-                });
-                ensure!(
-                    !has_zero_fraction,
-                    "the key cell {} may be an integer or a string; pass --type COLUMN=integer or COLUMN=string",
-                    quote_cell(cell)
-                );
-                parse_canonical(text).map_or_else(|| text.into(), Key::from)
-            }
-            Some(CellType::String) => self.parse_string(cell)?.into(),
-            Some(CellType::Integer) => self.parse_integer(cell.trim())?.into(),
-            Some(CellType::Boolean) => parse_boolean(cell.trim())?.into(),
-            Some(CellType::Json) => serde_json::from_str::<JsonKey>(cell)?.0,
-            Some(CellType::Number) => bail!("a key cannot hold a fraction; use the type integer or string"),
+            CellType::String => self.parse_string(cell)?.into(),
+            CellType::Integer => self.parse_integer(text)?.into(),
+            CellType::Boolean => parse_boolean(text)?.into(),
+            CellType::Json => serde_json::from_str::<JsonKey>(text)?.0,
+            CellType::Number => bail!("a key cannot hold a fraction; use the type integer or string"),
         })
     }
 
-    fn parse_string<'a>(&self, cell: &'a str) -> anyhow::Result<&'a str> {
-        match (self.whitespace, cell.trim()) {
+    /// A canonical decimal integer is an integer, as in `slotdb get TABLE 42`.
+    fn infer_key_type(&self, cell: Cell<'_>) -> anyhow::Result<CellType> {
+        let text = self.parse_string(cell)?;
+        let is_canonical = |text: &str| text.parse::<i64>().is_ok_and(|value| value.to_string() == text);
+        // A data frame writes 42 as 42.0 once its column has had an empty cell.
+        let has_zero_fraction = text.split_once(['.', ',']).is_some_and(|(whole, fraction)| {
+            is_canonical(whole) && !fraction.is_empty() && fraction.bytes().all(|byte| byte == b'0')
+        });
+        ensure!(
+            !has_zero_fraction,
+            "the key cell {} may be an integer or a string; pass --type COLUMN=integer or COLUMN=string",
+            quote_cell(cell.text)
+        );
+        Ok(if is_canonical(text) { CellType::Integer } else { CellType::String })
+    }
+
+    fn parse_string<'a>(&self, cell: Cell<'a>) -> anyhow::Result<&'a str> {
+        self.check_backslashes(cell)?;
+        match (self.whitespace, cell.text.trim()) {
             (Some(Whitespace::Trim), trimmed) => Ok(trimmed),
-            (None, trimmed) if trimmed.len() < cell.len() => {
-                bail!("{} starts or ends with white space; pass --whitespace trim or keep", quote_cell(cell))
+            (None, trimmed) if trimmed.len() < cell.text.len() => {
+                bail!("{} starts or ends with white space; pass --whitespace trim or keep", quote_cell(cell.text))
             }
-            _ => Ok(cell),
+            _ => Ok(cell.text),
         }
+    }
+
+    /// A file in PostgreSQL's text format is also valid CSV, with another meaning.
+    fn check_backslashes(&self, cell: Cell<'_>) -> anyhow::Result<()> {
+        let is_escape = |pair: &[u8]| pair[0] == b'\\' && br"\bfnrtv|".contains(&pair[1]);
+        let has_escape = || matches!(self.delimiter, b'\t' | b'|') && cell.text.as_bytes().windows(2).any(is_escape);
+        ensure!(
+            self.backslashes.is_some() || cell.form == CellForm::Quoted || !(cell.text == r"\N" || has_escape()),
+            "{} may be escaped as in PostgreSQL's text format; pass --format postgres-text, --null '\\N' or --backslashes keep",
+            quote_cell(cell.text)
+        );
+        Ok(())
     }
 
     /// Accepts a fraction of zeros, which spreadsheets and data frames add.
@@ -99,41 +159,61 @@ impl CellRules {
 
     /// The number as JSON text.
     fn normalize_number(&self, text: &str) -> anyhow::Result<String> {
-        let (sign, unsigned) = match text.strip_prefix(['-', '\u{2212}']) {
-            Some(unsigned) => ("-", unsigned),
-            None => ("", text.strip_prefix('+').unwrap_or(text)),
-        };
-        let (mantissa, exponent) = unsigned.split_at(unsigned.find(['e', 'E']).unwrap_or(unsigned.len()));
-        let (whole, fraction) = mantissa.split_once(self.decimal_separator.unwrap_or('.')).unwrap_or((mantissa, ""));
-        let may_be_grouped = |first_group: &str| (1..=3).contains(&first_group.len()) && !first_group.starts_with('0');
-        let is_ambiguous = mantissa.contains(',')
-            || (self.may_group_with_period && may_be_grouped(whole) && fraction.len() == 3 && exponent.is_empty());
+        let number = parse_number(text, self.decimal_separator.unwrap_or('.'));
+        // A delimiter other than a comma suggests a locale that writes 1.234 for 1234.
+        let is_ambiguous = self.decimal_separator.is_none()
+            && (text.contains(',')
+                || (text.contains('.')
+                    && (self.delimiter != b',' || number.is_none())
+                    && !text.contains(['e', 'E'])
+                    && parse_number(text, ',').is_some()));
         ensure!(
-            self.decimal_separator.is_some() || !is_ambiguous,
-            "{} depends on the decimal separator; pass --decimal-separator . or --decimal-separator ,",
+            !is_ambiguous,
+            "{} depends on the decimal separator; pass --decimal-separator . or --decimal-separator , \
+             or --type COLUMN=string",
             quote_cell(text)
         );
-        let groups: Vec<&str> = whole.split([',', '.', '\'', '\u{2019}', ' ', '\u{a0}', '\u{202f}']).collect();
-        let is_grouping_valid =
-            groups.len() == 1 || (may_be_grouped(groups[0]) && groups[1..].iter().all(|group| group.len() == 3));
-        let digits = groups.concat();
-        let has_only_digits = digits.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
-        let whole = Some(digits.trim_start_matches('0')).filter(|digits| !digits.is_empty()).unwrap_or("0");
-        let number = [sign, whole, if fraction.is_empty() { "" } else { "." }, fraction, exponent].concat();
-        let is_valid = is_grouping_valid
-            && has_only_digits
-            && digits.len() + fraction.len() > 0
-            && serde_json::from_str::<&RawValue>(&number).is_ok();
-        ensure!(is_valid, "{} is not a number; --null names the texts that mean no value", quote_cell(text));
-        Ok(number)
+        number.with_context(|| {
+            format!(
+                "{} is not a number; --null names the texts that mean no value, and --type COLUMN=string keeps the text",
+                quote_cell(text)
+            )
+        })
     }
+}
+
+/// Returns `text` as a JSON number. Any other punctuation than `decimal_separator` must group thousands.
+pub fn parse_number(text: &str, decimal_separator: char) -> Option<String> {
+    let (sign, unsigned) = match text.strip_prefix(['-', '\u{2212}']) {
+        Some(unsigned) => ("-", unsigned),
+        None => ("", text.strip_prefix('+').unwrap_or(text)),
+    };
+    if !unsigned.starts_with(|first: char| first.is_ascii_digit() || first == decimal_separator) {
+        return None;
+    }
+    let (mantissa, exponent) = unsigned.split_at(unsigned.find(['e', 'E']).unwrap_or(unsigned.len()));
+    let (whole, fraction) = mantissa.split_once(decimal_separator).unwrap_or((mantissa, ""));
+    let groups: Vec<&str> = whole.split([',', '.', '\'', '\u{2019}', ' ', '\u{a0}', '\u{202f}']).collect();
+    let is_grouping_valid = groups.len() == 1
+        || ((1..=3).contains(&groups[0].len())
+            && !groups[0].starts_with('0')
+            && groups[1..].iter().all(|group| group.len() == 3));
+    let digits = groups.concat();
+    let has_only_digits = digits.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
+    let whole = Some(digits.trim_start_matches('0')).filter(|digits| !digits.is_empty()).unwrap_or("0");
+    let number = [sign, whole, if fraction.is_empty() { "" } else { "." }, fraction, exponent].concat();
+    let is_valid = is_grouping_valid
+        && has_only_digits
+        && digits.len() + fraction.len() > 0
+        && serde_json::from_str::<&RawValue>(&number).is_ok();
+    is_valid.then_some(number)
 }
 
 fn parse_boolean(text: &str) -> anyhow::Result<bool> {
     match text.to_ascii_lowercase().as_str() {
         "true" | "t" | "yes" | "y" | "1" => Ok(true),
         "false" | "f" | "no" | "n" | "0" => Ok(false),
-        _ => bail!("{} is not a boolean; expected true, false, yes, no, 1 or 0", quote_cell(text)),
+        _ => bail!("{} is not a boolean; expected true, false, yes, no, 1 or 0, or a text of --null", quote_cell(text)),
     }
 }
 
@@ -166,8 +246,7 @@ mod tests {
             ("-", None, Err("not a number")),
             ("1e", None, Err("not a number")),
         ] {
-            let rules =
-                CellRules { decimal_separator, may_group_with_period: true, whitespace: None, null_texts: Vec::new() };
+            let rules = CellRules { decimal_separator, delimiter: b';', ..CellRules::default() };
             match (rules.normalize_number(text), expected) {
                 (Ok(number), Ok(expected)) => assert_eq!(number, expected),
                 (Err(error), Err(expected)) => assert!(error.to_string().contains(expected), "{text}: {error}"),

@@ -8,13 +8,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use slotdb::json::{JsonKey, JsonObject, JsonValue, append_object, estimate_row_bytes};
-use slotdb::{Database, Error, Pages, Position, RefusalReason, Row, Scan, Value};
+use slotdb::{Consistency, Database, Error, Pages, Position, RefusalReason, Row, Scan, Value};
 
+use super::columns::ColumnArgs;
 use super::{EXPORT_COLUMNS, Format, create_progress_bar, is_standard_stream};
 use crate::data::output::Printer;
 use crate::data::read::{RangeArgs, SnapshotArgs};
@@ -35,6 +36,8 @@ pub struct ExportArgs {
     range: RangeArgs,
     #[command(flatten)]
     snapshot: SnapshotArgs,
+    #[command(flatten)]
+    columns: ColumnArgs,
 }
 
 #[derive(Default, Serialize)]
@@ -45,17 +48,24 @@ struct Summary {
 
 pub async fn export_rows(args: ExportArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     let (path, format) = (args.file.as_path(), Format::select_for_path(args.format, &args.file)?);
+    ensure!(!format.is_postgres(), "export writes --format jsonl or csv");
     let scan = Scan::new(&args.table, args.range.into_range());
-    let pages = args.snapshot.apply_to(database).scan_incrementally(scan);
+    let (mut snapshot, mut columns) = (args.snapshot.apply_to(database), args.columns);
+    ensure!(format == Format::Csv || columns.is_empty(), "--key and --columns require --format csv");
+    if !columns.is_empty() && columns.field_names.is_empty() {
+        let position = columns.collect_field_names(snapshot.scan_incrementally(scan.clone())).await?;
+        snapshot = position.map_or(snapshot, |position| database.with_consistency(Consistency::AtPosition(position)));
+    }
+    let pages = snapshot.scan_incrementally(scan);
     if is_standard_stream(path) {
-        write_pages(pages, format, &mut std::io::stdout()).await?;
+        write_pages(pages, format, &columns, &mut std::io::stdout()).await?;
         return Ok(ExitCode::SUCCESS);
     }
     let describe_failure = || format!("cannot write {}", path.display());
     let summary = match std::fs::metadata(path).ok() {
         // A pipe or a device cannot be replaced.
         Some(metadata) if !metadata.is_file() => {
-            write_pages(pages, format, &mut File::create(path).with_context(describe_failure)?).await?
+            write_pages(pages, format, &columns, &mut File::create(path).with_context(describe_failure)?).await?
         }
         metadata => {
             let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
@@ -64,7 +74,7 @@ pub async fn export_rows(args: ExportArgs, database: &Database, printer: &mut Pr
             let file =
                 tempfile::Builder::new().prefix("slotdb-export-").permissions(permissions).tempfile_in(directory);
             let mut file = file.with_context(describe_failure)?;
-            let summary = write_pages(pages, format, &mut file).await?;
+            let summary = write_pages(pages, format, &columns, &mut file).await?;
             file.as_file().sync_all().with_context(describe_failure)?;
             file.persist(&path).with_context(describe_failure)?;
             File::open(directory).and_then(|directory| directory.sync_all()).with_context(describe_failure)?;
@@ -77,7 +87,12 @@ pub async fn export_rows(args: ExportArgs, database: &Database, printer: &mut Pr
     Ok(ExitCode::SUCCESS)
 }
 
-async fn write_pages(pages: Pages, format: Format, output: &mut impl Write) -> anyhow::Result<Summary> {
+async fn write_pages(
+    pages: Pages,
+    format: Format,
+    columns: &ColumnArgs,
+    output: &mut impl Write,
+) -> anyhow::Result<Summary> {
     let progress = create_progress_bar(None, "exporting {spinner} {human_pos} rows {per_sec:0} {elapsed}")?;
     let pages =
         stream::try_unfold(pages, async |mut pages| Ok::<_, Error>(pages.next_page().await?.map(|page| (page, pages))));
@@ -89,9 +104,11 @@ async fn write_pages(pages: Pages, format: Format, output: &mut impl Write) -> a
             error => error.into(),
         })?;
         let (row_count, position) = (page.rows.len() as u64, page.position);
+        let columns = columns.clone();
         let text = tokio::task::spawn_blocking(move || match format {
             Format::Jsonl => encode_json_lines(page.rows),
-            Format::Csv => encode_csv(page.rows, page_index == 0),
+            _ if columns.is_empty() => encode_csv(page.rows, page_index == 0),
+            _ => columns.encode_rows(&page.rows, page_index == 0),
         });
         anyhow::Ok((text.await??, row_count, position))
     });

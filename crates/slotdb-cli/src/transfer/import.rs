@@ -127,15 +127,14 @@ fn check_rows(source: &mut Source) -> anyhow::Result<Vec<BatchDigest>> {
     let progress =
         create_progress_bar(Some(source.get_size_bytes()?), "checking {wide_bar} {bytes}/{total_bytes} {eta}")?;
     let (mut digests, mut key_hashes) = (Vec::new(), Vec::new());
-    let skipped_line_count = read_batches(source, &progress, |batch| {
+    for notice in source.read_layout(&progress)? {
+        progress.suspend(|| eprintln!("{notice}"));
+    }
+    read_batches(source, &progress, |batch| {
         key_hashes.extend(batch.rows.iter().map(|row| xxh3_64(row.key.as_bytes())));
         digests.push(batch.digest);
         Ok(())
     })?;
-    if skipped_line_count > 0 {
-        progress
-            .suspend(|| eprintln!("the header is on line {}; the lines above it are skipped", skipped_line_count + 1));
-    }
     key_hashes.sort_unstable();
     let repeated: HashSet<u64> = key_hashes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect();
     if !repeated.is_empty() {
@@ -152,12 +151,11 @@ fn check_rows(source: &mut Source) -> anyhow::Result<Vec<BatchDigest>> {
     Ok(digests)
 }
 
-/// Returns the number of lines above a CSV header.
 fn read_batches(
     source: &mut Source,
     progress: &ProgressBar,
     mut consume_batch: impl FnMut(Batch) -> anyhow::Result<()>,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<()> {
     let mut batch_count = 0;
     let mut finish_batch = |rows: Vec<SourceRow>| {
         let mut hasher = Xxh3::new();
@@ -167,7 +165,7 @@ fn read_batches(
         consume_batch(Batch { index: batch_count - 1, rows, digest })
     };
     let (mut rows, mut size_bytes) = (Vec::new(), 0);
-    let skipped_line_count = source.read_rows(progress, &mut |row| {
+    source.read_rows(progress, &mut |row| {
         size_bytes += row.key.as_bytes().len() + row.value.as_bytes().len();
         rows.push(row);
         if rows.len() == MAX_MUTATIONS || size_bytes >= BATCH_BYTES {
@@ -179,7 +177,7 @@ fn read_batches(
     if !rows.is_empty() {
         finish_batch(rows)?;
     }
-    Ok(skipped_line_count)
+    Ok(())
 }
 
 impl Writer<'_> {

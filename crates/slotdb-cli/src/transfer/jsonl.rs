@@ -13,7 +13,8 @@ use slotdb::json::{JsonKey, deserialize_present, parse_value_fields};
 use slotdb::{Key, Value};
 
 use super::cell::quote_cell;
-use super::source::{ENCODING_HINT, RowConsumer, SourceRow, read_line};
+use super::decode::parse_utf8;
+use super::source::{RowConsumer, SourceRow, read_line};
 
 /// A line that `slotdb export` writes.
 #[derive(Deserialize)]
@@ -51,7 +52,7 @@ pub fn read_json_lines(
 }
 
 fn parse_line(line_number: u64, line: &[u8], key_fields: &[String]) -> anyhow::Result<SourceRow> {
-    let line = std::str::from_utf8(line).map_err(|_| anyhow!(ENCODING_HINT))?;
+    let line = parse_utf8(line)?;
     ensure!(
         !line.starts_with('['),
         "expected an object, found an array; `jq -c '.[]'` converts an array to JSON Lines"

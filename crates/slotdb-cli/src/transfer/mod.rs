@@ -1,14 +1,20 @@
 //! `slotdb import` and `slotdb export`.
 //!
-//! `source` turns a file into rows, with `jsonl`, `csv` and `cell` for the formats. `import` checks
-//! and commits them, and `attempts` finds what an interrupted run committed.
+//! `source` turns a file into rows: `decode` gives text, which `jsonl` reads, or `csv` with `header`,
+//! `records`, `inference` and `cell`. `import` checks and commits the rows, and `attempts` finds what
+//! an interrupted run committed. `export` writes a snapshot, with `columns` for CSV of plain records.
 
 mod attempts;
 mod cell;
+mod columns;
 mod csv;
+mod decode;
 mod export;
+mod header;
 mod import;
+mod inference;
 mod jsonl;
+mod records;
 mod source;
 
 use std::path::Path;
@@ -27,9 +33,17 @@ enum Format {
     /// JSON Lines.
     Jsonl,
     Csv,
+    /// What PostgreSQL's `COPY ... (FORMAT csv)` writes. For import only.
+    PostgresCsv,
+    /// What PostgreSQL's `COPY` writes by default. For import only.
+    PostgresText,
 }
 
 impl Format {
+    fn is_postgres(self) -> bool {
+        matches!(self, Self::PostgresCsv | Self::PostgresText)
+    }
+
     /// `explicit`, or else the format of the extension. Standard input and output are JSON Lines.
     fn select_for_path(explicit: Option<Self>, path: &Path) -> anyhow::Result<Self> {
         let extension = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
@@ -38,7 +52,7 @@ impl Format {
             (_, "csv" | "tsv") => Ok(Self::Csv),
             (_, "jsonl" | "ndjson" | "json") => Ok(Self::Jsonl),
             _ if is_standard_stream(path) => Ok(Self::Jsonl),
-            _ => bail!("the name {} does not end in .jsonl or .csv; pass --format jsonl or csv", path.display()),
+            _ => bail!("the name {} does not end in .jsonl or .csv; pass --format (see --help)", path.display()),
         }
     }
 }

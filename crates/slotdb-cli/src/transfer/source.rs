@@ -6,23 +6,22 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
 use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::ProgressBar;
 use slotdb::limits::{MAX_KEY_BYTES, MAX_KEY_PARTS, MAX_VALUE_BYTES};
 use slotdb::{Key, Value};
 
-use super::csv::{CsvArgs, read_csv};
+use super::csv::{CsvArgs, Layout};
+use super::decode::DecodingReader;
 use super::jsonl::read_json_lines;
 use super::{Format, is_standard_stream};
 
 /// Holds the largest value with every byte a doubled quote, and its key.
 pub const MAX_RECORD_BYTES: u64 = 4 * MAX_VALUE_BYTES as u64;
-pub const ENCODING_HINT: &str = "the text is not UTF-8; pass its encoding, such as --encoding windows-1252";
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(clap::Args)]
 pub struct SourceArgs {
-    /// A JSON Lines or CSV file, or - for standard input.
+    /// A JSON Lines, CSV or PostgreSQL COPY file, or - for standard input.
     file: PathBuf,
     /// [default: by the file's extension]
     #[arg(long, value_enum)]
@@ -52,13 +51,15 @@ pub struct Source {
     args: SourceArgs,
     format: Format,
     file: File,
+    /// `None` for JSON Lines.
+    layout: Option<Layout>,
 }
 
 impl Source {
     /// A pipe is copied to a temporary file first.
     pub fn open(args: SourceArgs) -> anyhow::Result<Self> {
         let format = Format::select_for_path(args.format, &args.file)?;
-        ensure!(format == Format::Csv || args.csv.is_default(), "the CSV options do not apply to JSON Lines");
+        ensure!(format != Format::Jsonl || args.csv.is_default(), "the CSV options do not apply to JSON Lines");
         let copy_stream = |stream: &mut dyn Read| {
             tempfile::tempfile().and_then(|mut file| std::io::copy(stream, &mut file).map(|_| file))
         };
@@ -67,37 +68,54 @@ impl Source {
             false => File::open(&args.file)
                 .and_then(|mut file| if file.metadata()?.is_file() { Ok(file) } else { copy_stream(&mut file) }),
         };
-        Ok(Self { file: file.with_context(|| format!("cannot read {}", args.file.display()))?, format, args })
+        Ok(Self {
+            file: file.with_context(|| format!("cannot read {}", args.file.display()))?,
+            format,
+            args,
+            layout: None,
+        })
     }
 
     pub fn get_size_bytes(&self) -> anyhow::Result<u64> {
         Ok(self.file.metadata()?.len())
     }
 
-    /// Passes every row to `consume_row`, advances `progress` by bytes, and returns the number of
-    /// lines above a CSV header.
-    pub fn read_rows(&mut self, progress: &ProgressBar, consume_row: RowConsumer<'_>) -> anyhow::Result<u64> {
-        self.file.rewind()?;
-        // UTF-8 passes through unchanged, so that invalid bytes are an error and not U+FFFD.
-        let text = DecodeReaderBytesBuilder::new()
-            .encoding(self.args.encoding.filter(|encoding| *encoding != encoding_rs::UTF_8))
-            .bom_override(true)
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(progress.wrap_read(&self.file));
+    /// Finds the columns and their types, which [`Self::read_rows`] requires, and returns notices for the user.
+    pub fn read_layout(&mut self, progress: &ProgressBar) -> anyhow::Result<Vec<String>> {
+        if self.format == Format::Jsonl {
+            return Ok(Vec::new());
+        }
+        let mut layout = Layout::read_header(self.open_text(progress)?, self.format, &self.args.key, &self.args.csv)?;
+        let notices = layout.infer_types(self.open_text(progress)?)?;
+        self.layout = Some(layout);
+        Ok(notices)
+    }
+
+    /// Passes every row to `consume_row`, and advances `progress` by bytes.
+    pub fn read_rows(&mut self, progress: &ProgressBar, consume_row: RowConsumer<'_>) -> anyhow::Result<()> {
+        let text = self.open_text(progress)?;
+        let mut consume_valid_row = |row: SourceRow| {
+            validate_row(&row).with_context(|| format!("line {}", row.line_number))?;
+            consume_row(row)
+        };
+        match &self.layout {
+            None => read_json_lines(text, &self.args.key, &mut consume_valid_row),
+            Some(layout) => layout.read_rows(text, &mut consume_valid_row),
+        }
+    }
+
+    /// Rewinds the file and `progress`.
+    fn open_text(&self, progress: &ProgressBar) -> anyhow::Result<impl BufRead> {
+        (&self.file).rewind()?;
+        progress.reset();
+        let bytes = BufReader::with_capacity(READ_BUFFER_BYTES, progress.wrap_read(&self.file));
+        let text = DecodingReader::new(bytes, self.args.encoding.unwrap_or(encoding_rs::UTF_8));
         let mut text = BufReader::with_capacity(READ_BUFFER_BYTES, text);
         ensure!(
             !text.fill_buf()?.iter().take(4).any(|byte| *byte == 0),
             "the file starts with NUL bytes; for UTF-16 without a byte order mark, pass --encoding utf-16le or utf-16be"
         );
-        let mut consume_valid_row = |row: SourceRow| {
-            validate_row(&row).with_context(|| format!("line {}", row.line_number))?;
-            consume_row(row)
-        };
-        match self.format {
-            Format::Jsonl => read_json_lines(text, &self.args.key, &mut consume_valid_row).map(|()| 0),
-            Format::Csv => read_csv(text, &self.args.key, &self.args.csv, &mut consume_valid_row),
-        }
+        Ok(text)
     }
 }
 

@@ -85,8 +85,8 @@ fn csv_as_spreadsheets_save_it_gives_the_same_rows() {
         ("id,name,price\r7,\"Zoë, B\",1234.5\rid,name,price\r007,,\r".as_bytes(), ""),
     ];
     let expected = [
-        json!({ "key": ["007"], "value": { "id": "007", "name": "", "price": null } }),
-        json!({ "key": [7], "value": { "id": "7", "name": "Zoë, B", "price": 1234.5 } }),
+        json!({ "key": ["007"], "value": { "id": "007", "name": null, "price": null } }),
+        json!({ "key": [7], "value": { "id": 7, "name": "Zoë, B", "price": 1234.5 } }),
     ];
     let fixture = Fixture::start(&["0", "1", "2", "3", "4", "5"]);
     for (index, (input, options)) in variants.into_iter().enumerate() {
@@ -96,18 +96,119 @@ fn csv_as_spreadsheets_save_it_gives_the_same_rows() {
     }
 }
 
+impl Fixture {
+    /// Imports `input` into a new table, and returns its values in key order.
+    fn import_values(&self, options: &str, input: &[u8]) -> Value {
+        let table = format!("t{}", rand::random::<u64>());
+        self.run_command(&format!("create-table {table}")).expect_exit_code(0);
+        self.run_with_input(&format!("import {table} - --key id {options}"), input).expect_exit_code(0);
+        self.export_table(&table).parse_lines().into_iter().map(|mut row| row["value"].take()).collect()
+    }
+}
+
+#[test]
+fn postgres_formats_keep_nulls_and_escapes() {
+    let text = "1\t\\N\t49.50\n2\t\t\\N\n3\t\\\\N\t10\n4\t a\\nb\\t\"c\",\\\\\\r\t-0.5\n";
+    let csv = "1,,49.50\n2,\"\",\n3,\\N,10\n4,\" a\nb\t\"\"c\"\",\\\r\",-0.5\n";
+    let expected = json!([
+        { "id": 1, "note": null, "price": 49.5 },
+        { "id": 2, "note": "", "price": null },
+        { "id": 3, "note": "\\N", "price": 10 },
+        { "id": 4, "note": " a\nb\t\"c\",\\\r", "price": -0.5 },
+    ]);
+    let fixture = Fixture::start(&[]);
+    for (options, input) in [
+        ("postgres-text --columns id,note,price", text.to_owned()),
+        ("postgres-text", format!("id\tnote\tprice\n{text}\\.\n\n").replace('\n', "\r\n")),
+        ("postgres-text --columns id,note,price", text.replace(" a", "\\40\\x61")),
+        ("postgres-csv --columns id,note,price", csv.to_owned()),
+        ("postgres-csv", format!("id,note,price\n{csv}")),
+        ("postgres-csv --columns id,note,price --null NA", csv.replace("1,,", "1,NA,").replace("\"\",\n", ",NA\n")),
+        ("csv --columns id,note,price --whitespace keep --backslashes keep", csv.to_owned()),
+    ] {
+        assert_eq!(fixture.import_values(&format!("--format {options}"), input.as_bytes()), expected, "{options}");
+    }
+}
+
+#[test]
+fn csv_tells_null_from_an_empty_string() {
+    let fixture = Fixture::start(&[]);
+    for (options, expected) in [
+        ("", json!([null, "", "NA", "NA"])),
+        ("--null NA", json!([null, "", null, "NA"])),
+        ("--empty-cells string", json!(["", "", "NA", "NA"])),
+        ("--empty-cells null", json!([null, null, "NA", "NA"])),
+    ] {
+        let values =
+            fixture.import_values(&format!("--format csv --columns id,n {options}"), b"1;\n2;\"\"\n3;NA\n4;\"NA\"");
+        assert_eq!(values.as_array().unwrap().iter().map(|value| value["n"].clone()).collect::<Value>(), expected);
+    }
+}
+
+#[test]
+fn untyped_columns_have_one_type_in_keys_values_and_indexes() {
+    let fixture = Fixture::start(&["t"]);
+    let input = b"id,price,zip,phone,sold,code\n10,10,10001,+4930,true,\"1\"\nA,49.5,02134,+4940,FALSE,\"2\"\n";
+    let expected = json!([
+        { "id": "A", "price": 49.5, "zip": "02134", "phone": "+4940", "sold": false, "code": "2" },
+        { "id": 10, "price": 10, "zip": "10001", "phone": "+4930", "sold": true, "code": "1" },
+    ]);
+    assert_eq!(fixture.import_values("--format csv", input), expected);
+    let output = fixture.run_with_input("import t - --format csv --key id", input).expect_exit_code(0);
+    assert!(output.stderr.contains("column \"zip\" holds strings, because line 3 has \"02134\""), "{output:?}");
+    for field in ["id", "price"] {
+        fixture.run_command(&format!("create-index t {field} {field}")).expect_exit_code(0);
+        let rows = fixture.run_command(&format!("scan t --index {field} --prefix 10 --json")).expect_exit_code(0);
+        assert_eq!(rows.parse_lines()[0]["key"], json!([10]));
+    }
+}
+
+#[test]
+fn csv_export_writes_columns_that_import_reads_back() {
+    let fixture = Fixture::start(&["t"]);
+    let rows = br#"{"key":[1],"value":{"zip":"10","price":1.10,"note":"","tags":["a"]}}
+{"key":[2],"value":{"id":2,"note":"a,\"b\"\nc","price":null,"sold":true}}"#;
+    fixture.run_with_input("import t -", rows).expect_exit_code(0);
+    let text = fixture.run_command("export t --format csv --key id").expect_exit_code(0).stdout;
+    let expected = json!([
+        { "id": 1, "zip": "10", "price": 1.1, "note": "", "tags": ["a"], "sold": null },
+        { "id": 2, "zip": null, "price": null, "note": "a,\"b\"\nc", "tags": null, "sold": true },
+    ]);
+    assert_eq!(fixture.import_values("--format csv --type tags=json", text.as_bytes()), expected);
+    let output = fixture.run_command("export t --format csv --key id --columns price,zip");
+    assert_eq!(output.stdout, "\"id\",\"price\",\"zip\"\n1,1.10,\"10\"\n2,,\n");
+    fixture.run_command("export t --format csv --key a,b").expect_error("row [1]: the key has 1 parts");
+    fixture.run_command("export t --format csv --key zip").expect_error("row [1]: the field \"zip\" is \"10\"");
+    fixture.run_command("put t 3 3").expect_exit_code(0);
+    fixture.run_command("export t --format csv --key id").expect_error("row [3]: the value is not a JSON object");
+}
+
 #[test]
 fn invalid_file_names_the_line_and_imports_nothing() {
     let fixture = Fixture::start(&["t"]);
     let long_record = format!("id,n\n1,1\n2,\"{}", "x".repeat(5 << 20));
-    let cases: [(&str, &[u8], &str); 18] = [
+    let cases: [(&str, &[u8], &str); 32] = [
+        ("csv --encoding shift_jis", b"id,n\n1,1\n2,a\x81 \n", "line 3: \"a\u{fffd} \" has bytes that are invalid"),
+        ("csv", b"\xff\xfei\0d\0\n\0a\0\0\xd8b\0", "line 2: \"a\u{fffd}b\" has bytes"),
+        ("csv", b"\xff\xfei\0d\0\n\0a\0b", "line 2: \"a\u{fffd}\" has bytes"),
+        ("csv", b"\xef\xbb\xbfid\na\xeb\n", "line 2: \"a\u{fffd}\" has bytes"),
+        ("jsonl --encoding euc-kr", b"{\"id\":\"\xff\"}", "has bytes that are invalid"),
+        ("csv", b"id\tn\n1\t\\N\n", "--format postgres-text"),
+        ("csv", b"id\tn\n1\ta\\nb\n", "line 2: column \"n\": \"a\\\\nb\" may be escaped"),
+        ("csv", b"id,n\n1,\"5\" disk\"\n", "line 2: a quote is not closed"),
+        ("csv", b"id,n\n1,1\n2,NA\n", "line 3: column \"n\": \"NA\" is not a number; --null"),
+        ("csv", b"id;n\n1;1\n2;1,5\n", "line 3: column \"n\": \"1,5\" depends on the decimal separator"),
+        ("postgres-text", b"1\ta\n", "--columns"),
+        ("postgres-text --columns id,n", b"1\ta\n\\N\tb\n", "line 2: column \"id\": the key cell is NULL"),
+        ("postgres-text --columns id,n", b"1\ta\n\\.\n2\tb\n", "line 3: there is text after"),
+        ("postgres-text --columns id,n", b"1\t\\377\n", "line 1: \"\u{fffd}\" has bytes"),
         ("csv", b"id,n\n1,1\n2.0,2\n", "line 3: column \"id\": the key cell \"2.0\" may be an integer"),
         ("jsonl", b"{\"id\":1}\r{\"id\":2}\r", "line 1: the lines end in CR alone"),
         ("jsonl", b"{\"id\":1,\"n\":NaN}\n", "at \"NaN}\""),
         ("csv", b"id,n\n1,1\n\n2,\"2\n3,3\n", "line 4: a quote is not closed"),
         ("csv", b"id,n\r\n1,1\r\n\r\n2\r\n", "line 4: the record has 1 cells"),
         ("csv", b"id,n\n1,\"a\nb\"\n2,2,2\n", "line 4: cell 3"),
-        ("csv", b"id,n\n1,1\n2,\xeb\n", "line 3: the text is not UTF-8"),
+        ("csv", b"id,n\n1,1\n2,\xeb\n", "line 3: \"\u{fffd}\" has bytes that are invalid"),
         ("csv", b"id,n\n1,1\n 2,2\n", "--whitespace"),
         ("csv", b"id,n\n1,1\n,2\n", "line 3: column \"id\": the key cell is empty"),
         ("csv", b"id,n\n1,1\nTotal,1\n", "--total-rows"),

@@ -1,0 +1,136 @@
+//! Writes rows as CSV with a column for each key part and each top-level field.
+//!
+//! Strings are always quoted, so that a reader can tell `"10"` from `10`, and `""` from null.
+
+use std::collections::{HashMap, HashSet};
+use std::fmt;
+
+use anyhow::{Context, bail, ensure};
+use serde::Deserializer;
+use serde::de::{MapAccess, Visitor};
+use serde_json::value::RawValue;
+use slotdb::json::JsonKey;
+use slotdb::{Pages, Position, Row, Value};
+
+use crate::data::output::format_key;
+
+/// The most that a spreadsheet opens. It bounds the output for values that use data as field names.
+const MAX_COLUMNS: usize = 16_384;
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "CSV")]
+pub struct ColumnArgs {
+    /// Write a column for each key part, with these names, and one for each field of the values.
+    #[arg(long = "key", value_delimiter = ',', value_name = "COLUMN")]
+    pub key_names: Vec<String>,
+    /// Write a column for only these fields of the values, after those of --key.
+    #[arg(long = "columns", value_delimiter = ',', value_name = "FIELD")]
+    pub field_names: Vec<String>,
+}
+
+impl ColumnArgs {
+    pub fn is_empty(&self) -> bool {
+        self.key_names.is_empty() && self.field_names.is_empty()
+    }
+
+    /// Sets `field_names` to the fields of all rows, in order of appearance. Returns the position of `pages`.
+    pub async fn collect_field_names(&mut self, mut pages: Pages) -> anyhow::Result<Option<Position>> {
+        let (mut known_names, mut position) = (HashSet::new(), None);
+        while let Some(page) = pages.next_page().await? {
+            position = Some(page.position);
+            for row in &page.rows {
+                for (name, _) in parse_fields(row).with_context(|| describe_row(row))? {
+                    if known_names.insert(name.clone()) {
+                        self.field_names.push(name);
+                    }
+                }
+                ensure!(known_names.len() <= MAX_COLUMNS, "the rows have over {MAX_COLUMNS} fields; pass --columns");
+            }
+        }
+        Ok(position)
+    }
+
+    pub fn encode_rows(&self, rows: &[Row], has_header: bool) -> anyhow::Result<Vec<u8>> {
+        let field_names: Vec<&String> = self.field_names.iter().filter(|name| !self.key_names.contains(name)).collect();
+        let mut text = String::new();
+        if has_header {
+            let names = self.key_names.iter().chain(field_names.iter().copied());
+            append_record(&mut text, &names.map(|name| quote_text(name)).collect::<Vec<_>>());
+        }
+        for row in rows {
+            append_record(&mut text, &self.format_cells(row, &field_names).with_context(|| describe_row(row))?);
+        }
+        Ok(text.into_bytes())
+    }
+
+    fn format_cells(&self, row: &Row, field_names: &[&String]) -> anyhow::Result<Vec<String>> {
+        let fields: HashMap<String, &RawValue> = parse_fields(row)?.into_iter().collect();
+        let mut cells = Vec::new();
+        if !self.key_names.is_empty() {
+            let parts: Vec<Box<RawValue>> = serde_json::from_str(&serde_json::to_string(&JsonKey(row.key.clone()))?)?;
+            let (part_count, name_count) = (parts.len(), self.key_names.len());
+            ensure!(part_count == name_count, "the key has {part_count} parts, but --key names {name_count}");
+            for (name, part) in self.key_names.iter().zip(parts) {
+                let cell = format_cell(&part)?;
+                if let Some(field) = fields.get(name) {
+                    ensure!(
+                        format_cell(field)?.trim_matches('"') == cell.trim_matches('"'),
+                        "the field {name:?} is {:.80}, but the key part is {part}; give the part another name in --key",
+                        field.get()
+                    );
+                }
+                cells.push(cell);
+            }
+        }
+        for name in field_names {
+            cells.push(fields.get(*name).map_or(Ok(String::new()), |field| format_cell(field))?);
+        }
+        Ok(cells)
+    }
+}
+
+fn describe_row(row: &Row) -> String {
+    format!("row {}", format_key(&JsonKey(row.key.clone())))
+}
+
+fn append_record(text: &mut String, cells: &[String]) {
+    text.push_str(&cells.join(","));
+    text.push('\n');
+}
+
+fn format_cell(json: &RawValue) -> anyhow::Result<String> {
+    Ok(match json.get() {
+        "null" => String::new(),
+        text if text.starts_with('"') => quote_text(&serde_json::from_str::<String>(text)?),
+        text if text.starts_with(['[', '{']) => quote_text(text),
+        text => text.to_owned(),
+    })
+}
+
+fn quote_text(text: &str) -> String {
+    format!("\"{}\"", text.replace('"', "\"\""))
+}
+
+/// The top-level fields of the row's value, in their stored order.
+fn parse_fields(row: &Row) -> anyhow::Result<Vec<(String, &RawValue)>> {
+    match &row.value {
+        Value::Json(json) if json.trim_ascii_start().starts_with(b"{") => {
+            Ok(serde_json::Deserializer::from_slice(json).deserialize_map(FieldsVisitor)?)
+        }
+        _ => bail!("the value is not a JSON object, so it has no columns; export without --key and --columns"),
+    }
+}
+
+struct FieldsVisitor;
+
+impl<'a> Visitor<'a> for FieldsVisitor {
+    type Value = Vec<(String, &'a RawValue)>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON object")
+    }
+
+    fn visit_map<A: MapAccess<'a>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+        std::iter::from_fn(|| map.next_entry().transpose()).collect()
+    }
+}
