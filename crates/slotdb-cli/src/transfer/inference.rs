@@ -6,7 +6,10 @@
 
 use super::cell::{Cell, CellForm, CellRules, CellType, parse_number, quote_cell};
 
-const MISSING_VALUE_MARKERS: [&str; 9] = ["NA", "N/A", "#N/A", "NaN", "NULL", "None", "-", "Infinity", "-Infinity"];
+const MISSING_VALUE_MARKERS: [&str; 11] =
+    ["NA", "N/A", "#N/A", "NaN", "NULL", "None", "-", "inf", "-inf", "Infinity", "-Infinity"];
+/// What a spreadsheet's number formats put around the digits.
+const NUMBER_AFFIXES: [char; 10] = ['(', ')', '-', '%', '$', '€', '£', '¥', ' ', '\u{a0}'];
 
 #[derive(Clone, Default)]
 pub struct TypeInference {
@@ -28,7 +31,7 @@ impl TypeInference {
             _ if is_marked_as_string => self.record_string(cell, line_number),
             _ if may_be_number(text, rules) => self.number_count += 1,
             _ if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") => self.boolean_count += 1,
-            _ if MISSING_VALUE_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text)) => {}
+            _ if is_missing_value_marker(text) || (!rules.is_postgres && is_formatted_number(text, rules)) => {}
             _ => self.record_string(cell, line_number),
         }
     }
@@ -70,4 +73,15 @@ fn may_be_number(text: &str, rules: &CellRules) -> bool {
         true => parse_number(text, '.').is_some_and(|number| number == text),
         false => ['.', ','].into_iter().any(|separator| parse_number(text, separator).is_some()),
     }
+}
+
+/// Includes a spreadsheet's errors, such as `#DIV/0!` and `#NAME?`.
+fn is_missing_value_marker(text: &str) -> bool {
+    MISSING_VALUE_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
+        || (text.starts_with('#') && text.ends_with(['!', '?']))
+}
+
+/// Such as `$5`, `(7.75)` or `7.75-`.
+fn is_formatted_number(text: &str, rules: &CellRules) -> bool {
+    may_be_number(text.trim_matches(NUMBER_AFFIXES), rules)
 }

@@ -183,7 +183,8 @@ fn check_quotes(raw_cell: &[u8]) -> anyhow::Result<()> {
     let has_paired_quotes = |inner: &[u8]| inner.split(|byte| *byte != b'"').all(|quotes| quotes.len() % 2 == 0);
     ensure!(
         inner.is_some_and(has_paired_quotes),
-        "a quote is not closed in {}; a quoted cell ends with a quote, and doubles each quote inside it",
+        "a quote is not closed in {}; a quoted cell ends with a quote, and doubles each quote inside it. \
+         For the text format of PostgreSQL, pass --format postgres-text",
         quote_cell(&String::from_utf8_lossy(raw_cell))
     );
     Ok(())

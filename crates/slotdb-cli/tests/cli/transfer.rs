@@ -187,7 +187,9 @@ fn csv_export_writes_columns_that_import_reads_back() {
 fn invalid_file_names_the_line_and_imports_nothing() {
     let fixture = Fixture::start(&["t"]);
     let long_record = format!("id,n\n1,1\n2,\"{}", "x".repeat(5 << 20));
-    let cases: [(&str, &[u8], &str); 32] = [
+    let cases: [(&str, &[u8], &str); 34] = [
+        ("csv", b"id,n\n1,1\n2,(7.75)\n", "line 3: column \"n\": \"(7.75)\" is not a number"),
+        ("csv", b"id,n\n1,1\n2,#DIV/0!\n", "line 3: column \"n\": \"#DIV/0!\" is not a number"),
         ("csv --encoding shift_jis", b"id,n\n1,1\n2,a\x81 \n", "line 3: \"a\u{fffd} \" has bytes that are invalid"),
         ("csv", b"\xff\xfei\0d\0\n\0a\0\0\xd8b\0", "line 2: \"a\u{fffd}b\" has bytes"),
         ("csv", b"\xff\xfei\0d\0\n\0a\0b", "line 2: \"a\u{fffd}\" has bytes"),
