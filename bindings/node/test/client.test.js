@@ -130,11 +130,11 @@ test("the resume position of a waiting watch follows writes outside its range", 
   const { database } = await startDatabase(context);
   const watch = database.watch("rows", { prefix: 1, after: database.lastPosition });
   const pendingReads = [watch.readChangeSet(), watch.readChangeSet()];
-  const put = async (key) => (await database.transaction().put("rows", key, 0).commit()).position;
+  const put = async (/** @type {number} */ key) => (await database.transaction().put("rows", key, 0).commit()).position;
   const unwatchedPosition = await put(2);
   while (watch.resumePosition < unwatchedPosition) await new Promise((resolve) => setTimeout(resolve, 10));
   const expectedPositions = [await put(1), await put(1)];
-  const positions = (await Promise.all(pendingReads)).map((changeSet) => changeSet.position);
+  const positions = (await Promise.all(pendingReads)).map((changeSet) => changeSet?.position);
   assert.deepEqual(positions, expectedPositions);
 });
 

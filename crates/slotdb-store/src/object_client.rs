@@ -1,9 +1,10 @@
-//! The object store as checkpoints, tables and log scans use it.
+//! The object store as checkpoints, tables and log scans use it. Transient errors are retried.
 //!
 //! Every request runs on the runtime that created the client. A connection's task stays on the
 //! runtime that opened it, so a request from a low-priority thread would otherwise leave a slow
 //! connection in the pool that reads share.
 
+use std::collections::HashSet;
 use std::future::Future;
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload};
 use slotdb_core::checkpoint::{CheckpointBucket, ListedObject, StorageError};
@@ -21,7 +22,9 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::bucket::{to_put_mode, to_stored_object};
+use crate::BucketError;
+use crate::bucket::retry::{Backoff, attempt_put, retry_transient_errors};
+use crate::bucket::to_stored_object;
 
 /// Some stores accept one write a second to one object.
 const FLOOR_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,12 +59,12 @@ impl ObjectClient {
         self.run_request(async move {
             let expected_length = range.end - range.start;
             let delay = HEDGE_DELAY + Duration::from_secs_f64(expected_length as f64 / HEDGE_BYTES_PER_SECOND);
-            match run_hedged(delay, || store.get_range(&path, range.clone())).await {
+            match retry_transient_errors(|| run_hedged(delay, || store.get_range(&path, range.clone()))).await {
                 Ok(bytes) if bytes.len() as u64 == expected_length => Ok(bytes),
                 Ok(_) => {
                     Err(StorageError::Damaged { path: path.into(), source: slotdb_core::codec::DecodeError::Truncated })
                 }
-                Err(Error::NotFound { .. }) => Err(StorageError::Missing { path: path.into() }),
+                Err(BucketError::Store(Error::NotFound { .. })) => Err(StorageError::Missing { path: path.into() }),
                 Err(error) => Err(to_storage_error(error)),
             }
         })
@@ -70,10 +73,7 @@ impl ObjectClient {
 
     /// For a name to which every attempt writes the same bytes.
     pub(crate) async fn overwrite_object(&self, path: &str, payload: PutPayload) -> Result<(), StorageError> {
-        match self.put_payload(path, payload, PutCondition::Overwrite).await? {
-            true => Ok(()),
-            false => Err(StorageError::Unavailable(format!("the PUT of {path} conflicted with another request"))),
-        }
+        self.put_payload(path, payload, PutCondition::Overwrite).await.map(drop)
     }
 
     async fn put_payload(
@@ -84,11 +84,8 @@ impl ObjectClient {
     ) -> Result<bool, StorageError> {
         let (store, path) = (self.store.clone(), Path::from(path));
         self.run_request(async move {
-            match store.put_opts(&path, payload, to_put_mode(condition).into()).await {
-                Ok(_) => Ok(true),
-                Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(false),
-                Err(error) => Err(to_storage_error(error)),
-            }
+            let put = || attempt_put(&*store, &path, payload.clone(), condition.clone());
+            retry_transient_errors(put).await.map_err(to_storage_error)
         })
         .await
     }
@@ -105,12 +102,15 @@ impl CheckpointBucket for ObjectClient {
     async fn get_object(&self, path: &str) -> Result<Option<StoredObject>, StorageError> {
         let (store, path) = (self.store.clone(), Path::from(path));
         self.run_request(async move {
-            let response = match run_hedged(HEDGE_DELAY, || store.get(&path)).await {
-                Err(Error::NotFound { .. }) => return Ok(None),
-                response => response.map_err(to_storage_error)?,
+            let get = || async {
+                let response = match run_hedged(HEDGE_DELAY, || store.get(&path)).await {
+                    Err(Error::NotFound { .. }) => return Ok(None),
+                    response => response?,
+                };
+                let metadata = response.meta.clone();
+                response.bytes().await.map(|bytes| Some(to_stored_object(metadata, bytes)))
             };
-            let metadata = response.meta.clone();
-            Ok(Some(to_stored_object(metadata, response.bytes().await.map_err(to_storage_error)?)))
+            retry_transient_errors(get).await.map_err(to_storage_error)
         })
         .await
     }
@@ -126,31 +126,60 @@ impl CheckpointBucket for ObjectClient {
         result
     }
 
-    /// Unlike the other requests, a listing runs on the caller's runtime.
+    /// Unlike the other requests, a listing runs on the caller's runtime. Not every store lists in
+    /// order, so a retry starts over and skips the objects that were already returned.
     fn list_objects(
         &self,
         directory: &str,
         start_after: Option<String>,
     ) -> impl Stream<Item = Result<ListedObject, StorageError>> {
-        let directory = Path::from(directory);
-        let objects = match start_after {
-            Some(path) => self.store.list_with_offset(Some(&directory), &path.into()),
-            None => self.store.list(Some(&directory)),
+        let (store, directory, start_after) = (self.store.clone(), Path::from(directory), start_after.map(Path::from));
+        let start_listing = move || match &start_after {
+            Some(path) => store.list_with_offset(Some(&directory), path),
+            None => store.list(Some(&directory)),
         };
-        objects
-            .map_ok(|object| ListedObject { path: object.location.into(), byte_count: object.size })
-            .map_err(to_storage_error)
+        let state = (start_listing(), start_listing, HashSet::new());
+        stream::try_unfold(state, |(mut objects, start_listing, mut returned_paths)| async move {
+            let mut backoff = Backoff::default();
+            while let Some(result) = objects.next().await {
+                match result {
+                    Ok(object) => {
+                        let is_new = returned_paths.insert(object.location.clone());
+                        if is_new {
+                            let object = ListedObject { path: object.location.into(), byte_count: object.size };
+                            return Ok(Some((object, (objects, start_listing, returned_paths))));
+                        }
+                    }
+                    Err(error) => {
+                        backoff.wait_for_retry(error.into()).await.map_err(to_storage_error)?;
+                        objects = start_listing();
+                    }
+                }
+            }
+            Ok(None)
+        })
+        .boxed()
     }
 
     async fn delete_objects(&self, paths: Vec<String>) -> Result<(), StorageError> {
-        let mut results = self.store.delete_stream(stream::iter(paths).map(|path| Ok(path.into())).boxed());
+        let (store, mut remaining_paths) = (self.store.clone(), paths.into_iter().map(Path::from).collect::<Vec<_>>());
         self.run_request(async move {
-            // Each object has its own result, and one that cannot be deleted must not keep the others.
-            let mut first_error = None;
-            while let Some(result) = results.next().await {
-                first_error = first_error.or(result.err().filter(|error| !matches!(error, Error::NotFound { .. })));
+            let mut backoff = Backoff::default();
+            loop {
+                // Each object has its own result, and one that cannot be deleted must not keep the others.
+                let mut results = store.delete_stream(stream::iter(remaining_paths.clone()).map(Ok).boxed());
+                let (mut deleted_paths, mut first_error) = (HashSet::new(), None);
+                while let Some(result) = results.next().await {
+                    match result {
+                        Ok(path) => deleted_paths.extend([path]),
+                        Err(Error::NotFound { .. }) => {}
+                        Err(error) => first_error = first_error.or(Some(error)),
+                    }
+                }
+                let Some(error) = first_error else { return Ok(()) };
+                remaining_paths.retain(|path| !deleted_paths.contains(path));
+                backoff.wait_for_retry(error.into()).await.map_err(to_storage_error)?;
             }
-            first_error.map(to_storage_error).map_or(Ok(()), Err)
         })
         .await
     }

@@ -8,14 +8,13 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use object_store::ObjectStore;
-use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
+use slotdb_core::checkpoint::CheckpointBucket;
 use slotdb_core::ids::SlotNumber;
 use slotdb_core::store::{LOG_DIRECTORY, ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_emulator::StorageProfile;
-use slotdb_store::Bucket;
+use slotdb_store::{Bucket, ObjectClient};
 
 use super::onsale::{OnsaleArgs, run_onsale};
 use super::parse_onsale_args;
@@ -170,7 +169,7 @@ async fn race_for_slots(
     schedule: Schedule,
     file: &mut FrameFileWriter<Commit>,
 ) -> anyhow::Result<()> {
-    let (clock, store) = (Clock::start(), bucket.get_object_store());
+    let (clock, store) = (Clock::start(), ObjectClient::new(bucket.get_object_store()));
     clock.sleep_until(schedule.load_start).await;
     let mut slot_number = SlotNumber(0);
     loop {
@@ -183,7 +182,7 @@ async fn race_for_slots(
             if bucket.execute(request).await == StoreResponse::Done {
                 break;
             }
-            let tail = store.list_with_offset(Some(&Path::from(LOG_DIRECTORY)), &Path::from(name.to_string()));
+            let tail = store.list_objects(LOG_DIRECTORY, Some(name.to_string()));
             let later_slot_count =
                 tail.try_fold(0, async |count, _| Ok(count + 1)).await.context("cannot list the log")?;
             slot_number = slot_number.next() + later_slot_count;

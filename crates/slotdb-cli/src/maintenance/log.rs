@@ -6,12 +6,10 @@ use std::process::ExitCode;
 use serde::Serialize;
 use slotdb::json::{JsonKey, JsonValue, JsonVerdict};
 use slotdb::{Key, Position, Verdict};
-use slotdb_core::checkpoint::read_newest;
-use slotdb_core::log::{Effect, Entry, SealedBatch, StoredValue};
+use slotdb_core::log::{Effect, StoredValue};
 use slotdb_core::model::Name;
 use slotdb_core::state::Catalog;
-use slotdb_store::LogScanner;
-use slotdb_store::maintenance::{LogPoint, find_checkpoint_before};
+use slotdb_store::maintenance::{LogEntry, scan_log};
 
 use super::Source;
 use crate::data::output::{Printer, escape_controls, format_key, format_time, format_value};
@@ -52,28 +50,12 @@ struct JsonRowWrite {
 }
 
 pub async fn print_log(args: LogArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
-    let after = match args.after {
-        Some(position) => Position(position),
-        None => read_newest(&source.client).await?.record.oldest_cursor.head.position,
-    };
-    let last_position = after + args.limit.unwrap_or(u64::MAX);
-    let record = find_checkpoint_before(&source.client, LogPoint::Position(after)).await?;
-    let mut catalog = Catalog::clone(&record.catalog);
-    let mut scanner = LogScanner::with_client(source.client.clone(), record.cursor);
-    while scanner.get_cursor().head.position < last_position
-        && let Some(sealed) = scanner.read_batch().await?
-    {
-        for (position, entry) in sealed.batch.iter_entries() {
-            entry.effects.iter().for_each(|effect| catalog.apply_effect(effect));
-            if position > after && position <= last_position {
-                printer.print_item(&describe_entry(&catalog, &sealed, position, entry), format_entry)?;
-            }
-        }
-    }
+    let print_entry = |entry: LogEntry<'_>| anyhow::Ok(printer.print_item(&describe_entry(entry), format_entry)?);
+    scan_log(&source.client, args.after.map(Position), args.limit.unwrap_or(u64::MAX), print_entry).await?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn describe_entry(catalog: &Catalog, sealed: &SealedBatch, position: Position, entry: &Entry) -> JsonEntry {
+fn describe_entry(LogEntry { position, entry, sealed, catalog }: LogEntry<'_>) -> JsonEntry {
     let verdict = entry.origin.as_ref().map(|origin| {
         let slotdb_core::model::Verdict { position, outcome } = origin.to_verdict(position);
         Verdict { position, outcome, intent_id: origin.intent_id }.into()

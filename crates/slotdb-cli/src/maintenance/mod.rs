@@ -7,7 +7,7 @@ mod verify;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use slotdb_store::ObjectClient;
+use slotdb_store::{ObjectClient, StorageError};
 
 use crate::bucket_args::BucketArgs;
 use crate::data::output::Printer;
@@ -63,6 +63,11 @@ impl<T: clap::Args> Invocation<T> {
         let mut printer = Printer::new(self.json);
         let result = command(self.args, &source, &mut printer).await;
         printer.flush()?;
-        result
+        result.map_err(|error| match error.downcast_ref() {
+            Some(StorageError::NotRetained { .. }) => {
+                error.context("the history retention is too short for this command; see `slotdb set-retention`")
+            }
+            _ => error,
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! Counts of HTTP attempts by billing class, taken below `object_store`'s retries and paging.
+//! Counts of HTTP attempts by billing class, taken below retries and paging.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};

@@ -2,13 +2,15 @@
 //!
 //! A [`Bucket`] has two clients with separate connection pools. The log client makes exactly one
 //! attempt for each request, because a hidden retry turns a successful create into "already
-//! exists". The other client retries, and its large transfers never occupy the log's connections.
+//! exists". The other client serves [`crate::ObjectClient`], which retries, and its large transfers
+//! never occupy the log's connections.
 
 mod counters;
 mod credentials;
 mod options;
 mod providers;
 mod responses;
+pub(crate) mod retry;
 mod startup;
 #[cfg(test)]
 mod tests;
@@ -42,7 +44,7 @@ const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 2e6;
 pub struct Bucket {
     url: Arc<str>,
     log_store: Arc<dyn ObjectStore>,
-    retrying_store: Arc<dyn ObjectStore>,
+    bulk_store: Arc<dyn ObjectStore>,
     counters: Arc<RequestCounters>,
     request_timeout: Duration,
 }
@@ -51,18 +53,18 @@ impl Bucket {
     /// Sends no request. Each call with the URL `memory` gives a new, empty store.
     pub fn open(options: &BucketOptions) -> Result<Self, BucketError> {
         let counters = Arc::new(RequestCounters::default());
-        let [log_store, retrying_store] = providers::create_stores(options, &counters)?;
+        let [log_store, bulk_store] = providers::create_stores(options, &counters)?;
         let url = options.url.as_str().into();
-        Ok(Self { url, log_store, retrying_store, counters, request_timeout: options.request_timeout })
+        Ok(Self { url, log_store, bulk_store, counters, request_timeout: options.request_timeout })
     }
 
     pub fn get_url(&self) -> &str {
         &self.url
     }
 
-    /// The prefixed store with retries. After a retry, a create that landed can fail with `AlreadyExists`.
+    /// The prefixed store for large transfers. It makes one attempt, and [`crate::ObjectClient`] adds retries.
     pub fn get_object_store(&self) -> Arc<dyn ObjectStore> {
-        self.retrying_store.clone()
+        self.bulk_store.clone()
     }
 
     /// HTTP attempts of both clients.
@@ -175,7 +177,7 @@ fn to_path(name: ObjectName) -> Path {
     Path::from(name.to_string())
 }
 
-pub(crate) fn to_put_mode(condition: PutCondition) -> PutMode {
+fn to_put_mode(condition: PutCondition) -> PutMode {
     match condition {
         PutCondition::CreateOnly => PutMode::Create,
         PutCondition::Overwrite => PutMode::Overwrite,

@@ -85,7 +85,7 @@ impl BucketError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Timeout { .. } | Self::WriteNotVisible => true,
-            Self::Store(error) => matches!(error, object_store::Error::Generic { .. }),
+            Self::Store(error) => super::retry::is_transient(error),
             _ => false,
         }
     }

@@ -4,7 +4,6 @@
 //! instance metadata service: without explicit credentials its requests are unsigned.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
@@ -12,7 +11,7 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use url::Url;
 
 use super::counters::RequestCounters;
@@ -26,10 +25,10 @@ const PLAIN_HTTP_SETTINGS: [ClientConfigKey; 2] = [ClientConfigKey::AllowHttp, C
 /// In multiples of the timeout of a log request.
 const STALL_TIMEOUT_FACTOR: u32 = 10;
 
-/// The client without retries, which takes its credentials from the client with retries, and that client.
+/// The log client, which takes its credentials from the bulk client, and the bulk client.
 type Clients = [Box<dyn ObjectStore>; 2];
 
-/// Returns the store without retries and the store with retries.
+/// Returns the log's store and the store for large transfers. Neither retries.
 pub(super) fn create_stores(
     options: &BucketOptions,
     counters: &Arc<RequestCounters>,
@@ -50,10 +49,7 @@ pub(super) fn create_stores(
     })?;
     let prefix = Path::from_url_path(url.path()).map_err(|error| BucketError::InvalidUrl(error.to_string()))?;
     let stall_timeout = options.request_timeout * STALL_TIMEOUT_FACTOR;
-    let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
-    // No retry starts after `retry_timeout`, so it must outlast one stalled attempt.
-    let retry = RetryConfig { backoff, max_retries: 8, retry_timeout: stall_timeout * 3 / 2 };
-    let clients = create_clients(options, bucket_name, retry, Connector { counters: counters.clone(), stall_timeout })?;
+    let clients = create_clients(options, bucket_name, Connector { counters: counters.clone(), stall_timeout })?;
     Ok(clients.map(|client| Arc::new(PrefixStore::new(client, prefix.clone())) as Arc<dyn ObjectStore>))
 }
 
@@ -61,17 +57,12 @@ fn disable_retries() -> RetryConfig {
     RetryConfig { max_retries: 0, ..RetryConfig::default() }
 }
 
-fn create_s3_clients(
-    options: &BucketOptions,
-    bucket_name: &str,
-    retry: RetryConfig,
-    connector: Connector,
-) -> Result<Clients, BucketError> {
+fn create_s3_clients(options: &BucketOptions, bucket_name: &str, connector: Connector) -> Result<Clients, BucketError> {
     // Objects carry their own checksums, so hashing each payload for the signature adds only latency.
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket_name)
         .with_unsigned_payload(true)
-        .with_retry(retry)
+        .with_retry(disable_retries())
         .with_http_connector(connector);
     if let Some(endpoint) = &options.endpoint {
         builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
@@ -96,20 +87,22 @@ fn create_s3_clients(
             builder = builder.with_access_key_id("anonymous").with_secret_access_key("none").with_skip_signature(true);
         }
     }
-    let retrying = builder.clone().build()?;
-    let builder = builder.with_retry(disable_retries()).with_disable_bulk_delete(true);
-    Ok([Box::new(builder.with_credentials(refresh_in_background(retrying.credentials())).build()?), Box::new(retrying)])
+    let bulk_client = builder.clone().build()?;
+    let builder = builder.with_disable_bulk_delete(true);
+    Ok([
+        Box::new(builder.with_credentials(refresh_in_background(bulk_client.credentials())).build()?),
+        Box::new(bulk_client),
+    ])
 }
 
 fn create_google_clients(
     options: &BucketOptions,
     bucket_name: &str,
-    retry: RetryConfig,
     connector: Connector,
 ) -> Result<Clients, BucketError> {
     let mut builder = GoogleCloudStorageBuilder::from_env()
         .with_bucket_name(bucket_name)
-        .with_retry(retry)
+        .with_retry(disable_retries())
         .with_http_connector(connector);
     if let Some(endpoint) = &options.endpoint {
         builder = builder.with_base_url(endpoint);
@@ -121,20 +114,22 @@ fn create_google_clients(
             builder = builder.with_bearer_token("none").with_skip_signature(true);
         }
     }
-    let retrying = builder.clone().build()?;
-    let builder = builder.with_retry(disable_retries()).with_disable_bulk_delete(true);
-    Ok([Box::new(builder.with_credentials(refresh_in_background(retrying.credentials())).build()?), Box::new(retrying)])
+    let bulk_client = builder.clone().build()?;
+    let builder = builder.with_disable_bulk_delete(true);
+    Ok([
+        Box::new(builder.with_credentials(refresh_in_background(bulk_client.credentials())).build()?),
+        Box::new(bulk_client),
+    ])
 }
 
 fn create_azure_clients(
     options: &BucketOptions,
     container_name: &str,
-    retry: RetryConfig,
     connector: Connector,
 ) -> Result<Clients, BucketError> {
     let mut builder = MicrosoftAzureBuilder::from_env()
         .with_container_name(container_name)
-        .with_retry(retry)
+        .with_retry(disable_retries())
         .with_http_connector(connector);
     if let Some(endpoint) = &options.endpoint {
         builder = builder.with_endpoint(endpoint.clone());
@@ -146,9 +141,11 @@ fn create_azure_clients(
             builder = builder.with_bearer_token_authorization("none").with_skip_signature(true);
         }
     }
-    let retrying = builder.clone().build()?;
-    let builder = builder.with_retry(disable_retries());
-    Ok([Box::new(builder.with_credentials(refresh_in_background(retrying.credentials())).build()?), Box::new(retrying)])
+    let bulk_client = builder.clone().build()?;
+    Ok([
+        Box::new(builder.with_credentials(refresh_in_background(bulk_client.credentials())).build()?),
+        Box::new(bulk_client),
+    ])
 }
 
 fn is_plain_http(endpoint: Option<String>) -> Result<bool, BucketError> {

@@ -25,7 +25,7 @@ pub(super) async fn check_not_found(response: HttpResponse) -> Result<HttpRespon
         Some(code) if MISSING_OBJECT_CODES.contains(&code) => Ok(HttpResponse::from_parts(parts, bytes.into())),
         code => {
             let description = code.map_or("no error code".to_owned(), |code| format!("the error code {code:?}"));
-            Err(HttpError::new(HttpErrorKind::Unknown, UnexpectedNotFound(description)))
+            Err(HttpError::new(HttpErrorKind::InvalidRequest, UnexpectedNotFound(description)))
         }
     }
 }

@@ -1,25 +1,22 @@
 //! What a process establishes before it uses a bucket: that the store enforces conditional PUTs and
 //! allows every kind of request, and which database the prefix holds.
 
-use std::future::Future;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use bytes::Bytes;
+use futures::TryFutureExt;
 use object_store::path::Path;
 use slotdb_core::codec::{ObjectKind, decode_object, encode_object};
 use slotdb_core::ids::DatabaseId;
-use slotdb_core::store::PutCondition;
+use slotdb_core::store::{PutCondition, StoredObject};
 use slotdb_core::time::{MAX_CLOCK_SAMPLE_DURATION, Timestamp};
 
+use super::retry::{Backoff, attempt_put, retry_transient_errors};
 use super::{Bucket, BucketError};
 
 const DATABASE_OBJECT: &str = "database";
 const PROBE_DIRECTORY: &str = "probe";
+const CREATE_ONLY: &str = "create-only PUT (If-None-Match)";
 const CONCURRENT_CREATE_COUNT: usize = 3;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Some stores accept one write per second to a name.
-const OVERWRITE_INTERVAL: Duration = Duration::from_millis(1100);
 
 /// The store's clock at about `taken_at`. Its resolution is one second.
 #[derive(Clone, Copy, Debug)]
@@ -31,13 +28,13 @@ pub struct ClockSample {
 impl Bucket {
     /// Returns `None` if no database was created under this prefix. Fails on a newer format.
     pub async fn read_database_id(&self) -> Result<Option<DatabaseId>, BucketError> {
-        retry_transient_errors(|_| self.read_database_object()).await
+        retry_request(|| self.read_database_object()).await
     }
 
     /// Creates the `database` object unless another process does so first, and returns the id in it.
     pub async fn create_database_id(&self) -> Result<DatabaseId, BucketError> {
         let object = encode_object(ObjectKind::Database, &DatabaseId(rand::random()));
-        retry_transient_errors(|_| async {
+        retry_request(|| async {
             self.put_object(&Path::from(DATABASE_OBJECT), vec![object.clone()], PutCondition::CreateOnly).await?;
             self.read_database_object().await?.ok_or(BucketError::WriteNotVisible)
         })
@@ -47,53 +44,91 @@ impl Bucket {
     /// Fails with [`BucketError::ConditionNotEnforced`] if the store accepts a create of an existing
     /// object, more than one of several concurrent creates, or an `If-Match` with a stale version.
     pub async fn probe_conditional_puts(&self) -> Result<ClockSample, BucketError> {
-        retry_transient_errors(|attempt_index| async move {
+        let mut backoff = Backoff::default();
+        loop {
             let path = Path::from(format!("{PROBE_DIRECTORY}/{:032x}", rand::random::<u128>()));
-            let write_delay = if attempt_index < 2 { Duration::ZERO } else { OVERWRITE_INTERVAL };
-            let result = self.run_probe(&path, write_delay).await;
-            match (result, self.delete_object(&path).await) {
-                (Ok(_), Err(error)) if !error.is_transient() => Err(error),
-                // A failed delete leaves an object of a few bytes, which nothing reads.
-                (result, _) => result,
+            let (result, deletion) = (self.run_probe(&path).await, self.delete_probe_object(path).await);
+            match result {
+                // A retry of only the read would accept a store whose reads always lag.
+                Err(error @ BucketError::WriteNotVisible) => backoff.wait_for_retry(error).await?,
+                result => return result.and_then(|sample| deletion.map(|()| sample)),
             }
-        })
-        .await
+        }
     }
 
-    async fn run_probe(&self, path: &Path, write_delay: Duration) -> Result<ClockSample, BucketError> {
-        let put_text = |text: String, condition| self.put_object(path, vec![Bytes::from(text)], condition);
-        let creates = (0..CONCURRENT_CREATE_COUNT).map(|index| put_text(index.to_string(), PutCondition::CreateOnly));
+    /// Retries each request by itself. A PUT whose reply was lost fails its condition on the next attempt.
+    async fn run_probe(&self, path: &Path) -> Result<ClockSample, BucketError> {
         let started_at = Instant::now();
-        let results = futures::future::join_all(creates).await;
+        retry_request(|| self.race_creates(path)).await?;
         let taken_at = Instant::now();
-        match results.iter().filter(|result| matches!(result, Ok(true))).count() {
-            0 => return Err(results.into_iter().find_map(Result::err).unwrap_or(BucketError::WriteNotVisible)),
-            1 => {}
-            _ => return Err(BucketError::ConditionNotEnforced("create-only PUT (If-None-Match)")),
-        }
 
         // Only a listing finds the acknowledged inserts of a node that has died.
-        let (object, listed_paths) = futures::try_join!(self.get_object(path), self.list_directory(PROBE_DIRECTORY))?;
-        let object = object.filter(|_| listed_paths.contains(path)).ok_or(BucketError::WriteNotVisible)?;
+        let (object, listed_paths) =
+            futures::try_join!(self.read_probe_object(path), retry_request(|| self.list_directory(PROBE_DIRECTORY)))?;
+        if !listed_paths.contains(path) {
+            return Err(BucketError::WriteNotVisible);
+        }
         if object.modified_at == Timestamp(0) {
             return Err(BucketError::NoModificationTime);
         }
+
+        let first_version = PutCondition::IfMatch(object.version);
+        let put_text =
+            |text, condition: PutCondition| retry_request(move || self.put_text(path, text, condition.clone()));
+        if !put_text("current", first_version.clone()).await? && self.read_probe_object(path).await?.bytes != "current"
+        {
+            return Err(BucketError::WriteNotVisible);
+        }
+        match futures::try_join!(put_text("late", PutCondition::CreateOnly), put_text("stale", first_version))? {
+            (true, _) => Err(BucketError::ConditionNotEnforced(CREATE_ONLY)),
+            (_, true) => Err(BucketError::ConditionNotEnforced("conditional PUT (If-Match)")),
+            _ if taken_at - started_at > MAX_CLOCK_SAMPLE_DURATION => retry_request(|| self.sample_clock(path)).await,
+            _ => Ok(ClockSample { taken_at, store_time: object.modified_at }),
+        }
+    }
+
+    /// Succeeds if any create shows that the object exists, whether it won or lost.
+    async fn race_creates(&self, path: &Path) -> Result<(), BucketError> {
+        let creates = (0..CONCURRENT_CREATE_COUNT)
+            .map(|index| async move { self.put_text(path, &index.to_string(), PutCondition::CreateOnly).await });
+        let results = futures::future::join_all(creates).await;
+        match results.iter().filter(|result| matches!(result, Ok(true))).count() {
+            0 => results.into_iter().try_for_each(|result| result.map(drop)),
+            1 => Ok(()),
+            _ => Err(BucketError::ConditionNotEnforced(CREATE_ONLY)),
+        }
+    }
+
+    /// One attempt. The text is random, so that a PUT of an earlier attempt that lands late is recognized.
+    async fn sample_clock(&self, path: &Path) -> Result<ClockSample, BucketError> {
+        let (text, started_at) = (rand::random::<u64>().to_string(), Instant::now());
+        self.put_text(path, &text, PutCondition::Overwrite).await?;
+        let taken_at = Instant::now();
         if taken_at - started_at > MAX_CLOCK_SAMPLE_DURATION {
             return Err(BucketError::Timeout { path: path.clone(), timeout: MAX_CLOCK_SAMPLE_DURATION });
         }
-        let first_version = PutCondition::IfMatch(object.version);
-        tokio::time::sleep(write_delay).await;
-        if !put_text("current".to_owned(), first_version.clone()).await? {
-            return Err(BucketError::WriteNotVisible);
-        }
+        let object = self.get_object(path).await?.filter(|object| object.bytes == text);
+        Ok(ClockSample { taken_at, store_time: object.ok_or(BucketError::WriteNotVisible)?.modified_at })
+    }
 
-        tokio::time::sleep(write_delay).await;
-        let late_create = put_text("late".to_owned(), PutCondition::CreateOnly);
-        match futures::try_join!(late_create, put_text("stale".to_owned(), first_version))? {
-            (true, _) => Err(BucketError::ConditionNotEnforced("create-only PUT (If-None-Match)")),
-            (_, true) => Err(BucketError::ConditionNotEnforced("conditional PUT (If-Match)")),
-            _ => Ok(ClockSample { taken_at, store_time: object.modified_at }),
+    /// Fails only on a permanent error. After `request_timeout` the retries continue in the
+    /// background, since nothing reads the object.
+    async fn delete_probe_object(&self, path: Path) -> Result<(), BucketError> {
+        let bucket = self.clone();
+        let deletion = tokio::spawn(async move { retry_request(|| bucket.delete_object(&path)).await });
+        match tokio::time::timeout(self.request_timeout, deletion).await {
+            Ok(Ok(Err(error))) if !error.is_transient() => Err(error),
+            _ => Ok(()),
         }
+    }
+
+    async fn put_text(&self, path: &Path, text: &str, condition: PutCondition) -> Result<bool, BucketError> {
+        let put = attempt_put(&*self.log_store, path, text.to_owned().into(), condition);
+        Ok(self.limit_duration(path, 0, put).await??)
+    }
+
+    async fn read_probe_object(&self, path: &Path) -> Result<StoredObject, BucketError> {
+        retry_request(|| self.get_object(path)).await?.ok_or(BucketError::WriteNotVisible)
     }
 
     async fn read_database_object(&self) -> Result<Option<DatabaseId>, BucketError> {
@@ -103,21 +138,14 @@ impl Bucket {
     }
 }
 
-/// Calls `attempt` with its index until it succeeds, fails permanently, or `RETRY_TIMEOUT` has passed.
-async fn retry_transient_errors<T, F: Future<Output = Result<T, BucketError>>>(
-    attempt: impl Fn(u32) -> F,
+/// Logs each transient error, so that an operator sees why the process has not started.
+async fn retry_request<T, F: Future<Output = Result<T, BucketError>>>(
+    attempt: impl Fn() -> F,
 ) -> Result<T, BucketError> {
-    let deadline = Instant::now() + RETRY_TIMEOUT;
-    let mut attempt_index = 0;
-    loop {
-        match attempt(attempt_index).await {
-            Err(error) if error.is_transient() && Instant::now() < deadline => {
-                tracing::warn!(%error, "a start-up request to the store failed; retrying");
-                let delay = Duration::from_millis(50 << attempt_index.min(8));
-                tokio::time::sleep(delay.min(MAX_RETRY_DELAY)).await;
-                attempt_index += 1;
-            }
-            result => return result,
+    let log_error = |error: &BucketError| {
+        if error.is_transient() {
+            tracing::warn!(%error, "a start-up request to the store failed; retrying");
         }
-    }
+    };
+    retry_transient_errors(|| attempt().inspect_err(log_error)).await
 }

@@ -1,4 +1,4 @@
-//! The HTTP layer below `object_store`'s retries: it counts, times out and inspects each attempt.
+//! The HTTP layer below `object_store`: it counts, times out and inspects each attempt.
 //!
 //! The library's own timeout is the same for every request and includes the body, so it would fail
 //! every transfer of a large table over a slow link. A download here fails only when it stalls.

@@ -1,7 +1,5 @@
 //! A backup is a database: one checkpoint, the log after it, and the inbox.
 
-use std::collections::HashSet;
-
 use futures::TryStreamExt;
 use slotdb_core::checkpoint::{CheckpointBucket, CheckpointRecord, StorageError, read_newest};
 use slotdb_core::ids::SlotNumber;
@@ -42,11 +40,7 @@ pub async fn back_up_database(
         Ok((record, end))
     })
     .await?;
-    let tables: HashSet<String> = record.engine.tables.iter().map(ToString::to_string).collect();
-    copy.retain_objects(|path| {
-        path.starts_with(LOG_DIRECTORY) || path.starts_with(INBOX_DIRECTORY) || tables.contains(path)
-    })
-    .await?;
+    copy.retain_tables(&record).await?;
     // The lease lets every reader of the copy detect the loss of its last slots.
     destination.overwrite_object(&ObjectName::Lease.to_string(), encode_vacant_lease(end.resume_slot).into()).await?;
     copy.finish(record, end.head.position).await

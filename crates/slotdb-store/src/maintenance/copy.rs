@@ -9,7 +9,7 @@ use std::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use slotdb_core::checkpoint::{
-    CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, StorageError, publish_record, read_floor,
+    CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, StorageError, TABLE_DIRECTORY, publish_record, read_floor,
 };
 use slotdb_core::ids::{CheckpointNumber, Position};
 use slotdb_core::log::Floor;
@@ -68,17 +68,28 @@ impl<'a> DatabaseCopy<'a> {
     pub async fn copy_tables(&self, record: &CheckpointRecord) -> Result<(), StorageError> {
         let paths = record.engine.tables.iter().map(ToString::to_string);
         let paths: Vec<String> = paths.filter(|path| !self.copied_paths.lock().contains(path)).collect();
-        let copy_table = async |path: String| match self.copy_object(&path).await? {
-            true => Ok(()),
-            false => Err(StorageError::Missing { path }),
+        // A missing table cancels no other copy, whose PUT could land without being recorded.
+        let missing_path = Mutex::new(None);
+        let copy_table = async |path: String| {
+            if missing_path.lock().is_none() && !self.copy_object(&path).await? {
+                *missing_path.lock() = Some(path);
+            }
+            Ok::<_, StorageError>(())
         };
-        stream::iter(paths).map(Ok).try_for_each_concurrent(CONCURRENT_TABLE_COPIES, copy_table).await
+        stream::iter(paths).map(Ok).try_for_each_concurrent(CONCURRENT_TABLE_COPIES, copy_table).await?;
+        missing_path.into_inner().map_or(Ok(()), |path| Err(StorageError::Missing { path }))
     }
 
     /// Skips the objects that do not exist.
     pub async fn copy_existing(&self, paths: impl Iterator<Item = String>) -> Result<(), StorageError> {
         let copy_object = async |path: String| self.copy_object(&path).await.map(drop);
         stream::iter(paths).map(Ok).try_for_each_concurrent(CONCURRENT_SMALL_COPIES, copy_object).await
+    }
+
+    /// Deletes the copied tables that `record` does not need.
+    pub async fn retain_tables(&self, record: &CheckpointRecord) -> Result<(), StorageError> {
+        let tables: HashSet<String> = record.engine.tables.iter().map(ToString::to_string).collect();
+        self.retain_objects(|path| !path.starts_with(TABLE_DIRECTORY) || tables.contains(path)).await
     }
 
     /// Deletes the copied objects that `is_needed` rejects.

@@ -2,11 +2,13 @@
 
 mod backup;
 mod copy;
+mod log;
 mod restore;
 mod verify;
 
 pub use backup::back_up_database;
 pub use copy::CopySummary;
+pub use log::{LogEntry, scan_log};
 pub use restore::restore_database;
 pub use verify::{VerifyReport, verify_database};
 
@@ -49,13 +51,14 @@ pub async fn find_checkpoint_before(client: &ObjectClient, point: LogPoint) -> R
 }
 
 /// Calls `attempt` with the newest checkpoint, and again if it missed an object while the oldest
-/// retained checkpoint changed. Without such a change, a missing object is damage.
+/// retained checkpoint changed. Without such a change, a missing object is damage. Fails with
+/// [`StorageError::NotRetained`] if garbage collection overtakes `MAX_ATTEMPTS` attempts.
 async fn retry_if_collected<T, F: Future<Output = Result<T, StorageError>>>(
     client: &ObjectClient,
     attempt: impl Fn(CheckpointRecord) -> F,
 ) -> Result<T, StorageError> {
     let mut newest = read_newest(client).await?.record;
-    for _ in 1..MAX_ATTEMPTS {
+    for _ in 0..MAX_ATTEMPTS {
         let oldest_number = newest.oldest_number;
         let result = attempt(newest).await;
         let Err(StorageError::Missing { .. } | StorageError::NotRetained { .. }) = result else { return result };
@@ -64,5 +67,5 @@ async fn retry_if_collected<T, F: Future<Output = Result<T, StorageError>>>(
             return result;
         }
     }
-    attempt(newest).await
+    Err(StorageError::NotRetained { oldest_position: newest.oldest_cursor.head.position })
 }

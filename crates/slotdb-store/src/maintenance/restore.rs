@@ -5,10 +5,10 @@ use std::sync::Arc;
 use slotdb_core::checkpoint::{CheckpointRecord, Engine, StorageError};
 use slotdb_core::log::{Batch, LogCursor, LogHead};
 use slotdb_core::state::{State, collect_changes};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
 use super::copy::{CopySummary, DatabaseCopy};
-use super::{LogPoint, find_checkpoint_before};
+use super::{LogPoint, find_checkpoint_before, retry_if_collected};
 use crate::engine::{SlateEngine, TableCache};
 use crate::{LogScanner, ObjectClient, StorageConfig};
 
@@ -23,6 +23,24 @@ pub async fn restore_database(
     point: LogPoint,
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<CopySummary, StorageError> {
+    let copy = OnceCell::new();
+    let start_copy = || copy.get_or_try_init(|| DatabaseCopy::start(source, destination, on_progress));
+    // Another attempt starts from a newer checkpoint before `point`, if one is retained.
+    let record = retry_if_collected(source, |_| write_state(source, destination, point, start_copy())).await?;
+    let copy = copy.into_inner().expect("a successful attempt has started the copy");
+    copy.retain_tables(&record).await?;
+    let last_position = record.cursor.head.position;
+    copy.finish(record, last_position).await
+}
+
+/// Writes the tables of the state at `point` and returns its checkpoint. `start_copy` is awaited
+/// after the first step of the replay, so that a bad `point` is refused before anything is written.
+async fn write_state<'a, 'b: 'a>(
+    source: &ObjectClient,
+    destination: &ObjectClient,
+    point: LogPoint,
+    start_copy: impl Future<Output = Result<&'a DatabaseCopy<'b>, StorageError>>,
+) -> Result<CheckpointRecord, StorageError> {
     let mut record = find_checkpoint_before(source, point).await?;
     let cache = TableCache::new(destination.clone(), &StorageConfig::default());
     let mut state = State::new(record.to_checkpoint(cache.open_reader(&record)?));
@@ -30,8 +48,7 @@ pub async fn restore_database(
     let mut replay = Replay { scanner, point, head: record.cursor.head, is_finished: false };
     // The log is read before the tables, because garbage collection reaches it first.
     replay.apply_step(&mut state).await?;
-    let copy = DatabaseCopy::start(source, destination, on_progress).await?;
-    copy.copy_tables(&record).await?;
+    start_copy.await?.copy_tables(&record).await?;
 
     let mut engine = SlateEngine::new(cache.clone(), watch::channel(Arc::default()).1);
     loop {
@@ -42,7 +59,7 @@ pub async fn restore_database(
         let catalog = state.get_catalog().clone();
         record = CheckpointRecord { number: record.number.next(), cursor, catalog, engine: engine_state, ..record };
         if replay.is_finished {
-            return copy.finish(record, replay.head.position).await;
+            return Ok(record);
         }
         state = State::new(record.to_checkpoint(cache.open_reader(&record)?));
         replay.apply_step(&mut state).await?;

@@ -5,13 +5,14 @@ use std::ops::RangeInclusive;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use slotdb_core::checkpoint::{
-    CheckpointBucket, CheckpointRecord, StorageError, get_checkpoint_path, read_newest, read_record,
+    CheckpointBucket, CheckpointRecord, StorageError, TableName, get_checkpoint_path, read_newest, read_record,
 };
 use slotdb_core::codec::{DecodeError, ObjectKind, decode_object};
 use slotdb_core::ids::{CheckpointNumber, Position};
 use slotdb_core::log::LogHead;
 use slotdb_core::model::Submission;
 use slotdb_core::store::INBOX_DIRECTORY;
+use tokio::sync::Mutex;
 
 use super::retry_if_collected;
 use crate::engine::TableCache;
@@ -32,13 +33,19 @@ pub struct VerifyReport {
 }
 
 /// Fails if the store is unavailable, or the floor or the newest checkpoint cannot be read. Other
-/// damage is in the report. An object that garbage collection deletes meanwhile is skipped.
+/// damage is in the report. An object that garbage collection deletes meanwhile is skipped, but the
+/// tables of at least one checkpoint are all checked.
 pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, StorageError> {
     let mut report = VerifyReport::default();
-    let newest = read_newest(client).await?.record;
+    read_newest(client).await?;
     let positions = retry_if_collected(client, |newest| verify_log(client, newest)).await;
     report.log_positions = report.record_result(positions)?;
-    verify_checkpoints(client, &newest, &mut report).await?;
+    let progress = Mutex::new((&mut report, HashSet::new()));
+    retry_if_collected(client, |newest| async {
+        let (report, verified_tables) = &mut *progress.lock().await;
+        verify_checkpoints(client, newest, report, verified_tables).await
+    })
+    .await?;
     verify_inbox(client, &mut report).await?;
     Ok(report)
 }
@@ -47,23 +54,26 @@ impl VerifyReport {
     fn record_result<T>(&mut self, result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
         match result {
             Ok(value) => return Ok(Some(value)),
-            Err(error @ StorageError::Unavailable(_)) => return Err(error),
+            Err(error @ (StorageError::Unavailable(_) | StorageError::NotRetained { .. })) => return Err(error),
+            Err(error) if self.problems.contains(&error) => {}
             Err(error) => self.problems.push(error),
         }
         Ok(None)
     }
 
-    /// For a result of reading checkpoint `number` or one of its tables.
+    /// For a result of reading checkpoint `number` or one of its tables. Fails with
+    /// [`StorageError::NotRetained`] if garbage collection has deleted the object.
     async fn record_unless_collected<T>(
         &mut self,
         client: &ObjectClient,
         number: CheckpointNumber,
         result: Result<T, StorageError>,
     ) -> Result<Option<T>, StorageError> {
-        if matches!(result, Err(StorageError::Missing { .. }))
-            && read_newest(client).await?.record.oldest_number > number
-        {
-            return Ok(None);
+        if matches!(result, Err(StorageError::Missing { .. })) {
+            let newest = read_newest(client).await?.record;
+            if newest.oldest_number > number {
+                return Err(StorageError::NotRetained { oldest_position: newest.oldest_cursor.head.position });
+            }
         }
         self.record_result(result)
     }
@@ -71,11 +81,16 @@ impl VerifyReport {
 
 /// Checks the hash chain from the oldest checkpoint on, and that every checkpoint lies on it.
 async fn verify_log(client: &ObjectClient, newest: CheckpointRecord) -> Result<RangeInclusive<Position>, StorageError> {
-    // `verify_checkpoints` reports the records that cannot be read.
-    let records =
-        read_records(client, &newest).filter_map(async |(number, record)| Some((number, record.ok()?.cursor.head)));
-    let mut expected_heads: VecDeque<(CheckpointNumber, LogHead)> =
-        records.collect::<Vec<_>>().await.into_iter().rev().collect();
+    let mut expected_heads: VecDeque<(CheckpointNumber, LogHead)> = VecDeque::new();
+    let mut records = Box::pin(read_records(client, &newest));
+    while let Some((number, record)) = records.next().await {
+        match record {
+            Ok(record) => expected_heads.push_front((number, record.cursor.head)),
+            Err(error @ StorageError::Unavailable(_)) => return Err(error),
+            // `verify_checkpoints` reports a record that is missing or damaged.
+            Err(_) => {}
+        }
+    }
     let mut scanner = LogScanner::with_client(client.clone(), newest.oldest_cursor);
     loop {
         let head = scanner.get_cursor().head;
@@ -93,29 +108,47 @@ async fn verify_log(client: &ObjectClient, newest: CheckpointRecord) -> Result<R
     )
 }
 
+/// Checks the checkpoints from `newest` back, and those of their tables that are not in
+/// `verified_tables`. Fails with [`StorageError::NotRetained`] if `newest` is collected first.
 async fn verify_checkpoints(
     client: &ObjectClient,
-    newest: &CheckpointRecord,
+    newest: CheckpointRecord,
     report: &mut VerifyReport,
+    verified_tables: &mut HashSet<TableName>,
 ) -> Result<(), StorageError> {
     let cache = TableCache::new(client.clone(), &StorageConfig { cache_bytes: 256 << 20, ..StorageConfig::default() });
-    let mut verified_tables = HashSet::new();
-    let mut records = Box::pin(read_records(client, newest));
+    let mut records = Box::pin(read_records(client, &newest));
     while let Some((number, record)) = records.next().await {
-        let opened = record.and_then(|record| Ok((cache.open_reader(&record)?, record)));
-        let Some((reader, record)) = report.record_unless_collected(client, number, opened).await? else { continue };
-        report.checkpoint_count += u64::from(number.0 > 0);
-        let new_tables = record.engine.tables.iter().filter(|table| verified_tables.insert(**table));
-        let checks = new_tables.map(|table| {
-            let (reader, table_id) = (reader.clone(), table.id);
-            tokio::spawn(async move { reader.verify_table(table_id).await })
-        });
-        for result in stream::iter(checks).buffered(CONCURRENT_READS).collect::<Vec<_>>().await {
-            let result = result.map_err(|error| StorageError::Engine(error.to_string()))?;
-            if let Some(entry_count) = report.record_unless_collected(client, number, result).await? {
-                report.table_count += 1;
-                report.table_entry_count += entry_count;
+        let verify_checkpoint = async {
+            let opened = record.and_then(|record| Ok((cache.open_reader(&record)?, record)));
+            let Some((reader, record)) = report.record_unless_collected(client, number, opened).await? else {
+                return Ok(());
+            };
+            let new_tables: Vec<_> =
+                record.engine.tables.iter().filter(|table| !verified_tables.contains(table)).collect();
+            let checks = new_tables.iter().map(|table| {
+                let (reader, table_id) = (reader.clone(), table.id);
+                tokio::spawn(async move { reader.verify_table(table_id).await })
+            });
+            let results: Vec<_> = stream::iter(checks).buffered(CONCURRENT_READS).collect().await;
+            // Every result is recorded before a failure is returned, so that another attempt repeats none.
+            let mut outcome = Ok(());
+            for (table, result) in new_tables.into_iter().zip(results) {
+                let result = result.map_err(|error| StorageError::Engine(error.to_string()))?;
+                match report.record_unless_collected(client, number, result).await {
+                    Ok(entry_count) => {
+                        verified_tables.insert(*table);
+                        report.table_count += u64::from(entry_count.is_some());
+                        report.table_entry_count += entry_count.unwrap_or(0);
+                    }
+                    Err(error) => outcome = outcome.and(Err(error)),
+                }
             }
+            outcome.map(|()| report.checkpoint_count += u64::from(number.0 > 0))
+        };
+        match verify_checkpoint.await {
+            Err(StorageError::NotRetained { .. }) if number < newest.number => break,
+            result => result?,
         }
     }
     Ok(())

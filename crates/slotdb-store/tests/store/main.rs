@@ -6,3 +6,5 @@ mod engine;
 mod history;
 mod maintenance;
 mod protocol;
+mod proxy;
+mod retries;

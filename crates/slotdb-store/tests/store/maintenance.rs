@@ -14,7 +14,7 @@ use slotdb_core::state::{IntentStatus, LoadedRecords};
 use slotdb_core::store::ObjectName;
 use slotdb_core::time::Timestamp;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind};
-use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database, verify_database};
+use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database, scan_log, verify_database};
 use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageError, recover_state};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -206,4 +206,87 @@ async fn a_backup_accepts_a_directory_marker_and_survives_retried_creates() {
     let store = Bucket::open(&options.with_credentials("test", "test")).unwrap().get_object_store();
     back_up_database(&database.client, &ObjectClient::new(store.clone()), None, &drop).await.unwrap();
     assert_eq!(recover_rows(&store).await, recover_rows(&database.store).await);
+}
+
+/// Polls `command` until the time `pause_at`, runs `round_count` rounds of garbage collection on
+/// `database`, and then lets it finish. Returns `None` if `command` finished before `pause_at`.
+async fn run_with_collection<T>(
+    database: &mut TestDatabase,
+    pause_at: Duration,
+    round_count: usize,
+    command: impl AsyncFnOnce(&ObjectClient) -> T,
+) -> Option<T> {
+    let throttle = ThrottleConfig { wait_get_per_call: GET_DURATION, ..ThrottleConfig::default() };
+    let source = ObjectClient::new(Arc::new(ThrottledStore::new(database.store.clone(), throttle)));
+    let mut command = Box::pin(command(&source));
+    tokio::time::timeout(pause_at, &mut command).await.err()?;
+    database.publish_through(&database.client.clone()).await.unwrap();
+    database.run_rounds(round_count).await;
+    Some(command.await)
+}
+
+const GET_DURATION: Duration = Duration::from_millis(10);
+
+/// A database with three batches after its newest checkpoint, and the time by which a command has
+/// waited for `step_index` consecutive GETs.
+async fn create_case(step_index: u32) -> (TestDatabase, Duration) {
+    let mut database = TestDatabase::create().await;
+    database.run_rounds(4).await;
+    database.write_batches(3).await;
+    (database, GET_DURATION * step_index + GET_DURATION / 2)
+}
+
+#[tokio::test]
+async fn a_restore_that_collection_overtakes_finishes_or_names_the_retention() {
+    // After two rounds `position` is still retained, but the checkpoint that the restore started from is not.
+    for (round_count, is_retained) in [(2, true), (8, false)] {
+        let mut refusal_count = 0;
+        for step_index in 0.. {
+            let (mut database, pause_at) = create_case(step_index).await;
+            let (position, (store, destination)) = (database.cursor.head.position, create_destination());
+            let restore = async |source: &ObjectClient| {
+                restore_database(source, &destination, LogPoint::Position(position), &drop).await
+            };
+            match run_with_collection(&mut database, pause_at, round_count, restore).await {
+                None => break,
+                Some(Err(StorageError::NotRetained { .. })) => refusal_count += 1,
+                Some(result) => {
+                    result.unwrap();
+                    assert_eq!(recover_rows(&store).await, (position, database.history[position.0 as usize].clone()));
+                }
+            }
+        }
+        assert_eq!(refusal_count == 0, is_retained);
+    }
+}
+
+#[tokio::test]
+async fn verification_that_collection_overtakes_checks_a_newer_checkpoint() {
+    for step_index in 0.. {
+        let (mut database, pause_at) = create_case(step_index).await;
+        let Some(report) = run_with_collection(&mut database, pause_at, 8, verify_database).await else { break };
+        let report = report.unwrap();
+        assert_eq!(report.problems, []);
+        assert!(report.checkpoint_count > 0 && report.table_count > 0, "{report:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_log_scan_that_collection_overtakes_leaves_no_gap() {
+    for step_index in 0.. {
+        let ((mut database, pause_at), mut positions) = (create_case(step_index).await, Vec::new());
+        let scan = async |source: &ObjectClient| {
+            let scan = scan_log(source, None, u64::MAX, |entry| {
+                positions.push(entry.position.0);
+                Ok(())
+            });
+            scan.await
+        };
+        match run_with_collection(&mut database, pause_at, 8, scan).await {
+            None => break,
+            Some(Err(StorageError::NotRetained { .. })) => assert!(!positions.is_empty()),
+            Some(result) => result.unwrap(),
+        }
+        assert!(positions.windows(2).all(|pair| pair[0] + 1 == pair[1]), "{positions:?}");
+    }
 }

@@ -1,0 +1,106 @@
+//! The one retry policy, for every request except those of the log protocol.
+//!
+//! `object_store`'s own retries are disabled. They do not cover a 409 on an overwrite, a conditional
+//! PUT that times out, a broken listing, or one key of a bulk delete.
+
+use std::error::Error as StdError;
+use std::time::Duration;
+
+use object_store::client::{HttpError, HttpErrorKind};
+use object_store::path::Path;
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload, RetryError};
+use slotdb_core::store::PutCondition;
+use tokio::time::Instant;
+
+use super::{BucketError, to_put_mode};
+
+/// Counts from the first failure, so that an attempt that stalled for longer is retried too.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+const FIRST_DELAY: Duration = Duration::from_millis(50);
+/// Also the delay after status 429, with which some stores limit a key to one write a second.
+const MAX_DELAY: Duration = Duration::from_secs(1);
+
+/// Calls `attempt` until it succeeds, fails permanently, or has failed for `RETRY_TIMEOUT`.
+pub(crate) async fn retry_transient_errors<T, E: Into<BucketError>, F: Future<Output = Result<T, E>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T, BucketError> {
+    let mut backoff = Backoff::default();
+    loop {
+        let error = match attempt().await {
+            Ok(value) => return Ok(value),
+            Err(error) => error.into(),
+        };
+        backoff.wait_for_retry(error).await?;
+    }
+}
+
+/// The delays between the attempts of one request. They double, with jitter.
+#[derive(Default)]
+pub(crate) struct Backoff {
+    first_failure_at: Option<Instant>,
+    delay: Duration,
+}
+
+impl Backoff {
+    /// Returns `error` if no further attempt should be made.
+    pub async fn wait_for_retry(&mut self, error: BucketError) -> Result<(), BucketError> {
+        let first_failure_at = *self.first_failure_at.get_or_insert_with(Instant::now);
+        if !error.is_transient() || first_failure_at.elapsed() >= RETRY_TIMEOUT {
+            return Err(error);
+        }
+        tracing::debug!(%error, "retrying a store request");
+        self.delay = (self.delay * 2).clamp(FIRST_DELAY, MAX_DELAY);
+        let is_throttled = matches!(&error, BucketError::Store(error) if find_status(error) == Some(429));
+        let delay = if is_throttled { MAX_DELAY } else { self.delay.mul_f64(rand::random_range(0.5..1.0)) };
+        tokio::time::sleep(delay).await;
+        Ok(())
+    }
+}
+
+/// One attempt. Returns `false` if `condition` failed, and an error if the PUT only conflicted with
+/// a concurrent request.
+pub(crate) async fn attempt_put(
+    store: &dyn ObjectStore,
+    path: &Path,
+    payload: PutPayload,
+    condition: PutCondition,
+) -> Result<bool, Error> {
+    let is_create = condition == PutCondition::CreateOnly;
+    match store.put_opts(path, payload, to_put_mode(condition).into()).await {
+        Ok(_) => Ok(true),
+        // Status 409 means "send it again" on S3, and "the object exists" on Azure.
+        Err(error) if find_status(&error) == Some(409) => match is_create && store.head(path).await.is_ok() {
+            true => Ok(false),
+            false => Err(error),
+        },
+        Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+pub(super) fn is_transient(error: &Error) -> bool {
+    match find_status(error) {
+        Some(408 | 409 | 429) => true,
+        // S3 reports an upload that stalled with status 400.
+        Some(400) => {
+            let body = find_source::<RetryError>(error).and_then(RetryError::body);
+            body.is_some_and(|body| body.contains("<Code>RequestTimeout</Code>"))
+        }
+        Some(300..=499 | 501) => false,
+        // S3 can also report an internal error in the body of a response with status 200.
+        Some(_) => true,
+        None => {
+            let is_invalid =
+                find_source::<HttpError>(error).map(HttpError::kind) == Some(HttpErrorKind::InvalidRequest);
+            matches!(error, Error::Generic { .. }) && !is_invalid
+        }
+    }
+}
+
+fn find_status(error: &Error) -> Option<u16> {
+    Some(find_source::<RetryError>(error)?.status()?.as_u16())
+}
+
+fn find_source<T: StdError + 'static>(error: &Error) -> Option<&T> {
+    std::iter::successors(error.source(), |&error| error.source()).find_map(|error| error.downcast_ref())
+}

@@ -1,0 +1,185 @@
+//! Maintenance commands and the start-up check on a store whose requests fail.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use slotdb_core::checkpoint::CheckpointBucket;
+use slotdb_core::ids::Position;
+use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
+use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database, scan_log, verify_database};
+use slotdb_store::{Bucket, ObjectClient, StorageError};
+
+use crate::database::{TestDatabase, list_paths, recover_rows};
+use crate::proxy::{Failure, Proxy, Request, open_bucket};
+
+const FAILURES: [Failure; 4] =
+    [Failure::Status(503), Failure::Status(409), Failure::LostReply, Failure::TruncatedReply];
+
+fn start_emulator() -> Emulator {
+    Emulator::start(EmulatorConfig { profile: StorageProfile::None, ..Default::default() }).unwrap()
+}
+
+fn create_client(bucket: &Bucket) -> ObjectClient {
+    ObjectClient::new(bucket.get_object_store())
+}
+
+/// Returns an emulator with a checkpoint and two batches under the prefix `source`.
+async fn create_source() -> (Emulator, TestDatabase) {
+    let (emulator, mut database) = (start_emulator(), TestDatabase::create().await);
+    database.run_rounds(1).await;
+    database.write_batches(2).await;
+    let source = create_client(&open_bucket(&emulator.get_endpoint(), "source"));
+    back_up_database(&database.client, &source, None, &drop).await.unwrap();
+    (emulator, database)
+}
+
+/// Runs `command` without a failure, then once for each of its requests and each of `FAILURES`.
+/// `command` gets a proxy and an unused prefix.
+async fn fail_each_request(emulator: &Emulator, command: impl AsyncFn(&Proxy, &str)) {
+    let proxy = Proxy::start(emulator, |_, _| None).await;
+    command(&proxy, "first").await;
+    let request_count = proxy.get_requests().len();
+    assert!(request_count > 3);
+    let cases = (0..request_count).flat_map(|index| FAILURES.map(|failure| (index, failure)));
+    let run_case = async |(case_index, (failed_index, failure))| {
+        let proxy = Proxy::start(emulator, move |index, _| (index == failed_index).then_some(failure)).await;
+        command(&proxy, &format!("{case_index}-request-{failed_index}")).await;
+    };
+    stream::iter(cases.enumerate()).for_each_concurrent(4, run_case).await;
+}
+
+#[tokio::test]
+async fn a_backup_survives_the_failure_of_any_request() {
+    let (emulator, database) = create_source().await;
+    let expected = recover_rows(&database.store).await;
+    fail_each_request(&emulator, async |proxy, prefix| {
+        let [source, destination] = ["source", prefix].map(|prefix| create_client(&proxy.open_bucket(prefix)));
+        back_up_database(&source, &destination, None, &drop).await.expect(prefix);
+        assert_eq!(recover_rows(&open_bucket(&emulator.get_endpoint(), prefix).get_object_store()).await, expected);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_restore_survives_the_failure_of_any_request() {
+    let (emulator, database) = create_source().await;
+    let position = Position(database.cursor.head.position.0 - 1);
+    let expected = (position, database.history[position.0 as usize].clone());
+    fail_each_request(&emulator, async |proxy, prefix| {
+        let [source, destination] = ["source", prefix].map(|prefix| create_client(&proxy.open_bucket(prefix)));
+        restore_database(&source, &destination, LogPoint::Position(position), &drop).await.expect(prefix);
+        assert_eq!(recover_rows(&open_bucket(&emulator.get_endpoint(), prefix).get_object_store()).await, expected);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn verification_survives_the_failure_of_any_request() {
+    let (emulator, _) = create_source().await;
+    let expected = verify_database(&create_client(&open_bucket(&emulator.get_endpoint(), "source"))).await.unwrap();
+    assert!(expected.problems.is_empty() && expected.table_count > 0);
+    fail_each_request(&emulator, async |proxy, prefix| {
+        assert_eq!(verify_database(&create_client(&proxy.open_bucket("source"))).await.expect(prefix), expected);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_log_scan_survives_the_failure_of_any_request() {
+    let (emulator, database) = create_source().await;
+    let last_position = database.cursor.head.position.0;
+    fail_each_request(&emulator, async |proxy, prefix| {
+        let (client, mut positions) = (create_client(&proxy.open_bucket("source")), Vec::new());
+        let scan = scan_log::<StorageError>(&client, None, u64::MAX, |entry| {
+            positions.push(entry.position.0);
+            Ok(())
+        });
+        scan.await.expect(prefix);
+        assert_eq!(positions, Vec::from_iter(last_position - 5..=last_position));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn listings_and_deletions_survive_the_failure_of_any_request() {
+    let emulator = start_emulator();
+    // A page has 1,000 objects.
+    let expected_paths: Vec<String> = (0..1001).map(|index| format!("objects/{index:04}")).collect();
+    let put_objects = async |prefix: &str, paths: &[String]| {
+        let client = create_client(&open_bucket(&emulator.get_endpoint(), prefix));
+        for path in paths {
+            client.put_object(path, "x".into(), slotdb_core::store::PutCondition::Overwrite).await.unwrap();
+        }
+    };
+    put_objects("source", &expected_paths).await;
+    fail_each_request(&emulator, async |proxy, prefix| {
+        let [source, destination] = ["source", prefix].map(|prefix| create_client(&proxy.open_bucket(prefix)));
+        let paths: Vec<_> =
+            source.list_objects("objects", None).map_ok(|object| object.path).try_collect().await.unwrap();
+        assert_eq!(paths, expected_paths);
+        put_objects(prefix, &paths[..2]).await;
+        destination.delete_objects(paths[..2].to_vec()).await.expect(prefix);
+        assert_eq!(destination.list_objects("objects", None).count().await, 0);
+    })
+    .await;
+}
+
+/// Also asserts that the probe used one object and deleted it.
+async fn run_startup_check(emulator: &Emulator, proxy: &Proxy, prefix: &str) {
+    let bucket = proxy.open_bucket(prefix);
+    bucket.probe_conditional_puts().await.expect(prefix);
+    let probe_paths: HashSet<_> = proxy
+        .get_requests()
+        .into_iter()
+        .filter(|request| request.method == "PUT")
+        .map(|request| request.path)
+        .collect();
+    assert_eq!(probe_paths.len(), 1, "{prefix}: the probe started over");
+    let database_id = bucket.create_database_id().await.expect(prefix);
+    assert_eq!(bucket.read_database_id().await.expect(prefix), Some(database_id));
+    assert_eq!(list_paths(&open_bucket(&emulator.get_endpoint(), prefix).get_object_store(), "probe").await, [""; 0]);
+}
+
+#[tokio::test]
+async fn the_startup_check_survives_the_failure_of_any_request() {
+    let emulator = start_emulator();
+    fail_each_request(&emulator, async |proxy, prefix| run_startup_check(&emulator, proxy, prefix).await).await;
+}
+
+/// Refuses a write or delete of a key within a second of the last one that it forwarded.
+async fn start_throttling_proxy(emulator: &Emulator) -> Proxy {
+    let mut written_at = HashMap::<String, Instant>::new();
+    let select_failure = move |_, request: &Request| {
+        if !matches!(request.method.as_str(), "PUT" | "DELETE") {
+            return None;
+        }
+        if written_at.get(&request.path).is_some_and(|instant| instant.elapsed() < Duration::from_secs(1)) {
+            return Some(Failure::Status(429));
+        }
+        written_at.insert(request.path.clone(), Instant::now());
+        None
+    };
+    Proxy::start(emulator, select_failure).await
+}
+
+#[tokio::test]
+async fn one_write_a_second_to_a_key_is_enough_for_the_startup_check_and_a_backup() {
+    let (emulator, database) = create_source().await;
+    let proxy = start_throttling_proxy(&emulator).await;
+    run_startup_check(&emulator, &proxy, "started").await;
+    let destination = proxy.open_bucket("copy");
+    back_up_database(&database.client, &create_client(&destination), None, &drop).await.unwrap();
+    assert_eq!(recover_rows(&destination.get_object_store()).await, recover_rows(&database.store).await);
+}
+
+#[tokio::test]
+async fn a_permanent_error_is_not_retried() {
+    let emulator = start_emulator();
+    for status in [400, 403, 404, 501] {
+        let proxy = Proxy::start(&emulator, move |_, _| Some(Failure::Status(status))).await;
+        let client = create_client(&proxy.open_bucket("source"));
+        client.list_objects("log", None).try_collect::<Vec<_>>().await.unwrap_err();
+        assert_eq!(proxy.get_requests().len(), 1, "status {status}");
+    }
+}
