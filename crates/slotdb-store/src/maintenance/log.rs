@@ -51,7 +51,7 @@ pub async fn scan_log<E: From<StorageError>>(
         }
         Ok(Ok(()))
     };
-    retry_if_collected(client, |newest| attempt(newest)).await?
+    retry_if_collected(client, attempt).await?
 }
 
 /// What one attempt of [`scan_log`] leaves to the next.
