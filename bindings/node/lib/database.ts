@@ -12,12 +12,12 @@ export class Database {
   readonly #native: NativeDatabase;
 
   private constructor(native: NativeDatabase, options: types.Options) {
-    this.#native = callNative(() => native.withOptions(encodeJson(options)));
+    this.#native = callNative(() => native.withOptions(encodeJson({ ...wire.requireObject("options", options) })));
   }
 
   /** `addresses` are `host:port` strings, or one string with commas between them. The first request connects. */
   static connect(addresses: string | readonly string[], options: types.ConnectOptions = {}): Database {
-    const { token, caCertificatePem, tlsServerName, ...handleOptions } = options;
+    const { token, caCertificatePem, tlsServerName, ...handleOptions } = wire.requireObject("options", options);
     const list = typeof addresses === "string" ? addresses.split(",").map((address) => address.trim()) : addresses;
     if (!Array.isArray(list)) throw new InvalidInputError(`addresses must be a string or an array, not ${list}`);
     const argumentsJson = encodeJson([list, token, caCertificatePem, tlsServerName]);
@@ -37,12 +37,12 @@ export class Database {
 
   /** Makes every later `strong` and `local` read of this client see at least `position`. */
   advanceLastPosition(position: number): void {
-    callNative(() => this.#native.advanceLastPosition(encodeJson(position)));
+    callNative(() => this.#native.advanceLastPosition(encodeJson(position, "position")));
   }
 
   /** Starts a transaction that is sent once. A repeated `idempotencyKey` gets the first verdict. */
-  transaction({ idempotencyKey, ...remainingOptions }: { idempotencyKey?: string } = {}): TransactionBuilder {
-    wire.rejectUnknownOptions(remainingOptions);
+  transaction(options: { idempotencyKey?: string } = {}): TransactionBuilder {
+    const { idempotencyKey } = wire.validateOptions(options, "idempotencyKey");
     return new TransactionBuilder(this.#native, idempotencyKey);
   }
 
@@ -104,8 +104,7 @@ export class Database {
 
   /** Follows the changes of the rows under `prefix`, starting after the position `after`. */
   watch<T = unknown>(table: string, options: { after: number; prefix?: types.Key }): Watch<T> {
-    const { after, prefix = [], ...remainingOptions } = options;
-    wire.rejectUnknownOptions(remainingOptions);
+    const { after, prefix = [] } = wire.validateOptions(options, "after", "prefix");
     const native = callNative(() => this.#native.watch(encodeJson([table, wire.encodeKey(prefix), after])));
     return new Watch(native, after);
   }
@@ -126,18 +125,14 @@ export class Database {
   }
 
   /** Succeeds without effect if the table exists with the same options. Returns the position. */
-  async createTable(
-    table: string,
-    { direct = false, ...remainingOptions }: { direct?: boolean } = {},
-  ): Promise<number> {
-    wire.rejectUnknownOptions(remainingOptions);
+  async createTable(table: string, options: { direct?: boolean } = {}): Promise<number> {
+    const { direct = false } = wire.validateOptions(options, "direct");
     return executeCall(this.#native, { create_table: { table, direct } });
   }
 
   /** Builds an index on the JSON fields at `paths` and waits until it is ready. */
   async createIndex(table: string, name: string, paths: string[], options: { unique?: boolean } = {}): Promise<void> {
-    const { unique = false, ...remainingOptions } = options;
-    wire.rejectUnknownOptions(remainingOptions);
+    const { unique = false } = wire.validateOptions(options, "unique");
     await executeCall(this.#native, { create_index: { table, name, paths, unique } });
   }
 
@@ -145,16 +140,18 @@ export class Database {
     return (await executeCall<wire.WireTable[]>(this.#native, "list_tables")).map(wire.decodeTable);
   }
 
-  async listConflicts({ after = 0, limit = 1000 }: { after?: number; limit?: number } = {}): Promise<types.Conflict[]> {
+  async listConflicts(options: { after?: number; limit?: number } = {}): Promise<types.Conflict[]> {
+    const { after = 0, limit = 1000 } = wire.validateOptions(options, "after", "limit");
     const conflicts = await executeCall<wire.WireConflict[]>(this.#native, { list_conflicts: { after, limit } });
     return conflicts.map(wire.decodeConflict);
   }
 
   /** Sets how long history and idempotency keys are kept. An omitted setting is unchanged. */
   async setRetention(options: { historyMs?: number; idempotencyKeyMs?: number }): Promise<number> {
-    const { historyMs: history_ms, idempotencyKeyMs: idempotency_key_ms, ...remainingOptions } = options;
-    wire.rejectUnknownOptions(remainingOptions);
-    return executeCall(this.#native, { set_retention: { history_ms, idempotency_key_ms } });
+    const { historyMs, idempotencyKeyMs } = wire.validateOptions(options, "historyMs", "idempotencyKeyMs");
+    return executeCall(this.#native, {
+      set_retention: { history_ms: historyMs, idempotency_key_ms: idempotencyKeyMs },
+    });
   }
 
   /** Returns the status of the connected node. */

@@ -1,71 +1,61 @@
 /**
- * JSON that keeps every integer exact: a `bigint` is written as an integer, and an integer outside
- * the safe range of `number` is read as a `bigint`.
+ * The JSON text of the native module's arguments and results.
  *
- * The built-in functions offer no access to a number's text, so such a number passes through them
- * as a string with a random marker, which stored text cannot predict. They are several times slower
- * with a replacer or a reviver, so ordinary values avoid both.
+ * `JSON.parse` offers no access to a number's text, so a number that it would change passes through it as a string
+ * with a random marker, which stored text cannot predict.
  */
 
-import { randomUUID } from "node:crypto";
+import { ExactNumber } from "./exact-number.js";
+import { encodeValue, isPlainObject } from "./value.js";
 
-import { InvalidInputError } from "./errors.js";
+/** Such a string needs no escapes, and quoting it is faster than `JSON.stringify`. */
+const IDENTIFIER = /^\w{0,64}$/;
 
-const MARKER = randomUUID();
-const MARKED_NUMBER = new RegExp(`"${MARKER}([^"]+)"`, "g");
-/** A deeper value may have a cycle, which `JSON.stringify` reports. */
-const MAX_PLAIN_DEPTH = 64;
-
-export function encodeJson(value: unknown): string {
-  try {
-    if (isPlain(value, 0)) return JSON.stringify(value);
-    return JSON.stringify(value, markNumber).replace(MARKED_NUMBER, "$1");
-  } catch (error) {
-    throw new InvalidInputError(`the value cannot be encoded as JSON: ${(error as Error).message}`, { cause: error });
-  }
+/** JSON text that `encodeJson` copies. */
+export class EncodedJson {
+  constructor(readonly text: string) {}
 }
 
-/** Whether `markNumber` would change and refuse nothing in `value`. */
-function isPlain(value: unknown, depth: number): boolean {
-  if (typeof value === "number") return Math.abs(value) <= Number.MAX_SAFE_INTEGER;
-  if (typeof value !== "object") return typeof value !== "bigint" && typeof value !== "function";
-  if (value === null) return true;
-  if (depth > MAX_PLAIN_DEPTH || "toJSON" in value) return false;
+/**
+ * Encodes arguments, in which `undefined` is an omitted option and -0 is the integer 0. An error names `parameter`,
+ * or the innermost property. A row value must be an `EncodedJson`.
+ */
+export function encodeJson(value: unknown, parameter = "argument"): string {
+  if (value instanceof EncodedJson) return value.text;
+  if (value === undefined) return "null";
+  if (Number.isSafeInteger(value)) return String(value);
+  if (typeof value === "string" && IDENTIFIER.test(value)) return `"${value}"`;
+  let text = "";
   if (Array.isArray(value)) {
-    for (let index = 0; index < value.length; index++) if (!isPlain(value[index], depth + 1)) return false;
-    return true;
+    for (const element of value) text += (text && ",") + encodeJson(element, parameter);
+    return `[${text}]`;
   }
-  if (Object.getPrototypeOf(value) !== Object.prototype) return false;
-  for (const name in value) if (!isPlain((value as Record<string, unknown>)[name], depth + 1)) return false;
-  return true;
+  if (!isPlainObject(value)) return encodeValue(parameter, value);
+  for (const name in value) {
+    if (value[name] !== undefined) text += `${text && ","}${encodeJson(name)}:${encodeJson(value[name], name)}`;
+  }
+  return `{${text}}`;
 }
 
-function markNumber(this: Record<string, unknown>, name: string, value: unknown): unknown {
-  if (typeof value === "bigint") return MARKER + value;
-  if (typeof value === "number" && !Number.isFinite(value)) throw new RangeError(`${value} is not a JSON number`);
-  // With an exponent it is read back as a `number`, and it is not taken for an exact integer in a key.
-  if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER) return MARKER + value.toExponential();
-  if (typeof value === "object" && (value instanceof Map || value instanceof Set || ArrayBuffer.isView(this[name]))) {
-    throw new TypeError("a Map, Set or typed array inside a value would lose its content or its type");
-  }
-  return value;
-}
-
-/** Decodes a result of the native module. One with marked integers has the form `#MARKER JSON`. */
+/** Decodes a result of the native module. One with marked numbers has the form `#MARKER JSON`. */
 export function decodeJson(text: string): unknown {
   if (!text.startsWith("#")) return JSON.parse(text);
   const markerEnd = text.indexOf(" ");
-  return restoreIntegers(JSON.parse(text.slice(markerEnd)), text.slice(1, markerEnd));
+  return restoreNumbers(JSON.parse(text.slice(markerEnd)), text.slice(1, markerEnd));
 }
 
-function restoreIntegers(value: unknown, marker: string): unknown {
-  if (typeof value === "string") return value.startsWith(marker) ? BigInt(value.slice(marker.length)) : value;
+function restoreNumbers(value: unknown, marker: string): unknown {
+  if (typeof value === "string") return value.startsWith(marker) ? parseNumber(value.slice(marker.length)) : value;
   if (Array.isArray(value)) {
-    for (let index = 0; index < value.length; index++) value[index] = restoreIntegers(value[index], marker);
+    for (let index = 0; index < value.length; index++) value[index] = restoreNumbers(value[index], marker);
   } else if (typeof value === "object" && value !== null) {
     const fields = value as Record<string, unknown>;
     // `JSON.parse` has made each name an own property, so assigning `__proto__` sets no prototype.
-    for (const name of Object.keys(fields)) fields[name] = restoreIntegers(fields[name], marker);
+    for (const name of Object.keys(fields)) fields[name] = restoreNumbers(fields[name], marker);
   }
   return value;
+}
+
+function parseNumber(text: string): bigint | ExactNumber {
+  return /[.eE]/.test(text) ? new ExactNumber(text) : BigInt(text);
 }

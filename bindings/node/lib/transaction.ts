@@ -33,6 +33,7 @@ export class TransactionBuilder {
   /** Requires that the key still has `row`, the result of reading it. */
   checkUnchanged(table: string, key: Key, row: Row | null): this {
     if (row === null) return this.checkAbsent(table, key);
+    wire.requireObject("row", row);
     const unfoldedValue = wire.unfoldedValues.get(row);
     if (unfoldedValue === undefined) return this.checkVersion(table, key, row.version);
     this.#unfoldedReads.push({ table, key: wire.encodeKey(key), ...unfoldedValue });
@@ -64,7 +65,11 @@ export class TransactionBuilder {
     if (!Object.hasOwn(CONDITIONS, operator)) {
       throw new InvalidInputError(`operator must be one of ${Object.keys(CONDITIONS).join(" ")}, not ${operator}`);
     }
-    return this.#addCheck(table, key, { condition: CONDITIONS[operator], path, value: operand });
+    return this.#addCheck(table, key, {
+      condition: CONDITIONS[operator],
+      path,
+      value: wire.encodeArgument("operand", operand),
+    });
   }
 
   /** Rejects the transaction if the row exists. */
@@ -82,31 +87,35 @@ export class TransactionBuilder {
 
   /** Sets and removes fields by path. Rejects the transaction if the row is absent. */
   update(table: string, key: Key, fields: Record<string, unknown>, options: { remove?: string[] } = {}): this {
-    const { remove, ...remainingOptions } = options;
-    wire.rejectUnknownOptions(remainingOptions);
-    return this.#addMutation({ op: "update", table, key: wire.encodeKey(key), set: fields, remove });
+    const { remove } = wire.validateOptions(options, "remove");
+    const set = wire.encodeArgument("fields", wire.requireObject("fields", fields));
+    return this.#addMutation({ op: "update", table, key: wire.encodeKey(key), set, remove });
   }
 
-  /** Adds to an integer field, which counts as 0 if absent. Rejects a result outside the bounds. */
+  /** Adds `delta`, or 1, to an integer field, which counts as 0 if absent. Rejects a result outside the bounds. */
   increment(
     table: string,
     key: Key,
     path: string,
-    delta: number | bigint = 1,
-    { floor, ceiling, ...remainingOptions }: { floor?: number | bigint; ceiling?: number | bigint } = {},
+    ...deltaAndOptions: [delta?: number | bigint, options?: { floor?: number | bigint; ceiling?: number | bigint }]
   ): this {
-    wire.rejectUnknownOptions(remainingOptions);
+    // A default parameter would also turn an `undefined` variable into 1.
+    const [delta, options = {}] = deltaAndOptions.length === 0 ? [1] : deltaAndOptions;
+    if (delta === undefined) throw new InvalidInputError("delta must be an integer, not undefined");
+    const { floor, ceiling } = wire.validateOptions(options, "floor", "ceiling");
     return this.#addMutation({ op: "increment", table, key: wire.encodeKey(key), path, delta, floor, ceiling });
   }
 
   /** Makes the row expire `ttlMs` after the commit, or never. Rejects the transaction if the row is absent. */
   setExpiry(table: string, key: Key, ttlMs: number | null): this {
+    if (ttlMs === undefined)
+      throw new InvalidInputError("ttlMs must be an integer, or null for no expiry, not undefined");
     return this.#addMutation({ op: "set_expiry", table, key: wire.encodeKey(key), ttl_ms: ttlMs });
   }
 
   /** Sends the transaction. A failed check is a verdict, not an error. */
   async commit(): Promise<Verdict> {
-    const key = encodeJson(this.#idempotencyKey ?? null);
+    const key = encodeJson(this.#idempotencyKey, "idempotencyKey");
     const transaction = `{"checks":[${this.#checks}],"mutations":[${this.#mutations}],"idempotency_key":${key}}`;
     const reads = `"range_checks":${encodeJson(this.#rangeChecks)},"unfolded_reads":${encodeJson(this.#unfoldedReads)}`;
     const callJson = `{"commit":{"transaction":${transaction},${reads}}}`;
@@ -156,7 +165,6 @@ export class ReadWriteTransaction {
   }
 }
 
-function parseTtl({ ttlMs, ...remainingOptions }: WriteOptions): number | undefined {
-  wire.rejectUnknownOptions(remainingOptions);
-  return ttlMs;
+function parseTtl(options: WriteOptions): number | undefined {
+  return wire.validateOptions(options, "ttlMs").ttlMs;
 }

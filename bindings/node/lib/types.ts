@@ -1,9 +1,13 @@
 /** Arguments and results. Positions and versions are numbers. */
 
+import type { ExactNumber } from "./exact-number.js";
+
 /** In a row key, a `number` must be a safe integer. A result has a `bigint` only for an integer outside that range. */
 export type KeyPart = string | number | bigint | boolean | Uint8Array;
 /** A tuple, or one part, which means the tuple of that part. Results always hold tuples. */
 export type Key = KeyPart | readonly KeyPart[];
+/** A key whose numbers can have any precision, as indexed values can. */
+export type ScanBound = KeyPart | ExactNumber | readonly (KeyPart | ExactNumber)[];
 export type Operator = "==" | "!=" | "<" | "<=" | ">" | ">=";
 
 /** Settings of one handle. */
@@ -25,9 +29,9 @@ export interface ConnectOptions extends Options {
 
 /** Rows under `prefix`, from `start` inclusive to `end` exclusive. With `index`, these bound the indexed values. */
 export interface ScanOptions {
-  prefix?: Key;
-  start?: Key;
-  end?: Key;
+  prefix?: ScanBound;
+  start?: ScanBound;
+  end?: ScanBound;
   index?: string;
   reverse?: boolean;
   limit?: number;

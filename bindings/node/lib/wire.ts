@@ -1,6 +1,10 @@
 /** Conversion between the public types and the JSON form that the native module uses. */
 
+import { inspect } from "node:util";
+
 import { InvalidInputError } from "./errors.js";
+import { ExactNumber } from "./exact-number.js";
+import { EncodedJson } from "./json.js";
 import type {
   ChangeSet,
   Conflict,
@@ -9,10 +13,12 @@ import type {
   KeyPart,
   Page,
   Row,
+  ScanBound,
   ScanOptions,
   TableInfo,
   Verdict,
 } from "./types.js";
+import { encodeValue, getTypeName, isPlainObject } from "./value.js";
 
 type WireKey = (Exclude<KeyPart, Uint8Array> | { base64: string })[];
 
@@ -74,39 +80,69 @@ export const rangeChecks = new WeakMap<Page, string>();
 
 export function encodeKey(key: Key): WireKey {
   const parts: readonly KeyPart[] = Array.isArray(key) ? key : [key];
-  return parts.map((part) => {
-    if (part instanceof Uint8Array) return { base64: encodeBase64(part) };
-    if (KEY_PART_TYPES.includes(typeof part) || Number.isSafeInteger(part)) return part;
-    throw new InvalidInputError(
-      `key part ${String(part)} is not a string, safe integer, bigint, boolean or Uint8Array`,
-    );
-  });
+  return [...parts].map(encodeKeyPart);
+}
+
+function encodeKeyPart(part: KeyPart, index: number): WireKey[number] {
+  if (part instanceof Uint8Array) return { base64: encodeBase64(part) };
+  if (KEY_PART_TYPES.includes(typeof part) || Number.isSafeInteger(part)) return part;
+  throw new InvalidInputError(
+    `key[${index}] must be a string, safe integer, bigint, boolean or Uint8Array, not ${describeArgument(part)}`,
+  );
 }
 
 export function encodeKeys(keys: Iterable<readonly [string, Key]>): [string, WireKey][] {
-  return Array.from(keys, ([table, key]) => [table, encodeKey(key)]);
+  if (typeof keys?.[Symbol.iterator] !== "function") {
+    throw new InvalidInputError(`keys must be iterable, not ${describeArgument(keys)}`);
+  }
+  return Array.from(keys, (pair, index) => {
+    if (Array.isArray(pair) && pair.length === 2) return [pair[0], encodeKey(pair[1])];
+    throw new InvalidInputError(`keys[${index}] must be a [table, key] pair, not ${describeArgument(pair)}`);
+  });
 }
 
 export function encodeRow(table: string, key: Key, value: unknown): object {
   if (value instanceof Uint8Array) return { table, key: encodeKey(key), value_base64: encodeBase64(value) };
-  return { table, key: encodeKey(key), value };
+  return { table, key: encodeKey(key), value: encodeArgument("value", value) };
 }
 
-export function encodeScan({ prefix, start, end, ...options }: ScanOptions): object {
+/** Encodes a row value, an operand or the fields of an update. */
+export function encodeArgument(parameter: string, value: unknown): EncodedJson {
+  return new EncodedJson(encodeValue(parameter, value));
+}
+
+export function encodeScan(scanOptions: ScanOptions): object {
+  const { prefix, start, end, ...options } = requireObject("options", scanOptions);
   return { ...options, prefix: encodeBound(prefix), start: encodeBound(start), end: encodeBound(end) };
 }
 
 /** Unlike a row key, a bound can hold any number, as an indexed value can. */
-function encodeBound(bound?: Key): unknown[] | undefined {
+function encodeBound(bound?: ScanBound): unknown[] | undefined {
   if (bound === undefined) return undefined;
-  const parts: readonly KeyPart[] = Array.isArray(bound) ? bound : [bound];
-  return parts.map((part) => (Number.isFinite(part) ? part : encodeKey([part])[0]));
+  const parts: readonly (KeyPart | ExactNumber)[] = Array.isArray(bound) ? bound : [bound];
+  return [...parts].map((part, index) =>
+    part instanceof ExactNumber || Number.isFinite(part) ? part : encodeKeyPart(part, index),
+  );
 }
 
 /** Ignoring a misspelled option, such as a floor or an expiry, would commit a write without it. */
-export function rejectUnknownOptions(remainingOptions: object): void {
-  const [name] = Object.keys(remainingOptions);
-  if (name !== undefined) throw new InvalidInputError(`${name} is not an option of this method`);
+export function validateOptions<T extends object>(options: T, ...names: (keyof T)[]): T {
+  for (const name in requireObject("options", options)) {
+    if (!names.includes(name))
+      throw new InvalidInputError(`${name} is not an option of this method: ${names.join(", ")}`);
+  }
+  return options;
+}
+
+/** Destructuring a number, an array or a `Map` would find no property and raise no error. */
+export function requireObject<T>(parameter: string, value: T): T {
+  if (isPlainObject(value) || Object.prototype.toString.call(value) === "[object Object]") return value;
+  throw new InvalidInputError(`${parameter} must be an object, not ${describeArgument(value)}`);
+}
+
+export function describeArgument(value: unknown): string {
+  if (value === undefined || value === null) return String(value);
+  return `${getTypeName(value)} ${inspect(value, { depth: 0, maxArrayLength: 4, maxStringLength: 40 })}`;
 }
 
 function encodeBase64(bytes: Uint8Array): string {

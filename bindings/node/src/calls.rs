@@ -92,7 +92,7 @@ impl DatabaseCall {
 #[serde(rename_all = "snake_case")]
 pub enum TransactionRead {
     GetMany(Vec<(String, JsonKey)>),
-    Scan(String, ScanOptions),
+    Scan(String, Box<ScanOptions>),
 }
 
 impl TransactionRead {

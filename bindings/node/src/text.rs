@@ -1,14 +1,15 @@
 //! The JSON text of arguments, results and errors.
 
 use std::hash::{BuildHasher, RandomState};
-use std::ops::Range;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use serde_path_to_error::Segment;
+use slotdb::json::{NumberToken, find_long_numbers};
 use slotdb::{Error, InvalidInput};
 
-const MAX_SAFE_DIGITS: &[u8] = b"9007199254740991";
+const MAX_SAFE_DIGITS: &str = "9007199254740991";
 pub const INITIAL_CAPACITY_BYTES: usize = 256;
 
 /// The message is JSON, from which `lib/errors.ts` builds the typed error.
@@ -27,7 +28,17 @@ pub fn parse_json<'a, T: Deserialize<'a>>(text: &'a str) -> slotdb::Result<T> {
     serde_json::from_str(text).map_err(|error| {
         // The caller never sees the text, so a position in it would mislead.
         let message = error.to_string();
-        InvalidInput::new(message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause)).into()
+        let cause = message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause);
+        InvalidInput(find_invalid_field::<T>(text).map_or(cause.to_owned(), |name| format!("{name}: {cause}"))).into()
+    })
+}
+
+/// The innermost field of `text` that cannot be parsed. Tracking it would slow every valid call.
+fn find_invalid_field<'a, T: Deserialize<'a>>(text: &'a str) -> Option<String> {
+    let error = serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_str(text)).err()?;
+    error.path().iter().rev().find_map(|segment| match segment {
+        Segment::Map { key } | Segment::Enum { variant: key } => Some(key.clone()),
+        _ => None,
     })
 }
 
@@ -35,7 +46,7 @@ pub fn encode_json(value: impl Serialize) -> slotdb::Result<String> {
     write_json(INITIAL_CAPACITY_BYTES, |text| serde_json::to_writer(text, &value))
 }
 
-/// The JSON value that `write_value` appends. Integers that a JavaScript number cannot hold become
+/// The JSON value that `write_value` appends. Numbers that a JavaScript number cannot hold become
 /// strings, in the form that `lib/json.ts` decodes.
 pub fn write_json(
     capacity_bytes: usize,
@@ -49,39 +60,22 @@ pub fn write_json(
     write_value(&mut text).map_err(|error| InvalidInput(error.to_string()))?;
     let text = String::from_utf8(text).map_err(|error| InvalidInput(error.to_string()))?;
     let (mut marked_text, mut offset) = (String::new(), 0);
-    for range in find_unsafe_integers(text.as_bytes()) {
+    for number in find_long_numbers(text.as_bytes()).filter(needs_marker) {
         if marked_text.is_empty() {
             marked_text.extend(["#", &MARKER, " "]);
         }
-        marked_text.extend([&text[offset..range.start], "\"", &MARKER, &text[range.clone()], "\""]);
-        offset = range.end;
+        marked_text.extend([&text[offset..number.offset], "\"", &MARKER, number.text, "\""]);
+        offset = number.offset + number.text.len();
     }
     Ok(if marked_text.is_empty() { text } else { marked_text + &text[offset..] })
 }
 
-/// The integer tokens of valid JSON whose magnitude exceeds 2^53 - 1.
-fn find_unsafe_integers(json: &[u8]) -> Vec<Range<usize>> {
-    let (mut ranges, mut index) = (Vec::new(), 0);
-    while let Some(&first_byte) = json.get(index) {
-        let start = index;
-        index += 1;
-        if first_byte == b'"' {
-            while json[index] != b'"' {
-                index += if json[index] == b'\\' { 2 } else { 1 };
-            }
-            index += 1;
-        } else if matches!(first_byte, b'-' | b'0'..=b'9') {
-            while matches!(json.get(index), Some(b'0'..=b'9' | b'.' | b'e' | b'E' | b'+' | b'-')) {
-                index += 1;
-            }
-            // JSON has no leading zeros, so length and then bytes give the numeric order.
-            let digits = &json[start + usize::from(first_byte == b'-')..index];
-            if (digits.len(), digits) > (MAX_SAFE_DIGITS.len(), MAX_SAFE_DIGITS)
-                && digits.iter().all(u8::is_ascii_digit)
-            {
-                ranges.push(start..index);
-            }
-        }
+/// Whether `number` is an integer whose magnitude exceeds 2^53 - 1, or a fraction that `JSON.parse` would round.
+fn needs_marker(number: &NumberToken<'_>) -> bool {
+    if !number.is_integer() {
+        return !number.survives_f64();
     }
-    ranges
+    // JSON has no leading zeros, so length and then bytes give the numeric order.
+    let digits = number.text.trim_start_matches('-');
+    (digits.len(), digits) > (MAX_SAFE_DIGITS.len(), MAX_SAFE_DIGITS)
 }

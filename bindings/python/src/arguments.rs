@@ -4,15 +4,19 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
-use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString, PyTuple, PyType};
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString, PyTuple};
 use slotdb::{Comparison, Consistency, Decimal, InvalidInput, Key, KeyPart, Position, Route, Scan, Timestamp, Value};
 
 use crate::encoder::encode_json;
+use crate::objects::get_decimal_class;
 use crate::results::convert_error;
 
 pub fn create_input_error(message: impl Into<String>) -> PyErr {
     Python::attach(|py| convert_error(py, InvalidInput::new(message).into()))
+}
+
+pub fn get_type_name(value: &Bound<'_, PyAny>) -> String {
+    value.get_type().name().map(|name| name.to_string()).unwrap_or_default()
 }
 
 /// A tuple of parts, or one part.
@@ -34,8 +38,7 @@ fn parse_key_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
     } else if part.is_instance_of::<PyBool>() {
         part.extract().map(KeyPart::Boolean)
     } else if part.is_instance_of::<PyInt>() {
-        let create_error = |_| create_input_error(format!("key part {part} is not a signed 64-bit integer"));
-        part.extract().map(KeyPart::Integer).map_err(create_error)
+        parse_signed("an int key part", part).map(KeyPart::Integer)
     } else if let Ok(bytes) = part.cast::<PyBytes>() {
         Ok(KeyPart::Bytes(bytes.as_bytes().to_vec()))
     } else {
@@ -45,15 +48,14 @@ fn parse_key_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
 
 /// A key part, or any number. A number has the digits that a row value would store for it.
 fn parse_bound_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
-    static DECIMAL: PyOnceLock<Py<PyType>> = PyOnceLock::new();
     parse_key_part(part).or_else(|error| {
         let is_number = part.is_instance_of::<PyInt>()
             || part.is_instance_of::<PyFloat>()
-            || part.is_instance(DECIMAL.import(part.py(), "decimal", "Decimal")?)?;
+            || part.is_instance(get_decimal_class(part.py())?)?;
         if !is_number {
             return Err(error);
         }
-        let decimal = String::from_utf8_lossy(&encode_json(part)?).parse::<Decimal>();
+        let decimal = String::from_utf8_lossy(&encode_json("bound", part)?).parse::<Decimal>();
         decimal.map(KeyPart::from).map_err(|error| create_input_error(error.0))
     })
 }
@@ -69,16 +71,39 @@ pub fn parse_keys(keys: &Bound<'_, PyAny>) -> PyResult<Vec<(String, Key)>> {
 pub fn parse_value(value: &Bound<'_, PyAny>) -> PyResult<Value> {
     match value.cast::<PyBytes>() {
         Ok(bytes) => Ok(bytes.as_bytes().to_vec().into()),
-        Err(_) => encode_json(value).map(|text| Value::Json(text.into())),
+        Err(_) => encode_json("value", value).map(|text| Value::Json(text.into())),
     }
 }
 
-pub fn parse_duration(name: &str, seconds: f64) -> PyResult<Duration> {
-    Duration::try_from_secs_f64(seconds)
-        .map_err(|_| create_input_error(format!("{name} must be a finite, non-negative number of seconds: {seconds}")))
+/// Refuses a `bool`, which Python would convert to 0 or 1. `expected` describes `T`.
+fn parse_number<'py, T: FromPyObjectOwned<'py>>(name: &str, expected: &str, value: &Bound<'py, PyAny>) -> PyResult<T> {
+    let number = value.extract().ok().filter(|_| !value.is_instance_of::<PyBool>());
+    number.ok_or_else(|| create_argument_error(name, expected, value))
 }
 
-pub fn parse_optional_duration(name: &str, seconds: Option<f64>) -> PyResult<Option<Duration>> {
+fn create_argument_error(name: &str, expected: &str, value: &Bound<'_, PyAny>) -> PyErr {
+    let representation = value.repr().map(|text| text.to_string()).unwrap_or_default();
+    create_input_error(format!("{name} must be {expected}, not {} {representation:.80}", get_type_name(value)))
+}
+
+pub fn parse_signed(name: &str, value: &Bound<'_, PyAny>) -> PyResult<i64> {
+    parse_number(name, "a signed 64-bit integer", value)
+}
+
+pub fn parse_unsigned<T: TryFrom<u64>>(name: &str, value: &Bound<'_, PyAny>) -> PyResult<T> {
+    let integer: u64 = parse_number(name, "an unsigned 64-bit integer", value)?;
+    integer.try_into().map_err(|_| create_argument_error(name, &format!("below 2**{}", 8 * size_of::<T>()), value))
+}
+
+/// A positive number of seconds gives a positive duration.
+pub fn parse_duration(name: &str, value: &Bound<'_, PyAny>) -> PyResult<Duration> {
+    const EXPECTED: &str = "a finite, non-negative number of seconds";
+    let seconds: f64 = parse_number(name, EXPECTED, value)?;
+    let duration = Duration::try_from_secs_f64(seconds).map_err(|_| create_argument_error(name, EXPECTED, value))?;
+    Ok(duration.max(Duration::from_nanos((seconds > 0.0).into())))
+}
+
+pub fn parse_optional_duration(name: &str, seconds: Option<&Bound<'_, PyAny>>) -> PyResult<Option<Duration>> {
     seconds.map(|seconds| parse_duration(name, seconds)).transpose()
 }
 
@@ -93,15 +118,17 @@ pub fn parse_route(route: &str) -> PyResult<Route> {
 
 pub fn parse_consistency(
     name: Option<&str>,
-    at_position: Option<u64>,
-    at_time_ms: Option<u64>,
+    at_position: Option<&Bound<'_, PyAny>>,
+    at_time_ms: Option<&Bound<'_, PyAny>>,
 ) -> PyResult<Option<Consistency>> {
     match (name, at_position, at_time_ms) {
         (None, None, None) => Ok(None),
         (Some("strong"), None, None) => Ok(Some(Consistency::Strong)),
         (Some("local"), None, None) => Ok(Some(Consistency::Local)),
-        (None, Some(position), None) => Ok(Some(Consistency::AtPosition(Position(position)))),
-        (None, None, Some(time_ms)) => Ok(Some(Consistency::AtTime(Timestamp(time_ms)))),
+        (None, Some(position), None) => {
+            Ok(Some(Consistency::AtPosition(Position(parse_unsigned("at_position", position)?))))
+        }
+        (None, None, Some(time_ms)) => Ok(Some(Consistency::AtTime(Timestamp(parse_unsigned("at_time_ms", time_ms)?)))),
         (Some(name), None, None) => {
             Err(create_input_error(format!("consistency must be \"strong\" or \"local\", not {name:?}")))
         }
@@ -131,8 +158,10 @@ pub fn parse_scan(table: &str, options: &Bound<'_, PyDict>) -> PyResult<Scan> {
             "start" => start = Some(parse_parts(&value, parse_bound_part)?),
             "end" => end = Some(parse_parts(&value, parse_bound_part)?),
             "index" => index = Some(value.extract()?),
-            "reverse" => is_reverse = value.is_truthy()?,
-            "limit" => limit = value.extract().map_err(|_| create_input_error("limit must be a positive integer"))?,
+            "reverse" => {
+                is_reverse = value.extract().map_err(|_| create_argument_error("reverse", "a bool", &value))?
+            }
+            "limit" => limit = parse_unsigned("limit", &value)?,
             name => return Err(create_input_error(format!("{name:?} is not a scan option"))),
         }
     }

@@ -6,7 +6,7 @@ use slotdb::{ConnectOptions, IndexDefinition, IntentId, KeyRange, Position, Tabl
 
 use crate::arguments::{
     create_input_error, parse_consistency, parse_duration, parse_key, parse_keys, parse_optional_duration, parse_route,
-    parse_scan, parse_value,
+    parse_scan, parse_unsigned, parse_value,
 };
 use crate::operation::Operation;
 use crate::results::convert_error;
@@ -34,10 +34,10 @@ impl Database {
     fn with_options(
         &self,
         consistency: Option<&str>,
-        at_position: Option<u64>,
-        at_time_ms: Option<u64>,
-        min_position: Option<u64>,
-        timeout: Option<f64>,
+        at_position: Option<&Bound<'_, PyAny>>,
+        at_time_ms: Option<&Bound<'_, PyAny>>,
+        min_position: Option<&Bound<'_, PyAny>>,
+        timeout: Option<&Bound<'_, PyAny>>,
         route: Option<&str>,
     ) -> PyResult<Self> {
         let mut database = self.0.clone();
@@ -45,7 +45,7 @@ impl Database {
             database = database.with_consistency(consistency);
         }
         if let Some(position) = min_position {
-            database = database.with_min_position(Position(position));
+            database = database.with_min_position(Position(parse_unsigned("min_position", position)?));
         }
         if let Some(seconds) = timeout {
             database = database.with_timeout(parse_duration("timeout", seconds)?);
@@ -60,8 +60,9 @@ impl Database {
         self.0.get_last_position().0
     }
 
-    fn advance_last_position(&self, position: u64) {
-        self.0.advance_last_position(Position(position));
+    fn advance_last_position(&self, position: &Bound<'_, PyAny>) -> PyResult<()> {
+        self.0.advance_last_position(Position(parse_unsigned("position", position)?));
+        Ok(())
     }
 
     fn create_builder(&self, idempotency_key: Option<String>) -> TransactionBuilder {
@@ -97,11 +98,14 @@ impl Database {
         Ok(Operation::new(MergedPage::read_pages(self.0.scan_incrementally(parse_scan(table, options)?))))
     }
 
-    fn scan_pages(&self, table: &str, page_rows: usize, options: &Bound<'_, PyDict>) -> PyResult<Pages> {
-        Ok(Pages::new(self.0.scan_pages(parse_scan(table, options)?.page_rows(page_rows))))
+    fn scan_pages(&self, table: &str, page_rows: &Bound<'_, PyAny>, options: &Bound<'_, PyDict>) -> PyResult<Pages> {
+        Ok(Pages::new(
+            self.0.scan_pages(parse_scan(table, options)?.page_rows(parse_unsigned("page_rows", page_rows)?)),
+        ))
     }
 
-    fn watch(&self, table: &str, prefix: &Bound<'_, PyAny>, after: u64) -> PyResult<Watch> {
+    fn watch(&self, table: &str, prefix: &Bound<'_, PyAny>, after: &Bound<'_, PyAny>) -> PyResult<Watch> {
+        let after = parse_unsigned("after", after)?;
         Ok(Watch::new(self.0.watch(table, KeyRange::prefix(parse_key(prefix)?), Position(after))))
     }
 
@@ -132,13 +136,18 @@ impl Database {
         self.create_operation(|database| async move { database.list_tables().await })
     }
 
-    fn list_conflicts(&self, after: u64, limit: u32) -> Operation {
-        self.create_operation(
-            |database| async move { Ok(database.list_conflicts(Position(after), limit).await?.conflicts) },
-        )
+    fn list_conflicts(&self, after: &Bound<'_, PyAny>, limit: &Bound<'_, PyAny>) -> PyResult<Operation> {
+        let (after, limit) = (parse_unsigned("after", after)?, parse_unsigned("limit", limit)?);
+        Ok(self.create_operation(|database| async move {
+            Ok(database.list_conflicts(Position(after), limit).await?.conflicts)
+        }))
     }
 
-    fn set_retention(&self, history: Option<f64>, idempotency_keys: Option<f64>) -> PyResult<Operation> {
+    fn set_retention(
+        &self,
+        history: Option<&Bound<'_, PyAny>>,
+        idempotency_keys: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Operation> {
         let history = parse_optional_duration("history", history)?;
         let idempotency_keys = parse_optional_duration("idempotency_keys", idempotency_keys)?;
         Ok(self.create_operation(|database| async move { database.set_retention(history, idempotency_keys).await }))

@@ -1,69 +1,215 @@
-//! Encodes row values as JSON without running Python code, which would be half the cost of an insert.
+//! Encodes row values as JSON, or refuses them with the path and the type of the part that has no JSON form.
 //!
-//! The bytes are those of `slotdb._json.encode_json`, because an insert or an idempotency key that is sent
-//! again is compared by them. That function gets every value that could differ here, and every invalid one.
+//! An insert or an idempotency key that is sent again is compared by its bytes, so they must never change: they are
+//! those of `json.dumps` with `ensure_ascii=False` and no spaces.
+
+use std::collections::HashSet;
 
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple, PyType};
 use slotdb::limits::MAX_JSON_DEPTH;
+
+use crate::arguments::{create_input_error, get_type_name};
+use crate::objects::get_decimal_class;
 
 /// Within this range, neither Python nor `serde_json` writes a float with an exponent.
 const POSITIONAL_FLOATS: std::ops::Range<f64> = 1e-4..1e15;
 const INITIAL_CAPACITY_BYTES: usize = 128;
 
-pub fn encode_json(value: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
-    static ENCODE_JSON: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+type Any<'py> = Bound<'py, PyAny>;
+type EncodeResult = Result<(), Box<Refusal>>;
+
+/// Why the part of a value at `path` cannot be encoded.
+struct Refusal {
+    path: String,
+    reason: String,
+}
+
+fn create_refusal(reason: impl ToString) -> Box<Refusal> {
+    Box::new(Refusal { path: String::new(), reason: reason.to_string() })
+}
+
+fn prepend_subscript(mut refusal: Box<Refusal>, subscript: impl std::fmt::Debug) -> Box<Refusal> {
+    refusal.path.insert_str(0, &format!("[{subscript:?}]"));
+    refusal
+}
+
+/// An error's path starts with `parameter`.
+pub fn encode_json(parameter: impl std::fmt::Display, value: &Any<'_>) -> PyResult<Vec<u8>> {
     let mut text = Vec::with_capacity(INITIAL_CAPACITY_BYTES);
-    if append_value(&mut text, value, 0).is_some() {
-        return Ok(text);
-    }
-    let encoded = ENCODE_JSON.import(value.py(), "slotdb._json", "encode_json")?.call1((value,))?;
-    Ok(encoded.cast::<PyBytes>()?.as_bytes().to_vec())
+    append_value(&mut text, value, 0)
+        .map_err(|refusal| create_input_error(format!("{parameter}{}: {}", refusal.path, refusal.reason)))?;
+    Ok(text)
 }
 
-/// Returns `None` for a value that needs `slotdb._json`, such as one with an instance of a subclass.
-fn append_value(text: &mut Vec<u8>, value: &Bound<'_, PyAny>, depth: usize) -> Option<()> {
+fn append_value(text: &mut Vec<u8>, value: &Any<'_>, depth: usize) -> EncodeResult {
     if let Ok(string) = value.cast_exact::<PyString>() {
-        serde_json::to_writer(text, string.to_str().ok()?).ok()
-    } else if value.is_exact_instance_of::<PyInt>() {
-        serde_json::to_writer(text, &value.extract::<i64>().ok()?).ok()
-    } else if let Ok(float) = value.cast_exact::<PyFloat>() {
-        let float = Some(float.value()).filter(|float| *float == 0.0 || POSITIONAL_FLOATS.contains(&float.abs()))?;
-        serde_json::to_writer(text, &float).ok()
-    } else if let Ok(boolean) = value.cast_exact::<PyBool>() {
-        serde_json::to_writer(text, &boolean.is_true()).ok()
-    } else if value.is_none() {
-        serde_json::to_writer(text, &()).ok()
+        append_string(text, string)
+    } else if let Some(result) = append_literal(text, value) {
+        result
+    } else if let Ok(string) = value.cast::<PyString>() {
+        append_string(text, string)
+    } else if !(value.is_instance_of::<PyDict>()
+        || value.is_instance_of::<PyList>()
+        || value.is_instance_of::<PyTuple>())
+    {
+        append_decimal(text, value)
     } else if depth >= MAX_JSON_DEPTH {
-        None
-    } else if let Ok(dict) = value.cast_exact::<PyDict>() {
-        append_items(text, *b"{}", dict, |text, (name, value)| {
-            append_value(text, name.cast_exact::<PyString>().ok()?, depth)?;
-            text.push(b':');
-            append_value(text, &value, depth + 1)
-        })
+        Err(create_refusal(format!("the value has a cycle or more than {MAX_JSON_DEPTH} levels")))
+    } else if let Ok(dict) = value.cast::<PyDict>() {
+        append_dict(text, dict, depth)
     } else if let Ok(list) = value.cast_exact::<PyList>() {
-        append_items(text, *b"[]", list, |text, value| append_value(text, &value, depth + 1))
+        append_array(text, list.iter().map(Ok), depth)
+    } else if let Ok(tuple) = value.cast_exact::<PyTuple>() {
+        append_array(text, tuple.iter().map(Ok), depth)
     } else {
-        let tuple = value.cast_exact::<PyTuple>().ok()?;
-        append_items(text, *b"[]", tuple, |text, value| append_value(text, &value, depth + 1))
+        append_array(text, value.try_iter().map_err(create_refusal)?, depth)
     }
 }
 
-fn append_items<T>(
+fn append_string(text: &mut Vec<u8>, string: &Bound<'_, PyString>) -> EncodeResult {
+    let string = string.to_str().map_err(|_| create_refusal("the str contains a lone surrogate"))?;
+    serde_json::to_writer(text, string).map_err(create_refusal)
+}
+
+/// Appends a `bool`, `int`, `float` or `None`. Returns `None` for any other type.
+#[inline]
+fn append_literal(text: &mut Vec<u8>, value: &Any<'_>) -> Option<EncodeResult> {
+    let result = if let Ok(boolean) = value.cast_exact::<PyBool>() {
+        serde_json::to_writer(text, &boolean.is_true())
+    } else if value.is_none() {
+        serde_json::to_writer(text, &())
+    } else if value.is_exact_instance_of::<PyFloat>() {
+        return Some(append_float(text, value.cast().ok()?));
+    } else if value.is_exact_instance_of::<PyDict>() || value.is_exact_instance_of::<PyList>() {
+        return None;
+    } else if value.is_exact_instance_of::<PyInt>() || value.is_instance_of::<PyInt>() {
+        match value.extract::<i64>() {
+            Ok(integer) => serde_json::to_writer(text, &integer),
+            Err(_) => return Some(append_formatted(text, &value.py().get_type::<PyInt>(), "__repr__", value)),
+        }
+    } else {
+        return Some(append_float(text, value.cast().ok()?));
+    };
+    Some(result.map_err(create_refusal))
+}
+
+fn append_float(text: &mut Vec<u8>, value: &Bound<'_, PyFloat>) -> EncodeResult {
+    let float = value.value();
+    if float == 0.0 || POSITIONAL_FLOATS.contains(&float.abs()) {
+        serde_json::to_writer(text, &float).map_err(create_refusal)
+    } else if float.is_finite() {
+        let representation = PyFloat::new(value.py(), float).repr().map_err(create_refusal)?;
+        text.extend(representation.to_str().map_err(create_refusal)?.as_bytes());
+        Ok(())
+    } else {
+        Err(create_refusal(format!("the float {float} is not a JSON number")))
+    }
+}
+
+/// Refuses any type but `Decimal`.
+fn append_decimal(text: &mut Vec<u8>, value: &Any<'_>) -> EncodeResult {
+    let class = get_decimal_class(value.py()).map_err(create_refusal)?;
+    if !value.is_instance(class).map_err(create_refusal)? {
+        let type_name = get_type_name(value);
+        let advice = match &*type_name {
+            "datetime" | "date" | "time" => "; store its isoformat()",
+            "UUID" => "; store its str()",
+            "bytes" | "bytearray" | "memoryview" => "; only a whole row value can be bytes",
+            _ => "",
+        };
+        return Err(create_refusal(format!("the type {type_name} has no JSON form{advice}")));
+    }
+    if !class.call_method1("is_finite", (value,)).and_then(|result| result.is_truthy()).map_err(create_refusal)? {
+        return Err(create_refusal(format!("the Decimal {value} is not a JSON number")));
+    }
+    append_formatted(text, class, "__str__", value)
+}
+
+/// Appends the result of the `method` of `class`, which the subclass of `value` may have overridden.
+fn append_formatted(text: &mut Vec<u8>, class: &Bound<'_, PyType>, method: &str, value: &Any<'_>) -> EncodeResult {
+    let formatted = class.call_method1(method, (value,)).and_then(|result| result.extract::<String>());
+    text.extend(formatted.map_err(create_refusal)?.as_bytes());
+    Ok(())
+}
+
+fn append_array<'py>(
     text: &mut Vec<u8>,
-    [opening_bracket, closing_bracket]: [u8; 2],
-    items: impl IntoIterator<Item = T>,
-    append_item: impl Fn(&mut Vec<u8>, T) -> Option<()>,
-) -> Option<()> {
-    text.push(opening_bracket);
-    for (index, item) in items.into_iter().enumerate() {
+    elements: impl Iterator<Item = PyResult<Any<'py>>>,
+    depth: usize,
+) -> EncodeResult {
+    text.push(b'[');
+    for (index, element) in elements.enumerate() {
         if index > 0 {
             text.push(b',');
         }
-        append_item(text, item)?;
+        append_value(text, &element.map_err(create_refusal)?, depth + 1)
+            .map_err(|refusal| prepend_subscript(refusal, index))?;
     }
-    text.push(closing_bracket);
-    Some(())
+    text.push(b']');
+    Ok(())
+}
+
+fn append_dict(text: &mut Vec<u8>, dict: &Bound<'_, PyDict>, depth: usize) -> EncodeResult {
+    let mut are_names_distinct = dict.is_exact_instance_of::<PyDict>();
+    if are_names_distinct {
+        let members = dict.iter().inspect(|(key, _)| are_names_distinct &= key.is_exact_instance_of::<PyString>());
+        append_members(text, members, depth)?;
+    } else {
+        append_members(text, list_items(dict)?.into_iter(), depth)?;
+    }
+    if are_names_distinct { Ok(()) } else { reject_colliding_keys(dict) }
+}
+
+/// A subclass, such as `OrderedDict`, defines its items and their order.
+fn list_items<'py>(dict: &Bound<'py, PyDict>) -> Result<Vec<(Any<'py>, Any<'py>)>, Box<Refusal>> {
+    dict.as_mapping().items().and_then(|items| items.extract()).map_err(create_refusal)
+}
+
+fn append_members<'py>(
+    text: &mut Vec<u8>,
+    members: impl Iterator<Item = (Any<'py>, Any<'py>)>,
+    depth: usize,
+) -> EncodeResult {
+    text.push(b'{');
+    for (index, (key, value)) in members.enumerate() {
+        if index > 0 {
+            text.push(b',');
+        }
+        append_name(text, &key)
+            .and_then(|()| {
+                text.push(b':');
+                append_value(text, &value, depth + 1)
+            })
+            .map_err(|refusal| prepend_subscript(refusal, &key))?;
+    }
+    text.push(b'}');
+    Ok(())
+}
+
+fn append_name(text: &mut Vec<u8>, key: &Any<'_>) -> EncodeResult {
+    if let Ok(string) = key.cast_exact::<PyString>().or_else(|_| key.cast()) {
+        return append_string(text, string);
+    }
+    text.push(b'"');
+    append_literal(text, key).ok_or_else(|| {
+        create_refusal(format!("a dict key must be str, int, float, bool or None, not {}", get_type_name(key)))
+    })??;
+    text.push(b'"');
+    Ok(())
+}
+
+/// Of two keys with one JSON name, such as `1` and `"1"`, a reader would see only the last.
+fn reject_colliding_keys(dict: &Bound<'_, PyDict>) -> EncodeResult {
+    let mut names = HashSet::with_capacity(dict.len());
+    for (key, _) in list_items(dict)? {
+        let mut name = Vec::new();
+        append_name(&mut name, &key)?;
+        if let Some(name) = names.replace(name) {
+            let (type_name, name) = (get_type_name(&key), String::from_utf8_lossy(&name));
+            let reason = format!("this {type_name} key and an earlier key have the same JSON name, {name}");
+            return Err(prepend_subscript(create_refusal(reason), &key));
+        }
+    }
+    Ok(())
 }

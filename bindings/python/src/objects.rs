@@ -4,7 +4,8 @@ use jiter::{PythonParse, StringCacheMode};
 use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyString, PyTuple, PyType};
+use pyo3::types::{IntoPyDict, PyFloat, PyInt, PyString, PyTuple, PyType};
+use slotdb::json::{NumberToken, find_long_numbers};
 
 /// A frozen dataclass of `slotdb._types` with slots and no `__post_init__`.
 pub struct Dataclass {
@@ -35,13 +36,42 @@ impl Dataclass {
     }
 }
 
-/// Gives what `json.loads` gives, which also decides the texts that `jiter` refuses, such as a lone surrogate.
+/// Gives what `json.loads` gives, except that a number which a `float` would round is a `Decimal`.
 pub fn decode_json<'py>(py: Python<'py>, text: &[u8]) -> PyResult<Bound<'py, PyAny>> {
-    static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    if find_long_numbers(text).any(|number| !number.is_integer() && !number.survives_f64()) {
+        return decode_with_decimals(py, text);
+    }
+    // `jiter` refuses a lone surrogate and an integer of more than 4,300 digits.
     let parser = PythonParse { cache_mode: StringCacheMode::Keys, ..PythonParse::default() };
-    parser
-        .python_parse(py, text)
-        .or_else(|_| LOADS.import(py, "json", "loads")?.call1((String::from_utf8_lossy(text),)))
+    parser.python_parse(py, text).or_else(|_| decode_with_decimals(py, text))
+}
+
+fn decode_with_decimals<'py>(py: Python<'py>, text: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+    static DECODE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let decode = DECODE.get_or_try_init(py, || {
+        let hooks =
+            [("parse_float", wrap_pyfunction!(parse_float, py)?), ("parse_int", wrap_pyfunction!(parse_int, py)?)];
+        let decoder = py.import("json")?.call_method("JSONDecoder", (), Some(&hooks.into_py_dict(py)?))?;
+        decoder.getattr("decode").map(Bound::unbind)
+    })?;
+    decode.bind(py).call1((String::from_utf8_lossy(text),))
+}
+
+#[pyfunction]
+fn parse_float<'py>(py: Python<'py>, text: &str) -> PyResult<Bound<'py, PyAny>> {
+    let is_float = NumberToken { offset: 0, text }.survives_f64();
+    if is_float { Ok(PyFloat::new(py, text.parse()?).into_any()) } else { get_decimal_class(py)?.call1((text,)) }
+}
+
+/// `int` refuses more digits than `sys.get_int_max_str_digits()`.
+#[pyfunction]
+fn parse_int<'py>(py: Python<'py>, text: &Bound<'py, PyString>) -> PyResult<Bound<'py, PyAny>> {
+    py.get_type::<PyInt>().call1((text,)).or_else(|_| get_decimal_class(py)?.call1((text,)))
+}
+
+pub fn get_decimal_class(py: Python<'_>) -> PyResult<&Bound<'_, PyType>> {
+    static DECIMAL: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+    DECIMAL.import(py, "decimal", "Decimal")
 }
 
 /// Suspends the cycle collector, which would otherwise traverse a growing result many times and free none of it.

@@ -78,7 +78,7 @@ impl Watch {
 
 #[pymethods]
 impl Watch {
-    fn read_change_set(&self, timeout: Option<f64>) -> PyResult<Operation> {
+    fn read_change_set(&self, timeout: Option<&Bound<'_, PyAny>>) -> PyResult<Operation> {
         let timeout = parse_optional_duration("timeout", timeout)?;
         let (watch, resume_position) = (self.watch.clone(), self.resume_position.clone());
         Ok(Operation::new(async move {

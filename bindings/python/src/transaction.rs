@@ -8,7 +8,10 @@ use pyo3::types::{PyBytes, PyDict};
 use slotdb::model::{FieldUpdate, MutationKind};
 use slotdb::{Check, Condition, Lookup, Position, Row, Value};
 
-use crate::arguments::{parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_scan, parse_value};
+use crate::arguments::{
+    parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_scan, parse_signed, parse_unsigned,
+    parse_value,
+};
 use crate::encoder::encode_json;
 use crate::operation::{Operation, lock_mutex};
 use crate::results::{RangeCheck, ToPython, convert_error};
@@ -47,7 +50,8 @@ impl TransactionBuilder {
         self.apply_step(key, |builder, key| builder.check_exists(table, key))
     }
 
-    fn check_version(&self, table: &str, key: &Any<'_>, version: u64) -> PyResult<()> {
+    fn check_version(&self, table: &str, key: &Any<'_>, version: &Any<'_>) -> PyResult<()> {
+        let version = parse_unsigned("version", version)?;
         self.apply_step(key, |builder, key| builder.check_version(table, key, Position(version)))
     }
 
@@ -68,7 +72,7 @@ impl TransactionBuilder {
     }
 
     fn check_field(&self, table: &str, key: &Any<'_>, path: String, operator: &str, operand: &Any<'_>) -> PyResult<()> {
-        let (comparison, operand) = (parse_comparison(operator)?, encode_json(operand)?.into());
+        let (comparison, operand) = (parse_comparison(operator)?, encode_json("operand", operand)?.into());
         let condition = Condition::Field { path, comparison, operand };
         self.apply_step(key, |builder, key| builder.add_check(Check::Row { table: table.into(), key, condition }))
     }
@@ -78,7 +82,7 @@ impl TransactionBuilder {
         *builder = builder.take().map(|builder| builder.add_check(check.0.clone()));
     }
 
-    fn create(&self, table: &str, key: &Any<'_>, value: &Any<'_>, ttl: Option<f64>) -> PyResult<()> {
+    fn create(&self, table: &str, key: &Any<'_>, value: &Any<'_>, ttl: Option<&Any<'_>>) -> PyResult<()> {
         let (value, ttl) = (parse_value(value)?, parse_optional_duration("ttl", ttl)?);
         self.apply_step(key, |builder, key| match ttl {
             Some(ttl) => builder.create_with_ttl(table, key, value, ttl),
@@ -86,7 +90,7 @@ impl TransactionBuilder {
         })
     }
 
-    fn put(&self, table: &str, key: &Any<'_>, value: &Any<'_>, ttl: Option<f64>) -> PyResult<()> {
+    fn put(&self, table: &str, key: &Any<'_>, value: &Any<'_>, ttl: Option<&Any<'_>>) -> PyResult<()> {
         let (value, ttl) = (parse_value(value)?, parse_optional_duration("ttl", ttl)?);
         self.apply_step(key, |builder, key| match ttl {
             Some(ttl) => builder.put_with_ttl(table, key, value, ttl),
@@ -99,8 +103,10 @@ impl TransactionBuilder {
     }
 
     fn update(&self, table: &str, key: &Any<'_>, fields: Vec<(String, Any<'_>)>, removed: Vec<String>) -> PyResult<()> {
-        let sets =
-            fields.into_iter().map(|(path, value)| Ok(FieldUpdate { path, value: Some(encode_json(&value)?.into()) }));
+        let sets = fields.into_iter().map(|(path, value)| {
+            let text = encode_json(format_args!("fields[{path:?}]"), &value)?;
+            Ok(FieldUpdate { path, value: Some(text.into()) })
+        });
         let removals = removed.into_iter().map(|path| Ok(FieldUpdate { path, value: None }));
         let updates = sets.chain(removals).collect::<PyResult<_>>()?;
         self.apply_step(key, |builder, key| builder.add_mutation(table, key, MutationKind::Update(updates)))
@@ -111,14 +117,17 @@ impl TransactionBuilder {
         table: &str,
         key: &Any<'_>,
         path: &str,
-        delta: i64,
-        floor: Option<i64>,
-        ceiling: Option<i64>,
+        delta: &Any<'_>,
+        floor: Option<&Any<'_>>,
+        ceiling: Option<&Any<'_>>,
     ) -> PyResult<()> {
+        let delta = parse_signed("delta", delta)?;
+        let floor = floor.map(|floor| parse_signed("floor", floor)).transpose()?;
+        let ceiling = ceiling.map(|ceiling| parse_signed("ceiling", ceiling)).transpose()?;
         self.apply_step(key, |builder, key| builder.increment_within(table, key, path, delta, floor, ceiling))
     }
 
-    fn set_expiry(&self, table: &str, key: &Any<'_>, ttl: Option<f64>) -> PyResult<()> {
+    fn set_expiry(&self, table: &str, key: &Any<'_>, ttl: Option<&Any<'_>>) -> PyResult<()> {
         let ttl = parse_optional_duration("ttl", ttl)?;
         self.apply_step(key, |builder, key| builder.set_expiry(table, key, ttl))
     }
@@ -149,7 +158,7 @@ impl ReadWriteTransaction {
         Ok(Operation::new(async move { transaction.scan(scan).await }))
     }
 
-    fn put(&self, py: Python<'_>, table: &str, key: &Any<'_>, value: &Any<'_>, ttl: Option<f64>) -> PyResult<()> {
+    fn put(&self, py: Python<'_>, table: &str, key: &Any<'_>, value: &Any<'_>, ttl: Option<&Any<'_>>) -> PyResult<()> {
         let (key, value) = (parse_key(key)?, parse_value(value)?);
         let result = match parse_optional_duration("ttl", ttl)? {
             Some(ttl) => self.0.put_with_ttl(table, key, value, ttl),

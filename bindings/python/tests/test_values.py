@@ -1,0 +1,174 @@
+"""Every value and argument arrives exactly, or is refused with its path and its type."""
+
+import enum
+import json
+import math
+import random
+import struct
+import subprocess
+from collections import OrderedDict
+from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+from typing import Any, NamedTuple
+from uuid import UUID
+
+import pytest
+import slotdb
+from conftest import BINARY
+
+AMOUNT = "1234567890123.123456789"
+
+
+class Price(float):
+    def __repr__(self) -> str:
+        return "Price()"
+
+
+class Count(int):
+    def __repr__(self) -> str:
+        return "Count()"
+
+
+class Point(NamedTuple):
+    x: int
+    y: int
+
+
+class Section(enum.StrEnum):
+    FLOOR = "floor"
+
+
+class RepeatedItems(dict[str, int]):
+    def items(self) -> Any:
+        return [("a", 1), ("a", 2)]
+
+
+def run_command(addresses: str, *arguments: str) -> str:
+    return subprocess.check_output([BINARY, *arguments, "--nodes", addresses], text=True)
+
+
+def get_value(database: slotdb.Database, table: str, key: slotdb.Key) -> Any:
+    row = database.get(table, key)
+    assert row is not None
+    return row.value
+
+
+def test_changing_one_field_keeps_the_digits_of_the_others(
+    addresses: str, database: slotdb.Database, table: str
+) -> None:
+    run_command(
+        addresses, "put", table, "1", f'{{"amount":{AMOUNT},"rate":0.1,"tiny":1E-400,"count":1,"state":"open"}}'
+    )
+    value = get_value(database, table, 1)
+    assert [type(field) for field in value.values()] == [Decimal, float, Decimal, int, str]
+    write = database.transaction().check_field(table, 1, "amount", "==", value["amount"])
+    assert write.put(table, 1, {**value, "state": "paid"}).commit()
+    expected = f'{{"amount":{AMOUNT},"rate":0.1,"tiny":1E-400,"count":1,"state":"paid"}}'
+    assert expected in run_command(addresses, "get", table, "1")
+    database.create_index(table, "by_amount", ["amount"])
+    for bound, row_count in [(value["amount"], 1), (float(AMOUNT), 0)]:
+        assert len(database.scan(table, index="by_amount", prefix=bound).rows) == row_count
+
+
+def test_decimal_is_stored_as_a_number(addresses: str, database: slotdb.Database, table: str) -> None:
+    numbers = [Decimal("19.90"), Decimal(7), Decimal("1E+3"), Decimal("0.10000000000000001")]
+    assert database.transaction().put(table, 1, {}).update(table, 1, {"numbers": numbers}).commit()
+    assert "[19.90,7,1E+3,0.10000000000000001]" in run_command(addresses, "get", table, "1")
+    assert [Decimal(str(number)) for number in get_value(database, table, 1)["numbers"]] == numbers
+
+
+def test_every_float_reads_as_the_same_float(database: slotdb.Database, table: str) -> None:
+    generator = random.Random(1)
+    floats = [*struct.unpack("20000d", generator.randbytes(160_000)), -0.0, 5e-324, 1e23]
+    # These lie halfway between two shortest forms.
+    floats += [2.0**exponent + index / 8 for exponent in range(44, 52) for index in range(100)]
+    floats += [2.0**exponent for exponent in range(-1074, 1024)]
+    floats = list(filter(math.isfinite, floats))
+    assert database.transaction().put(table, 1, floats).commit()
+    assert list(map(repr, get_value(database, table, 1))) == list(map(repr, floats))
+
+
+def test_subclasses_encode_as_the_json_module_does(addresses: str, database: slotdb.Database, table: str) -> None:
+    reordered = OrderedDict(a=1, b=2)
+    reordered.move_to_end("a")
+    keys = {Section.FLOOR: 0, Count(2): 0, Price(1e16): 0, True: 0, None: 0, 2**70: 0}
+    value = [Price(0.5), Price(1e-7), Count(3), Count(10**40), Section.FLOOR, reordered, Point(1, 2), keys]
+    assert database.transaction().put(table, 1, value).commit()
+    assert json.dumps(value, separators=(",", ":")) in run_command(addresses, "get", table, "1")
+
+
+def test_values_without_a_json_form_are_refused(database: slotdb.Database, table: str) -> None:
+    cases: list[tuple[Any, str]] = [
+        (math.nan, ": the float NaN"),
+        (Price("inf"), ": the float inf"),
+        (Decimal("NaN"), ": the Decimal NaN"),
+        (datetime.now(UTC), ": the type datetime has no JSON form; store its isoformat()"),
+        (UUID(int=1), ": the type UUID has no JSON form; store its str()"),
+        (b"a", ": the type bytes"),
+        ({1}, ": the type set"),
+        ("\ud800", ": the str contains a lone surrogate"),
+        (10**5000, ": ValueError: Exceeds the limit"),
+        ({(1, 2): 0}, "[(1, 2)]: a dict key must be str, int, float, bool or None, not tuple"),
+        ({1: "a", "1": "b"}, "['1']: this str key and an earlier key have the same JSON name"),
+        ({"null": 0, None: 1}, "[None]: this NoneType key"),
+        (RepeatedItems(a=1), "['a']: this str key"),
+    ]
+    builder = database.transaction()
+    calls: dict[str, Callable[[Any], object]] = {
+        "value": lambda value: database.insert(table, 1, value),
+        "operand": lambda value: builder.check_field(table, 1, "a", "==", value),
+        'fields["a.b"]': lambda value: builder.update(table, 1, {"a.b": value}),
+    }
+    for parameter, call in calls.items():
+        for part, expected in cases:
+            with pytest.raises(slotdb.InvalidInputError) as raised:
+                call({"lines": [0, part]})
+            assert str(raised.value).startswith(f"{parameter}['lines'][1]{expected}")
+    assert database.get(table, 1) is None
+
+
+def test_depth_limit_is_that_of_the_nodes(database: slotdb.Database, table: str) -> None:
+    value = json.loads("[" * 64 + "]" * 64)
+    assert database.transaction().put(table, 1, value).commit()
+    with pytest.raises(slotdb.InvalidInputError, match="more than 64 levels"):
+        database.transaction().put(table, 1, [value])
+
+
+@pytest.mark.parametrize("argument", [True, "1", 2**64, -(2**64), math.nan, timedelta(1)], ids=lambda _: "")
+def test_numeric_arguments_are_not_coerced(database: slotdb.Database, argument: Any) -> None:
+    builder = database.transaction()
+    calls: dict[str, Callable[[], object]] = {
+        "delta": lambda: builder.increment("rows", 1, "count", argument),
+        "floor": lambda: builder.increment("rows", 1, "count", floor=argument),
+        "ceiling": lambda: builder.increment("rows", 1, "count", ceiling=argument),
+        "version": lambda: builder.check_version("rows", 1, argument),
+        "ttl": lambda: builder.set_expiry("rows", 1, argument),
+        "timeout": lambda: database.with_options(timeout=argument),
+        "at_position": lambda: database.with_options(at_position=argument),
+        "at_time_ms": lambda: database.with_options(at_time_ms=argument),
+        "min_position": lambda: database.with_options(min_position=argument),
+        "position": lambda: database.advance_last_position(argument),
+        "limit": lambda: database.scan("rows", limit=argument),
+        "page_rows": lambda: next(database.scan_pages("rows", page_rows=argument)),
+        "after": lambda: database.watch("rows", after=argument),
+        "history": lambda: database.set_retention(history=argument),
+    }
+    for name, call in calls.items():
+        with pytest.raises(slotdb.InvalidInputError, match=f"^{name} must be .*, not {type(argument).__name__} "):
+            call()
+
+
+def test_reverse_must_be_a_bool(database: slotdb.Database, table: str) -> None:
+    with pytest.raises(slotdb.InvalidInputError, match="reverse must be a bool, not str 'false'"):
+        database.scan(table, reverse="false")  # type: ignore[arg-type]
+
+
+def test_fractional_ttl_rounds_up_and_zero_is_refused(database: slotdb.Database, table: str) -> None:
+    watch = database.watch(table, after=database.last_position)
+    for ttl, expected_ms in [(1e-12, 1), (0.0004, 1), (1.1, 1100)]:
+        assert database.transaction().put(table, str(ttl), 1, ttl=ttl).commit()
+        change_set = next(change_set for change_set in watch if not change_set.changes[0].deleted)
+        assert change_set.changes[0].expires_at_ms == change_set.time_ms + expected_ms
+    with pytest.raises(slotdb.InvalidInputError, match="ttl"):
+        database.transaction().put(table, 1, 1, ttl=0).commit()
