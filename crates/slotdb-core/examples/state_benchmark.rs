@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::executor::block_on;
 use slotdb_core::ids::{IntentId, Position, Sequence, WriterId};
-use slotdb_core::log::{Batch, LogCursor, LogHead};
+use slotdb_core::log::{Batch, LogCursor, LogHead, StoredOutcome};
 use slotdb_core::model::*;
 use slotdb_core::state::{BatchWrites, Checkpoint, LoadedRecords, Probe, Sequencer, State, WriteSummary};
 use slotdb_core::time::Timestamp;
@@ -97,7 +97,9 @@ fn measure_writes(description: &str, intent_count: u64, create_operation: impl F
             }
         }));
         let (time, entries) = sequencer.take_batch().unwrap();
-        assert!(entries.iter().flat_map(|entry| &entry.origin).all(|origin| origin.outcome == Outcome::Committed));
+        assert!(
+            entries.iter().flat_map(|entry| &entry.origin).all(|origin| origin.outcome == StoredOutcome::Committed)
+        );
         in_flight.push_back(Arc::new(Batch { first_position: last_position.next(), time, entries }));
         last_position = in_flight[in_flight.len() - 1].get_last_position();
         let is_last = first_number + INTENTS_PER_BATCH == intent_count;

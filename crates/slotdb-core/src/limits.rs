@@ -17,6 +17,10 @@ pub const MAX_INTENT_BYTES: usize = 8 << 20;
 pub const MAX_UNFOLDED_BYTES: usize = 16 << 20;
 /// How far a writer's sequence number may be past its lowest unsettled one. It bounds the writer's record.
 pub const MAX_UNSETTLED_INTENTS: u64 = 1 << 20;
+/// A writer's unconfirmed verdicts are retained for at least this much log time after its last entry.
+pub const VERDICT_RETENTION_MS: u64 = 24 * 3_600_000;
+/// Size of a writer's unconfirmed verdicts other than `Committed`. Past it the oldest are discarded.
+pub const MAX_RETAINED_FAILURE_BYTES: usize = 64 << 20;
 /// Rows in one page of a scan, and keys in one get.
 pub const MAX_PAGE_ROWS: usize = 10_000;
 /// A page of a scan ends with the row that takes it past this size.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use slotdb::model::{Insert, Name, Operation};
-use slotdb::{ChangeKind, Check, Condition, Consistency, Key, Outcome, Position, Row};
+use slotdb::{ChangeKind, Check, Condition, Consistency, FailureReason, Key, Outcome, Position, Row};
 
 use super::log_time::{LogTimes, TimeBounds};
 use super::model::{Effects, Model, ModelRow};
@@ -24,6 +24,8 @@ enum Step<'a> {
 struct Replay<'a> {
     model: Model,
     report: &'a mut Report,
+    /// The position of the last committed mutation of each row.
+    last_mutations: HashMap<(&'a Name, &'a Key), Position>,
     /// The inserts that may have taken effect, by client index and key.
     inserts: BTreeMap<(usize, Key), Vec<OwnInsert<'a>>>,
     /// The keys that a watch must report, by table and position.
@@ -43,7 +45,15 @@ pub fn replay_history<'a>(
     freshness_checks: Vec<FreshnessCheck<'a>>,
     report: &'a mut Report,
 ) {
-    let mut replay = Replay { model: Model::default(), report, inserts: BTreeMap::new(), changes: HashMap::new() };
+    let mut last_mutations = HashMap::new();
+    for (position, entry) in &timeline.entries {
+        if let (Operation::Transaction(transaction), Outcome::Committed) = (&entry.write.operation, entry.outcome) {
+            let rows = transaction.mutations.iter().map(|mutation| (&mutation.table, &mutation.key));
+            last_mutations.extend(rows.map(|row| (row, *position)));
+        }
+    }
+    let mut replay =
+        Replay { model: Model::default(), report, last_mutations, inserts: BTreeMap::new(), changes: HashMap::new() };
     for write in &history.writes {
         if let Operation::Insert(insert) = &write.operation
             && !matches!(write.result, WriteResult::NotApplied(_))
@@ -92,7 +102,13 @@ impl Replay<'_> {
                 // Where the time bounds leave an expiry undecided, the verdict says what the leader saw.
                 let is_live = |key: &Key, row: &ModelRow| {
                     let was_seen = match outcome {
-                        Outcome::Rejected(failed_check) if failed_check.key == *key => failed_check.row.is_some(),
+                        Outcome::Rejected(failed_check) if failed_check.key == *key => {
+                            failed_check.row.is_some()
+                                || !matches!(
+                                    failed_check.reason,
+                                    FailureReason::RowAbsent | FailureReason::VersionMismatch
+                                )
+                        }
                         _ => !transaction.checks.is_empty(),
                     };
                     if was_seen { row.may_be_live(time) } else { row.must_be_live(time) }
@@ -111,7 +127,10 @@ impl Replay<'_> {
         };
         let is_expected = match (&expected, outcome) {
             (Ok(_), Outcome::Committed) => true,
-            (Err(rejection), Outcome::Rejected(failed_check)) => rejection.matches_failed_check(failed_check),
+            (Err(rejection), Outcome::Rejected(failed_check)) => {
+                let last_mutation = self.last_mutations.get(&(&failed_check.table, &failed_check.key));
+                rejection.matches_failed_check(failed_check, last_mutation > Some(&position))
+            }
             _ => false,
         };
         let describe = || format!("at {position}, {time:?}: expected {expected:?}, got {outcome:?} for {write:?}");

@@ -46,7 +46,7 @@ impl<'a> Timeline<'a> {
             if let Some(key) = get_idempotency_key(write) {
                 let (_, first_verdict) = *key_uses.entry(key).or_insert((write, verdict));
                 let describe = || format!("{write:?} has {verdict:?}, but its key also has {first_verdict:?}");
-                report.check_promise(Promise::IdempotencyKey, first_verdict == verdict, describe);
+                report.check_promise(Promise::IdempotencyKey, is_same_decision(first_verdict, verdict), describe);
             }
             if verdict.outcome != Outcome::Aborted && !matches!(write.operation, Operation::ResolveKey(_)) {
                 timeline.add_entry(verdict.position, Entry { write, outcome: &verdict.outcome }, report);
@@ -180,10 +180,21 @@ fn collect_verdicts<'a>(history: &'a History, report: &mut Report) -> HashMap<In
         if let (Some(intent_id), WriteResult::Decided(verdict)) = (write.intent_id, &write.result) {
             let first = *verdicts.entry(intent_id).or_insert(verdict);
             let describe = || format!("intent {intent_id} has {first:?} and also {write:?}");
-            report.check_promise(Promise::FinalVerdict, first == verdict, describe);
+            report.check_promise(Promise::FinalVerdict, is_same_decision(first, verdict), describe);
         }
     }
     verdicts
+}
+
+/// Equality, except that either rejection may omit its row, which a repeated one does once the row is gone.
+fn is_same_decision(left: &Verdict, right: &Verdict) -> bool {
+    match (&left.outcome, &right.outcome) {
+        (Outcome::Rejected(first), Outcome::Rejected(second)) if first.row.is_none() || second.row.is_none() => {
+            (left.position, &first.table, &first.key, &first.reason)
+                == (right.position, &second.table, &second.key, &second.reason)
+        }
+        _ => left == right,
+    }
 }
 
 fn list_observations(history: &History) -> impl Iterator<Item = (&Value, Position)> {

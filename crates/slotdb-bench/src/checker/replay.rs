@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 
 use foldhash::HashMap;
 use slotdb_core::ids::{EpochId, IntentId, Position};
-use slotdb_core::log::{Entry, LogHead, Origin, SealedBatch, StoredValue};
+use slotdb_core::log::{Entry, LogHead, Origin, SealedBatch, StoredOutcome, StoredValue};
 use slotdb_core::model::{Key, Outcome};
 use slotdb_core::state::Catalog;
 use slotdb_core::time::Timestamp;
@@ -210,13 +210,13 @@ impl<'a> Checker<'a> {
         let mut expected = self.model.evaluate_operation(record.write.to_operation(&self.names), time);
         let is_right = origin.first_position.is_none()
             && match (&mut expected, &origin.outcome) {
-                (Ok(expected_changes), Outcome::Committed) => {
+                (Ok(expected_changes), StoredOutcome::Committed) => {
                     sort_changes(expected_changes);
                     sort_changes(changes);
                     expected_changes == changes
                 }
-                (Err(rejection), Outcome::Rejected(failed)) => {
-                    let version = failed.row.as_ref().map(|row| row.version);
+                (Err(rejection), StoredOutcome::Rejected(failed)) => {
+                    let version = failed.row_version;
                     changes.is_empty() && *rejection == Rejection { key: failed.key.clone(), version }
                 }
                 _ => false,

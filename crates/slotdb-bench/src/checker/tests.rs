@@ -246,7 +246,7 @@ fn a_reported_verdict_equals_the_logged_one() {
 #[test]
 fn a_seat_is_sold_once() {
     assert_violations(&[WrongDecision, DoubleBooking], |fixture| {
-        fixture.get_entry(REJECTED_HOLD).origin.as_mut().unwrap().outcome = Outcome::Committed;
+        fixture.get_entry(REJECTED_HOLD).origin.as_mut().unwrap().outcome = Outcome::Committed.into();
         fixture.history.writes[REJECTED_HOLD].result = WriteResult::Committed(get_position(REJECTED_HOLD));
     });
 }

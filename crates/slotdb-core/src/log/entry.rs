@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::{StoredOutcome, StoredVerdict};
 use crate::ids::{IntentId, KeyspaceId, Position, Sequence};
-use crate::model::{Outcome, Value, Verdict};
+use crate::model::{Value, Verdict};
 use crate::time::Timestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,15 +19,20 @@ pub struct Entry {
 pub struct Origin {
     pub intent_id: IntentId,
     pub settled_below: Sequence,
-    pub outcome: Outcome,
+    pub outcome: StoredOutcome,
     /// Set when the outcome repeats the first verdict of an idempotency key, logged at this position.
     pub first_position: Option<Position>,
 }
 
 impl Origin {
     /// The verdict of the entry at `position`.
+    pub fn to_stored_verdict(&self, position: Position) -> StoredVerdict {
+        StoredVerdict { position: self.first_position.unwrap_or(position), outcome: self.outcome.clone() }
+    }
+
+    /// The verdict of the entry at `position`, without the row of a rejection.
     pub fn to_verdict(&self, position: Position) -> Verdict {
-        Verdict { position: self.first_position.unwrap_or(position), outcome: self.outcome.clone() }
+        self.to_stored_verdict(position).to_verdict(None)
     }
 }
 

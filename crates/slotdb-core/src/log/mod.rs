@@ -8,6 +8,7 @@ mod batch;
 mod cursor;
 mod entry;
 mod error;
+mod outcome;
 mod policy;
 mod reader;
 mod slot;
@@ -20,6 +21,7 @@ pub use batch::{Batch, BatchHeader, CompressedEntries, EncodedBatch, Entries, Ru
 pub use cursor::{Floor, LogCursor, LogHead};
 pub use entry::{Effect, Entry, Origin, StateKey, StoredValue};
 pub use error::LogError;
+pub use outcome::{StoredOutcome, StoredReason, StoredRejection, StoredVerdict};
 pub use policy::SlotPolicy;
 pub use reader::{LogReader, ReaderEvent, ReaderTag};
 pub use slot::{DatabaseSeal, EpochHeader, FENCE_OBJECT, Slot};

@@ -27,7 +27,9 @@ pub struct FailedCheck {
     pub table: Name,
     pub key: Key,
     pub reason: FailureReason,
-    /// The row that the check saw.
+    /// The committed row that the check saw, without the rejected transaction's own mutations. When
+    /// the verdict is repeated, for a retry or a resolve, it is `None` once that row has been
+    /// overwritten or deleted or has expired.
     pub row: Option<Row>,
 }
 

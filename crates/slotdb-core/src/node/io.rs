@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{ComputeJob, ComputeResult, ReadJob, ReadRetry};
+use super::{ComputeJob, ComputeResult, ReadJob, ReadRetry, VerdictJob};
 use crate::ids::{ConnectionId, RequestId};
 use crate::log::LogError;
 use crate::state::{Checkpoint, LoadError, LoadRequest, LoadedRecords, SealedLayer};
@@ -92,6 +92,8 @@ pub enum Output {
     },
     /// Run [`ReadJob::execute`] off the node's thread and act on its [`super::ReadOutcome`].
     ExecuteRead(Box<ReadJob>),
+    /// Once the connection has room for a row, run [`VerdictJob::execute`] off the node's thread and send its result.
+    CompleteVerdict(Box<VerdictJob>),
     /// The read needs history that is no longer in memory: `AtPosition`, `AtTime` or `Changes`.
     /// The driver answers it from the bucket.
     ReadHistory {

@@ -24,6 +24,7 @@ mod resolver;
 mod status;
 mod store_silence;
 mod timeouts;
+mod verdict_job;
 mod watch_filter;
 
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub use leader::{ComputeJob, ComputeResult};
 pub use lease::{decode_complete_below, encode_vacant_lease};
 pub use read_job::{ReadJob, ReadOutcome, ReadRetry};
 pub use reads::{LocalSnapshot, ReadView};
+pub use verdict_job::VerdictJob;
 
 use self::clock::LogClock;
 use self::effects::{Effects, Operation};
@@ -400,7 +402,7 @@ impl Node {
 
     fn answer_committed(&mut self) {
         while let Some(batch) = self.replica.poll_applied() {
-            self.ingress.answer_batch(&batch, &mut self.effects);
+            self.ingress.answer_batch(&batch, &self.replica.state, &mut self.effects);
         }
     }
 

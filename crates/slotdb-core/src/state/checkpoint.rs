@@ -6,11 +6,13 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 
-use super::keyspace::{create_writer_key, decode_stored_value, encode_stored_value};
+use super::keyspace::{IDEMPOTENCY_KEYS, create_writer_key};
 use super::layer::Layer;
 use super::load::load_records;
 use super::order::TreeKey;
-use super::writers::WriterRecord;
+use super::sequencer::remove_row_copy;
+use super::sweep::sweep_records;
+use super::writer_record::WriterRecord;
 use super::{BaseReader, BlockSlice, Catalog, LoadError, Record, ScanRequest, SharedBase};
 use crate::ids::{Position, WriterId};
 use crate::log::{LogCursor, StateKey};
@@ -66,7 +68,7 @@ impl SealedLayer {
 
 /// The writes, sorted by key, that turn `base` into the state at the end of the last of `layers`.
 /// `layers` are consecutive, and the first starts at or before `base`'s position. Includes the
-/// writer records, merged with their stored form. Runs off the sequencer thread.
+/// writer records, merged with their stored form, and one step of the sweep. Runs off the sequencer thread.
 pub async fn collect_changes(
     base: &Checkpoint,
     layers: &[Arc<SealedLayer>],
@@ -79,6 +81,17 @@ pub async fn collect_changes(
     let mut changes = collect_writer_changes(base, layers).await?;
     for sealed in layers.iter().rev() {
         changes.append(&mut sealed.layer.collect_newest(base.get_position()));
+    }
+    // The layers may hold entries of format 1.
+    for (_, record) in changes.iter_mut().filter(|(key, _)| key.keyspace == IDEMPOTENCY_KEYS) {
+        if let Some(record) = record
+            && let Some(value) = remove_row_copy(&record.value)
+        {
+            record.value = value;
+        }
+    }
+    if let Some(last_layer) = layers.last() {
+        changes.append(&mut sweep_records(base, last_layer.cursor.head).await?);
     }
     Ok(sort_changes(changes))
 }
@@ -108,9 +121,9 @@ async fn collect_writer_changes(
     let keys: Vec<StateKey> = writers.keys().copied().map(create_writer_key).collect();
     let stored_records = load_records(&*base.reader, &keys).await?;
     let records = writers.into_values().zip(stored_records).map(|((version, recent), stored)| {
-        let mut record: WriterRecord = stored.map(|stored| decode_stored_value(&stored.value)).unwrap_or_default();
+        let mut record = stored.map(|stored| WriterRecord::decode(&stored.value)).unwrap_or_default();
         record.merge(&recent);
-        Some(Record { version, value: encode_stored_value(&record) })
+        Some(Record { version, value: record.encode() })
     });
     Ok(keys.into_iter().zip(records).collect())
 }

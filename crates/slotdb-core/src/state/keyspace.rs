@@ -5,15 +5,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Record;
-use crate::codec::{decode_value, encode_value, get_encoded_size};
+use crate::codec::{decode_value, encode_value};
 use crate::ids::{KeyspaceId, Position, WriterId};
 use crate::log::{Effect, Entry, StateKey, StoredValue};
-use crate::model::{Key, Outcome, Row, Value};
+use crate::model::{Key, Row, Value};
 use crate::time::Timestamp;
 
 /// Table name to table definition. The empty key holds the retention settings.
 pub const CATALOG: KeyspaceId = KeyspaceId(0);
 /// Writer id to writer record. Derived from the entries' origins, so it has no logged effects.
+/// The empty key holds the progress of the sweep.
 pub const WRITERS: KeyspaceId = KeyspaceId(1);
 /// Idempotency key to payload hash and outcome.
 pub const IDEMPOTENCY_KEYS: KeyspaceId = KeyspaceId(2);
@@ -106,10 +107,9 @@ impl Record {
 }
 
 impl Entry {
-    /// Encoded size of an outcome other than `Committed`, which may hold a row.
+    /// Encoded size of an outcome other than `Committed`.
     pub(super) fn get_outcome_bytes(&self) -> usize {
-        let outcome = self.origin.as_ref().map(|origin| &origin.outcome);
-        outcome.filter(|outcome| !matches!(outcome, Outcome::Committed)).map_or(0, get_encoded_size)
+        self.origin.as_ref().map_or(0, |origin| origin.outcome.get_failure_bytes())
     }
 }
 

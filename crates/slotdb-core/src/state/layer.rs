@@ -90,6 +90,9 @@ impl Layer {
     }
 
     pub fn append_batch(&self, batch: &Batch) {
+        // Entries without effects count too: the writer records keep their verdicts.
+        let entry_bytes = batch.entries.iter().map(|entry| size_of::<Entry>() + entry.get_outcome_bytes()).sum();
+        self.memory_bytes.fetch_add(entry_bytes, Relaxed);
         if batch.entries.iter().all(|entry| entry.effects.is_empty()) {
             return;
         }
@@ -104,7 +107,6 @@ impl Layer {
             black_box(hashes.iter().filter(|hash| data.contains_hash(**hash)).count());
             let mut hashes = hashes.drain(..);
             for (entry_index, entry) in (first_index..).zip(entries) {
-                memory_bytes += size_of::<Entry>() + entry.get_outcome_bytes();
                 for ((effect_index, effect), hash) in (0..).zip(&entry.effects).zip(&mut hashes) {
                     data.append_version((entry_index, effect_index), effect, hash);
                     memory_bytes += effect.get_payload_bytes() + VERSION_OVERHEAD_BYTES;

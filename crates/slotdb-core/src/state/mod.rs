@@ -19,11 +19,14 @@ mod load;
 mod order;
 mod prefetch;
 mod query;
+mod rejected_row;
 mod run;
 mod scanner;
 mod sequencer;
 mod snapshot;
 mod summary;
+mod sweep;
+mod writer_record;
 mod writers;
 mod written_keys;
 

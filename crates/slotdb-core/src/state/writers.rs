@@ -1,20 +1,15 @@
 //! Writer records, which make every intent apply exactly once.
 //!
-//! A writer's applied set is every sequence number below `settled_below` plus those with a verdict.
 //! Records merge by union, so a record built from recent entries alone needs no load when it is
 //! applied, and is combined with the checkpoint's record only when a lookup needs that.
 
-use std::collections::VecDeque;
-
-use serde::{Deserialize, Serialize};
-
 use super::Checkpoint;
-use super::keyspace::{create_writer_key, decode_stored_value};
+use super::keyspace::create_writer_key;
 use super::load::{Loader, Missing};
+use super::writer_record::WriterRecord;
 use crate::collections::HashMap;
-use crate::ids::{IntentId, Position, Sequence, WriterId};
-use crate::log::Origin;
-use crate::model::{Outcome, Verdict};
+use crate::ids::{IntentId, Position, WriterId};
+use crate::log::{Origin, StoredOutcome, StoredVerdict};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::time::Timestamp;
 
@@ -27,16 +22,11 @@ const MAX_WARMUP_WRITERS: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum IntentStatus {
     NotApplied,
-    Decided(Verdict),
+    Decided(StoredVerdict),
     /// The writer has settled this id, so its verdict is gone.
     Settled,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct WriterRecord {
-    settled_below: Sequence,
-    /// Sorted by sequence number; none is below `settled_below`.
-    verdicts: VecDeque<(Sequence, Verdict)>,
+    /// The id is applied, and its verdict has passed the limit on age or size.
+    Discarded,
 }
 
 #[derive(Default)]
@@ -57,9 +47,10 @@ impl WriterRecords {
     pub fn apply_origin(&mut self, origin: &Origin, position: Position, time: Timestamp) {
         let writer = self.writers.entry(origin.intent_id.writer_id).or_default();
         (writer.last_position, writer.last_time) = (position, time);
+        writer.record.written_at = Some(time);
         writer.record.settle(origin.settled_below);
-        if !(is_planted(PlantedBug::ForgetRejection) && matches!(origin.outcome, Outcome::Rejected(_))) {
-            writer.record.insert_verdict(origin.intent_id.sequence, origin.to_verdict(position));
+        if !(is_planted(PlantedBug::ForgetRejection) && matches!(origin.outcome, StoredOutcome::Rejected(_))) {
+            writer.record.insert_verdict(origin.intent_id.sequence, origin.to_stored_verdict(position));
         }
     }
 
@@ -109,51 +100,9 @@ impl CachedWriter {
         loader: &mut Loader<'_>,
     ) -> Result<(), Missing> {
         if let Some(stored) = loader.get(checkpoint, &create_writer_key(writer_id))? {
-            self.record.merge(&decode_stored_value(&stored.value));
+            self.record.merge(&WriterRecord::decode(&stored.value));
         }
         self.is_complete = true;
         Ok(())
-    }
-}
-
-impl WriterRecord {
-    pub fn merge(&mut self, other: &Self) {
-        self.settle(other.settled_below);
-        for (sequence, verdict) in &other.verdicts {
-            self.insert_verdict(*sequence, verdict.clone());
-        }
-    }
-
-    fn get_status(&self, sequence: Sequence) -> IntentStatus {
-        if sequence < self.settled_below {
-            return IntentStatus::Settled;
-        }
-        match self.find_verdict(sequence) {
-            Ok(index) => IntentStatus::Decided(self.verdicts[index].1.clone()),
-            Err(index) if is_planted(PlantedBug::DeduplicateByWatermark) && index < self.verdicts.len() => {
-                IntentStatus::Settled
-            }
-            Err(_) => IntentStatus::NotApplied,
-        }
-    }
-
-    fn settle(&mut self, settled_below: Sequence) {
-        self.settled_below = self.settled_below.max(settled_below);
-        while self.verdicts.pop_front_if(|(sequence, _)| *sequence < settled_below).is_some() {}
-    }
-
-    fn insert_verdict(&mut self, sequence: Sequence, verdict: Verdict) {
-        if sequence >= self.settled_below
-            && let Err(index) = self.find_verdict(sequence)
-        {
-            self.verdicts.insert(index, (sequence, verdict));
-        }
-    }
-
-    fn find_verdict(&self, sequence: Sequence) -> Result<usize, usize> {
-        if self.verdicts.back().is_none_or(|(highest, _)| *highest < sequence) {
-            return Err(self.verdicts.len());
-        }
-        self.verdicts.binary_search_by_key(&sequence, |(sequence, _)| *sequence)
     }
 }

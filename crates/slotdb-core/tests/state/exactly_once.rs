@@ -48,10 +48,7 @@ fn a_settled_or_aborted_id_is_never_applied() {
     database.commit_all();
     assert_eq!(database.get_row("seats", 1), None);
     assert_eq!(database.get_status(settled.id), IntentStatus::Settled);
-    assert!(matches!(
-        database.get_status(aborted.id),
-        IntentStatus::Decided(Verdict { outcome: Outcome::Aborted, .. })
-    ));
+    assert_eq!(database.get_verdict(aborted.id).outcome, Outcome::Aborted);
 }
 
 #[test]
@@ -72,7 +69,9 @@ fn an_idempotency_key_keeps_a_rejection_and_refuses_another_payload() {
     let mut database = TestDatabase::new();
     database.commit(write_rows([create_seat(1, "1", None)]));
     let first = database.execute(create_keyed_hold("key", 1));
-    expect_rejection(first.clone());
+    assert_eq!(database.execute(create_keyed_hold("key", 1)), first);
+    let failed_check = FailedCheck { row: None, ..expect_rejection(first.clone()) };
+    let first = Verdict { outcome: Outcome::Rejected(Box::new(failed_check)), ..first };
     database.commit(write_rows([mutate_seat(1, MutationKind::Delete)]));
     database.flush_to_checkpoint();
     assert_eq!(database.execute(create_keyed_hold("key", 1)), first);

@@ -9,7 +9,7 @@ use futures::executor::block_on;
 use futures::future::{BoxFuture, ready};
 use slotdb_core::codec::{decode_value, encode_value};
 use slotdb_core::ids::{IntentId, Position, Sequence, WriterId};
-use slotdb_core::log::{Batch, LogCursor, LogHead, StateKey};
+use slotdb_core::log::{Batch, Entry, LogCursor, LogHead, StateKey};
 use slotdb_core::model::*;
 use slotdb_core::state::*;
 use slotdb_core::time::Timestamp;
@@ -102,8 +102,13 @@ impl TestDatabase {
     pub fn execute(&mut self, operation: Operation) -> Verdict {
         let intent_id = self.submit(operation);
         self.commit_all();
+        self.get_verdict(intent_id)
+    }
+
+    /// The verdict as a resolver gets it.
+    pub fn get_verdict(&mut self, intent_id: IntentId) -> Verdict {
         match self.get_status(intent_id) {
-            IntentStatus::Decided(verdict) => verdict,
+            IntentStatus::Decided(verdict) => block_on(self.state.get_snapshot().complete_verdict(&verdict)).unwrap(),
             status => panic!("intent {intent_id} has status {status:?}"),
         }
     }
@@ -225,6 +230,22 @@ impl TestDatabase {
         }
         self.sequencer = Sequencer::new(&self.state);
         self.uncommitted.clear();
+    }
+
+    /// Restarts both nodes on the newest checkpoint, with the records that `base` has now.
+    pub fn reopen_checkpoint(&mut self) {
+        let reader = Arc::new(self.base.clone());
+        self.follower = State::new(Checkpoint { reader, ..self.follower.get_checkpoint().clone() });
+        self.replace_leader();
+    }
+
+    /// Commits an entry of another leader.
+    pub fn commit_entry(&mut self, entry: Entry) {
+        let first_position = self.state.get_position().next();
+        let batch = Arc::new(Batch { first_position, time: self.time, entries: [entry].into() });
+        self.follower.apply_batch(&batch);
+        self.committed.push(batch);
+        self.replace_leader();
     }
 
     pub fn summarize_uncommitted(&self) -> WriteSummary {

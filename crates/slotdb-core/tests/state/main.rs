@@ -13,4 +13,5 @@ mod reads;
 mod rows;
 mod scans;
 mod steps;
+mod stored_verdicts;
 mod validation;

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use slotdb_core::ids::{IntentId, Position, Sequence, WriterId};
+use slotdb_core::log::{StoredOutcome, StoredReason, StoredVerdict};
 use slotdb_core::model::*;
 use slotdb_core::state::IntentStatus;
 use slotdb_core::time::Timestamp;
@@ -32,7 +33,11 @@ impl ModelState {
         if self.settled_below.get(&intent_id.writer_id).is_some_and(|below| intent_id.sequence < *below) {
             return IntentStatus::Settled;
         }
-        self.verdicts.get(&intent_id).cloned().map_or(IntentStatus::NotApplied, IntentStatus::Decided)
+        self.verdicts
+            .get(&intent_id)
+            .cloned()
+            .map(store_verdict)
+            .map_or(IntentStatus::NotApplied, IntentStatus::Decided)
     }
 
     pub fn get_row(&self, table: &Name, key: &Key) -> Option<Row> {
@@ -203,16 +208,20 @@ impl ModelState {
 }
 
 /// Removes what the model does not predict: error text, and which duplicate a unique violation names.
-pub fn normalize_verdict(mut verdict: Verdict) -> Verdict {
+pub fn normalize_verdict(mut verdict: StoredVerdict) -> StoredVerdict {
     match &mut verdict.outcome {
-        Outcome::Invalid(_) => verdict.outcome = INVALID,
-        Outcome::Rejected(check) if matches!(check.reason, FailureReason::UniqueViolation { .. }) => {
-            assert!(check.row.is_some());
-            (check.key, check.row) = (Key::default(), None);
+        StoredOutcome::Invalid(_) => verdict.outcome = INVALID.into(),
+        StoredOutcome::Rejected(check) if matches!(check.reason, StoredReason::UniqueViolation { .. }) => {
+            assert!(check.row_version.is_some());
+            (check.key, check.row_version) = (Key::default(), None);
         }
         _ => {}
     }
     verdict
+}
+
+pub fn store_verdict(Verdict { position, outcome }: Verdict) -> StoredVerdict {
+    StoredVerdict { position, outcome: outcome.into() }
 }
 
 fn parse_fields(row: &Row) -> BTreeMap<String, serde_json::Number> {

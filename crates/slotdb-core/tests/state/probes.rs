@@ -1,7 +1,7 @@
 //! A probe is computed on another thread, so the state may change before its submission is sequenced.
 
 use slotdb_core::model::*;
-use slotdb_core::state::{IntentStatus, Probe};
+use slotdb_core::state::Probe;
 
 use crate::harness::*;
 
@@ -25,10 +25,7 @@ impl ProbedSubmission {
             database.sequencer.sequence_submission(&mut database.state, &submission, probe, loaded, database.time)
         });
         database.commit_all();
-        match database.get_status(submission.intent.id) {
-            IntentStatus::Decided(verdict) => verdict,
-            status => panic!("the probed intent has status {status:?}"),
-        }
+        database.get_verdict(submission.intent.id)
     }
 }
 

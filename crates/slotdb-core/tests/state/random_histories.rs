@@ -10,7 +10,7 @@ use slotdb_core::model::*;
 use slotdb_core::state::{IntentStatus, Snapshot};
 
 use crate::harness::*;
-use crate::model::{ModelState, normalize_verdict};
+use crate::model::{ModelState, normalize_verdict, store_verdict};
 use crate::steps::{Step, generate_step};
 
 proptest! {
@@ -148,13 +148,18 @@ impl History {
                 let intent = intents.find(|intent| state.get_status(intent.id) == IntentStatus::NotApplied);
                 let intent = intent.expect("an applied intent was sequenced again");
                 assert_eq!(origin.intent_id, intent.id);
+                let outcome = origin.to_verdict(position).outcome;
                 let is_range_failure =
-                    matches!(&origin.outcome, Outcome::Rejected(check) if check.reason == FailureReason::RangeChanged);
-                if origin.outcome == Outcome::Committed && origin.first_position.is_none() {
+                    matches!(&outcome, Outcome::Rejected(check) if check.reason == FailureReason::RangeChanged);
+                if outcome == Outcome::Committed && origin.first_position.is_none() {
                     self.assert_ranges_unchanged(&intent.operation, &state);
                 }
-                let expected = state.apply_intent(&intent, is_range_failure.then(|| origin.outcome.clone()));
-                assert_eq!(normalize_verdict(origin.to_verdict(position)), expected, "{intent:?}");
+                let expected = state.apply_intent(&intent, is_range_failure.then_some(outcome));
+                assert_eq!(
+                    normalize_verdict(origin.to_stored_verdict(position)),
+                    store_verdict(expected),
+                    "{intent:?}"
+                );
             }
             self.states.push(state);
         }

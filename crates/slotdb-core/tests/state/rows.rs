@@ -3,7 +3,7 @@
 use slotdb_core::ids::Position;
 use slotdb_core::limits::{MAX_INTENT_BYTES, MAX_VALUE_BYTES};
 use slotdb_core::model::*;
-use slotdb_core::state::{DirectAdmission, IntentStatus, LoadedRecords, Probe};
+use slotdb_core::state::{DirectAdmission, LoadedRecords, Probe};
 
 use crate::harness::*;
 
@@ -114,7 +114,7 @@ fn unfolded_inserts_are_logged_before_a_rejected_transaction_with_one_load() {
     database.sequence((0..10).map(create_unfolded).collect(), &intent);
     database.commit_all();
     assert_eq!((database.load_count, database.scan_keys("orders", None, KeyRange::all()).len()), (1, 10));
-    let IntentStatus::Decided(verdict) = database.get_status(intent.id) else { panic!("the intent has no verdict") };
+    let verdict = database.get_verdict(intent.id);
     assert_eq!(expect_rejection(verdict).reason, FailureReason::RowExists);
 }
 
@@ -126,9 +126,13 @@ fn small_intents_cannot_produce_an_unbounded_batch() {
     let extend_seats = (0..9).map(|key| mutate_seat(key, MutationKind::SetExpiry { ttl_ms: Some(5) }));
     assert_invalid(database.execute(write_rows(extend_seats)), "bytes of rows; the limit is");
 
-    // Each rejection carries the large row.
     let create_duplicate = |sequence| create_intent(1, sequence, 0, Operation::Insert(create_insert("seats", 0, "2")));
-    let submission = Submission { unfolded: (0..100).map(create_duplicate).collect(), intent: create_duplicate(100) };
+    database.sequence((0..100).map(create_duplicate).collect(), &create_duplicate(100));
+    assert!(database.sequencer.get_open_bytes() < 101 * 64, "a rejection does not carry the large row");
+
+    let create_large =
+        |key: u32| create_intent(2, key.into(), 0, Operation::Insert(create_insert("orders", key, &large_text)));
+    let submission = Submission { unfolded: (0..15).map(create_large).collect(), intent: create_large(15) };
     let result = database.sequencer.sequence_submission(
         &mut database.state,
         &submission,

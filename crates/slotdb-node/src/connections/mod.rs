@@ -8,6 +8,7 @@ mod latency;
 mod output;
 mod peer;
 mod responses;
+mod verdicts;
 mod watch;
 
 use std::net::SocketAddr;
@@ -24,6 +25,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub use latency::LATENCY_BUCKETS_SECONDS;
 pub use peer::{connect_peer, poll_peer_block_file};
 pub use responses::{ClientRegistry, ResponseBatcher, SharedOutput};
+pub use verdicts::start_verdict_job;
 pub use watch::WATCH_INTERVAL;
 
 use crate::context::Context;

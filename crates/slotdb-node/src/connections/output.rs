@@ -7,17 +7,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{self, Poll, Waker};
 
+use slotdb_core::codec::get_encoded_size;
 use slotdb_core::collections::HashMap;
 use slotdb_core::ids::RequestId;
 use slotdb_core::limits::MAX_FRAME_BYTES;
 use slotdb_core::model::InvalidInput;
 use slotdb_core::wire::{ClientResponse, EncodedResponse, Refusal, RequestError};
 use slotdb_net::FrameWriter;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::ClientRegistry;
 use super::budget::{Reservation, get_metered_bytes};
 use super::latency::WriteTimer;
+use super::verdicts::CONNECTION_VERDICT_PERMITS;
 use crate::reads::ReadQueue;
 
 /// A connection with more unsent output is backlogged: its requests are not read, and its
@@ -45,6 +47,7 @@ pub struct ClientOutput {
     /// The reserved bytes of each unanswered read or status request.
     read_sizes: HashMap<RequestId, usize>,
     read_queue: Arc<ReadQueue>,
+    verdict_permits: Arc<Semaphore>,
     backlogged_permits: Vec<OwnedSemaphorePermit>,
 }
 
@@ -69,6 +72,7 @@ impl ClientOutput {
             read_reservation: Reservation::new(registry.read_budget.clone()),
             read_sizes: HashMap::default(),
             read_queue: Arc::new(ReadQueue::new(CONNECTION_READ_PERMITS, CONNECTION_READ_BYTES / READ_OVERHEAD_BYTES)),
+            verdict_permits: Arc::new(Semaphore::new(CONNECTION_VERDICT_PERMITS)),
             backlogged_permits: Vec::new(),
         }
     }
@@ -130,6 +134,27 @@ impl ClientOutput {
         }
     }
 
+    /// A rejection must hold one of these while its row is read. They are closed with the connection.
+    pub fn get_verdict_permits(&self) -> Arc<Semaphore> {
+        self.verdict_permits.clone()
+    }
+
+    /// Keeps `permit` while the connection is backlogged. Returns it, and sends nothing, if the
+    /// connection or the node's budget has no room for `response`.
+    pub fn send_verdict(
+        &mut self,
+        response: &ClientResponse,
+        permit: OwnedSemaphorePermit,
+    ) -> Result<(), OwnedSemaphorePermit> {
+        if !self.is_failed && !self.reserve_output(get_encoded_size(response)) {
+            return Err(permit);
+        }
+        self.queue_response(response);
+        self.backlogged_permits.push(permit);
+        self.flush();
+        Ok(())
+    }
+
     pub fn queue_response(&mut self, response: &ClientResponse) {
         self.write_timer.record_response(response);
         if let ClientResponse::Read { request_id, .. } | ClientResponse::Status { request_id, .. } = response {
@@ -156,12 +181,17 @@ impl ClientOutput {
                 format!("the result has {size_bytes} bytes, over the limit of {MAX_FRAME_BYTES}; read fewer rows");
             return Err(InvalidInput::new(message).into());
         }
-        let total_bytes = self.get_queued_bytes() + size_bytes;
-        if total_bytes > MAX_OUTPUT_BYTES || !self.buffer_reservation.resize(get_metered_bytes(total_bytes)) {
+        if !self.reserve_output(size_bytes) {
             self.refusal_count.fetch_add(1, Relaxed);
             return Err(Refusal::Overloaded.into());
         }
         Ok(())
+    }
+
+    /// Returns `false` if `size_bytes` more would exceed the connection's limit or the node's budget.
+    fn reserve_output(&mut self, size_bytes: usize) -> bool {
+        let total_bytes = self.get_queued_bytes() + size_bytes;
+        total_bytes <= MAX_OUTPUT_BYTES && self.buffer_reservation.resize(get_metered_bytes(total_bytes))
     }
 
     /// Writes what the socket accepts now. The connection's task is woken when it accepts more.
@@ -189,6 +219,7 @@ impl ClientOutput {
     pub fn mark_failed(&mut self) {
         self.is_failed = true;
         self.read_queue.close();
+        self.verdict_permits.close();
         self.waker.wake_by_ref();
     }
 }

@@ -13,11 +13,12 @@ use slotdb_core::collections::HashMap;
 use slotdb_core::ids::ConnectionId;
 use slotdb_core::wire::ClientResponse;
 use slotdb_net::FrameWriter;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use super::budget::Budget;
 use super::latency::create_write_histogram;
 use super::output::ClientOutput;
+use super::verdicts::NODE_VERDICT_PERMITS;
 use crate::context::Context;
 
 const MAX_SHARDS: usize = 4;
@@ -34,6 +35,8 @@ pub struct ClientRegistry {
     /// Requests that the driver refused, unknown to the state machine.
     pub refusal_count: Arc<AtomicU64>,
     pub read_budget: Arc<Budget>,
+    /// One for each rejection whose row is being read or waits for `buffer_budget`.
+    pub verdict_permits: Semaphore,
     pub write_durations: prometheus::Histogram,
 }
 
@@ -43,6 +46,7 @@ impl ClientRegistry {
             shards: (0..(worker_count / 2).clamp(1, MAX_SHARDS)).map(|_| Mutex::default()).collect(),
             buffer_budget: Budget::new(BUFFER_BUDGET_BYTES),
             refusal_count: Arc::default(),
+            verdict_permits: Semaphore::new(NODE_VERDICT_PERMITS),
             write_durations: create_write_histogram(),
             read_budget: Budget::new(READ_BUDGET_BYTES),
         }

@@ -62,6 +62,7 @@ impl Outputs {
                 Output::Load { operation_id, request } => self.start_load(operation_id, request),
                 Output::Compute { operation_id, job } => self.start_computation(operation_id, job),
                 Output::ExecuteRead(job) => reads.push(*job),
+                Output::CompleteVerdict(job) => connections::start_verdict_job(&self.context, *job),
                 Output::ReadHistory { connection_id, request_id, request } => {
                     self.checkpoints.start_history_read(connection_id, request_id, request);
                 }

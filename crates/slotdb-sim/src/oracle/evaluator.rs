@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use slotdb_core::ids::IntentId;
-use slotdb_core::log::Origin;
+use slotdb_core::log::{Origin, StoredOutcome, StoredReason};
 use slotdb_core::model::{
     Check, Comparison, Condition, Conflict, FailedCheck, FailureReason, Insert, InvalidInput, Key, Mutation,
     MutationKind, Name, Operation, Outcome, Row, Transaction, Verdict,
@@ -58,7 +58,8 @@ impl Evaluator {
     fn apply_with_key(&mut self, key: &str, transaction: Option<&Transaction>, logged: &Origin) -> Verdict {
         if let Some((first_transaction, verdict)) = self.first_uses.get(key) {
             let age_ms = self.get_time().0 - self.tables.get_time(verdict.position).0;
-            let is_logged_as_new = logged.first_position.is_none() && !matches!(logged.outcome, Outcome::Invalid(_));
+            let is_logged_as_new =
+                logged.first_position.is_none() && !matches!(logged.outcome, StoredOutcome::Invalid(_));
             if !(is_logged_as_new && self.key_retention_ms.is_some_and(|retention_ms| age_ms >= retention_ms)) {
                 let is_changed = first_transaction.as_ref().zip(transaction).is_some_and(|(first, new)| first != new);
                 return if is_changed { self.create_verdict(Err(create_invalid_outcome())) } else { verdict.clone() };
@@ -120,8 +121,8 @@ impl Evaluator {
                 let [old, new] =
                     [*position, now].map(|position| self.tables.scan_rows(table, index.as_ref(), range, position, &[]));
                 match &logged.outcome {
-                    Outcome::Rejected(failed) if failed.reason == FailureReason::RangeChanged => {
-                        Err(logged.outcome.clone())
+                    StoredOutcome::Rejected(failed) if failed.reason == StoredReason::RangeChanged => {
+                        Err(create_rejection(&failed.table, &failed.key, FailureReason::RangeChanged, None))
                     }
                     _ if old == new => Ok(()),
                     _ => Err(create_rejection(table, &Key::default(), FailureReason::RangeChanged, None)),

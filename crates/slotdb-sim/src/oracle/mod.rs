@@ -8,6 +8,7 @@ mod evaluator;
 mod log;
 mod objects;
 mod reads;
+mod rejections;
 mod statistics;
 mod tables;
 mod violation;
@@ -22,7 +23,7 @@ pub use objects::parse_slot_number;
 pub use reads::{Session, StartedRead};
 use slotdb_core::client::{Acknowledgement, ClientError};
 use slotdb_core::ids::{IntentId, Position};
-use slotdb_core::log::{EncodedBatch, LogHead, Origin};
+use slotdb_core::log::{EncodedBatch, LogHead, Origin, StoredOutcome};
 use slotdb_core::model::{Check, Operation, Outcome, Verdict};
 use slotdb_core::time::{Instant, Timestamp};
 use slotdb_core::wire::ClientResponse;
@@ -165,7 +166,7 @@ impl Oracle {
             fail!(Durability, "{intent_id} was reported as {verdict:?}, but is not in the committed log");
         };
         require!(
-            verdict == logged,
+            self.is_permitted_report(verdict, logged),
             VerdictAgreement,
             "{intent_id} was reported as {verdict:?}, but logged as {logged:?}"
         );
@@ -202,18 +203,19 @@ impl Oracle {
         require!(lead_ms <= MAX_LOG_TIME_ERROR_MS, ApplicationInvariant, "log time is {lead_ms} ms ahead of true time");
         for (position, entry) in batch.iter_entries() {
             self.evaluator.tables.times.push(batch.time);
+            rejections::check_no_row_copy(position, entry)?;
             entry.origin.iter().try_for_each(|origin| self.apply_origin(position, origin, entry.effects.is_empty()))?;
         }
         Ok(())
     }
 
     fn apply_origin(&mut self, position: Position, origin: &Origin, is_effect_free: bool) -> CheckResult {
-        let (intent_id, logged) = (origin.intent_id, origin.to_verdict(position));
+        let (intent_id, mut logged) = (origin.intent_id, origin.to_verdict(position));
         let Some(record) = self.intents.get_mut(&intent_id) else { fail!(ExactlyOnce, "nobody started {origin:?}") };
         require!(record.entry.is_none(), ExactlyOnce, "{intent_id} is logged at {position}, after {:?}", record.entry);
         // An abort of the id has no effects, so it must not be taken for an abort of an idempotency key.
         let is_abort = record.is_abort_requested
-            && origin.outcome == Outcome::Aborted
+            && origin.outcome == StoredOutcome::Aborted
             && origin.first_position.is_none()
             && is_effect_free;
         require!(
@@ -227,21 +229,27 @@ impl Oracle {
             "{intent_id} is aborted after its acknowledgement"
         );
         let operation = if is_abort { &Operation::Abort } else { &record.operation };
-        let expected = self.evaluator.apply_operation(operation, origin);
+        let mut expected = self.evaluator.apply_operation(operation, origin);
+        let seen_row = rejections::take_row(&mut expected);
+        self.statistics.large_rejection_count += u64::from(seen_row.as_ref().is_some_and(rejections::is_large));
+        let seen_version = seen_row.map(|row| row.version);
         require!(
-            is_same_verdict(&logged, &expected),
+            is_same_verdict(&logged, &expected) && rejections::get_logged_version(origin) == seen_version,
             VerdictAgreement,
-            "{operation:?} is logged as {logged:?}; expected {expected:?}"
+            "{operation:?} is logged as {origin:?}; expected {expected:?} with row version {seen_version:?}"
         );
         let has_range_check = matches!(operation, Operation::Transaction(transaction)
             if transaction.checks.iter().any(|check| matches!(check, Check::RangeUnchanged { .. })));
-        *match &origin.outcome {
+        *match &logged.outcome {
             _ if origin.first_position.is_some() => &mut self.statistics.repeated_verdict_count,
             Outcome::Committed if has_range_check => &mut self.statistics.serializable_commit_count,
             Outcome::Committed => &mut self.statistics.committed_count,
             Outcome::Rejected(_) | Outcome::Invalid(_) => &mut self.statistics.rejected_count,
             Outcome::Aborted => &mut self.statistics.aborted_count,
         } += 1;
+        if seen_version.is_some() {
+            rejections::add_expected_row(&mut logged, &self.evaluator.tables, position);
+        }
         record.entry = Some((position, logged));
         for insert_id in std::mem::take(&mut record.preceding_inserts) {
             let is_ordered = is_abort || self.intents[&insert_id].entry.is_some();

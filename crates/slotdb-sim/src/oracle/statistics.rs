@@ -26,6 +26,8 @@ define_statistics! {
     epoch_count,
     committed_count,
     rejected_count,
+    /// Rejections that saw a large row.
+    large_rejection_count,
     aborted_count,
     /// Verdicts repeated for an idempotency key.
     repeated_verdict_count,

@@ -254,6 +254,14 @@ impl Machine {
                     process.send_response(connection_id, response, context)?;
                     continue;
                 }
+                TaskResult::Verdict(connection_id, Ok(response)) => {
+                    process.send_response(connection_id, response, context)?;
+                    continue;
+                }
+                TaskResult::Verdict(connection_id, Err(_)) => {
+                    process.close_endpoint(Endpoint::Client(connection_id), context);
+                    Input::ClientClosed(connection_id)
+                }
                 TaskResult::Read(ReadOutcome::Retry(retry)) => Input::RetryRead(retry),
                 TaskResult::Input(input) => input,
             };
@@ -350,6 +358,9 @@ impl Process {
                 self.computed_inputs.push((context.environment.get_time() + delay, input));
             }
             Output::ExecuteRead(job) => self.tasks.start_task(async move { TaskResult::Read(job.execute().await) }),
+            Output::CompleteVerdict(job) => {
+                self.tasks.start_task(async move { TaskResult::Verdict(job.get_connection_id(), job.execute().await) })
+            }
             // Reading history from the bucket is the real driver's job, so here none is retained.
             Output::ReadHistory { connection_id, request_id, .. } => {
                 let result = Err(Refusal::NotRetained { oldest_position: context.oracle.get_position() }.into());

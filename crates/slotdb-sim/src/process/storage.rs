@@ -15,11 +15,14 @@ use parking_lot::Mutex;
 use slotdb_core::checkpoint::{
     CheckpointBucket, CheckpointRecord, Engine, EngineState, ListedObject, StorageError, TableName,
 };
+use slotdb_core::codec::encode_value;
 use slotdb_core::log::StateKey;
+use slotdb_core::state::keyspace::{IDEMPOTENCY_KEYS, WRITERS};
 use slotdb_core::state::{BaseReader, BlockSlice, LoadError, Record, RowBlock, ScanRequest, SharedBase};
 use slotdb_core::store::{PutCondition, StoredObject};
 
 use crate::environment::{Command, CommandResult, Random};
+use crate::workload::has_padding;
 
 type Rows = Arc<BTreeMap<StateKey, Record>>;
 
@@ -113,6 +116,9 @@ impl Engine for MemoryEngine {
         assert!(changes.is_sorted_by(|left, right| left.0 < right.0), "changes are not sorted by unique keys");
         let mut rows = Arc::unwrap_or_clone(self.get_rows(parent));
         for (key, record) in changes {
+            if let (WRITERS | IDEMPOTENCY_KEYS, Some(record)) = (key.keyspace, &record) {
+                assert!(!has_padding(&encode_value(record)), "the verdicts under {key:?} hold a row");
+            }
             match record {
                 Some(record) => rows.insert(key, record),
                 None => rows.remove(&key),

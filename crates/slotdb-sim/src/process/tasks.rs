@@ -13,9 +13,10 @@ use futures::task::LocalSpawnExt;
 use slotdb_core::checkpoint::{
     Engine, Publication, Retention, StorageError, collect_garbage, read_newest, write_checkpoint,
 };
-use slotdb_core::ids::SlotNumber;
+use slotdb_core::ids::{ConnectionId, SlotNumber};
 use slotdb_core::node::{Input, ReadOutcome};
-use slotdb_core::state::SealedLayer;
+use slotdb_core::state::{LoadError, SealedLayer};
+use slotdb_core::wire::ClientResponse;
 
 use super::storage::MemoryEngine;
 use crate::oracle::{CheckResult, fail};
@@ -23,6 +24,7 @@ use crate::oracle::{CheckResult, fail};
 pub enum TaskResult {
     Input(Input),
     Read(ReadOutcome),
+    Verdict(ConnectionId, Result<ClientResponse, LoadError>),
 }
 
 enum Completion {

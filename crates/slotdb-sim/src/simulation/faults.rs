@@ -195,7 +195,7 @@ impl Simulation {
                 let mut successor = ClientProcess::new(
                     index,
                     self.scenario.clients[index].clone(),
-                    Workload::new_random(),
+                    Workload::from_seed(self.scenario.seed),
                     &mut self.context,
                 );
                 std::mem::swap(&mut self.clients[index], &mut successor);

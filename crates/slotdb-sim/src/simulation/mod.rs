@@ -75,7 +75,9 @@ impl Simulation {
             .map(|(index, settings)| Machine::new(index, settings.clone(), rows_by_table.clone(), &mut context))
             .collect();
         let clients = (scenario.clients.iter().enumerate())
-            .map(|(index, settings)| ClientProcess::new(index, settings.clone(), Workload::new_random(), &mut context))
+            .map(|(index, settings)| {
+                ClientProcess::new(index, settings.clone(), Workload::from_seed(scenario.seed), &mut context)
+            })
             .collect();
         Self { scenario, context, machines, clients, hasher: Xxh3Default::new(), is_traced: false, samples: None }
     }

@@ -3,11 +3,13 @@
 //! A workload first creates the schema, then draws independent operations. A multi-step operation
 //! continues from its results, and checks its application's invariant on what it reads.
 
+mod large_values;
 mod operations;
 mod schema;
 
 use std::collections::VecDeque;
 
+pub use large_values::has_padding;
 use operations::{create_booking, create_transfer, draw_operation};
 pub use operations::{create_order, create_read, create_scan, create_write};
 use schema::{ACCOUNT_COUNT, INITIAL_BALANCE, ROOM_CAPACITY};
@@ -61,6 +63,7 @@ pub struct Workload {
     script: VecDeque<Request>,
     is_script_running: bool,
     is_watching: bool,
+    has_large_values: bool,
     /// No new operation starts.
     pub is_stopped: bool,
 }
@@ -70,9 +73,20 @@ impl Workload {
         Self { is_stopped: false, ..Self::new_scripted(create_schema()) }
     }
 
+    /// The random workload of a scenario. For one `seed` in 20 it also writes rows up to the size limit.
+    pub fn from_seed(seed: u64) -> Self {
+        Self { has_large_values: seed % 20 == 6, ..Self::new_random() }
+    }
+
     /// Runs `script` in order, each request until it succeeds, and nothing else.
     pub fn new_scripted(script: Vec<Request>) -> Self {
-        Self { script: script.into(), is_script_running: false, is_watching: false, is_stopped: true }
+        Self {
+            script: script.into(),
+            is_script_running: false,
+            is_watching: false,
+            has_large_values: false,
+            is_stopped: true,
+        }
     }
 
     /// Lets the operations in progress finish and starts no other.
@@ -87,6 +101,9 @@ impl Workload {
         }
         if !self.script.is_empty() || self.is_stopped {
             return self.advance_script();
+        }
+        if self.has_large_values && random.draw_bool(0.03) {
+            return Some(Step::new(large_values::draw_large_write(random), Continuation::Done));
         }
         let step = draw_operation(last_position, log_time, random);
         let is_second_watch =

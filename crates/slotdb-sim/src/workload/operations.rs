@@ -256,7 +256,7 @@ fn create_update(path: &str, value: f64) -> MutationKind {
     MutationKind::Update(vec![FieldUpdate { path: path.to_owned(), value: Some(value.to_string().into()) }])
 }
 
-fn draw_seat(random: &mut Random) -> Key {
+pub fn draw_seat(random: &mut Random) -> Key {
     (random.draw_signed(0..=1), random.draw_signed(0..=9)).into()
 }
 

@@ -30,12 +30,13 @@ use super::pacing::Pacing;
 use super::redirects::Redirects;
 use super::replica::Replica;
 use super::resolver::Resolver;
+use super::verdict_job::send_verdict;
 use super::{NodeConfig, Output};
 use crate::collections::{HashMap, HashSet};
 use crate::ids::{ConnectionId, IntentId};
-use crate::log::Batch;
+use crate::log::{Batch, StoredVerdict};
 use crate::model::{self, Route, SizedSubmission, Submission};
-use crate::state::LoadedRecords;
+use crate::state::{LoadedRecords, Snapshot, State};
 use crate::time::Instant;
 use crate::wire::{ClientResponse, PeerMessage, Refusal};
 
@@ -181,27 +182,39 @@ impl Ingress {
         }
     }
 
-    fn finish_pending(&mut self, intent_id: IntentId, response: ClientResponse, effects: &mut Effects) {
-        if let Some(pending) = self.pending.remove(&intent_id) {
-            self.pending_bytes -= pending.submission.get_byte_count();
-            self.flow.record_answer(&pending);
-            self.direct_path.record_answer(pending.received_at);
-            pending.respond(response, effects);
+    fn take_answered(&mut self, intent_id: IntentId) -> Option<Pending> {
+        let pending = self.pending.remove(&intent_id)?;
+        self.pending_bytes -= pending.submission.get_byte_count();
+        self.flow.record_answer(&pending);
+        self.direct_path.record_answer(pending.received_at);
+        Some(pending)
+    }
+
+    /// `get_snapshot` gives the state that a rejection's row is read from.
+    fn answer_with_verdict(
+        &mut self,
+        intent_id: IntentId,
+        verdict: &StoredVerdict,
+        get_snapshot: impl Fn() -> Snapshot,
+        effects: &mut Effects,
+    ) {
+        let Some(pending) = self.take_answered(intent_id) else { return };
+        for &connection_id in pending.other_connections.iter().chain([&pending.connection_id]) {
+            send_verdict(connection_id, intent_id, verdict, &get_snapshot, effects);
         }
     }
 
-    pub fn answer_batch(&mut self, batch: &Batch, effects: &mut Effects) {
+    /// `state` has applied `batch`, and has installed no checkpoint since.
+    pub fn answer_batch(&mut self, batch: &Batch, state: &State, effects: &mut Effects) {
         for (position, origin) in
             batch.iter_entries().filter_map(|(position, entry)| Some((position, entry.origin.as_ref()?)))
         {
             let intent_id = origin.intent_id;
             effects.counters.applied_intent_count += 1;
             if self.pending.contains_key(&intent_id) {
-                self.finish_pending(
-                    intent_id,
-                    ClientResponse::Decided { intent_id, verdict: origin.to_verdict(position) },
-                    effects,
-                );
+                let get_snapshot =
+                    || state.get_snapshot_at(position).expect("no checkpoint passes an unanswered batch");
+                self.answer_with_verdict(intent_id, &origin.to_stored_verdict(position), get_snapshot, effects);
             }
         }
     }

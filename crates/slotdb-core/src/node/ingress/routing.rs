@@ -3,6 +3,7 @@
 use super::pending::{InboxState, Pending};
 use super::{Ingress, LeaderHealth};
 use crate::ids::IntentId;
+use crate::log::StoredVerdict;
 use crate::model::{self, InvalidInput, Route};
 use crate::node::effects::{Effects, Operation};
 use crate::node::replica::Replica;
@@ -35,7 +36,15 @@ impl Ingress {
     ) {
         match self.route_pending(intent_id, loaded, replica) {
             Ok(None) => {}
-            Ok(Some(response)) => self.finish_pending(intent_id, response, effects),
+            Ok(Some(Ok(verdict))) => {
+                self.answer_with_verdict(intent_id, &verdict, || replica.state.get_snapshot(), effects)
+            }
+            Ok(Some(Err(error))) => {
+                if let Some(pending) = self.take_answered(intent_id) {
+                    let error = RequestError::Invalid(error);
+                    pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
+                }
+            }
             Err(request) => {
                 if let Some(pending) = self.pending.get_mut(&intent_id) {
                     pending.is_loading = true;
@@ -45,13 +54,13 @@ impl Ingress {
         }
     }
 
-    /// Returns the final response, if there is one.
+    /// Returns the final answer, if there is one.
     fn route_pending(
         &mut self,
         intent_id: IntentId,
         loaded: &LoadedRecords,
         replica: &mut Replica,
-    ) -> Result<Option<ClientResponse>, LoadRequest> {
+    ) -> Result<Option<Result<StoredVerdict, InvalidInput>>, LoadRequest> {
         let Some(pending) =
             self.pending.get_mut(&intent_id).filter(|pending| pending.flight.is_some() && !pending.is_loading)
         else {
@@ -73,16 +82,19 @@ impl Ingress {
         if !is_direct_only && !pending.is_withheld {
             forward_once(pending);
         }
-        let fail = |error: InvalidInput| {
-            Ok(Some(ClientResponse::SubmitFailed { intent_id, error: RequestError::Invalid(error) }))
-        };
+        let fail = |error: InvalidInput| Ok(Some(Err(error)));
         if !pending.is_checked {
             match replica.state.get_intent_status(intent_id, loaded)? {
                 IntentStatus::NotApplied => pending.is_checked = true,
-                IntentStatus::Decided(verdict) => return Ok(Some(ClientResponse::Decided { intent_id, verdict })),
+                IntentStatus::Decided(verdict) => return Ok(Some(Ok(verdict))),
+                IntentStatus::Discarded => {
+                    return fail(InvalidInput::new(format!(
+                        "intent {intent_id} was decided, but its verdict is no longer retained; it may have committed"
+                    )));
+                }
                 IntentStatus::Settled => {
                     return fail(InvalidInput::new(format!(
-                        "intent {intent_id} was already answered, and its verdict is no longer kept"
+                        "intent {intent_id} was already answered, and its verdict is no longer retained"
                     )));
                 }
             }

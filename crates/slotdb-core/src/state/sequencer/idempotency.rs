@@ -2,17 +2,18 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::Decision;
+use super::payload_hash::compute_payload_hash;
 use super::transaction::evaluate_transaction;
 use super::view::View;
-use crate::codec::append_value;
-use crate::log::StateKey;
+use crate::codec::get_encoded_size;
+use crate::log::{StateKey, StoredOutcome, StoredValue, StoredVerdict};
 use crate::model::{InvalidInput, Outcome, Transaction};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::state::keyspace::{
     IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, create_effect, create_ordered_key, decode_stored_value,
+    encode_stored_value,
 };
 use crate::state::load::Missing;
 
@@ -21,7 +22,7 @@ use crate::state::load::Missing;
 struct KeyRecord {
     /// `None` if the key was resolved before any transaction used it.
     payload_hash: Option<[u8; 16]>,
-    outcome: Outcome,
+    outcome: StoredOutcome,
 }
 
 /// Evaluates `transaction` unless `key` has a verdict. Without a transaction, resolves the key.
@@ -40,7 +41,9 @@ pub(super) fn evaluate_with_key(
                 format!("idempotency key {key:?} was used at position {position} with a different transaction");
             return Ok(Outcome::Invalid(InvalidInput(message)).into());
         }
-        return Ok(Decision { first_position: Some(record.version), ..first.outcome.into() });
+        let verdict = StoredVerdict { position: record.version, outcome: first.outcome };
+        let outcome = verdict.to_verdict(None).outcome;
+        return Ok(Decision { first_verdict: Some(verdict), ..outcome.into() });
     }
     let mut decision = match transaction {
         Some(transaction) => Decision::from_result(evaluate_transaction(view, transaction))?,
@@ -49,7 +52,7 @@ pub(super) fn evaluate_with_key(
     if !(is_planted(PlantedBug::ForgetRejection) && matches!(decision.outcome, Outcome::Rejected(_))) {
         let time_key =
             StateKey { keyspace: IDEMPOTENCY_KEY_TIMES, key: create_ordered_key(view.time.0, key.as_bytes()) };
-        let record = KeyRecord { payload_hash, outcome: decision.outcome.clone() };
+        let record = KeyRecord { payload_hash, outcome: decision.outcome.clone().into() };
         decision.effects.extend([create_effect(state_key, &record), create_effect(time_key, &())]);
     }
     Ok(decision)
@@ -59,6 +62,8 @@ pub(super) fn create_state_key(key: &str) -> StateKey {
     StateKey { keyspace: IDEMPOTENCY_KEYS, key: Bytes::copy_from_slice(key.as_bytes()) }
 }
 
-fn compute_payload_hash(transaction: &Transaction) -> [u8; 16] {
-    xxh3_128(&append_value(&(&transaction.checks, &transaction.mutations), Vec::with_capacity(512))).to_le_bytes()
+/// The idempotency record `stored` without the row that format 1 copied into it; `None` if it has none.
+pub(in crate::state) fn remove_row_copy(stored: &StoredValue) -> Option<StoredValue> {
+    let record: KeyRecord = decode_stored_value(stored);
+    (get_encoded_size(&record) != stored.get_value_bytes()).then(|| encode_stored_value(&record))
 }

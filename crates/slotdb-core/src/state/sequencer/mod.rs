@@ -8,6 +8,7 @@ mod background;
 mod idempotency;
 mod insert;
 mod overlay;
+mod payload_hash;
 mod probe;
 mod range;
 mod rows;
@@ -18,6 +19,7 @@ mod view;
 use std::sync::Arc;
 
 use self::background::BackgroundWork;
+pub(super) use self::idempotency::remove_row_copy;
 use self::overlay::Overlay;
 pub use self::probe::{Probe, Prober};
 use self::view::{Stop, View};
@@ -26,7 +28,7 @@ use super::load::{Loader, Missing};
 use super::{Catalog, IntentStatus, LoadRequest, LoadedRecords, State};
 use crate::ids::{IntentId, Position};
 use crate::limits::MAX_INTENT_BYTES;
-use crate::log::{Batch, Effect, Entries, Entry, Origin};
+use crate::log::{Batch, Effect, Entries, Entry, Origin, StoredVerdict};
 use crate::model::{Intent, Operation, Outcome, Submission};
 use crate::time::Timestamp;
 
@@ -49,7 +51,8 @@ pub struct Sequencer {
 struct Decision {
     outcome: Outcome,
     effects: Vec<Effect>,
-    first_position: Option<Position>,
+    /// The first verdict of an idempotency key, which is logged instead of `outcome`.
+    first_verdict: Option<StoredVerdict>,
 }
 
 impl Sequencer {
@@ -203,7 +206,9 @@ impl Sequencer {
 
 impl Decision {
     fn into_entry(self, intent: &Intent) -> Entry {
-        let Self { outcome, effects, first_position } = self;
+        let Self { outcome, effects, first_verdict } = self;
+        let first_position = first_verdict.as_ref().map(|verdict| verdict.position);
+        let outcome = first_verdict.map_or_else(|| outcome.into(), |verdict| verdict.outcome);
         let origin = Origin { intent_id: intent.id, settled_below: intent.settled_below, outcome, first_position };
         Entry { origin: Some(origin), effects }
     }
@@ -219,6 +224,6 @@ impl Decision {
 
 impl From<Outcome> for Decision {
     fn from(outcome: Outcome) -> Self {
-        Self { outcome, effects: Vec::new(), first_position: None }
+        Self { outcome, effects: Vec::new(), first_verdict: None }
     }
 }

@@ -1,0 +1,42 @@
+//! Sends rejections whose rows are large or not in memory, with a bounded number of rows in flight.
+//!
+//! A verdict cannot be refused, so its job waits, without a timeout, for a permit of its connection
+//! and then for one of the node. A connection that makes no progress is closed by its own task.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use slotdb_core::node::VerdictJob;
+
+use super::SharedOutput;
+use crate::context::Context;
+
+/// Rows of one connection that are being read, or are in its backlog.
+pub(super) const CONNECTION_VERDICT_PERMITS: usize = 32;
+pub(super) const NODE_VERDICT_PERMITS: usize = 256;
+const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+pub fn start_verdict_job(context: &Arc<Context>, job: VerdictJob) {
+    if let Some(output) = context.clients.find_output(job.get_connection_id()) {
+        context.runtimes.read.spawn(run_verdict_job(context.clone(), output, job));
+    }
+}
+
+async fn run_verdict_job(context: Arc<Context>, output: SharedOutput, job: VerdictJob) {
+    let connection_permits = output.lock().get_verdict_permits();
+    let Ok(connection_permit) = connection_permits.acquire_owned().await else { return };
+    let Ok(_node_permit) = context.clients.verdict_permits.acquire().await else { return };
+    let response = match job.execute().await {
+        Ok(response) => response,
+        Err(error) => {
+            tracing::warn!(%error, "closing a client connection: the row of a rejection is unreadable");
+            return output.lock().mark_failed();
+        }
+    };
+    let mut unsent_permit = connection_permit;
+    loop {
+        let Err(permit) = output.lock().send_verdict(&response, unsent_permit) else { return };
+        unsent_permit = permit;
+        tokio::time::sleep(BUDGET_RETRY_INTERVAL).await;
+    }
+}
