@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use slotdb::json::{JsonChangeSet, JsonConflict, JsonKey, JsonRow};
+use slotdb::json::{JsonBound, JsonChangeSet, JsonConflict, JsonKey, JsonRow};
 use slotdb::model::Query;
 use slotdb::{Consistency, Database, KeyRange, Position, Scan, Timestamp, Watch};
 use tokio::signal::unix::{SignalKind, signal};
@@ -73,18 +73,20 @@ pub struct ConflictsArgs {
 pub struct RangeArgs {
     /// Only this key and the keys that extend it with more parts.
     #[arg(long, allow_negative_numbers = true, value_name = "KEY")]
-    prefix: Option<JsonKey>,
+    prefix: Option<JsonBound>,
     /// The first key, inclusive.
     #[arg(long, allow_negative_numbers = true, value_name = "KEY")]
-    start: Option<JsonKey>,
+    start: Option<JsonBound>,
     /// The last key, exclusive.
     #[arg(long, allow_negative_numbers = true, value_name = "KEY")]
-    end: Option<JsonKey>,
+    end: Option<JsonBound>,
 }
 
 impl RangeArgs {
-    pub fn into_range(self) -> KeyRange {
-        let [prefix, start, end] = [self.prefix, self.start, self.end].map(|bound| bound.map(|key| key.0));
+    /// With `is_index_scan`, an unquoted bound such as `49.5` is a number.
+    pub fn into_range(self, is_index_scan: bool) -> KeyRange {
+        let [prefix, start, end] =
+            [self.prefix, self.start, self.end].map(|bound| Some(bound?.into_key(is_index_scan)));
         slotdb::create_key_range(prefix, start, end)
     }
 }
@@ -127,7 +129,7 @@ pub async fn get_row(args: GetArgs, database: &Database, printer: &mut Printer) 
 }
 
 pub async fn scan_rows(args: ScanArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
-    let mut scan = Scan::new(&args.table, args.range.into_range());
+    let mut scan = Scan::new(&args.table, args.range.into_range(args.index.is_some()));
     if let Some(index) = &args.index {
         scan = scan.index(index);
     }
@@ -151,7 +153,7 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
     };
     let mut stop_signal = register_stop_signals()?;
     eprintln!("watching table {} after position {after}", args.table);
-    let mut watch = database.watch(&args.table, args.range.into_range(), after);
+    let mut watch = database.watch(&args.table, args.range.into_range(false), after);
     let describe_stop = |watch: &Watch| format!("the watch stopped at --after {}", watch.get_resume_position());
     for _ in 0..args.limit.unwrap_or(u64::MAX) {
         let result = tokio::select! {

@@ -49,7 +49,7 @@ struct Summary {
 pub async fn export_rows(args: ExportArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     let (path, format) = (args.file.as_path(), Format::select_for_path(args.format, &args.file)?);
     ensure!(!format.is_postgres(), "export writes --format jsonl or csv");
-    let scan = Scan::new(&args.table, args.range.into_range());
+    let scan = Scan::new(&args.table, args.range.into_range(false));
     let (mut snapshot, mut columns) = (args.snapshot.apply_to(database), args.columns);
     ensure!(format == Format::Csv || columns.is_empty(), "--key and --columns require --format csv");
     if !columns.is_empty() && columns.field_names.is_empty() {

@@ -187,6 +187,31 @@ fn the_format_1_fixture_is_read_and_extended() {
     store.run_command(LIVE, &["verify"]).expect_exit_code(0);
 }
 
+/// The release wrote rows 0 to 1099 with the price `key / 2`, and then rows 2000 to 2002 with an array, a
+/// lone surrogate and `1e999999`, up to position 7. Its index has only the 550 integers.
+#[test]
+fn an_ordinary_format_1_index_is_rebuilt() {
+    let (store, directory) = (Store::start(), get_fixture_directory(1).with_file_name("format-1-index"));
+    store.upload_directory(&directory, &directory);
+    let node = store.start_node(LIVE, "600000");
+    let scan = |arguments: &[&str]| node.run_client(&[&["scan", "offers", "--index", "by_price"], arguments].concat());
+    let scan_keys = |arguments: &[&str]| -> Vec<String> {
+        let output = scan(&[arguments, &["--json"]].concat()).expect_exit_code(0);
+        // `serde_json` cannot decode every value of the fixture.
+        output.stdout.lines().map(|line| line.split(['[', ']']).nth(1).unwrap().to_owned()).collect()
+    };
+    run_client(&node, &["create-index", "offers", "by_price", "price"]);
+    let expected_keys = [2000, 2001].into_iter().chain(0..1100).chain([2002]).map(|key| key.to_string());
+    assert_eq!(scan_keys(&[]), expected_keys.collect::<Vec<_>>());
+    assert_eq!(scan_keys(&["--start", "48.5", "--end", "5e1"]), ["97", "98", "99"]);
+    assert_eq!(scan_keys(&["--start", "-0.5", "--end", "[0.75]"]), ["0", "1"]);
+    scan(&["--at-position", "7"]).expect_error("is not yet rebuilt from format 1");
+
+    put_row(&node, &["offers", "49.5", "1"]);
+    assert_eq!(run_client(&node, &["scan", "offers", "--prefix", "49.5"])[0]["key"], json!(["49.5"]));
+    store.run_command(LIVE, &["verify"]).expect_exit_code(0);
+}
+
 #[test]
 fn a_node_refuses_a_newer_format() {
     for path in ["database", "floor"] {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
+use slotdb_core::log::{Batch, StoredValue};
 use slotdb_core::model::*;
 use slotdb_core::state::DirectAdmission;
 
@@ -192,6 +193,68 @@ fn a_build_follows_rows_that_expire_or_are_renewed() {
     database.time.0 += 10;
     database.finish_background_work();
     assert_eq!(database.scan_keys("seats", Some("n"), KeyRange::all()), [0.into(), 29.into()]);
+}
+
+/// Commits a new index on `n` with no entries and the format 1 status whose encoding is `status`.
+fn commit_format_1_index(database: &mut TestDatabase, is_unique: bool, status: &[u8]) {
+    database.submit(create_index("seats", "n", is_unique));
+    database.close_batch();
+    let batch = database.uncommitted.pop_back().unwrap();
+    let mut entry = batch.entries[0].clone();
+    entry.effects.retain(|effect| effect.key.key == "seats");
+    let Some(StoredValue::Live { value, .. }) = &mut entry.effects[0].value else { panic!("expected a table") };
+    // The only path and `is_unique` precede the status. No obsolete keyspace follows it.
+    let table = value.as_bytes();
+    let status_offset = table.windows(4).position(|bytes| bytes == [1, 1, b'n', is_unique.into()]).unwrap() + 4;
+    *value = [&table[..status_offset], status, &[0]].concat().into();
+    database.uncommitted.push_back(Batch { entries: [entry].into(), ..*batch }.into());
+    database.commit_batch();
+    database.replace_leader();
+}
+
+#[test]
+fn a_format_1_index_is_rebuilt_across_a_failover_and_never_scanned_incomplete() {
+    let (ready_status, building_status) = (&[1][..], &[0, 1, 0x26][..]);
+    for status in [ready_status, building_status] {
+        let mut database = TestDatabase::new();
+        database.commit(write_rows((0..30).map(|key| put_seat(key, &format!(r#"{{"n":{key}.5}}"#)))));
+        database.flush_to_checkpoint();
+        commit_format_1_index(&mut database, false, status);
+        let old_snapshot = database.state.get_snapshot();
+        database.commit(write_rows([put_seat(0, r#"{"n":99.5}"#), mutate_seat(29, MutationKind::Delete)]));
+        let scan = create_scan("seats", Some("n"), KeyRange::all());
+        for _ in 0..2 {
+            assert!(database.sequencer.has_index_work() && !get_index_info(&database).is_ready);
+            assert!(database.execute_query(&scan).is_err());
+            database.run_background_step();
+            database.commit_all();
+            database.replace_leader();
+        }
+        database.finish_background_work();
+        let expected_keys: Vec<_> = (1..29).chain([0]).map(Key::from).collect();
+        assert_eq!(database.scan_keys("seats", Some("n"), KeyRange::all()), expected_keys);
+        assert!(scan_all_pages(&old_snapshot, scan, &[]).is_err());
+    }
+}
+
+#[test]
+fn a_unique_format_1_index_needs_no_rebuild() {
+    let mut database = TestDatabase::new();
+    commit_format_1_index(&mut database, true, &[1]);
+    assert!(get_index_info(&database).is_ready && !database.sequencer.has_index_work());
+    database.commit(write_rows([put_seat(1, r#"{"n":0.5}"#)]));
+    assert_eq!(expect_rejection(database.execute(write_rows([put_seat(2, r#"{"n":5e-1}"#)]))).key, 1.into());
+}
+
+#[test]
+fn an_unfolded_row_with_a_fraction_is_in_the_index() {
+    let mut database = TestDatabase::new();
+    database.commit(create_index("orders", "n", false));
+    database.commit(Operation::Insert(create_insert("orders", 1, r#"{"n":49.75}"#)));
+    let unfolded = [create_insert("orders", 2, r#"{"n":49.5}"#), create_insert("orders", 3, r#"{"n":49}"#)];
+    let scan = create_scan("orders", Some("n"), KeyRange::between(parse_number("49.1"), 50));
+    let rows = scan_all_pages(&database.state.get_snapshot(), scan, &unfolded).unwrap();
+    assert_eq!(rows.into_iter().map(|row| row.key).collect::<Vec<_>>(), [2.into(), 1.into()]);
 }
 
 proptest! {

@@ -112,6 +112,29 @@ async fn pages_share_one_snapshot_and_a_range_check_sees_a_phantom() {
 }
 
 #[tokio::test]
+async fn index_bounds_and_cursors_hold_any_number() {
+    let cluster = Cluster::start().await;
+    let prices = ["49", "49.25", "49.5", "49.75", "5e1", "100000000000000000001", "100000000000000000002"];
+    for (key, price) in prices.iter().enumerate() {
+        let request = cluster.create_request(0, &format!("PUT /v1/tables/t/rows/{key}"));
+        expect_status(request.body(format!(r#"{{"price":{price}}}"#)), 200).await;
+    }
+    expect_status(cluster.create_request(0, "PUT /v1/tables/t/indexes/i").json(&json!({ "paths": ["price"] })), 200)
+        .await;
+    let cases: [(&str, &[i64]); 5] = [
+        ("start=49.25&end=100000000000000000002", &[1, 2, 3, 4, 5]),
+        ("end=[49.6]&reverse=true", &[2, 1, 0]),
+        ("prefix=49", &[0]),
+        ("prefix=50.0", &[4]),
+        ("prefix=[100000000000000000002]", &[6]),
+    ];
+    for (bounds, expected_keys) in cases {
+        let query = format!("limit=2&index=i&{bounds}");
+        assert_eq!(collect_pages(&cluster, 0, &query, async || ()).await, expected_keys, "{bounds}");
+    }
+}
+
+#[tokio::test]
 async fn invalid_requests_name_the_cause_and_write_nothing() {
     let cluster = Cluster::start().await;
     for (request_line, body, expected_message) in [

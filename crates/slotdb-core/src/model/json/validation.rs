@@ -18,8 +18,8 @@ pub(crate) fn validate_text(bytes: &[u8]) -> Result<(), InvalidInput> {
     let mut deserializer = serde_json::Deserializer::from_str(text);
     let result = DecodingPass { remaining_depth: MAX_JSON_DEPTH }.deserialize(&mut deserializer);
     match result.and_then(|has_zero_float| deserializer.end().map(|()| has_zero_float)) {
-        Ok(false) => Ok(()),
-        Ok(true) => iter_tokens(text).try_for_each(validate_exponent),
+        Ok(true) if text.contains("e-") || text.contains("E-") => iter_tokens(text).try_for_each(validate_exponent),
+        Ok(_) => Ok(()),
         Err(error) => {
             serde_json::from_str::<IgnoredAny>(text).map_err(create_syntax_error)?;
             validate_depth(text)?;
