@@ -18,6 +18,7 @@ use crate::access::check_access;
 use crate::call::{Call, CallResult, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH, LAST_EVENT_ID};
 use crate::error::ApiError;
 use crate::handlers::{operations, read, schema, watch, write};
+use crate::identity::{check_expected_database, check_serving};
 use crate::server::Context;
 
 struct Endpoint {
@@ -106,6 +107,13 @@ pub fn create_router(context: &Arc<Context>) -> Router {
 
 async fn run_endpoint(context: Arc<Context>, endpoint: &Endpoint, request: Request) -> CallResult {
     check_access(context.node.get_security(), endpoint.permission, request.headers())?;
+    // The database id is shown only to callers that have a token.
+    if endpoint.permission.is_some() {
+        check_expected_database(&context.node, request.headers())?;
+    }
+    if endpoint.path.starts_with("/v1/") && endpoint.path != "/v1/status" {
+        check_serving(&context.node)?;
+    }
     let call = Call::receive_request(context, request, endpoint.query_names, endpoint.header_names).await?;
     (endpoint.handler)(call).await
 }

@@ -60,6 +60,10 @@ impl From<Error> for ApiError {
                 RefusalReason::NotRetained { oldest_position } => {
                     Self::new(StatusCode::GONE, "not_retained", reason.to_string()).with_position(oldest_position)
                 }
+                RefusalReason::WrongDatabase(message) => {
+                    Self::new(StatusCode::MISDIRECTED_REQUEST, "wrong_database", message)
+                }
+                RefusalReason::Sealed(message) => Self::new(StatusCode::GONE, "sealed", message),
                 _ => Self::for_unavailability(reason.to_string()),
             },
         }

@@ -10,6 +10,7 @@ mod call;
 mod endpoints;
 mod error;
 mod handlers;
+mod identity;
 mod metrics;
 mod server;
 

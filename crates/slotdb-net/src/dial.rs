@@ -22,7 +22,14 @@ pub async fn connect_to_any<T, F: Future<Output = Result<T, NetError>>>(
     first_index: usize,
     handshake: impl Fn(TcpStream) -> F,
 ) -> Result<T, NetError> {
-    let mut untried: Vec<SocketAddr> = tokio::net::lookup_host(host_and_port).await?.collect();
+    race_handshakes(tokio::net::lookup_host(host_and_port).await?.collect(), first_index, handshake).await
+}
+
+async fn race_handshakes<T, F: Future<Output = Result<T, NetError>>>(
+    mut untried: Vec<SocketAddr>,
+    first_index: usize,
+    handshake: impl Fn(TcpStream) -> F,
+) -> Result<T, NetError> {
     let rotation = first_index % untried.len().max(1);
     untried.rotate_left(rotation);
     untried.reverse();
@@ -51,4 +58,25 @@ pub async fn open_socket(address: SocketAddr) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     stream.set_zero_linger()?;
     Ok(stream)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_address_that_accepts_but_never_answers_is_passed_over() {
+        let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let responsive = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = vec![silent.local_addr().unwrap(), responsive.local_addr().unwrap()];
+        for first_index in 0..2 {
+            let read_byte = |mut stream: TcpStream| async move { Ok(stream.read_u8().await?) };
+            let answer = async { responsive.accept().await.unwrap().0.write_u8(7).await.unwrap() };
+            let race = async { tokio::join!(race_handshakes(addresses.clone(), first_index, read_byte), answer).0 };
+            assert_eq!(tokio::time::timeout(Duration::from_secs(60), race).await.unwrap().unwrap(), 7);
+        }
+    }
 }

@@ -8,6 +8,7 @@ mod history;
 mod log_scan;
 pub mod maintenance;
 mod object_client;
+mod seal;
 mod service;
 
 pub use background::lower_thread_priority;
@@ -15,5 +16,6 @@ pub use bucket::{Bucket, BucketError, BucketOptions, ClockSample, Credentials, R
 pub use config::StorageConfig;
 pub use log_scan::{LogScanner, read_complete_below, recover_state};
 pub use object_client::ObjectClient;
+pub use seal::seal_database;
 pub use service::CheckpointService;
 pub use slotdb_core::checkpoint::StorageError;

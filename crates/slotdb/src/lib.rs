@@ -16,7 +16,7 @@ pub use runtime::ConnectOptions;
 #[cfg(feature = "host")]
 pub use runtime::host;
 pub use slotdb_core::client::{Acknowledgement, ClientError as Error, ClientLimits, RefusalReason};
-pub use slotdb_core::ids::{IntentId, Position};
+pub use slotdb_core::ids::{DatabaseId, IntentId, Position};
 pub use slotdb_core::model::{
     Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal, FailedCheck,
     FailureReason, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, Outcome, Route, Row, TableInfo, TableOptions,

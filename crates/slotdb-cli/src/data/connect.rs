@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use slotdb::{ConnectOptions, Database};
+use slotdb::{ConnectOptions, Database, DatabaseId};
+use slotdb_core::client::DEFAULT_TIMEOUT;
 use slotdb_node::Security;
 
 use crate::server::DEFAULT_PORT;
@@ -16,6 +17,9 @@ pub struct ConnectArgs {
     #[arg(long, env = "SLOTDB_NODES", value_delimiter = ',', value_name = "HOST:PORT")]
     #[arg(default_values_t = [format!("127.0.0.1:{DEFAULT_PORT}")])]
     pub nodes: Vec<String>,
+    /// Use only nodes of this database [default: the one that all addresses serve].
+    #[arg(long, env = "SLOTDB_DATABASE_ID", value_name = "ID")]
+    database_id: Option<DatabaseId>,
     /// Use TLS, and trust the certificate authorities in this PEM file.
     #[arg(long, env = "SLOTDB_CA_CERTIFICATE", value_name = "PATH")]
     ca_certificate: Option<PathBuf>,
@@ -26,9 +30,9 @@ pub struct ConnectArgs {
     // A flag for the token itself would show it in the process list.
     #[arg(long, env = "SLOTDB_TOKEN_FILE", value_name = "PATH")]
     token_file: Option<PathBuf>,
-    /// Limit for each request, including its resends.
-    #[arg(long, env = "SLOTDB_TIMEOUT_MS", default_value_t = 10_000, value_name = "MS")]
-    timeout_ms: u32,
+    /// Limit for each request, including its resends [default: 10000, and 3000 for `status`].
+    #[arg(long, env = "SLOTDB_TIMEOUT_MS", value_name = "MS")]
+    pub timeout_ms: Option<u32>,
 }
 
 impl ConnectArgs {
@@ -47,10 +51,11 @@ impl ConnectArgs {
         let tokens =
             Security::parse_tokens(&token_text).map_err(|cause| anyhow!("cannot use {token_source}: {cause}"))?;
         Ok(ConnectOptions {
+            database_id: self.database_id,
             token: tokens.into_iter().next(),
             ca_certificate_pem: read_file(&self.ca_certificate, "--ca-certificate")?.map(String::into_bytes),
             tls_server_name: self.tls_server_name.clone(),
-            timeout: Duration::from_millis(self.timeout_ms.into()),
+            timeout: self.timeout_ms.map_or(DEFAULT_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.into())),
             ..ConnectOptions::default()
         })
     }

@@ -12,7 +12,7 @@ use super::ConnectArgs;
 use super::output::Printer;
 
 /// One silent node must not hold up the report.
-const MAX_NODE_TIMEOUT: Duration = Duration::from_secs(3);
+const DEFAULT_NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -30,6 +30,8 @@ pub struct StatusArgs {
 /// Request rates are sums over the nodes that answered.
 #[derive(Serialize)]
 struct Report {
+    /// `None` unless the nodes that answered have the same one.
+    database_id: Option<String>,
     leader_address: Option<String>,
     writes_per_second: f64,
     /// Includes LIST requests.
@@ -43,7 +45,7 @@ struct Report {
 #[derive(Serialize)]
 struct NodeReport {
     address: String,
-    /// Log entries behind the most advanced node.
+    /// Log entries behind the most advanced node of its database.
     lag_entry_count: Option<u64>,
     status: Option<NodeStatus>,
     error: Option<String>,
@@ -51,21 +53,25 @@ struct NodeReport {
 
 type Samples = slotdb::Result<[NodeStatus; 2]>;
 
-/// Exits with a failure unless every node answers and one of them leads.
+/// Exits with a failure unless every node answers, all serve one database, and one of them leads.
 pub async fn show_status(
     args: StatusArgs,
     connection: &ConnectArgs,
     printer: &mut Printer,
 ) -> anyhow::Result<ExitCode> {
     let mut options = connection.load_options()?;
-    options.timeout = options.timeout.min(MAX_NODE_TIMEOUT);
+    if connection.timeout_ms.is_none() {
+        options.timeout = DEFAULT_NODE_TIMEOUT;
+    }
     let interval = Duration::from_millis(args.sample_ms.into());
     let samples =
         join_all(connection.nodes.iter().map(|address| sample_node(address, options.clone(), interval))).await;
     let report = create_report(&args, &connection.nodes, samples);
     printer.print_item(&report, format_report)?;
     printer.flush()?;
-    let is_healthy = report.leader_address.is_some() && report.nodes.iter().all(|node| node.error.is_none());
+    let is_healthy = report.database_id.is_some()
+        && report.leader_address.is_some()
+        && report.nodes.iter().all(|node| node.error.is_none());
     Ok(if is_healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -89,18 +95,24 @@ fn create_report(args: &StatusArgs, addresses: &[String], samples: Vec<Samples>)
     let get_rate = get_rates(|status| status.get_count).fold(0.0, |sum, rate| sum + rate);
 
     let statuses = || samples.iter().flatten().map(|[_, last]| last);
-    let highest_position = statuses().map(|status| status.position.0).max().unwrap_or(0);
+    let database_id = statuses().next().map(|status| status.database_id.clone());
+    let database_id = database_id.filter(|first_id| statuses().all(|status| status.database_id == *first_id));
+    let get_lag = |own: &NodeStatus| {
+        let peers = statuses().filter(|status| status.database_id == own.database_id);
+        peers.map(|status| status.position.0).max().unwrap_or(0) - own.position.0
+    };
     let leader = statuses().filter(|status| status.role == NodeRole::Leader).max_by_key(|status| status.position);
     let leader_address = leader.map(|status| status.address.clone()).or_else(|| {
         statuses().filter(|status| status.role == NodeRole::Follower).find_map(|status| status.leader_address.clone())
     });
     let nodes = addresses.iter().zip(&samples).map(|(address, samples)| NodeReport {
         address: address.clone(),
-        lag_entry_count: samples.as_ref().ok().map(|[_, last]| highest_position - last.position.0),
+        lag_entry_count: samples.as_ref().ok().map(|[_, last]| get_lag(last)),
         status: samples.as_ref().ok().map(|[_, last]| last.clone()),
         error: samples.as_ref().err().map(ToString::to_string),
     });
     Report {
+        database_id,
         leader_address,
         writes_per_second,
         put_requests_per_second: put_rate,
@@ -134,9 +146,17 @@ fn format_report(report: &Report) -> String {
             None => format!("{:width$}  {}\n", node.address, node.error.as_deref().unwrap_or_default()),
         };
     }
+    let statuses = report.nodes.iter().filter_map(|node| Some((&node.address, node.status.as_ref()?)));
+    text += "\n";
+    match &report.database_id {
+        Some(database_id) => text += &format!("database: {database_id}\n"),
+        None => statuses.for_each(|(address, status)| {
+            text += &format!("conflict: {address} serves database {}\n", status.database_id);
+        }),
+    }
     let _ = write!(
         text,
-        "\nleader: {}\n{:.0} writes/s, {:.1} PUT and LIST/s, {:.1} GET/s\n{:.1} writes per PUT, ${:.2} per hour in requests",
+        "leader: {}\n{:.0} writes/s, {:.1} PUT and LIST/s, {:.1} GET/s\n{:.1} writes per PUT, ${:.2} per hour in requests",
         report.leader_address.as_deref().unwrap_or("none"),
         report.writes_per_second,
         report.put_requests_per_second,

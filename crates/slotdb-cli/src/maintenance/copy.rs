@@ -3,14 +3,17 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
+use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use slotdb::Position;
+use slotdb_core::checkpoint::CheckpointBucket;
 use slotdb_core::time::Timestamp;
 use slotdb_store::maintenance::{CopySummary, LogPoint, back_up_database, restore_database, verify_database};
-use slotdb_store::{ObjectClient, StorageError};
+use slotdb_store::{Bucket, ObjectClient, StorageError};
 
 use super::Source;
+use super::seal::seal_source;
 use crate::bucket_args::BucketArgs;
 use crate::data::output::Printer;
 
@@ -43,10 +46,14 @@ pub struct RestoreArgs {
     /// Restore the state at this log time, such as 2030-01-31T12:00:00Z.
     #[arg(long, conflicts_with = "position", value_name = "RFC_3339")]
     time: Option<chrono::DateTime<chrono::Utc>>,
+    /// Seal the source, as `slotdb seal` does, so that only the new database accepts writes.
+    #[arg(long)]
+    seal_source: bool,
 }
 
 #[derive(Serialize)]
 struct JsonSummary {
+    database_id: String,
     first_position: Position,
     last_position: Position,
     copied_bytes: u64,
@@ -59,28 +66,51 @@ pub async fn run_backup(args: BackupArgs, source: &Source, printer: &mut Printer
     let copy = async |destination: &ObjectClient, on_progress: OnProgress<'_>| {
         back_up_database(&source.client, destination, history_start, on_progress).await
     };
-    create_database(args.destination, source, printer, copy).await
+    create_database(&open_destination(args.destination, source)?, printer, copy).await
 }
 
 pub async fn run_restore(args: RestoreArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     let time = args.time.map(|time| LogPoint::Time(Timestamp(time.timestamp_millis().try_into().unwrap_or(0))));
     let point = args.position.map(|position| LogPoint::Position(Position(position))).or(time);
+    let bucket = open_destination(args.destination, source)?;
+    // A seal cannot be undone, so whatever can fail is tried before it.
+    if args.seal_source && point.is_none() {
+        check_destination(&bucket).await?;
+        seal_source(source, Some(bucket.get_url().to_owned())).await?;
+    }
     let copy = async |destination: &ObjectClient, on_progress: OnProgress<'_>| match point {
         Some(point) => restore_database(&source.client, destination, point, on_progress).await,
         None => back_up_database(&source.client, destination, None, on_progress).await,
     };
-    create_database(args.destination, source, printer, copy).await
+    let exit_code = create_database(&bucket, printer, copy).await?;
+    if args.seal_source && point.is_some() {
+        seal_source(source, Some(bucket.get_url().to_owned())).await.context("the source is not sealed")?;
+    }
+    Ok(exit_code)
+}
+
+fn open_destination(args: DestinationArgs, source: &Source) -> anyhow::Result<Bucket> {
+    let endpoint = args.to_endpoint.or_else(|| source.args.endpoint.clone());
+    BucketArgs { bucket: args.to, endpoint }.open_bucket().context("cannot open the destination")
+}
+
+/// Fails unless `bucket` is empty and can hold a database.
+async fn check_destination(bucket: &Bucket) -> anyhow::Result<()> {
+    let client = ObjectClient::new(bucket.get_object_store());
+    let objects = client.list_objects("", None).try_filter(|object| std::future::ready(!object.path.is_empty()));
+    if let Some(object) = Box::pin(objects).try_next().await? {
+        bail!("the destination is not empty: it has {:?}; the source was not changed", object.path);
+    }
+    bucket.probe_conditional_puts().await.context("cannot write to the destination; the source was not changed")?;
+    Ok(())
 }
 
 /// Runs `copy`, reads the result back, and gives it a database id of its own.
 async fn create_database(
-    args: DestinationArgs,
-    source: &Source,
+    bucket: &Bucket,
     printer: &mut Printer,
     copy: impl AsyncFnOnce(&ObjectClient, OnProgress<'_>) -> Result<CopySummary, StorageError>,
 ) -> anyhow::Result<ExitCode> {
-    let endpoint = args.to_endpoint.or_else(|| source.args.endpoint.clone());
-    let bucket = BucketArgs { bucket: args.to, endpoint }.open_bucket().context("cannot open the destination")?;
     let destination = ObjectClient::new(bucket.get_object_store());
     let style = ProgressStyle::with_template("{bytes} copied in {elapsed}{msg}")?;
     let progress = ProgressBar::no_length().with_style(style);
@@ -91,13 +121,18 @@ async fn create_database(
     if let Some(problem) = report.problems.first() {
         bail!("the copy is damaged: {problem}; run `slotdb verify` on the source");
     }
-    bucket.create_database_id().await?;
+    let database_id = bucket.create_database_id().await?.to_string();
 
     let last_position = report.log_positions.map_or(summary.last_position, |positions| *positions.end());
-    let summary =
-        JsonSummary { first_position: summary.first_position, last_position, copied_bytes: summary.copied_bytes };
-    printer.print_item(&summary, |JsonSummary { first_position, last_position, copied_bytes }| {
-        format!("{} has positions {first_position} to {last_position} ({copied_bytes} bytes copied)", bucket.get_url())
+    let summary = JsonSummary {
+        database_id,
+        first_position: summary.first_position,
+        last_position,
+        copied_bytes: summary.copied_bytes,
+    };
+    printer.print_item(&summary, |JsonSummary { database_id, first_position, last_position, copied_bytes }| {
+        let url = bucket.get_url();
+        format!("{url} has positions {first_position} to {last_position} ({copied_bytes} bytes copied)\ndatabase: {database_id}")
     })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -2,6 +2,7 @@
 
 mod copy;
 mod log;
+mod seal;
 mod verify;
 
 use std::process::ExitCode;
@@ -22,6 +23,8 @@ pub enum MaintenanceCommand {
     Backup(Invocation<copy::BackupArgs>),
     /// Create a database from a backup or from another database, optionally at a past position.
     Restore(Invocation<copy::RestoreArgs>),
+    /// Retire a database for good: its nodes refuse every read and write. It can still be restored.
+    Seal(Invocation<seal::SealArgs>),
 }
 
 #[derive(clap::Args)]
@@ -48,6 +51,7 @@ pub fn run_maintenance_command(command: MaintenanceCommand) -> anyhow::Result<Ex
             MaintenanceCommand::Log(invocation) => invocation.run(log::print_log).await,
             MaintenanceCommand::Backup(invocation) => invocation.run(copy::run_backup).await,
             MaintenanceCommand::Restore(invocation) => invocation.run(copy::run_restore).await,
+            MaintenanceCommand::Seal(invocation) => invocation.run(seal::run_seal).await,
         }
     })
 }

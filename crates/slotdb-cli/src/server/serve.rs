@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use slotdb::DatabaseId;
 use slotdb_node::{NodeOptions, Security, check_listen_address, start_node};
 
 use super::tuning::TuningArgs;
@@ -18,6 +19,9 @@ const WARM_CONNECTION_COUNT: usize = 96;
 pub struct ServeArgs {
     #[command(flatten)]
     bucket: BucketArgs,
+    /// Start only if --bucket holds this database [default: serve any, and create one in an empty prefix].
+    #[arg(long, env = "SLOTDB_DATABASE_ID", value_name = "ID")]
+    database_id: Option<DatabaseId>,
     /// Address for clients and other nodes; port 0 selects a free port. Any address but a loopback
     /// one requires --security-directory.
     #[arg(long, env = "SLOTDB_LISTEN", value_name = "IP:PORT")]
@@ -61,6 +65,7 @@ pub fn run_serve(args: ServeArgs) -> anyhow::Result<()> {
     slotdb_emulator::reserve_descriptors();
     let _log_guard = args.log.start_logging()?;
     let mut options = NodeOptions {
+        database_id: args.database_id,
         listen_address: args.listen,
         advertise_address: args.advertise,
         security: args.security_directory.as_deref().map(Security::load).transpose()?,

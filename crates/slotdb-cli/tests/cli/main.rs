@@ -3,6 +3,7 @@
 mod audit;
 mod bench;
 mod data;
+mod identity;
 mod maintenance;
 mod process;
 mod providers;

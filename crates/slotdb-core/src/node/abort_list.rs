@@ -15,7 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::effects::{Effects, Operation};
-use crate::codec::{ObjectKind, decode_object, encode_object};
+use crate::codec::{DecodeError, ObjectKind, decode_object, encode_object};
 use crate::ids::{IntentId, Position};
 use crate::log::{Backoff, LogError};
 use crate::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
@@ -37,6 +37,15 @@ impl AbortList {
             condition: PutCondition::CreateOnly,
         }
     }
+}
+
+/// The request for the `version` of the list after `latest` that ends direct acknowledgements for good: no node
+/// reaches its position, and later versions keep it. `None` if `latest` has done so.
+pub fn create_closing_request(version: u64, latest: Option<&[u8]>) -> Result<Option<StoreRequest>, DecodeError> {
+    let latest: AbortList =
+        latest.map_or(Ok(AbortList::default()), |bytes| decode_object(ObjectKind::AbortList, bytes))?;
+    let position = Position(u64::MAX);
+    Ok((latest.position != position).then(|| AbortList { position, ..latest }.to_request(version)))
 }
 
 /// Numbers the requests to read the list.

@@ -21,6 +21,7 @@ mod reads;
 mod redirects;
 mod replica;
 mod resolver;
+mod sealed;
 mod status;
 mod store_silence;
 mod timeouts;
@@ -29,6 +30,7 @@ mod watch_filter;
 
 use std::time::Duration;
 
+pub use abort_list::create_closing_request;
 pub use config::{NodeConfig, NodeTuning};
 pub use io::{Input, OperationId, Output, PeerLink};
 pub use leader::{ComputeJob, ComputeResult};
@@ -100,7 +102,9 @@ impl Node {
     }
 
     pub fn handle_input(&mut self, now: Now, input: Input) {
-        if !matches!(self.role, Role::Stopped)
+        if let Some(seal) = self.get_seal().cloned() {
+            self.refuse_input(now, input, &seal);
+        } else if !matches!(self.role, Role::Stopped)
             && let Err(error) = self.dispatch_input(now, input)
         {
             self.stop(Err(error));
@@ -424,6 +428,9 @@ impl Node {
     }
 
     fn stop(&mut self, result: Result<(), LogError>) {
+        if let Err(LogError::Sealed(seal)) = &result {
+            return self.handle_seal(seal);
+        }
         self.leave_role(Role::Stopped);
         self.effects.push(Output::Stopped(result));
     }

@@ -172,6 +172,10 @@ impl Reads {
         now - self.oldest_barrier_read_at.unwrap_or(now)
     }
 
+    pub fn take_waiting(&mut self) -> Vec<ReadRetry> {
+        std::mem::take(&mut self.waiting)
+    }
+
     pub fn request_barrier_again(&mut self) {
         self.unrequested_since = self.oldest_barrier_read_at;
     }

@@ -23,6 +23,11 @@ pub async fn get_health(call: Call) -> CallResult {
 }
 
 pub async fn get_readiness(call: Call) -> CallResult {
+    // The cause names databases, which a caller without a token must not learn.
+    call.context.node.check_serving().map_err(|error| match call.context.node.get_security() {
+        Some(_) => ApiError::for_unavailability("the node refuses clients; a request with a token gives the cause"),
+        None => ApiError::for_unavailability(error.to_string()),
+    })?;
     if let Some(security) = call.context.node.get_security() {
         security.get_certificate_expiry().check_remaining_time().map_err(ApiError::for_unavailability)?;
     }

@@ -115,6 +115,9 @@ impl Reactor {
 
     fn advance_node(&mut self) -> Instant {
         let deadline = self.node.handle_timeout(self.clock.get_now());
+        if let Some(seal) = self.node.get_seal() {
+            self.context.identity.seal.get_or_init(|| seal.clone());
+        }
         self.outputs.dispatch_outputs(&mut self.node);
         deadline
     }

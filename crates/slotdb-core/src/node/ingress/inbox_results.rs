@@ -2,7 +2,9 @@
 //! insert, and the release of an abort. No id gets both.
 
 use super::{InboxState, Ingress};
+use crate::log::DatabaseSeal;
 use crate::model::Route;
+use crate::node::Output;
 use crate::node::effects::Effects;
 use crate::node::inbox::InboxTag;
 use crate::node::replica::Replica;
@@ -10,7 +12,7 @@ use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::state::LoadedRecords;
 use crate::store::StoreResponse;
 use crate::time::Instant;
-use crate::wire::{ClientResponse, PeerMessage};
+use crate::wire::{ClientResponse, PeerMessage, Refusal};
 
 impl Ingress {
     pub fn handle_inbox_response(&mut self, now: Instant, tag: InboxTag, response: &StoreResponse) {
@@ -54,6 +56,21 @@ impl Ingress {
                     effects.counters.direct_insert_count += 1;
                     self.direct_path.record_acknowledgement(now, intent_id);
                     pending.respond(ClientResponse::Stored { intent_id }, effects);
+                }
+            }
+        }
+    }
+
+    /// Ends every pending submission of a sealed database. One that may be in the inbox may be applied in a
+    /// restored copy, so its connections are closed instead, which leaves its outcome unknown.
+    pub fn refuse_pending(&mut self, seal: &DatabaseSeal, effects: &mut Effects) {
+        for (intent_id, pending) in std::mem::take(&mut self.pending) {
+            if pending.inbox_state == InboxState::Unused && (pending.is_checked || !pending.is_forwarded) {
+                let error = Refusal::Sealed(seal.clone()).into();
+                pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
+            } else {
+                for connection_id in pending.other_connections.into_iter().chain([pending.connection_id]) {
+                    effects.push(Output::DisconnectClient(connection_id));
                 }
             }
         }

@@ -1,0 +1,45 @@
+//! `slotdb seal`.
+
+use std::process::ExitCode;
+
+use anyhow::ensure;
+use serde::Serialize;
+use slotdb::Position;
+use slotdb_core::log::DatabaseSeal;
+use slotdb_store::seal_database;
+
+use super::Source;
+use crate::data::output::Printer;
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct SealArgs {
+    /// The database that replaces this one. Every refused request names it.
+    #[arg(long, value_name = "URL")]
+    successor: Option<String>,
+    /// No database replaces this one.
+    #[arg(long)]
+    no_successor: bool,
+}
+
+#[derive(Serialize)]
+struct JsonSummary {
+    last_position: Position,
+    successor: Option<String>,
+}
+
+pub async fn run_seal(args: SealArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    let last_position = seal_source(source, args.successor.clone()).await?;
+    printer.print_item(&JsonSummary { last_position, successor: args.successor }, |summary| {
+        format!("{} is sealed after position {}", source.args.bucket, summary.last_position)
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the last position of the log. Succeeds again for the same `successor`.
+pub(super) async fn seal_source(source: &Source, successor: Option<String>) -> anyhow::Result<Position> {
+    let requested_seal = DatabaseSeal { successor };
+    let (seal, last_position) = seal_database(&source.client, &requested_seal).await?;
+    ensure!(seal == requested_seal, "the earlier seal of {} cannot be changed: {seal}", source.args.bucket);
+    Ok(last_position)
+}

@@ -1,0 +1,114 @@
+//! Retires a database by ending its log with a seal. It needs no node, and is safe while nodes run.
+//!
+//! The sealer is a candidate that writes a seal instead of a claim. The takeover rule then keeps the old leader
+//! from committing, and makes every later candidate read the seal. See `journal/database-identity.md`.
+
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
+use slotdb_core::checkpoint::{CheckpointBucket, StorageError, read_newest};
+use slotdb_core::ids::{Position, SlotNumber};
+use slotdb_core::log::{DatabaseSeal, LogTail, Slot, Takeover, TakeoverEvent};
+use slotdb_core::node::create_closing_request;
+use slotdb_core::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
+use slotdb_core::time::Instant;
+
+use crate::{LogScanner, ObjectClient};
+
+/// A seal must fit in a handshake message.
+const MAX_SUCCESSOR_BYTES: usize = 2048;
+
+/// Seals the database with `seal` unless it has a seal. Returns the seal in effect and the log's last position.
+///
+/// Every write that the database has acknowledged, or ever will, is then in its log or its inbox. An interrupted call
+/// leaves a working database whose inserts take the log; call it again.
+pub async fn seal_database(
+    client: &ObjectClient,
+    seal: &DatabaseSeal,
+) -> Result<(DatabaseSeal, Position), StorageError> {
+    if let Some(successor) = seal.successor.as_ref().filter(|successor| successor.len() > MAX_SUCCESSOR_BYTES) {
+        let message =
+            format!("the successor has {} bytes, but at most {MAX_SUCCESSOR_BYTES} are allowed", successor.len());
+        return Err(StorageError::InvalidArgument(message));
+    }
+    // A database that cannot be read is left unchanged.
+    read_newest(client).await?;
+    close_direct_path(client).await?;
+    loop {
+        // A seal counts once a reader has verified it, since a late one may be a stray below the floor.
+        let mut tail = match read_to_end(client).await {
+            Err(StorageError::NotRetained { .. }) => continue,
+            result => result?,
+        };
+        if let Some((_, seal)) = tail.get_seal() {
+            return Ok((seal.clone(), tail.get_cursor().head.position));
+        }
+        let Some(slot_number) = fence_log(client, &mut tail).await? else { continue };
+        while tail.poll_committed()?.is_some() {}
+        if tail.get_seal().is_none() {
+            let (name, chunks) = (ObjectName::Slot(slot_number), Slot::Seal(seal.clone()).encode());
+            execute_request(client, StoreRequest::Put { name, chunks, condition: PutCondition::CreateOnly }).await?;
+        }
+    }
+}
+
+/// A node reads the abort list between storing an insert and acknowledging it. So every insert that is
+/// acknowledged was in the inbox before this returns.
+async fn close_direct_path(client: &ObjectClient) -> Result<(), StorageError> {
+    loop {
+        // Versions have no gaps and are never deleted.
+        let count_object = async |count, _| Ok(count + 1);
+        let version_count: u64 = client.list_objects("aborts", None).try_fold(0, count_object).await?;
+        let path = ObjectName::AbortList(version_count.saturating_sub(1)).to_string();
+        let latest = if version_count == 0 { None } else { client.get_object(&path).await? };
+        if version_count > 0 && latest.is_none() {
+            return Err(StorageError::Missing { path });
+        }
+        let request = create_closing_request(version_count, latest.as_ref().map(|object| &object.bytes[..]));
+        let Some(request) = request.map_err(|source| StorageError::Damaged { path, source })? else { return Ok(()) };
+        execute_request(client, request).await?;
+    }
+}
+
+async fn read_to_end(client: &ObjectClient) -> Result<LogTail, StorageError> {
+    let mut scanner = LogScanner::with_client(client.clone(), read_newest(client).await?.record.cursor);
+    while scanner.read_batch().await?.is_some() {}
+    Ok(scanner.into_tail())
+}
+
+/// Ends the current epoch and returns the slot for a claim, or `None` if the floor has passed `tail`.
+async fn fence_log(client: &ObjectClient, tail: &mut LogTail) -> Result<Option<SlotNumber>, StorageError> {
+    let origin = tokio::time::Instant::now();
+    let get_now = || Instant(0) + origin.elapsed();
+    let mut takeover = Takeover::new(tail, tail.get_end_slot(), 0);
+    let mut requests = FuturesUnordered::new();
+    loop {
+        while let Some((tag, request)) = takeover.poll_request(get_now(), tail) {
+            requests.push(async move { (tag, execute_request(client, request).await) });
+        }
+        let retry_delay = (takeover.get_deadline() - get_now()).min(Duration::from_secs(1));
+        tokio::select! {
+            biased;
+            Some((tag, response)) = requests.next() => match takeover.handle_response(get_now(), tail, tag, response?)? {
+                Some(TakeoverEvent::Fenced { claim_slot }) => return Ok(Some(claim_slot)),
+                Some(TakeoverEvent::BelowFloor) => return Ok(None),
+                None => {}
+            },
+            () = tokio::time::sleep(retry_delay) => {}
+        }
+    }
+}
+
+async fn execute_request(client: &ObjectClient, request: StoreRequest) -> Result<StoreResponse, StorageError> {
+    Ok(match request {
+        StoreRequest::Put { name, chunks, condition } => {
+            let has_landed = client.put_object(&name.to_string(), chunks.concat().into(), condition).await?;
+            if has_landed { StoreResponse::Done } else { StoreResponse::ConditionFailed }
+        }
+        StoreRequest::Get(name) => {
+            client.get_object(&name.to_string()).await?.map_or(StoreResponse::NotFound, StoreResponse::Found)
+        }
+        request => unreachable!("sealing issues only PUTs and GETs, not {request:?}"),
+    })
+}
