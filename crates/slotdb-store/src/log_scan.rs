@@ -22,8 +22,9 @@ type Response = (ReaderTag, Result<Option<StoredObject>, StorageError>);
 
 /// The slot below which the lease shows every slot to have landed.
 pub async fn read_complete_below(client: &ObjectClient) -> Result<SlotNumber, StorageError> {
-    let lease = client.get_object(&ObjectName::Lease.to_string()).await?;
-    Ok(lease.map_or(SlotNumber(0), |lease| decode_complete_below(&lease.bytes)))
+    let path = ObjectName::Lease.to_string();
+    let Some(lease) = client.get_object(&path).await? else { return Ok(SlotNumber(0)) };
+    decode_complete_below(&lease.bytes).map_err(|source| StorageError::Damaged { path, source })
 }
 
 /// The committed state at the end of the log, from the bucket alone.
@@ -49,6 +50,8 @@ pub struct LogScanner {
     /// A round has ended, and the caller has not yet been told.
     is_current: bool,
     has_read_lease: bool,
+    /// Reported in place of the end of the log, which only the lease can confirm.
+    lease_damage: Option<StorageError>,
     /// The first damage found. The reader takes a damaged slot for a hole.
     damage: Option<LogError>,
 }
@@ -67,6 +70,7 @@ impl LogScanner {
             origin,
             is_current: false,
             has_read_lease: false,
+            lease_damage: None,
             damage: None,
         }
     }
@@ -95,7 +99,10 @@ impl LogScanner {
     /// after [`StorageError::Unavailable`], or after this future was dropped.
     pub async fn read_batch(&mut self) -> Result<Option<SealedBatch>, StorageError> {
         if !self.has_read_lease {
-            self.reader.tail.expect_slots_below(read_complete_below(&self.client).await?);
+            match read_complete_below(&self.client).await {
+                Err(error @ StorageError::Damaged { .. }) => self.lease_damage = Some(error),
+                result => self.reader.tail.expect_slots_below(result?),
+            }
             self.has_read_lease = true;
         }
         loop {
@@ -106,7 +113,8 @@ impl LogScanner {
                 return Err(damage.clone().into());
             }
             if std::mem::take(&mut self.is_current) {
-                return Ok(None);
+                self.has_read_lease = self.lease_damage.is_none();
+                return self.lease_damage.take().map_or(Ok(None), Err);
             }
             if !self.reader.is_reading() {
                 self.requests.clear();

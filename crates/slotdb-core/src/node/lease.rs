@@ -28,8 +28,8 @@ pub(super) struct Lease {
 }
 
 /// The slot below which the lease object in `bytes` shows every slot to have landed.
-pub fn decode_complete_below(bytes: &[u8]) -> SlotNumber {
-    Lease::decode(bytes).map_or(SlotNumber(0), |lease| lease.resume_slot)
+pub fn decode_complete_below(bytes: &[u8]) -> Result<SlotNumber, DecodeError> {
+    Ok(decode_body(bytes)?.0.resume_slot)
 }
 
 /// A lease without a holder, which only records that every slot below `resume_slot` has landed.

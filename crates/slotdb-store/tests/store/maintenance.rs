@@ -290,3 +290,20 @@ async fn a_log_scan_that_collection_overtakes_leaves_no_gap() {
         assert!(positions.windows(2).all(|pair| pair[0] + 1 == pair[1]), "{positions:?}");
     }
 }
+
+#[tokio::test]
+async fn a_damaged_lease_is_reported_in_place_of_the_end_of_the_log() {
+    let mut database = TestDatabase::create().await;
+    database.write_batches(3).await;
+    database.store.put(&"lease".into(), "damaged".into()).await.unwrap();
+    let is_lease_damage = |error: &StorageError| matches!(error, StorageError::Damaged { path, .. } if path == "lease");
+    let problems = verify_database(&database.client).await.unwrap().problems;
+    assert!(problems.len() == 1 && is_lease_damage(&problems[0]), "{problems:?}");
+    assert!(is_lease_damage(&slotdb_store::read_complete_below(&database.client).await.unwrap_err()));
+    let error = back_up_database(&database.client, &create_destination().1, None, &drop).await.unwrap_err();
+    assert!(is_lease_damage(&error), "{error}");
+
+    let (position, (store, destination)) = (database.cursor.head.position, create_destination());
+    restore_database(&database.client, &destination, LogPoint::Position(position), &drop).await.unwrap();
+    assert_eq!(recover_rows(&store).await, (position, database.history[position.0 as usize].clone()));
+}
