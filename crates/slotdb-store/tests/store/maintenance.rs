@@ -196,7 +196,7 @@ async fn a_backup_accepts_a_directory_marker_and_survives_retried_creates() {
     database.run_rounds(1).await;
     let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
     let mut stream = TcpStream::connect(emulator.get_endpoint().trim_start_matches("http://")).await.unwrap();
-    stream.write_all(b"PUT /test/copy/ HTTP/1.1\r\nhost: test\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+    stream.write_all(b"PUT /test/copy/ HTTP/1.1\r\nhost: localhost\r\ncontent-length: 0\r\n\r\n").await.unwrap();
     stream.read_u8().await.unwrap();
     assert_eq!(emulator.get_counters().object_count, 1);
     for name in ["floor", "checkpoints/"] {
