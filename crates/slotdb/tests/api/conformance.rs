@@ -1,7 +1,7 @@
 //! Runs `bindings/conformance/cases.json`, whose format the README beside it describes.
 
 use serde_json::{Value as Json, json};
-use slotdb::json::{JsonKey, JsonValue, JsonVerdict, parse_value_fields};
+use slotdb::json::{JsonBound, JsonKey, JsonValue, JsonVerdict, parse_value_fields};
 use slotdb::{
     ChangeKind, Comparison, Database, Error, IndexDefinition, Key, KeyRange, Position, ReadWriteTransaction, Result,
     Route, Row, Scan, TableOptions, Value, Verdict, create_key_range,
@@ -42,8 +42,7 @@ async fn execute_call(database: &Database, table: &str, start: Position, call: &
             .collect(),
         "scan" => {
             let options = &call["options"];
-            let [prefix, start, end] =
-                ["prefix", "start", "end"].map(|name| options.get(name).map(|key| parse_key(key).unwrap()));
+            let [prefix, start, end] = ["prefix", "start", "end"].map(|name| options.get(name).map(parse_bound));
             let mut scan = Scan::new(table, create_key_range(prefix, start, end)).page_rows(2);
             scan = scan.limit(options["limit"].as_u64().map_or(usize::MAX, |limit| limit as usize));
             scan = options["index"].as_str().into_iter().fold(scan, Scan::index);
@@ -123,6 +122,10 @@ fn get_text(json: &Json) -> &str {
 
 fn parse_key(json: &Json) -> Result<Key> {
     Ok(JsonKey::try_from(json.clone())?.0)
+}
+
+fn parse_bound(json: &Json) -> Key {
+    json.to_string().parse::<JsonBound>().unwrap().into_key(true)
 }
 
 fn parse_value(json: &Json) -> Value {
