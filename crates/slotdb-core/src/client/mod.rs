@@ -10,8 +10,8 @@
 //! - An intent's `settled_below` is fixed when it is created, at or below every unsettled number
 //!   of its writer. After an unknown outcome that writer id gets no new intent, so the verdict of
 //!   the unknown one stays resolvable.
-//! - An acknowledged insert is in the unfolded set or at or below the last position. A read
-//!   takes both at the same moment, when it is transmitted.
+//! - An acknowledged insert is in the unfolded set or at or below the last position. A local read
+//!   takes both at the same moment, when it is transmitted. A strong read waits for the fold instead.
 
 mod error;
 mod io;
@@ -106,6 +106,12 @@ impl Client {
         let is_fold_waiter = matches!(body, Body::WaitUntilFolded(_));
         let is_held =
             matches!(&body, Body::Write(write) if self.unfolded.is_too_large_to_attach(write.newest_unfolded));
+        let is_held_read = match &body {
+            Body::Read { request, selects_unfolded: true } if request.consistency != Consistency::Local => {
+                self.unfolded.hold_read(self.next_request_id, &request.query)
+            }
+            _ => false,
+        };
         let request = PendingRequest::new(body, size_bytes, now, now + timeout);
         let started = StartedRequest { request_id: self.next_request_id, intent_id: request.get_intent_id() };
         self.next_request_id = self.next_request_id.next();
@@ -125,6 +131,8 @@ impl Client {
         } else if is_held {
             self.pending.set_phase(started.request_id, Phase::Delayed(now + timeout));
             self.held_writes.push_back(started.request_id);
+        } else if is_held_read {
+            self.pending.set_phase(started.request_id, Phase::Delayed(now + timeout));
         }
         Ok(started)
     }
@@ -160,6 +168,9 @@ impl Client {
         }
         self.complete_fold_waiters();
         self.release_held_writes();
+        for request_id in self.unfolded.take_released_reads() {
+            self.pending.set_phase(request_id, Phase::Queued);
+        }
         self.pending.requeue_delayed(now);
         if let Some(connection_id) = self.link.get_connection_id()
             && let Some(reason) = self.link.check_timeouts(now, self.pending.is_response_expected())
@@ -300,7 +311,7 @@ impl Client {
                 request.min_position = request.min_position.max(self.last_position);
                 request.timeouts = read_timeouts;
                 let mut attached_bytes = 0;
-                if *selects_unfolded {
+                if *selects_unfolded && request.consistency == Consistency::Local {
                     request.unfolded = self.unfolded.select_for_read(&request.query);
                     attached_bytes = get_encoded_size(&request.unfolded);
                 }

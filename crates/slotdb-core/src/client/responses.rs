@@ -115,11 +115,14 @@ impl Client {
     }
 
     pub(super) fn expire_request(&mut self, now: Instant, request_id: RequestId) {
+        let is_held_read = self.unfolded.cancel_read(request_id);
         let Some(request) = self.pending.get_mut(request_id) else { return };
         let cause = match (request.last_refusal.take(), self.link.get_last_failure(), &request.body) {
             (Some(ClientError::Refused(reason)), _, _) => reason.to_string(),
             (_, Some(failure), _) => failure.to_owned(),
-            (_, _, Body::WaitUntilFolded(_)) => "acknowledged inserts are not folded yet".to_owned(),
+            (_, _, body) if is_held_read || matches!(body, Body::WaitUntilFolded(_)) => {
+                "acknowledged inserts are not folded yet".to_owned()
+            }
             _ if request.is_in_flight() => "the node has not responded".to_owned(),
             _ => "the request was still queued in the client".to_owned(),
         };

@@ -18,12 +18,19 @@ pub(super) struct UnfoldedInserts {
     /// By request id, which is the order in which the caller started them.
     intents: BTreeMap<RequestId, Intent>,
     by_key: BTreeMap<(Name, Key, RequestId), Insert>,
+    /// Strong reads, each with the inserts whose fold it waits for. An unfolded insert may still lose its key.
+    held_reads: BTreeMap<RequestId, Vec<RequestId>>,
     available_bytes: usize,
 }
 
 impl UnfoldedInserts {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { intents: BTreeMap::new(), by_key: BTreeMap::new(), available_bytes: limit_bytes }
+        Self {
+            intents: BTreeMap::new(),
+            by_key: BTreeMap::new(),
+            held_reads: BTreeMap::new(),
+            available_bytes: limit_bytes,
+        }
     }
 
     pub fn try_reserve(&mut self, size_bytes: usize) -> bool {
@@ -74,26 +81,51 @@ impl UnfoldedInserts {
 
     /// The inserts that `query` could return, at most one for each key.
     pub fn select_for_read(&self, query: &Query) -> Vec<Insert> {
-        let mut inserts: Vec<&Insert> = match query {
+        let mut inserts: Vec<&Insert> = self.find_for_read(query).into_iter().map(|(_, insert)| insert).collect();
+        inserts.sort_by_key(|insert| (&insert.table, &insert.key));
+        inserts.dedup_by_key(|insert| (&insert.table, &insert.key));
+        inserts.into_iter().cloned().collect()
+    }
+
+    /// Holds the read `request_id` until the inserts that `query` could return now are folded. Returns
+    /// whether there are any.
+    pub fn hold_read(&mut self, request_id: RequestId, query: &Query) -> bool {
+        let insert_ids: Vec<RequestId> = self.find_for_read(query).into_iter().map(|(id, _)| id).collect();
+        let is_held = !insert_ids.is_empty();
+        self.held_reads.extend(is_held.then_some((request_id, insert_ids)));
+        is_held
+    }
+
+    /// Forgets the held read `request_id`, which has ended. Returns whether it was held.
+    pub fn cancel_read(&mut self, request_id: RequestId) -> bool {
+        self.held_reads.remove(&request_id).is_some()
+    }
+
+    /// The held reads whose inserts are all folded.
+    pub fn take_released_reads(&mut self) -> Vec<RequestId> {
+        for insert_ids in self.held_reads.values_mut() {
+            while insert_ids.pop_if(|insert_id| !self.intents.contains_key(insert_id)).is_some() {}
+        }
+        self.held_reads
+            .extract_if(.., |_, insert_ids| insert_ids.is_empty())
+            .map(|(request_id, _)| request_id)
+            .collect()
+    }
+
+    fn find_for_read(&self, query: &Query) -> Vec<(RequestId, &Insert)> {
+        match query {
             _ if self.by_key.is_empty() => Vec::new(),
             Query::Get { keys } => keys
                 .iter()
                 .filter_map(|(table, key)| self.iterate_from(table, key).next().filter(|(_, row)| row.key == *key))
-                .map(|(_, insert)| insert)
                 .collect(),
-            Query::Scan { table, index: Some(_), .. } => {
-                self.iterate_from(table, &Key::default()).map(|(_, insert)| insert).collect()
-            }
+            Query::Scan { table, index: Some(_), .. } => self.iterate_from(table, &Key::default()).collect(),
             Query::Scan { table, range, .. } => self
                 .iterate_from(table, &Key::from_encoded(range.start.clone()))
-                .map(|(_, insert)| insert)
-                .take_while(|insert| range.contains(&insert.key))
+                .take_while(|(_, insert)| range.contains(&insert.key))
                 .collect(),
             Query::Tables | Query::Conflicts { .. } | Query::Changes { .. } => Vec::new(),
-        };
-        inserts.sort_by_key(|insert| (&insert.table, &insert.key));
-        inserts.dedup_by_key(|insert| (&insert.table, &insert.key));
-        inserts.into_iter().cloned().collect()
+        }
     }
 
     fn iterate_through(&self, newest: Option<RequestId>) -> impl Iterator<Item = &Intent> {

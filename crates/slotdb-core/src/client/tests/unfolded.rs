@@ -48,11 +48,32 @@ fn reads_attach_the_relevant_inserts_or_a_position_that_covers_them() {
         Query::Scan { table: "orders".into(), index: index.map(Into::into), range, is_reverse: false, limit: 10 }
     };
     assert_eq!(scenario.send_read(get.clone(), Consistency::Local).0, [Key::from(2)]);
-    assert_eq!(scenario.send_read(create_scan(None), Consistency::Strong).0, [Key::from(2)]);
+    assert_eq!(scenario.send_read(create_scan(None), Consistency::Local).0, [Key::from(2)]);
     assert_eq!(scenario.send_read(create_scan(Some("by_cart")), Consistency::Local).0, [1, 2, 3].map(Key::from));
     assert_eq!(scenario.send_read(get.clone(), Consistency::AtPosition(Position(0))).0, []);
     scenario.commit_intent(inserts[1], 8);
     assert_eq!(scenario.send_read(get, Consistency::Local), (Vec::new(), Position(8)));
+}
+
+#[test]
+fn strong_read_waits_for_the_fold_of_the_earlier_inserts_that_it_covers() {
+    for consistency in [Consistency::Strong, Consistency::StrongSnapshot, Consistency::StrongPage] {
+        let mut scenario = Scenario::new();
+        let covered = scenario.store_insert("orders", 1);
+        scenario.store_insert("orders", 9);
+        let other_key = Query::Get { keys: vec![("orders".into(), 2.into())] };
+        assert_eq!(scenario.send_read(other_key, consistency).0, []);
+        let range = KeyRange::between(0, 5);
+        let query = Query::Scan { table: "orders".into(), index: None, range, is_reverse: false, limit: 10 };
+        scenario.start_request(Request::Read { query, consistency, min_position: Position(0), unfolded: None });
+        assert_eq!(scenario.take_messages(), []);
+        scenario.store_insert("orders", 3);
+        scenario.commit_intent(covered, 7);
+        let Some(ClientRequest::Read { request, .. }) = scenario.take_messages().pop() else {
+            panic!("no read was sent")
+        };
+        assert_eq!((request.unfolded, request.min_position), (Vec::new(), Position(7)));
+    }
 }
 
 #[test]
