@@ -20,6 +20,8 @@ pub enum PlantedBug {
     SkipFloorCheckAfterClaim,
     AbortWithoutInboxSearch,
     AcknowledgeWithoutAbortList,
+    AcknowledgeWithoutKeyCheck,
+    DecideBeforeInboxSearch,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use super::abort_list::AbortListTag;
 use super::follower::LeaseTag;
 use super::inbox::InboxTag;
+use super::inbox_search::SearchTag;
 use super::leader::{ComputeJob, LeaderTag, Work};
 use super::resolver::ResolverTag;
 use super::{OperationId, Output, PeerLink};
@@ -21,6 +22,8 @@ pub(super) enum Operation {
     WriteInbox(InboxTag),
     ReadAbortList(AbortListTag),
     Resolve(ResolverTag),
+    CheckKeys(SearchTag),
+    ProbeLog(ReaderTag),
     LoadForIngress(IntentId),
     LoadWriterRecords,
     Lease(LeaseTag),

@@ -9,10 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::effects::{Effects, Operation};
-use crate::codec::{DecodeError, ObjectKind, decode_object, encode_object};
+use crate::codec::{DecodeError, ObjectKind, decode_object, encode_object, get_format_version};
 use crate::ids::{IntentId, NodeId};
 use crate::log::{Backoff, get_transfer_time};
-use crate::model::SizedSubmission;
+use crate::model::{self, SizedSubmission};
 use crate::store::{InboxName, ObjectName, PutCondition, StoreRequest, StoreResponse};
 use crate::time::Instant;
 
@@ -23,8 +23,14 @@ const GROUP_BYTES: usize = 1 << 20;
 
 pub(super) type Submissions = Vec<SizedSubmission>;
 
+/// Omits the aborts of a format 1 object. Its writer took later formats for empty objects, so it may have missed
+/// an acknowledged insert. No abort is acknowledged before it is logged, so none is lost.
 pub(super) fn decode_inbox_object(bytes: &[u8]) -> Result<Submissions, DecodeError> {
-    decode_object(ObjectKind::Inbox, bytes)
+    let mut submissions: Submissions = decode_object(ObjectKind::Inbox, bytes)?;
+    if get_format_version(bytes)? == 1 {
+        submissions.retain(|submission| submission.intent.operation != model::Operation::Abort);
+    }
+    Ok(submissions)
 }
 
 /// Submissions in arrival order, taken in groups of bounded size.
@@ -127,5 +133,32 @@ impl InboxWriter {
     pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
         self.queue.0.retain(|submission| is_pending(&submission.intent.id));
         self.unstored.retain(|_, object| object.submissions.iter().any(|submission| is_pending(&submission.intent.id)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+    use crate::ids::{Sequence, WriterId};
+    use crate::model::{Insert, Intent, Submission};
+
+    #[test]
+    fn abort_in_a_format_1_object_is_omitted() {
+        let insert = model::Operation::Insert(Insert { table: "orders".into(), key: 1.into(), value: vec![1].into() });
+        let operations = [model::Operation::Abort, insert];
+        let submissions = operations.clone().map(|operation| {
+            let id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
+            Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } }
+        });
+        for (version, expected) in [(1, &operations[1..]), (2, &operations[..])] {
+            let mut bytes = encode_object(ObjectKind::Inbox, &submissions.to_vec()).to_vec();
+            bytes.truncate(bytes.len() - 8);
+            bytes[4] = version;
+            bytes.extend(xxh3_64(&bytes).to_le_bytes());
+            let decoded = decode_inbox_object(&bytes).unwrap();
+            assert!(decoded.iter().map(|submission| &submission.intent.operation).eq(expected), "format {version}");
+        }
     }
 }

@@ -11,6 +11,7 @@ mod direct_path;
 mod effects;
 mod follower;
 mod inbox;
+mod inbox_search;
 mod ingress;
 mod io;
 mod leader;
@@ -229,6 +230,7 @@ impl Node {
                 match follower.handle_message(now, (link, message), &mut self.timeouts, replica, effects) {
                     Some(FollowerEvent::LeaderChanged) => self.handle_leader_change(now),
                     Some(FollowerEvent::Barrier(barrier, keys)) => {
+                        self.ingress.handle_barrier(&barrier);
                         self.reads.handle_barrier(&barrier, &keys, &replica.state)
                     }
                     Some(FollowerEvent::Forward(submissions)) => self.ingress.relay_submissions(submissions),
@@ -254,6 +256,8 @@ impl Node {
             (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,
             (Operation::WriteInbox(tag), _) => self.ingress.handle_inbox_response(instant, tag, &response),
             (Operation::ReadAbortList(tag), _) => self.ingress.abort_list.handle_response(instant, tag, response)?,
+            (Operation::CheckKeys(tag), _) => self.ingress.key_checks.handle_search_response(instant, tag, response),
+            (Operation::ProbeLog(tag), _) => self.ingress.handle_probe_response(instant, tag, response),
             (Operation::Resolve(tag), _) => {
                 self.ingress.resolver.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }
@@ -349,6 +353,7 @@ impl Node {
 
     /// Passes this node's submissions and barrier requests to the leader, which may be itself.
     fn run_role(&mut self, now: Now) {
+        let is_standby = self.is_potential_standby();
         let (instant, replica, effects) = (now.instant, &mut self.replica, &mut self.effects);
         let (health, base_latency, follower_count) = match &self.role {
             Role::Leader(leader) => {
@@ -367,16 +372,21 @@ impl Node {
         let pacing = Pacing::new(follower_count, matches!(self.role, Role::Leader(_)), pending_count);
         self.ingress.set_timeout_margin(self.timeouts.get_margin());
         self.ingress.flow.update_limits(instant, health, base_latency, follower_count + 1, pending_count);
+        self.ingress.key_checks.update_source(health, is_standby, is_cut_off);
         self.ingress.run_due_work(instant, health, pacing, replica, effects);
+        let insert_barrier_request = self.ingress.poll_barrier_request(instant, pacing, effects);
         let barrier_request = self.reads.poll_barrier_request(instant, &replica.state, effects);
         let advance_request = self.reads.poll_advance_request(instant, effects);
-        let messages = std::iter::from_fn(|| self.ingress.poll_forward()).chain(barrier_request).chain(advance_request);
+        let requests = [barrier_request, advance_request, insert_barrier_request].into_iter().flatten();
+        let messages = std::iter::from_fn(|| self.ingress.poll_forward()).chain(requests);
         match &mut self.role {
             Role::Leader(leader) => {
-                messages.for_each(|message| leader.handle_request(instant, None, message));
+                messages.for_each(|message| leader.handle_request(instant, None, message, replica));
                 let context =
                     LeaderContext { now, replica, clock: &mut self.clock, timeouts: &mut self.timeouts, effects };
                 for (barrier, keys) in leader.run_due_work(context) {
+                    self.ingress.handle_barrier(&barrier);
+                    effects.wake_at(instant);
                     self.reads.handle_barrier(&barrier, &keys, &replica.state);
                 }
             }
@@ -393,6 +403,7 @@ impl Node {
             match &event {
                 ReaderEvent::Current { started_at } => {
                     self.replica.mark_current(*started_at);
+                    self.ingress.handle_current(*started_at, self.replica.state.get_position());
                     self.reads.handle_current(*started_at);
                 }
                 ReaderEvent::BelowFloor => self.effects.push(Output::ReloadCheckpoint),

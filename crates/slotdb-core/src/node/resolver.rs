@@ -3,7 +3,7 @@
 //!
 //! An abort is released only after its id is in the abort list and a search of the whole inbox that
 //! started afterwards has not found the insert. An object that disappears meanwhile has committed,
-//! and then the leader ignores the abort.
+//! and then the leader ignores the abort. A search that could not decode an object releases no abort.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,18 +11,17 @@ use std::time::Duration;
 
 use super::abort_list::{AbortList, AbortListReader, ListCheck};
 use super::effects::{Effects, Operation};
-use super::inbox::decode_inbox_object;
+use super::inbox_search::{InboxSearch, SearchError, SearchTag};
 use super::replica::Replica;
 use crate::ids::{IntentId, Sequence};
 use crate::log::Backoff;
 use crate::model::{self, Intent, SizedSubmission, Submission};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::state::{IntentStatus, LoadedRecords};
-use crate::store::{InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, StoreRequest, StoreResponse};
+use crate::store::StoreResponse;
 use crate::time::Instant;
 
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
-const MAX_CONCURRENT_READS: usize = 64;
 /// Further ids wait until listed ones are decided.
 const MAX_LISTED_IDS: usize = 16_384;
 /// An id stays listed while its writer's record is not in memory. With more such ids than this, the
@@ -31,17 +30,16 @@ const MAX_UNLOADED_IDS: usize = 64;
 
 pub(super) enum ResolverTag {
     WriteList { version: u64, list: AbortList },
-    ListInbox { search_number: u64 },
-    ReadInbox { search_number: u64, name: InboxName },
+    Search(SearchTag),
 }
 
-/// One pass over the inbox.
+/// What to send for an id, or why the search could not rule out its insert.
+pub(super) type Resolution = (IntentId, Result<SizedSubmission, SearchError>);
+
 struct Search {
     /// What to send for each id, unless the search finds otherwise.
     submissions: BTreeMap<IntentId, SizedSubmission>,
-    /// `None` once the listing has arrived.
-    listing: Option<Backoff>,
-    unread: BTreeMap<InboxName, Backoff>,
+    inbox: InboxSearch,
 }
 
 #[derive(Default)]
@@ -71,26 +69,18 @@ impl Resolver {
         reader: &mut AbortListReader,
         replica: &mut Replica,
         effects: &mut Effects,
-    ) -> Vec<SizedSubmission> {
-        if let Some(search) = self.search.take_if(|search| search.listing.is_none() && search.unread.is_empty()) {
+    ) -> Vec<Resolution> {
+        if let Some(search) = self.search.take_if(|search| search.is_finished()) {
             self.waiting.retain(|intent_id| !search.submissions.contains_key(intent_id));
             effects.wake_at(now);
-            return search.submissions.into_values().collect();
+            return search.into_resolutions();
         }
         if !self.waiting.is_empty() && (self.search.is_none() || !self.waiting.is_subset(&reader.get_list().intent_ids))
         {
             self.list_waiting_ids(now, reader, replica, effects);
         }
-        let (Some(search), search_number) = (&mut self.search, self.search_number) else { return Vec::new() };
-        let listing = (ResolverTag::ListInbox { search_number }, StoreRequest::ListInbox);
-        let reads = search.unread.iter_mut().take(MAX_CONCURRENT_READS).map(|(&name, retry)| {
-            (retry, (ResolverTag::ReadInbox { search_number, name }, StoreRequest::Get(ObjectName::Inbox(name))))
-        });
-        for (retry, (tag, request)) in search.listing.as_mut().map(|retry| (retry, listing)).into_iter().chain(reads) {
-            if effects.is_due(now, retry.due_at) {
-                retry.start_hedged_attempt(now, HEDGE_DELAY);
-                effects.start_store_request(Operation::Resolve(tag), request);
-            }
+        if let Some(search) = &mut self.search {
+            search.inbox.start_due_requests(now, |tag| Operation::Resolve(ResolverTag::Search(tag)), effects);
         }
         Vec::new()
     }
@@ -123,7 +113,7 @@ impl Resolver {
         intent_ids.retain(may_be_undecided);
         let is_full = intent_ids.len() >= MAX_LISTED_IDS;
         if self.search.is_none() && (!self.waiting.is_disjoint(&intent_ids) || (is_full && may_write)) {
-            self.start_search(intent_ids.clone());
+            self.start_search(now, intent_ids.clone());
         }
         if !may_write || self.waiting.is_subset(&intent_ids) {
             return;
@@ -138,7 +128,7 @@ impl Resolver {
         }
     }
 
-    fn start_search(&mut self, intent_ids: BTreeSet<IntentId>) {
+    fn start_search(&mut self, now: Instant, intent_ids: BTreeSet<IntentId>) {
         let create_abort = |id| {
             let intent = Intent { id, settled_below: Sequence(0), operation: model::Operation::Abort };
             (id, Arc::new(Submission { unfolded: Vec::new(), intent }).into())
@@ -146,8 +136,7 @@ impl Resolver {
         self.search_number += 1;
         self.search = Some(Search {
             submissions: intent_ids.into_iter().map(create_abort).collect(),
-            listing: (!is_planted(PlantedBug::AbortWithoutInboxSearch)).then(Backoff::default),
-            unread: BTreeMap::new(),
+            inbox: InboxSearch::new(now, self.search_number),
         });
     }
 
@@ -167,41 +156,80 @@ impl Resolver {
                 self.list_check = Some(reader.request_check());
                 self.write_retry.record_failure(now);
             }
-            (ResolverTag::ListInbox { search_number }, Some(search)) if search_number == self.search_number => {
-                search.handle_listing(now, response)
+            (ResolverTag::Search(tag), Some(search)) => {
+                let found = search.inbox.handle_response(now, tag, response, |_| false);
+                let stored = found.into_iter().flat_map(|object| object.submissions);
+                for insert in stored.filter(|stored| matches!(stored.intent.operation, model::Operation::Insert(_))) {
+                    search.submissions.entry(insert.intent.id).and_modify(|submission| *submission = insert);
+                }
             }
-            (ResolverTag::ReadInbox { search_number, name }, Some(search)) if search_number == self.search_number => {
-                search.handle_object(now, name, response)
-            }
-            _ => {}
+            (ResolverTag::Search(_), None) => {}
         }
     }
 }
 
 impl Search {
-    fn handle_listing(&mut self, now: Instant, response: StoreResponse) {
-        match (&mut self.listing, response) {
-            (None, _) => {}
-            (Some(_), StoreResponse::Listed(names)) if names.len() < MAX_LISTED_INBOX_OBJECTS => {
-                self.listing = None;
-                self.unread = names.into_iter().map(|name| (name, Backoff::default())).collect();
-            }
-            (Some(retry), _) => retry.record_failure(now),
-        }
+    fn is_finished(&self) -> bool {
+        self.inbox.is_finished() || is_planted(PlantedBug::AbortWithoutInboxSearch)
     }
 
-    fn handle_object(&mut self, now: Instant, name: InboxName, response: StoreResponse) {
-        let Some(retry) = self.unread.get_mut(&name) else { return };
-        let stored = match response {
-            // The fold task reports a damaged object, and never folds it.
-            StoreResponse::Found(object) => decode_inbox_object(&object.bytes).unwrap_or_default(),
-            StoreResponse::NotFound => Vec::new(),
-            _ => return retry.record_failure(now),
+    fn into_resolutions(self) -> Vec<Resolution> {
+        let to_resolution = |(intent_id, submission): (IntentId, SizedSubmission)| match self.inbox.get_error() {
+            Some(error) if submission.intent.operation == model::Operation::Abort => (intent_id, Err(error.clone())),
+            _ => (intent_id, Ok(submission)),
         };
-        self.unread.remove(&name);
-        for insert in stored.into_iter().filter(|stored| matches!(stored.intent.operation, model::Operation::Insert(_)))
-        {
-            self.submissions.entry(insert.intent.id).and_modify(|submission| *submission = insert);
+        self.submissions.into_iter().map(to_resolution).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{ObjectKind, encode_object};
+    use crate::ids::{NodeId, WriterId};
+    use crate::node::Output;
+    use crate::store::{InboxName, ObjectName, StoreRequest, StoredObject};
+
+    const NAME: InboxName = InboxName { node_id: NodeId(1), number: 1 };
+
+    /// Resolves an id whose insert is in the only inbox object. The first `damaged_count` GETs return it with
+    /// a bit of the byte at `byte_index` flipped.
+    fn resolve_stored_insert(byte_index: usize, mut damaged_count: usize) -> Result<model::Operation, String> {
+        let id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
+        let insert = model::Insert { table: "orders".into(), key: 1.into(), value: vec![1].into() };
+        let intent = Intent { id, settled_below: Sequence(0), operation: model::Operation::Insert(insert) };
+        let bytes = encode_object(ObjectKind::Inbox, &vec![Submission { unfolded: Vec::new(), intent }]);
+        let (mut resolver, mut effects, mut now) = (Resolver::default(), Effects::default(), Instant(0));
+        resolver.start_search(now, [id].into());
+        while let Some(search) = resolver.search.as_mut().filter(|search| !search.is_finished()) {
+            now = now + Duration::from_secs(10);
+            search.inbox.start_due_requests(now, |tag| Operation::Resolve(ResolverTag::Search(tag)), &mut effects);
+            let Some(Output::Store { operation_id, request }) = effects.outputs.pop_front() else {
+                panic!("no request")
+            };
+            let Some(Operation::Resolve(tag)) = effects.finish_operation(operation_id) else { panic!("no tag") };
+            let response = if request == StoreRequest::ListInbox {
+                StoreResponse::Listed(vec![NAME])
+            } else {
+                let mut bytes = bytes.to_vec();
+                bytes[byte_index] ^= u8::from(damaged_count > 0);
+                damaged_count = damaged_count.saturating_sub(1);
+                let (version, modified_at) = Default::default();
+                StoreResponse::Found(StoredObject { bytes: bytes.into(), version, modified_at })
+            };
+            resolver.handle_response(now, tag, response, &mut AbortListReader::default());
+        }
+        let (_, result) = resolver.search.unwrap().into_resolutions().remove(0);
+        result.map(|submission| submission.intent.operation.clone()).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn undecodable_object_is_read_again_and_then_named() {
+        // A byte of the format version, and one of the body.
+        for byte_index in [5, 20] {
+            assert!(matches!(resolve_stored_insert(byte_index, 1), Ok(model::Operation::Insert(_))));
+            let message = resolve_stored_insert(byte_index, usize::MAX).unwrap_err();
+            assert!(message.contains(&format!("{} cannot be read", ObjectName::Inbox(NAME))), "{message}");
         }
     }
 }

@@ -7,6 +7,7 @@
 mod evaluator;
 mod log;
 mod objects;
+mod races;
 mod reads;
 mod rejections;
 mod statistics;
@@ -40,6 +41,9 @@ pub const MAX_LOG_TIME_ERROR_MS: u64 = 20_000;
 #[derive(Debug)]
 struct IntentRecord {
     operation: Operation,
+    started_at: Instant,
+    /// The highest position that any response had reflected then.
+    revealed_position: Position,
     /// The client's stored inserts that were not in the log when it started this transaction.
     preceding_inserts: Vec<IntentId>,
     is_abort_requested: bool,
@@ -78,6 +82,8 @@ impl Oracle {
         let preceding_inserts = unfolded.copied().collect();
         let record = IntentRecord {
             operation,
+            started_at: self.now,
+            revealed_position: self.get_revealed_position(self.now),
             preceding_inserts,
             is_abort_requested: false,
             is_refused: false,
@@ -158,7 +164,7 @@ impl Oracle {
         require!(self.is_durable(intent_id), Durability, "{intent_id} was acknowledged, but is not in the bucket");
         require!(!self.is_aborted(intent_id), Durability, "{intent_id} was acknowledged after its abort");
         self.intents.entry(intent_id).and_modify(|record| _ = record.stored_at.get_or_insert(self.now));
-        Ok(())
+        self.check_race(intent_id)
     }
 
     fn check_verdict(&mut self, intent_id: IntentId, verdict: &Verdict) -> CheckResult {
@@ -255,7 +261,7 @@ impl Oracle {
             let is_ordered = is_abort || self.intents[&insert_id].entry.is_some();
             require!(is_ordered, ReadYourWrites, "{intent_id} is logged before its client's stored insert {insert_id}");
         }
-        Ok(())
+        self.check_race(intent_id)
     }
 
     fn reveal_position(&mut self, position: Position) {

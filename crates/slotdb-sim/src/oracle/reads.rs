@@ -68,7 +68,8 @@ impl Oracle {
         match read.consistency {
             Consistency::Strong | Consistency::StrongSnapshot | Consistency::StrongPage => {
                 self.check_session(read, position, unfolded, session)?;
-                self.check_linearizable(read, position, unfolded)?;
+                require!(unfolded.is_empty(), Linearizability, "{read:?} merged in the uncommitted {unfolded:?}");
+                self.check_linearizable(read, position)?;
             }
             Consistency::Local => {
                 self.check_session(read, position, unfolded, session)?;
@@ -151,16 +152,16 @@ impl Oracle {
 
     /// Linearizes the read at the lowest position that has its result and that is not before
     /// anything revealed when it started. Choosing the lowest never rules out a valid history.
-    fn check_linearizable(&mut self, read: &StartedRead, position: Position, unfolded: &[Insert]) -> CheckResult {
+    fn check_linearizable(&mut self, read: &StartedRead, position: Position) -> CheckResult {
         if position >= read.revealed_position {
             return Ok(());
         }
         let is_snapshot = read.consistency == Consistency::StrongSnapshot;
         require!(!is_snapshot, Linearizability, "{read:?} returned the outdated position {position}");
         let tables = &self.evaluator.tables;
-        let result = tables.execute_query(&read.query, position, unfolded);
+        let result = tables.execute_query(&read.query, position, &[]);
         let mut candidates = (read.revealed_position.0..=tables.get_position().0).map(Position);
-        match candidates.find(|candidate| tables.execute_query(&read.query, *candidate, unfolded) == result) {
+        match candidates.find(|candidate| tables.execute_query(&read.query, *candidate, &[]) == result) {
             Some(linearization_point) => self.reveal_position(linearization_point),
             None => fail!(Linearizability, "{read:?} returned the outdated {result:?} of position {position}"),
         }

@@ -18,6 +18,8 @@ pub enum Property {
     ReadYourWrites,
     /// P3: a local read is at most 300 ms stale, and a direct row is folded within a second.
     Freshness,
+    /// An acknowledged direct insert loses its key only to a write that raced with it.
+    DirectInsertRace,
     /// A rule of the application: for example, transfers preserve the total balance.
     ApplicationInvariant,
     /// After the faults end, all work completes.

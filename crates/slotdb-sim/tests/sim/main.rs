@@ -2,6 +2,7 @@
 
 mod damage;
 mod decoders;
+mod direct_inserts;
 mod failover;
 mod model_check;
 #[cfg(debug_assertions)]

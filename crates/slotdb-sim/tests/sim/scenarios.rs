@@ -93,11 +93,14 @@ fn direct_row_is_folded_within_a_second_after_its_node_dies() {
         simulation.run_for(Duration::from_millis(seed * 10)).unwrap();
         // The partition stops the node from telling the leader, so only the listing finds the row.
         let follower_index = (simulation.list_nodes(NodeRole::Leader)[0] + 1) % 3;
-        let partition = NodeFault::Partition { blocks_incoming: false, blocks_outgoing: true, includes_clients: false };
+        let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
         simulation.inject_fault(Fault::Node(Target::Node(follower_index), partition));
-        simulation
-            .run_scripts(follower_index..follower_index + 1, |_| vec![create_order(1, 0, Route::Direct)])
-            .unwrap();
+        // An insert whose fold is quicker than its acknowledgement gets its verdict instead.
+        for order_id in 0..10 {
+            if simulation.get_statistics().direct_insert_count == 0 {
+                simulation.run_scripts([follower_index], |_| vec![create_order(order_id, 0, Route::Direct)]).unwrap();
+            }
+        }
         assert_eq!(simulation.get_statistics().direct_insert_count, 1, "seed {seed}");
         let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: false };
         simulation.inject_fault(Fault::Node(Target::Node(follower_index), kill));

@@ -67,17 +67,22 @@ async fn unfolded_read_is_a_check_that_fails_only_after_a_change() {
 }
 
 #[tokio::test]
-async fn loser_of_a_race_is_listed_and_a_later_duplicate_is_rejected() {
+async fn insert_of_an_acknowledged_key_is_rejected_and_listed() {
     let cluster = start_cluster().await;
-    let (first, second) = (&cluster.database, &cluster.connect().await);
+    let (first, second) = (&cluster.database, &cluster.connect().await.with_route(Route::Direct));
     stall_log(&cluster);
     insert_directly(first, 1, "first").await;
-    insert_directly(second, 1, "second").await;
-    cluster.emulator.clear_faults();
-    first.wait_until_folded().await.and(second.wait_until_folded().await).unwrap();
-    let winner = first.get("orders", 1).await.unwrap().row.unwrap();
+    let (receipt, lookup, ()) =
+        tokio::join!(second.insert("orders", 1, json!("second")), first.get("orders", 1), async {
+            // This later insert is acknowledged no sooner than the one of key 1 could be.
+            insert_directly(second, 2, "second").await;
+            cluster.emulator.clear_faults();
+        });
+    assert!(!receipt.unwrap().is_accepted());
+    let winner = lookup.unwrap().row.unwrap();
+    assert_eq!(parse_json(&winner), json!({"cart": "first"}));
+    assert_ne!(winner.version, Position(0), "a strong read returns only a committed row");
     let conflicts = first.list_conflicts(Position(0), 10).await.unwrap().conflicts;
     assert!(conflicts.len() == 1 && conflicts[0].insert.value != winner.value, "{conflicts:?}");
     assert!(first.insert("orders", 1, parse_json(&winner)).await.unwrap().is_accepted());
-    assert!(!first.with_route(Route::Direct).insert("orders", 1, json!("third")).await.unwrap().is_accepted());
 }

@@ -1,18 +1,20 @@
 //! The two results that depend on the inbox and the abort list: the acknowledgement of a direct
 //! insert, and the release of an abort. No id gets both.
 
-use super::{InboxState, Ingress};
-use crate::log::DatabaseSeal;
+use super::{InboxState, Ingress, Pending};
+use crate::ids::Position;
+use crate::log::{DatabaseSeal, ReaderTag};
 use crate::model::Route;
 use crate::node::Output;
 use crate::node::effects::Effects;
 use crate::node::inbox::InboxTag;
+use crate::node::pacing::Pacing;
 use crate::node::replica::Replica;
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::state::LoadedRecords;
 use crate::store::StoreResponse;
 use crate::time::Instant;
-use crate::wire::{ClientResponse, PeerMessage, Refusal};
+use crate::wire::{Barrier, ClientResponse, PeerMessage, Refusal};
 
 impl Ingress {
     pub fn handle_inbox_response(&mut self, now: Instant, tag: InboxTag, response: &StoreResponse) {
@@ -32,12 +34,32 @@ impl Ingress {
         self.fold_requests.push_back(PeerMessage::Forward { submissions, inbox_name: Some(name) });
     }
 
-    /// Acknowledges the landed inserts that no resolver can abort. The others wait for their verdict.
+    pub fn handle_barrier(&mut self, barrier: &Barrier) {
+        self.key_checks.handle_barrier(barrier, &mut self.pending);
+    }
+
+    /// The state holds everything that was committed at `current_at`, and is at `position`.
+    pub fn handle_current(&mut self, current_at: Instant, position: Position) {
+        self.handle_barrier(&Barrier { requested_at: current_at, committed_position: position, uncommitted: None });
+    }
+
+    pub fn handle_probe_response(&mut self, now: Instant, tag: ReaderTag, response: StoreResponse) {
+        self.key_checks.handle_probe_response(now, tag, response, &mut self.pending);
+    }
+
+    pub fn poll_barrier_request(&mut self, now: Instant, pacing: Pacing, effects: &mut Effects) -> Option<PeerMessage> {
+        self.key_checks.poll_barrier_request(now, pacing.inbox_interval, effects)
+    }
+
+    /// Acknowledges the landed inserts that no resolver can abort and whose keys are unused. The others wait
+    /// for their verdict.
     pub(super) fn acknowledge_landed(&mut self, now: Instant, replica: &Replica, effects: &mut Effects) {
         let is_unchecked = is_planted(PlantedBug::AcknowledgeWithoutAbortList);
-        while let Some((_, submissions)) =
-            self.landed.pop_front_if(|(check, _)| self.abort_list.is_complete(*check) || is_unchecked)
-        {
+        while let Some((_, submissions)) = self.landed.pop_front_if(|(check, submissions)| {
+            let mut pending = submissions.iter().filter_map(|submission| self.pending.get(&submission.intent.id));
+            (self.abort_list.is_complete(*check) || is_unchecked)
+                && !pending.any(|pending| is_waiting_for_barrier(pending, replica.state.get_position()))
+        }) {
             let list = self.abort_list.get_list();
             for intent_id in submissions.iter().map(|submission| submission.intent.id) {
                 let pending = self.pending.get_mut(&intent_id);
@@ -50,11 +72,14 @@ impl Ingress {
                     && !list.intent_ids.contains(&intent_id);
                 pending.inbox_state = InboxState::Queued;
                 if (is_safe || is_unchecked)
+                    && (self.key_checks.is_key_unused(pending, &replica.state)
+                        || is_planted(PlantedBug::AcknowledgeWithoutKeyCheck))
                     && self.direct_path.may_acknowledge(pending.route, now - pending.received_at)
                 {
                     pending.inbox_state = InboxState::Stored;
                     effects.counters.direct_insert_count += 1;
                     self.direct_path.record_acknowledgement(now, intent_id);
+                    self.key_checks.record_acknowledgement(&pending.submission.intent);
                     pending.respond(ClientResponse::Stored { intent_id }, effects);
                 }
             }
@@ -78,11 +103,20 @@ impl Ingress {
 
     pub(super) fn release_aborts(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
         self.resolver.retain_pending(|intent_id| self.pending.contains_key(intent_id));
-        for submission in self.resolver.run_due_work(now, &mut self.abort_list, replica, effects) {
-            let intent_id = submission.intent.id;
+        for (intent_id, result) in self.resolver.run_due_work(now, &mut self.abort_list, replica, effects) {
             let Some(pending) = self.pending.get_mut(&intent_id).filter(|pending| pending.is_withheld) else {
-                self.forward_queue.push(submission);
+                result.into_iter().for_each(|submission| self.forward_queue.push(submission));
                 continue;
+            };
+            let submission = match result {
+                Ok(submission) => submission,
+                Err(error) => {
+                    let error = Refusal::Unavailable(format!("it cannot search the whole inbox: {error}")).into();
+                    if let Some(pending) = self.take_answered(intent_id) {
+                        pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
+                    }
+                    continue;
+                }
             };
             self.pending_bytes = self.pending_bytes - pending.submission.get_byte_count() + submission.get_byte_count();
             pending.submission = submission;
@@ -90,4 +124,10 @@ impl Ingress {
             self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
         }
     }
+}
+
+/// `position` is that of the node's state.
+fn is_waiting_for_barrier(pending: &Pending, position: Position) -> bool {
+    pending.inbox_state == InboxState::Storing
+        && pending.barrier.as_ref().is_none_or(|barrier| position < barrier.committed_position)
 }

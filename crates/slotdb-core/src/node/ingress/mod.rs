@@ -8,6 +8,8 @@
 mod admission;
 mod flow_control;
 mod inbox_results;
+mod key_checks;
+mod log_probe;
 mod pending;
 mod queueing;
 mod routing;
@@ -20,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::flow_control::FlowControl;
+use self::key_checks::KeyChecks;
 use self::pending::{InboxState, Pending};
 use self::shedding::Shedding;
 use super::abort_list::{AbortListReader, ListCheck};
@@ -33,7 +36,7 @@ use super::resolver::Resolver;
 use super::verdict_job::send_verdict;
 use super::{NodeConfig, Output};
 use crate::collections::{HashMap, HashSet};
-use crate::ids::{ConnectionId, IntentId};
+use crate::ids::{ConnectionId, IntentId, Position};
 use crate::log::{Batch, StoredVerdict};
 use crate::model::{self, Route, SizedSubmission, Submission};
 use crate::state::{LoadedRecords, Snapshot, State};
@@ -67,6 +70,7 @@ pub(super) struct Ingress {
     /// Landed inbox objects, each with the check of the abort list that its acknowledgements wait for.
     landed: VecDeque<(ListCheck, Submissions)>,
     direct_path: DirectPath,
+    pub key_checks: KeyChecks,
     pub abort_list: AbortListReader,
     pub resolver: Resolver,
     pub redirects: Redirects,
@@ -93,6 +97,7 @@ impl Ingress {
             inbox: InboxWriter::new(config.node_id),
             landed: VecDeque::new(),
             direct_path: DirectPath::new(config.tuning.max_fold_delay),
+            key_checks: KeyChecks::default(),
             abort_list,
             resolver: Resolver::default(),
             redirects: Redirects::default(),
@@ -171,6 +176,8 @@ impl Ingress {
                     is_checked: false,
                     is_loading: false,
                     inbox_state: InboxState::Unused,
+                    admitted_position: Position(0),
+                    barrier: None,
                 });
                 if is_abort || self.flow.is_open() {
                     self.flow.start_flight(now, pending);
@@ -308,6 +315,7 @@ impl Ingress {
             };
             self.advance_matching(is_unrouted, replica, effects);
         }
+        self.key_checks.run_due_work(now, &replica.reader.tail, &mut self.pending, effects);
         self.release_aborts(now, replica, effects);
         self.abort_list.run_due_work(now, effects);
         self.inbox.run_due_work(now, pacing.inbox_interval, effects);

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use crate::ids::ConnectionId;
+use crate::ids::{ConnectionId, Position};
 use crate::model::{Route, SizedSubmission};
 use crate::node::effects::Effects;
 use crate::time::Instant;
-use crate::wire::ClientResponse;
+use crate::wire::{Barrier, ClientResponse};
 
 /// A leader drops submissions when its queue is full, so unanswered ones are sent again. The interval
 /// doubles, since copies would otherwise fill the queue of a leader that is only slow.
@@ -48,6 +48,10 @@ pub(super) struct Pending {
     pub is_checked: bool,
     pub is_loading: bool,
     pub inbox_state: InboxState,
+    /// The state had no record with the direct insert's key at this position.
+    pub admitted_position: Position,
+    /// What the state must include before the direct insert is acknowledged.
+    pub barrier: Option<Barrier>,
 }
 
 impl Pending {

@@ -108,7 +108,8 @@ impl Ingress {
         }
         match direct_insert.map(|insert| replica.state.admit_direct_insert(insert, loaded)).transpose()? {
             Some(DirectAdmission::Allowed) if self.direct_path.is_open(pending.route) => {
-                pending.inbox_state = InboxState::Storing
+                (pending.inbox_state, pending.admitted_position) = (InboxState::Storing, replica.state.get_position());
+                self.key_checks.add_insert(pending.received_at, intent_id);
             }
             Some(DirectAdmission::Invalid(error)) if !pending.is_forwarded => return fail(error),
             _ => {

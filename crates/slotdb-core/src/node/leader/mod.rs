@@ -191,7 +191,7 @@ impl Leader {
         let (address, position, sent_at) = match message {
             PeerMessage::Ping { address, position, sent_at } => (address, position, sent_at),
             PeerMessage::NotLeader => return self.followers.record_extension(link),
-            request => return self.handle_request(now, Some(link), request),
+            request => return self.handle_request(now, Some(link), request, replica),
         };
         let progress = self.get_progress(now);
         self.followers.record_ping(now, link, address, position, replica.state.get_position());
@@ -200,10 +200,10 @@ impl Leader {
     }
 
     /// Takes submissions or a barrier request from a follower, or from this node if `link` is `None`.
-    pub fn handle_request(&mut self, now: Instant, link: Option<PeerLink>, message: PeerMessage) {
+    pub fn handle_request(&mut self, now: Instant, link: Option<PeerLink>, message: PeerMessage, replica: &Replica) {
         match (message, &self.phase) {
             (PeerMessage::Forward { submissions, inbox_name }, _) => {
-                self.queue.push_submissions(submissions, inbox_name, &mut self.fold)
+                self.fold.handle_forward(now, submissions, inbox_name, replica.state.get_catalog(), &mut self.queue)
             }
             (message, Phase::Writing { writer, .. }) => self.barriers.add_request(now, link, message, Some(writer)),
             (message, Phase::Fencing { .. }) => self.barriers.add_request(now, link, message, None),
@@ -291,11 +291,7 @@ impl Leader {
                 self.apply_committed(context);
                 return Ok(event);
             }
-            (LeaderTag::Fold(tag), _) => {
-                if let Some((name, submissions)) = self.fold.handle_response(now, tag, response) {
-                    self.queue.push_submissions(submissions, Some(name), &mut self.fold);
-                }
-            }
+            (LeaderTag::Fold(tag), _) => self.fold.handle_response(now, tag, response, &mut self.queue),
             (LeaderTag::RenewLease { sent_at }, _) => {
                 self.renew_lease_at = now + RENEWAL_INTERVAL;
                 if response == StoreResponse::Done && context.clock.needs_sample(context.now) {
@@ -436,9 +432,7 @@ impl Leader {
         if self.queue.can_fill_batch(sequencer) {
             effects.wake_at(now + Duration::from_micros(1));
         }
-        if sequencer.get_open_bytes() == 0 && !self.is_compressing {
-            self.fold.record_written(writer.get_written_head().position);
-        }
+        self.fold.record_position(sequencer.get_last_position());
     }
 
     /// The first renewal waits a full interval, since the previous holder may just have written.

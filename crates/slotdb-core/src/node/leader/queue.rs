@@ -1,5 +1,6 @@
 //! Submissions on their way into the open batch. One that needs a load steps aside, so the
-//! sequencer never waits for I/O.
+//! sequencer never waits for I/O. If that is an insert from the inbox, which may have been acknowledged,
+//! later writes of its key wait for it.
 //!
 //! Their rows are probed first: here if few are waiting, otherwise by jobs on other threads. Either way
 //! they reach the sequencer in arrival order.
@@ -9,10 +10,10 @@ use std::time::Duration;
 
 use super::compute::{ComputeJob, Computed};
 use super::fold::FoldTask;
-use crate::model::SizedSubmission;
+use crate::collections::HashMap;
+use crate::model::{self, Key, Name, SizedSubmission, Submission};
 use crate::node::NodeTuning;
 use crate::node::effects::{Effects, Operation};
-use crate::node::inbox::Submissions;
 use crate::state::{LoadedRecords, Probe, Prober, Sequencer, State};
 use crate::store::InboxName;
 use crate::time::{Instant, Timestamp};
@@ -39,6 +40,17 @@ const LOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(in crate::node) struct Work {
     submission: SizedSubmission,
     inbox_name: Option<InboxName>,
+    /// Its key is in `WorkQueue::reserved_keys`.
+    has_reserved_key: bool,
+}
+
+impl Work {
+    fn get_stored_key(&self) -> Option<(Name, Key)> {
+        match (&self.submission.intent.operation, self.inbox_name) {
+            (model::Operation::Insert(insert), Some(_)) => Some((insert.table.clone(), insert.key.clone())),
+            _ => None,
+        }
+    }
 }
 
 pub(super) struct ProbedWork {
@@ -68,6 +80,8 @@ pub(super) struct WorkQueue {
     /// Sequenced submissions, which the next job frees.
     sequenced: Vec<SizedSubmission>,
     failed: VecDeque<(Instant, Work)>,
+    /// The keys of inbox inserts that wait for a load, each with the later work that writes it.
+    reserved_keys: HashMap<(Name, Key), Vec<Work>>,
     /// Includes work that waits for a load.
     byte_count: usize,
     background_step: BackgroundStep,
@@ -85,6 +99,7 @@ impl WorkQueue {
             ready: VecDeque::new(),
             sequenced: Vec::new(),
             failed: VecDeque::new(),
+            reserved_keys: HashMap::default(),
             byte_count: 0,
             background_step: BackgroundStep::DueAt(Instant(0)),
             max_build_state_bytes: tuning.max_memory_state_bytes / 4,
@@ -100,14 +115,9 @@ impl WorkQueue {
         has_work && sequencer.get_open_bytes() < MAX_BATCH_BYTES
     }
 
-    pub fn push_submissions(&mut self, submissions: Submissions, inbox_name: Option<InboxName>, fold: &mut FoldTask) {
-        if !self.has_capacity() || inbox_name.is_some_and(|name| !fold.start_object(name, submissions.len())) {
-            return;
-        }
-        for submission in submissions {
-            self.byte_count += submission.get_byte_count();
-            self.unprobed.push_back(Work { submission, inbox_name });
-        }
+    pub fn push_submission(&mut self, submission: SizedSubmission, inbox_name: Option<InboxName>) {
+        self.byte_count += submission.get_byte_count();
+        self.unprobed.push_back(Work { submission, inbox_name, has_reserved_key: false });
     }
 
     /// `work` is `None` for the background step, and `loaded` is `None` if the load failed.
@@ -162,8 +172,12 @@ impl WorkQueue {
                 sequencer.refresh_probes(state, &mut group);
                 refreshed_count = group.len();
             }
-            let Some(ProbedWork { work, probe, loaded }) = self.ready.pop_front() else { break };
+            let Some(ProbedWork { mut work, probe, loaded }) = self.ready.pop_front() else { break };
             refreshed_count -= 1;
+            if let Some(key) = self.find_reserved_key(&work) {
+                self.reserved_keys.entry(key).or_default().push(work);
+                continue;
+            }
             if let BackgroundStep::Building { submission_count, .. } = &mut self.background_step {
                 *submission_count = submission_count.saturating_add(1);
             }
@@ -171,13 +185,38 @@ impl WorkQueue {
                 Ok(()) => {
                     self.byte_count -= work.submission.get_byte_count();
                     work.inbox_name.into_iter().for_each(|name| fold.record_sequenced(name));
+                    if work.has_reserved_key {
+                        self.release_key(&work);
+                        refreshed_count = 0;
+                    }
                     self.sequenced.push(work.submission);
                 }
-                Err(request) => effects.start_load(Operation::LoadForLeader(Some(work)), request),
+                Err(request) => {
+                    if let Some(key) = work.get_stored_key() {
+                        work.has_reserved_key = true;
+                        self.reserved_keys.entry(key).or_default();
+                    }
+                    effects.start_load(Operation::LoadForLeader(Some(work)), request);
+                }
             }
         }
         self.start_probe_jobs(sequencer, state, effects);
         self.run_background_step((now, time), sequencer, state, effects);
+    }
+
+    /// A key that `work` writes and must wait for.
+    fn find_reserved_key(&self, work: &Work) -> Option<(Name, Key)> {
+        if self.reserved_keys.is_empty() || work.has_reserved_key {
+            return None;
+        }
+        list_written_keys(&work.submission).into_iter().find(|key| self.reserved_keys.contains_key(key))
+    }
+
+    fn release_key(&mut self, sequenced: &Work) {
+        let waiting = sequenced.get_stored_key().and_then(|key| self.reserved_keys.remove(&key));
+        for work in waiting.into_iter().flatten().rev() {
+            self.ready.push_front(ProbedWork { work, probe: Probe::default(), loaded: LoadedRecords::default() });
+        }
     }
 
     fn start_probe_jobs(&mut self, sequencer: &Sequencer, state: &State, effects: &mut Effects) {
@@ -231,6 +270,22 @@ impl WorkQueue {
             }
         };
     }
+}
+
+fn list_written_keys(submission: &Submission) -> Vec<(Name, Key)> {
+    let mut keys = Vec::new();
+    for intent in submission.unfolded.iter().chain([&submission.intent]) {
+        match &intent.operation {
+            model::Operation::Insert(insert) => keys.push((insert.table.clone(), insert.key.clone())),
+            model::Operation::Transaction(transaction) => {
+                keys.extend(
+                    transaction.mutations.iter().map(|mutation| (mutation.table.clone(), mutation.key.clone())),
+                );
+            }
+            _ => {}
+        }
+    }
+    keys
 }
 
 fn probe_work(prober: &Prober, group: Vec<Work>) -> Vec<ProbedWork> {

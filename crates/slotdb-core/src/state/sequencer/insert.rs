@@ -13,6 +13,13 @@ use crate::state::catalog::{Catalog, Table};
 use crate::state::keyspace::{CONFLICTS, create_effect, create_ordered_key};
 use crate::state::load::Missing;
 
+impl Catalog {
+    /// Whether the table `name` may have acknowledged inserts in the inbox. An unknown table may exist later in the log.
+    pub fn may_be_direct(&self, name: &str) -> bool {
+        self.get_table(name).map_or(true, |table| table.options.direct)
+    }
+}
+
 pub(super) fn evaluate_insert(
     view: &mut View<'_, '_>,
     intent_id: IntentId,

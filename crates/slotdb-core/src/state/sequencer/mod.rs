@@ -119,6 +119,11 @@ impl Sequencer {
         self.open_bytes
     }
 
+    /// The position of the last entry appended, which may be in the open batch.
+    pub fn get_last_position(&self) -> Position {
+        Position(self.overlay.get_next_position().0 - 1)
+    }
+
     /// Closes the open batch and returns its time and entries.
     pub fn take_batch(&mut self) -> Option<(Timestamp, Entries)> {
         self.open_bytes = 0;

@@ -1,0 +1,133 @@
+//! An acknowledged direct insert loses its key only in a race, and an undecodable inbox object is never
+//! taken for an empty one. The oracle checks every event, so most tests only arrange their situation.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use slotdb_core::client::Request;
+use slotdb_core::model::{Mutation, MutationKind, Operation, Route, Transaction, Value};
+use slotdb_core::planted_bugs::{PlantedBug, set_planted_bug};
+use slotdb_core::store::{INBOX_DIRECTORY, PutCondition};
+use slotdb_core::time::{Instant, Timestamp};
+use slotdb_core::wire::NodeRole;
+use slotdb_sim::environment::Command;
+use slotdb_sim::oracle::{CheckResult, Property};
+use slotdb_sim::process::ClientSettings;
+use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
+use slotdb_sim::workload::{ORDERS, Workload, create_order, create_schema, create_write};
+
+use crate::failover::SECOND;
+
+const PARTITION: NodeFault =
+    NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
+
+/// Returns the indexes of the leader and of a follower that has just lost its peers.
+fn start_cluster(seed: u64) -> CheckResult<(Simulation, usize, usize)> {
+    let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3));
+    simulation.run_scripts(0..3, |_| create_schema())?;
+    simulation.run_for(SECOND + Duration::from_millis(seed * 10))?;
+    let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+    let follower_index = (leader_index + 1) % 3;
+    simulation.inject_fault(Fault::Node(Target::Node(follower_index), PARTITION));
+    Ok((simulation, leader_index, follower_index))
+}
+
+/// Leaves an acknowledged insert of order 1 in the inbox. Every node is down for the next 5 s. Returns the index
+/// of one that restarts then.
+fn store_insert_and_kill_nodes(seed: u64) -> CheckResult<(Simulation, usize)> {
+    let (mut simulation, leader_index, follower_index) = start_cluster(seed)?;
+    let kill = NodeFault::Kill { downtime: 5 * SECOND, closes_sockets: false };
+    for node_index in [leader_index, 3 - leader_index - follower_index] {
+        simulation.inject_fault(Fault::Node(Target::Node(node_index), kill));
+    }
+    start_request(&mut simulation, follower_index, create_order(1, 0, Route::Direct));
+    for _ in 0..1000 {
+        if simulation.get_statistics().direct_insert_count == 0 {
+            simulation.run_for(Duration::from_millis(1))?;
+        }
+    }
+    // Its client has only this node, which stays down longer, so it does not send the insert again in time.
+    let kill = NodeFault::Kill { downtime: 30 * SECOND, closes_sockets: false };
+    simulation.inject_fault(Fault::Node(Target::Node(follower_index), kill));
+    assert_eq!(simulation.get_statistics().direct_insert_count, 1, "seed {seed}");
+    Ok((simulation, leader_index))
+}
+
+fn start_request(simulation: &mut Simulation, node_index: usize, request: Request) {
+    simulation.add_client(ClientSettings::new_pinned(node_index), Workload::new_scripted(vec![request]));
+}
+
+fn run_insert_on_a_stale_node(seed: u64) -> CheckResult {
+    let (mut simulation, leader_index, follower_index) = start_cluster(seed)?;
+    simulation.run_scripts([leader_index], |_| vec![create_order(1, 0, Route::Log)])?;
+    simulation.run_scripts([follower_index], |_| vec![create_order(1, 1, Route::Direct)])?;
+    simulation.run_to_end().map(drop)
+}
+
+fn run_write_after_a_restart(seed: u64) -> CheckResult {
+    let (mut simulation, node_index) = store_insert_and_kill_nodes(seed)?;
+    simulation.run_for(Duration::from_millis(4900))?;
+    let kind = MutationKind::Create { value: Value::Json(Bytes::from_static(br#"{"cart":1}"#)), ttl_ms: None };
+    let create =
+        Transaction { mutations: vec![Mutation { table: ORDERS.into(), key: 1.into(), kind }], ..Default::default() };
+    let request = match seed % 4 {
+        0 => create_write(Operation::Transaction(create)),
+        1 => create_order(1, 1, Route::Log),
+        2 => create_order(1, 1, Route::Auto),
+        _ => create_order(1, 1, Route::Direct),
+    };
+    start_request(&mut simulation, node_index, request);
+    simulation.run_for(5 * SECOND)?;
+    simulation.run_to_end().map(drop)
+}
+
+/// `run_seed` passes, and shows a lost insert with `bug`.
+fn assert_needs_defense(run_seed: fn(u64) -> CheckResult, bug: PlantedBug) {
+    (0..40).for_each(|seed| run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    set_planted_bug(Some(bug));
+    let violation = (0..40).find_map(|seed| run_seed(seed).err());
+    set_planted_bug(None);
+    assert_eq!(violation.map(|violation| violation.property), Some(Property::DirectInsertRace));
+}
+
+#[test]
+fn insert_of_a_reported_key_is_not_acknowledged_by_a_stale_node() {
+    assert_needs_defense(run_insert_on_a_stale_node, PlantedBug::AcknowledgeWithoutKeyCheck);
+}
+
+#[test]
+fn write_after_a_restart_does_not_displace_an_acknowledged_insert() {
+    assert_needs_defense(run_write_after_a_restart, PlantedBug::DecideBeforeInboxSearch);
+}
+
+#[test]
+fn undecodable_inbox_object_releases_no_abort_and_is_folded_once_it_is_readable() {
+    // A byte of the format version, and one of the body.
+    for byte_index in [5, 20] {
+        let (mut simulation, node_index) = store_insert_and_kill_nodes(0).unwrap();
+        simulation.run_for(SECOND).unwrap();
+        let bucket = simulation.get_bucket_mut();
+        let objects: Vec<(String, Bytes)> = (bucket.list_objects(INBOX_DIRECTORY, None).into_iter())
+            .map(|object| (object.path.clone(), bucket.get_bytes(&object.path).unwrap().clone()))
+            .collect();
+        let write_objects = |simulation: &mut Simulation, flipped_bits: u8| {
+            for (path, bytes) in &objects {
+                let mut bytes = bytes.to_vec();
+                bytes[byte_index] ^= flipped_bits;
+                let command =
+                    Command::Put { path: path.clone(), bytes: bytes.into(), condition: PutCondition::Overwrite };
+                simulation.get_bucket_mut().apply_command(command, Timestamp(0));
+            }
+        };
+        write_objects(&mut simulation, 1);
+        simulation.run_for(8 * SECOND).unwrap();
+        simulation.run_scripts([node_index], |_| vec![create_order(2, 0, Route::Auto)]).unwrap();
+        simulation.inject_fault(Fault::ResolveOpenInserts(node_index));
+        simulation.run_for(3 * SECOND).unwrap();
+        assert_eq!(simulation.get_oracle().list_open_inserts().len(), 1);
+        write_objects(&mut simulation, 0);
+        simulation.run_for(SECOND).unwrap();
+        simulation.get_oracle().check_folded(Instant(0), Duration::ZERO).unwrap();
+        assert_eq!(simulation.run_to_end().unwrap().statistics.aborted_count, 0);
+    }
+}

@@ -1,0 +1,38 @@
+# When an acknowledged direct insert may lose its key
+
+## Problem
+
+Three results were wrong with default settings:
+
+1. A node acknowledged an insert from state up to 800 ms old, although the key's other row had been committed and reported.
+2. After a restart, the new leader decided a `create` before it had read the inbox, and displaced an insert acknowledged 5 s earlier.
+3. A strong read merged in the reader's unfolded row, which could then lose.
+
+With the new oracle checks, the old code failed 43 of 100 random seeds: 42 for the third result, 1 for a loss without a race.
+
+## Definition
+
+The ideal is that the two requests overlapped in time. One half is exact: nothing that was reported before the insert started can beat it.
+The other half has a window. A node acknowledges without the leader, so the leader could exclude every earlier acknowledgement only by listing
+the inbox after each write's arrival, which adds a LIST and a GET to every order. The window is 1 s, the bound that folds already have.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Acknowledge only once the leader has sequenced the insert | Not built. No acknowledgement is left in a failover, which is the path's purpose |
+| Search the inbox only at a takeover | Not built. It misses a leader that resumes after a pause, or whose LISTs fail. One rule on the search's age covers all three |
+| The follower's ordinary rounds as the barrier | Built and dropped. They delayed the standby's own round (a simulated failover of 505 ms against a limit of 500), 60 nodes made 1,441 slot GETs against 829 for 6, and a candidate has no rounds |
+| A probe on a copy of the log tail, on any current standby | 750 GETs against 411. Spacing probes by 100 ms did not help (746 against 415): my guess was wrong, the extra probes came from nodes that the candidate had just ranked |
+| The same, only on nodes that were standbys before the failure | Chosen: 467 against 415 |
+| Stop all direct tables while an inbox object is damaged | Rejected: one flipped bit would stop every order. Aborts and direct acknowledgements do stop |
+
+Two details came from reading the queue. An inbox insert that steps aside for a load could be overtaken, so it reserves its key.
+And after a restart the later write is itself often queued in the inbox, so a search's results are sorted: inserts first, oldest first.
+
+## Costs
+
+- A node that stops hearing its leader acknowledges only after the 100 ms that show the silence, plus a search and a probe. If it still hears the
+  leader but cannot send to it, it waits for the verdict (460 ms in one simulated run). So the test of the one-second fold now cuts both directions.
+- In a failover, inserts on nodes other than the standbys wait for their verdicts, as holds do.
+- A strong read that covers the client's own stored insert waits for one commit.
