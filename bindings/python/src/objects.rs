@@ -59,8 +59,12 @@ fn decode_with_decimals<'py>(py: Python<'py>, text: &[u8]) -> PyResult<Bound<'py
 
 #[pyfunction]
 fn parse_float<'py>(py: Python<'py>, text: &str) -> PyResult<Bound<'py, PyAny>> {
-    let is_float = NumberToken { offset: 0, text }.survives_f64();
-    if is_float { Ok(PyFloat::new(py, text.parse()?).into_any()) } else { get_decimal_class(py)?.call1((text,)) }
+    let create_float = || Ok(PyFloat::new(py, text.parse()?).into_any());
+    if (NumberToken { offset: 0, text }).survives_f64() {
+        return create_float();
+    }
+    // `Decimal` refuses an exponent of more than 18 digits, which a zero or a format 1 value can have.
+    get_decimal_class(py)?.call1((text,)).or_else(|_| create_float())
 }
 
 /// `int` refuses more digits than `sys.get_int_max_str_digits()`.

@@ -71,6 +71,11 @@ def test_changing_one_field_keeps_the_digits_of_the_others(
         assert len(database.scan(table, index="by_amount", prefix=bound).rows) == row_count
 
 
+def test_an_exponent_too_long_for_decimal_is_readable(addresses: str, database: slotdb.Database, table: str) -> None:
+    run_command(addresses, "put", table, "1", "[0e99999999999999999999,1e-999999999999999999]")
+    assert get_value(database, table, 1) == [0.0, Decimal("1e-999999999999999999")]
+
+
 def test_decimal_is_stored_as_a_number(addresses: str, database: slotdb.Database, table: str) -> None:
     numbers = [Decimal("19.90"), Decimal(7), Decimal("1E+3"), Decimal("0.10000000000000001")]
     assert database.transaction().put(table, 1, {}).update(table, 1, {"numbers": numbers}).commit()
