@@ -17,6 +17,8 @@ use crate::time::Instant;
 const MAX_CONCURRENT_READS: usize = 128;
 /// After this many slots the floor is checked, which lets the tail release them.
 const MAX_UNVERIFIED_SLOTS: u64 = 512;
+/// The same limit in bytes. It includes the reads in flight, at the mean size of the slots found.
+const MAX_UNVERIFIED_BYTES: u64 = 256 << 20;
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,6 +58,7 @@ struct Round {
     /// For each missing slot, whether it was expected.
     missing: BTreeMap<SlotNumber, bool>,
     found_count: u64,
+    found_bytes: u64,
     floor_read: Option<Backoff>,
 }
 
@@ -91,6 +94,7 @@ impl LogReader {
             reads: BTreeMap::new(),
             missing: BTreeMap::new(),
             found_count: 0,
+            found_bytes: 0,
             floor_read: None,
         });
     }
@@ -152,6 +156,7 @@ impl LogReader {
                     StoreResponse::Found(object) => {
                         self.events.push_back(ReaderEvent::SlotFound(self.tail.insert_object(slot_number, &object)?));
                         round.found_count += 1;
+                        round.found_bytes += object.bytes.len() as u64;
                     }
                     StoreResponse::NotFound => drop(round.missing.insert(slot_number, was_expected)),
                     _ => {
@@ -196,7 +201,15 @@ impl LogReader {
 
 impl Round {
     fn is_truncated(&self) -> bool {
-        self.found_count >= MAX_UNVERIFIED_SLOTS
+        self.found_count >= MAX_UNVERIFIED_SLOTS || self.found_bytes >= MAX_UNVERIFIED_BYTES
+    }
+
+    /// Always true for a pass that is not truncated and has no read in flight.
+    fn may_add_read(&self) -> bool {
+        let in_flight_bytes = self.reads.len() as u64 * self.found_bytes / self.found_count.max(1);
+        !self.is_truncated()
+            && self.reads.len() < MAX_CONCURRENT_READS
+            && self.found_bytes + in_flight_bytes < MAX_UNVERIFIED_BYTES
     }
 
     fn schedule_reads(&mut self, tail: &LogTail) {
@@ -210,7 +223,7 @@ impl Round {
         let (_, window) = tail.get_epoch_end();
         let end_slot = tail.get_end_slot() + (2 * u64::from(window.max(1))).max(self.found_count);
         self.next_slot = self.next_slot.max(tail.get_cursor().resume_slot);
-        while self.next_slot < end_slot && self.reads.len() < MAX_CONCURRENT_READS && !self.is_truncated() {
+        while self.next_slot < end_slot && self.may_add_read() {
             if !tail.is_known(self.next_slot) {
                 self.reads.insert(self.next_slot, Backoff::default());
             }
@@ -227,6 +240,18 @@ mod tests {
     use crate::state::Checkpoint;
     use crate::store::StoredObject;
     use crate::time::Timestamp;
+
+    #[test]
+    fn large_slots_limit_the_reads_in_flight_and_end_a_pass() {
+        let mut reader = LogReader::new(Checkpoint::empty().cursor);
+        reader.start_round(Instant(1));
+        let round = reader.round.as_mut().unwrap();
+        (round.found_count, round.found_bytes) = (100, 200 << 20);
+        round.schedule_reads(&reader.tail);
+        assert_eq!(round.reads.len(), 28);
+        round.found_bytes = MAX_UNVERIFIED_BYTES;
+        assert!(round.is_truncated());
+    }
 
     #[test]
     fn deleted_slots_are_not_taken_for_the_end_of_the_log_when_the_resume_slot_moves() {

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -23,6 +24,10 @@ use crate::{ObjectClient, StorageConfig};
 
 /// The unit in which table data is fetched. Transferring it adds under 2 ms to a GET.
 pub(super) const CHUNK_BYTES: u64 = 128 << 10;
+
+/// A longer range bypasses the caches, from which it would evict its own chunks before it used them.
+const MAX_CACHED_RANGE_BYTES: u64 = 4 << 20;
+const CONCURRENT_UNCACHED_READS: usize = 16;
 
 /// A table's id and the index of a block or chunk in it.
 pub(super) type CacheKey = (u128, u64);
@@ -73,6 +78,9 @@ impl TableCache {
 
     /// Reads through the memory cache. Concurrent misses of one chunk share a request.
     pub(super) async fn read_range(&self, table: &TableDescriptor, range: Range<u64>) -> Result<Bytes, StorageError> {
+        if range.end - range.start > MAX_CACHED_RANGE_BYTES {
+            return self.read_long_range(table, range).await;
+        }
         let indexes = to_chunk_indexes(&range);
         if indexes.end - indexes.start > 1 {
             self.prefetch_chunks(table, indexes.clone()).await?;
@@ -83,6 +91,18 @@ impl TableCache {
             chunks.push(self.chunks.get_or_insert_async(&(table.name.id, index), fetch).await?);
         }
         Ok(join_chunks(&chunks, &range))
+    }
+
+    /// Reads in parts, so that a hedged request repeats little. Only a large writer record makes such a block.
+    async fn read_long_range(&self, table: &TableDescriptor, range: Range<u64>) -> Result<Bytes, StorageError> {
+        let (path, mut buffer) = (table.name.to_string(), Vec::with_capacity((range.end - range.start) as usize));
+        let starts = range.clone().step_by(MAX_CACHED_RANGE_BYTES as usize);
+        let read_part = |start: u64| self.client.get_range(&path, start..range.end.min(start + MAX_CACHED_RANGE_BYTES));
+        let mut parts = stream::iter(starts).map(read_part).buffered(CONCURRENT_UNCACHED_READS);
+        while let Some(part) = parts.try_next().await? {
+            buffer.extend_from_slice(&part);
+        }
+        Ok(buffer.into())
     }
 
     /// For data that is read once, which would only displace other chunks from memory.
