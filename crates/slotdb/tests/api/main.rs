@@ -9,5 +9,6 @@ mod host;
 mod manual;
 mod proxy;
 mod reads;
+mod rejections;
 mod transactions;
 mod values;
