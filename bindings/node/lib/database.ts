@@ -17,10 +17,13 @@ export class Database {
 
   /** `addresses` are `host:port` strings, or one string with commas between them. The first request connects. */
   static connect(addresses: string | readonly string[], options: types.ConnectOptions = {}): Database {
-    const { token, caCertificatePem, tlsServerName, ...handleOptions } = wire.requireObject("options", options);
+    const { token, caCertificatePem, tlsServerName, databaseId, ...handleOptions } = wire.requireObject(
+      "options",
+      options,
+    );
     const list = typeof addresses === "string" ? addresses.split(",").map((address) => address.trim()) : addresses;
     if (!Array.isArray(list)) throw new InvalidInputError(`addresses must be a string or an array, not ${list}`);
-    const argumentsJson = encodeJson([list, token, caCertificatePem, tlsServerName]);
+    const argumentsJson = encodeJson([list, token, caCertificatePem, tlsServerName, databaseId]);
     const native = callNative(() => new nativeModule.Database(argumentsJson));
     return new Database(native, handleOptions);
   }

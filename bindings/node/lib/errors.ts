@@ -1,7 +1,14 @@
 /** Errors, grouped by what the caller does next. A rejected transaction is a `Verdict`, not an error. */
 
 export type RefusalReason =
-  "overloaded" | "unavailable" | "permission_denied" | "not_retained" | "contention" | "closed";
+  | "overloaded"
+  | "unavailable"
+  | "permission_denied"
+  | "not_retained"
+  | "contention"
+  | "wrong_database"
+  | "sealed"
+  | "closed";
 
 export class SlotdbError extends Error {}
 

@@ -25,6 +25,8 @@ export interface ConnectOptions extends Options {
   /** PEM text. It enables TLS. */
   caCertificatePem?: string;
   tlsServerName?: string;
+  /** Use only nodes of this database. By default all addresses must serve the same one. */
+  databaseId?: string;
 }
 
 /** Rows under `prefix`, from `start` inclusive to `end` exclusive. With `index`, these bound the indexed values. */

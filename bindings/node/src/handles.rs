@@ -6,7 +6,7 @@ use napi::bindgen_prelude::Object;
 use napi::{Env, Result};
 use napi_derive::napi;
 use slotdb::json::JsonKey;
-use slotdb::{ConnectOptions, InvalidInput, KeyRange, Position};
+use slotdb::{ConnectOptions, DatabaseId, InvalidInput, KeyRange, Position};
 use tokio::sync::{Mutex, watch};
 
 use crate::calls::{DatabaseCall, HandleOptions, ScanOptions, TransactionRead, TransactionWrite};
@@ -21,10 +21,13 @@ pub struct Database(slotdb::Database);
 impl Database {
     #[napi(constructor)]
     pub fn new(arguments_json: String) -> Result<Self> {
-        let (addresses, token, pem, tls_server_name): (Vec<String>, _, Option<String>, _) =
+        let (addresses, token, pem, tls_server_name, database_id): (Vec<String>, _, Option<String>, _, Option<String>) =
             parse_json(&arguments_json).map_err(convert_error)?;
         let ca_certificate_pem = pem.map(String::into_bytes);
-        let options = ConnectOptions { token, ca_certificate_pem, tls_server_name, ..ConnectOptions::default() };
+        let database_id = database_id.as_deref().map(str::parse::<DatabaseId>).transpose();
+        let database_id = database_id.map_err(|error| convert_error(InvalidInput(error.to_string()).into()))?;
+        let options =
+            ConnectOptions { database_id, token, ca_certificate_pem, tls_server_name, ..ConnectOptions::default() };
         slotdb::Database::connect_lazily(addresses, options).map(Self).map_err(convert_error)
     }
 

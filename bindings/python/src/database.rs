@@ -2,7 +2,7 @@
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use slotdb::{ConnectOptions, IndexDefinition, IntentId, KeyRange, Position, TableOptions};
+use slotdb::{ConnectOptions, DatabaseId, IndexDefinition, IntentId, InvalidInput, KeyRange, Position, TableOptions};
 
 use crate::arguments::{
     create_input_error, parse_consistency, parse_duration, parse_key, parse_keys, parse_optional_duration, parse_route,
@@ -25,8 +25,12 @@ impl Database {
         token: Option<String>,
         ca_certificate_pem: Option<Vec<u8>>,
         tls_server_name: Option<String>,
+        database_id: Option<&str>,
     ) -> PyResult<Self> {
-        let options = ConnectOptions { token, ca_certificate_pem, tls_server_name, ..ConnectOptions::default() };
+        let database_id = database_id.map(str::parse::<DatabaseId>).transpose();
+        let database_id = database_id.map_err(|error| convert_error(py, InvalidInput(error.to_string()).into()))?;
+        let options =
+            ConnectOptions { database_id, token, ca_certificate_pem, tls_server_name, ..ConnectOptions::default() };
         slotdb::Database::connect_lazily(addresses, options).map(Self).map_err(|error| convert_error(py, error))
     }
 

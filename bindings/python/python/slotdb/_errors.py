@@ -2,7 +2,9 @@
 
 from typing import Literal
 
-RefusalReason = Literal["overloaded", "unavailable", "permission_denied", "not_retained", "contention", "closed"]
+RefusalReason = Literal[
+    "overloaded", "unavailable", "permission_denied", "not_retained", "contention", "wrong_database", "sealed", "closed"
+]
 
 
 class Error(Exception):

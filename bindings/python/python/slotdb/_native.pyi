@@ -61,7 +61,12 @@ class ReadWriteTransaction:
 
 class Database:
     def __init__(
-        self, addresses: list[str], token: str | None, ca_certificate_pem: bytes | None, tls_server_name: str | None
+        self,
+        addresses: list[str],
+        token: str | None,
+        ca_certificate_pem: bytes | None,
+        tls_server_name: str | None,
+        database_id: str | None,
     ) -> None: ...
     def with_options(self, **options: Unpack[Options]) -> Database: ...
     def get_last_position(self) -> int: ...

@@ -63,6 +63,7 @@ impl ConnectArgs {
 
 impl slotdb_bench::ClusterFlags for ConnectArgs {
     fn load_connection(&self) -> anyhow::Result<(Vec<String>, ConnectOptions)> {
+        anyhow::ensure!(self.database_id.is_none(), "benchmark workers cannot be pinned; omit --database-id");
         Ok((self.nodes.clone(), self.load_options()?))
     }
 }
