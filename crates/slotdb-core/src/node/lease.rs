@@ -51,9 +51,8 @@ fn decode_body(bytes: &[u8]) -> Result<(Lease, Option<ClockReading>), DecodeErro
 }
 
 impl Lease {
-    /// An unreadable lease is as good as an expired one.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        Some(decode_body(bytes).ok()?.0)
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        Ok(decode_body(bytes)?.0)
     }
 
     pub fn to_request(&self, condition: PutCondition, reading: Option<ClockReading>) -> StoreRequest {

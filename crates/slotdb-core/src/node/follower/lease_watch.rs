@@ -22,7 +22,7 @@ pub(in crate::node) enum LeaseTag {
 
 enum ObservedLease {
     Absent,
-    Present { lease: Option<Lease>, version: ObjectVersion },
+    Present { lease: Lease, version: ObjectVersion },
 }
 
 pub(super) struct LeaseWatch {
@@ -66,7 +66,7 @@ impl LeaseWatch {
 
     pub fn get_lease(&self) -> Option<&Lease> {
         match &self.observed {
-            Some(ObservedLease::Present { lease, .. }) => lease.as_ref(),
+            Some(ObservedLease::Present { lease, .. }) => Some(lease),
             _ => None,
         }
     }
@@ -125,17 +125,24 @@ impl LeaseWatch {
             (LeaseTag::Acquire, StoreResponse::Done) => self.is_won |= self.is_acquisition_unknown,
             (LeaseTag::Read { .. }, StoreResponse::NotFound) => self.observed = Some(ObservedLease::Absent),
             (LeaseTag::Read { .. }, StoreResponse::Found(object)) => {
-                let lease = Lease::decode(&object.bytes);
+                let lease = match Lease::decode(&object.bytes) {
+                    Ok(lease) => lease,
+                    // Replacing it would erase its record of how far the log reached.
+                    Err(error) => {
+                        tracing::error!(object = %ObjectName::Lease, %error, "the lease cannot be read");
+                        self.observed = None;
+                        return silence;
+                    }
+                };
                 // Otherwise a node whose replies are lost could renew the lease forever without using it.
-                self.is_won |= self.is_acquisition_unknown
-                    && lease.as_ref().is_some_and(|lease| lease.node_id == self.node_id && !lease.has_followers);
-                if self.get_lease() != lease.as_ref() || self.observed.is_none() {
+                self.is_won |= self.is_acquisition_unknown && lease.node_id == self.node_id && !lease.has_followers;
+                if self.get_lease() != Some(&lease) || self.observed.is_none() {
                     // After a step back of the store's clock, every lease would otherwise look old.
                     let max_age = if self.observed.is_some() { POLL_INTERVAL } else { Duration::MAX };
                     self.changed_at = now - clock.get_object_age(now, object.modified_at).min(max_age);
                     self.version_count += 1;
                 }
-                let holder = lease.as_ref().map(|lease| lease.node_id);
+                let holder = Some(lease.node_id);
                 if std::mem::replace(&mut self.holder, holder) != holder {
                     self.holder_seen_at = now;
                 }
@@ -144,5 +151,32 @@ impl LeaseWatch {
             _ => {}
         }
         silence
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::SlotNumber;
+    use crate::node::encode_vacant_lease;
+    use crate::store::StoredObject;
+    use crate::time::{Now, Timestamp};
+
+    #[test]
+    fn undecodable_lease_is_not_replaced() {
+        let now = Now { instant: Instant(1), wall_clock: Timestamp(1) };
+        let (mut watch, clock) =
+            (LeaseWatch::new(now.instant, NodeId(1)), LogClock::new(now, (now.instant, now.wall_clock), Timestamp(0)));
+        let intact = encode_vacant_lease(SlotNumber(7));
+        for (bytes, is_replaceable) in [(intact.clone(), true), (intact.slice(1..), false), (intact, true)] {
+            let object = StoredObject { bytes, version: ObjectVersion::default(), modified_at: Timestamp(0) };
+            watch.handle_response(
+                now.instant,
+                LeaseTag::Read { sent_at: now.instant },
+                StoreResponse::Found(object),
+                &clock,
+            );
+            assert_eq!(watch.get_condition().is_some(), is_replaceable);
+        }
     }
 }
