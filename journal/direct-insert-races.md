@@ -36,3 +36,18 @@ And after a restart the later write is itself often queued in the inbox, so a se
   leader but cannot send to it, it waits for the verdict (460 ms in one simulated run). So the test of the one-second fold now cuts both directions.
 - In a failover, inserts on nodes other than the standbys wait for their verdicts, as holds do.
 - A strong read that covers the client's own stored insert waits for one commit.
+
+## Measurements
+
+`benchmarks/run_cases.py`, the release and this change alternately, on a machine with a load average of 80 to 250 on 32 cores.
+Milliseconds, in run order. No run had a violation or a failed write. Only the last run of the release was quiet.
+
+| Case | Release | This change |
+|---|---|---|
+| `kill-leader`, slowest order on surviving nodes | 325, 1,001, 154 | 255, 248, 264 |
+| `kill-leader`, slowest hold | 610, 1,044, 324 | 334, 319, 385 |
+| `pause-leader`, slowest order on surviving nodes | 292, 287, 218 | 242, 284, 448 |
+| `direct`, order p50 / p99 | 107 / 164, 89 / 136, 81 / 113 | 152 / 2,387 (the generator lagged by 2 s), 84 / 114 |
+
+The slowest order after a kill has probably grown by about 100 ms. The inferred cause is that the search and the probe run one after
+the other, and only once the failure is known. Not tried: keeping a standby's search fresh at all times, for four more LISTs a second.
