@@ -47,7 +47,7 @@ Milliseconds, in run order. No run had a violation or a failed write. Only the l
 | `kill-leader`, slowest order on surviving nodes | 325, 1,001, 154 | 255, 248, 264 |
 | `kill-leader`, slowest hold | 610, 1,044, 324 | 334, 319, 385 |
 | `pause-leader`, slowest order on surviving nodes | 292, 287, 218 | 242, 284, 448 |
-| `direct`, order p50 / p99 | 107 / 164, 89 / 136, 81 / 113 | 152 / 2,387 (the generator lagged by 2 s), 84 / 114 |
+| `direct`, order p50 / p99 | 107 / 164, 89 / 136, 81 / 113 | 152 / 2,387 (the generator lagged by 2 s), 84 / 114, 98 / 141 |
 
 The slowest order after a kill has probably grown by about 100 ms. The inferred cause is that the search and the probe run one after
 the other, and only once the failure is known. Not tried: keeping a standby's search fresh at all times, for four more LISTs a second.
