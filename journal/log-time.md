@@ -1,0 +1,48 @@
+# Log time with one wrong clock, and reads that wait for it
+
+## Problems
+
+All three were reproduced on the release with default settings.
+
+1. The leader used the store's clock whenever its own wall clock was more than 5 s from it. With the store's clock a day
+   ahead, a row with a one-hour TTL vanished in 61 s. Log time never decreases, so expiry then froze for a day.
+2. A read as of a time that the log had not reached returned the head, and later another result.
+3. Log time advances only with commits. After a restart, a strong read returned a row 6.6 s past its expiry.
+
+## The clock
+
+| Option | Result |
+|---|---|
+| Trust the wall clock instead | The same fault with the other clock |
+| The lower of the two | A clock that is behind freezes expiry, and its correction expires every row |
+| A vote of the nodes' wall clocks | Decides nothing on one node, or for the first node after a restart |
+| The median of wall clock, store and monotonic carry-forward, as absolute times | If a clock was wrong at creation, its correction gives two votes for a jump. A log that is ahead stays frozen |
+| The median of how far each has advanced | Chosen. A TTL is a duration, so only durations must be right |
+
+None of the rejected options was built; each fails on a two-line example.
+
+No monotonic clock spans a restart of all nodes. The lease therefore holds a reading of log time, wall clock and store
+clock, and the downtime is the smaller of the two elapsed times that is not negative. With one node, a clock that is behind
+by less than the downtime cannot be told from the other being ahead. The choice makes rows expire late, not early.
+The reading could have been a log entry, but the lease is already written each second and read at each start.
+
+Log time can now differ from two clocks that agree. It closes up to 2 s at once and the rest at 1%, so a day takes 100 days.
+Without that slew, an error of 30 s would stay for ever and as-of reads at the present would be refused. A faster slew
+would shorten or extend TTLs by as much.
+
+## Reads
+
+| Option for expiry | Result |
+|---|---|
+| Hide rows by the reader's clock | A read is no longer repeatable at its position, and can disagree with a later verdict |
+| Commit an entry at the start of each epoch | Misses outages, a slow load of the expiry queue and a node without a leader |
+| Commit an entry every few hundred ms | An idle database pays for PUTs for ever |
+| Run the read, and wait for the log only if it returned a row over 500 ms past its expiry | Chosen. A read already knew its earliest expiry, so the usual cost is one comparison |
+
+An as-of read uses the same wait, until the log has a batch after its time. It needs no barrier any more.
+
+## A wrong guess
+
+The first version fixed a read's estimate of log time at its arrival. The directed simulation test showed a row returned
+8.6 s late: the log was a day ahead, and the read arrived before the node had read the lease. Reads now wait until the node
+has the lease or the leader's estimate.
