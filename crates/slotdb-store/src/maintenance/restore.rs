@@ -96,6 +96,14 @@ impl Replay {
                         self.head.position
                     )));
                 }
+                (None, LogPoint::Time(time)) => {
+                    let LogHead { position, time: end_time, .. } = self.head;
+                    return Err(StorageError::InvalidArgument(format!(
+                        "the log has not passed time {} ms, so its state at that time is not final; \
+                         it ends at time {} ms with position {position}, which can be restored instead",
+                        time.0, end_time.0
+                    )));
+                }
                 _ => self.is_finished = true,
             }
         }

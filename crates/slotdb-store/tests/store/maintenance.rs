@@ -62,6 +62,8 @@ async fn a_backup_restores_to_every_position_that_it_covers() {
             assert_eq!(verify_database(&destination).await.unwrap().problems, []);
         }
         let (store, destination) = create_destination();
+        let result = restore_database(&backup, &destination, LogPoint::Time(database.cursor.head.time), &drop).await;
+        assert!(result.is_err_and(|error| error.to_string().contains("has not passed time")));
         let time = LogPoint::Time(Timestamp(database.cursor.head.time.0 - 1));
         restore_database(&backup, &destination, time, &drop).await.unwrap();
         assert_eq!(recover_rows(&store).await.0.0, summary.last_position.0 - 3);
