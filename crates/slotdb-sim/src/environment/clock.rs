@@ -6,7 +6,7 @@ use slotdb_core::time::{Instant, Now, Timestamp};
 const ORIGIN_MS: u64 = 1_800_000_000_000;
 const PARTS_PER_MILLION: u128 = 1_000_000;
 
-/// The wall-clock time of the object store, which is accurate.
+/// What an accurate wall clock reads at `true_time`.
 pub fn get_true_timestamp(true_time: Instant) -> Timestamp {
     Timestamp(ORIGIN_MS + true_time.0 / 1000)
 }

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use slotdb_core::time::{Instant, Timestamp};
+
 use super::{Bucket, BucketChange, Command, CommandResult, Event, EventQueue, Random, get_true_timestamp};
 
 /// Identifies a command within its node. Numbers are not reused across restarts.
@@ -49,9 +51,16 @@ pub struct Store {
     /// The longest normal PUT. The shortest takes 3/8 of it, and a GET takes 3/8 of a PUT.
     pub put_latency_ms: u64,
     pub is_listing_ordered: bool,
+    /// How far the store's clock is ahead of true time.
+    pub clock_offset_ms: i64,
 }
 
 impl Store {
+    /// As in a `Last-Modified` header, the reading is rounded down to a second.
+    pub fn read_clock(&self, true_time: Instant) -> Timestamp {
+        Timestamp(get_true_timestamp(true_time).add_offset_ms(self.clock_offset_ms).0 / 1000 * 1000)
+    }
+
     pub fn send_command(
         &self,
         call_id: StoreCallId,
@@ -89,7 +98,7 @@ impl Store {
         let delay = self.draw_one_way_latency(&call.command, random);
         let is_reply_lost = matches!(call.command, Command::Put { .. })
             && call.call_id.is_some_and(|call_id| self.reply_losing_nodes.contains(&call_id.node_index));
-        let (mut result, changes) = self.bucket.apply_command(call.command, get_true_timestamp(queue.get_time()));
+        let (mut result, changes) = self.bucket.apply_command(call.command, self.read_clock(queue.get_time()));
         if let CommandResult::Listed(objects) = &mut result
             && !self.is_listing_ordered
         {

@@ -12,6 +12,7 @@ mod reads;
 mod rejections;
 mod statistics;
 mod tables;
+mod time;
 mod violation;
 
 use std::collections::BTreeMap;
@@ -30,13 +31,9 @@ use slotdb_core::time::{Instant, Timestamp};
 use slotdb_core::wire::ClientResponse;
 pub use statistics::Statistics;
 pub use tables::{Document, encode_document, parse_document};
+pub use time::{ClockId, TimeModel};
 pub use violation::{CheckResult, Property, Violation};
 pub(crate) use violation::{fail, require};
-
-use crate::environment::get_true_timestamp;
-
-/// How far log time may be from true time, whatever the nodes' wall clocks read.
-pub const MAX_LOG_TIME_ERROR_MS: u64 = 20_000;
 
 #[derive(Debug)]
 struct IntentRecord {
@@ -59,6 +56,7 @@ pub struct Oracle {
     /// True time. The simulation sets it before each event.
     pub now: Instant,
     pub statistics: Statistics,
+    pub time_model: TimeModel,
     log: CommittedLog,
     evaluator: Evaluator,
     objects: ObjectIndex,
@@ -205,8 +203,7 @@ impl Oracle {
             Ok(sealed) => sealed.batch,
             Err(error) => fail!(LogOrder, "a committed batch is undecodable: {error}"),
         };
-        let lead_ms = batch.time.0.saturating_sub(get_true_timestamp(self.now).0);
-        require!(lead_ms <= MAX_LOG_TIME_ERROR_MS, ApplicationInvariant, "log time is {lead_ms} ms ahead of true time");
+        self.time_model.check_batch_time(self.now, batch.time)?;
         for (position, entry) in batch.iter_entries() {
             self.evaluator.tables.times.push(batch.time);
             rejections::check_no_row_copy(position, entry)?;

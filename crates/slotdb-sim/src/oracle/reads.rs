@@ -65,6 +65,9 @@ impl Oracle {
             "{response:?} has another time than its position"
         );
         self.check_snapshot(&read.query, response, unfolded)?;
+        if !matches!(read.consistency, Consistency::AtPosition(_) | Consistency::AtTime(_)) {
+            self.time_model.check_expiries(read.started_at, response)?;
+        }
         match read.consistency {
             Consistency::Strong | Consistency::StrongSnapshot | Consistency::StrongPage => {
                 self.check_session(read, position, unfolded, session)?;
@@ -80,7 +83,8 @@ impl Oracle {
                 require!(position == expected, SnapshotRead, "{read:?} returned position {position}");
             }
             Consistency::AtTime(time) => {
-                let is_last = position >= read.revealed_position || tables.get_time(position.next()) > time;
+                // Only a later entry makes the result repeatable.
+                let is_last = position < tables.get_position() && tables.get_time(position.next()) > time;
                 require!(response.time <= time && is_last, SnapshotRead, "{read:?} returned {response:?}");
             }
         }

@@ -8,7 +8,7 @@ use slotdb_core::client::{
     Reply, Request,
 };
 use slotdb_core::ids::{ConnectionId, IntentId, RequestId};
-use slotdb_core::model::Query;
+use slotdb_core::model::{Consistency, Query};
 use slotdb_core::time::Instant;
 
 use super::Context;
@@ -240,6 +240,8 @@ impl ClientProcess {
             (_, Ok(reply)) => fail!(VerdictAgreement, "a request completed with the wrong kind of reply: {reply:?}"),
             // The index may not be built yet.
             (Expectation::Read(StartedRead { query: Query::Scan { index: Some(_), .. }, .. }), Err(_)) => Ok(()),
+            // The time may be too far ahead of a node whose clock is wrong.
+            (Expectation::Read(StartedRead { consistency: Consistency::AtTime(_), .. }), Err(_)) => Ok(()),
             (_, Err(ClientError::InvalidInput(error))) if !matches!(expectation, Expectation::Resolve(_)) => {
                 fail!(VerdictAgreement, "a valid request was reported as invalid: {error}")
             }

@@ -16,9 +16,7 @@ use slotdb_core::wire::{ClientResponse, NodeRole, Refusal};
 use super::storage::{BucketClient, MemoryEngine};
 use super::tasks::{TaskResult, Tasks};
 use super::{CommandKind, Context, Interruption, RowsByTable};
-use crate::environment::{
-    Clock, Command, CommandResult, Host, Packet, SocketId, StoreCallId, Timer, get_true_timestamp,
-};
+use crate::environment::{Clock, Command, CommandResult, Host, Packet, SocketId, StoreCallId, Timer};
 use crate::oracle::{CheckResult, fail};
 
 #[derive(Clone, Debug)]
@@ -272,7 +270,7 @@ impl Machine {
                     let config = NodeConfig {
                         node_id: NodeId(context.environment.random.draw_id()),
                         address: self.index.to_string(),
-                        store_clock: (now.instant, get_true_timestamp(true_time)),
+                        store_clock: (now.instant, context.environment.store.read_clock(true_time)),
                         tuning: self.settings.tuning.clone(),
                     };
                     process.node = Some(Box::new(Node::new(now, config, checkpoint)));

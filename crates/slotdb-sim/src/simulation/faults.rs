@@ -7,6 +7,7 @@ use slotdb_core::wire::NodeRole;
 
 use super::Simulation;
 use crate::environment::{Host, Packet, Random, SocketId};
+use crate::oracle::ClockId;
 use crate::process::{ClientProcess, CommandKind, Interruption, Trigger};
 use crate::workload::{Continuation, Step, Workload};
 
@@ -63,6 +64,9 @@ pub enum Fault {
     RestartClient(usize),
     /// The client resolves every insert that any client has started and that is not in the log.
     ResolveOpenInserts(usize),
+    SetStoreClockOffset {
+        offset_ms: i64,
+    },
     HealNetwork,
     ReconnectStore,
 }
@@ -210,6 +214,10 @@ impl Simulation {
                     self.clients[index].schedule_step(step, Duration::ZERO, &mut self.context);
                 }
             }
+            Fault::SetStoreClockOffset { offset_ms } => {
+                self.context.oracle.time_model.record_wrong_clock(ClockId::Store);
+                self.context.environment.store.clock_offset_ms = offset_ms;
+            }
             Fault::HealNetwork => {
                 self.context.environment.network.unblock_paths();
                 self.context.environment.release_packets();
@@ -255,8 +263,14 @@ impl Simulation {
             NodeFault::LosePutReplies => _ = context.environment.store.reply_losing_nodes.insert(node_index),
             NodeFault::LosePuts => _ = context.environment.store.put_losing_nodes.insert(node_index),
             NodeFault::DelayStore(delay) => _ = context.environment.store.link_delays.insert(node_index, delay),
-            NodeFault::SetWallClockOffset { offset_ms } => machine.clock.set_wall_offset(offset_ms),
-            NodeFault::SetClockRate { rate_ppm } => machine.clock.set_rate(context.environment.get_time(), rate_ppm),
+            NodeFault::SetWallClockOffset { offset_ms } => {
+                context.oracle.time_model.record_wrong_clock(ClockId::Wall(node_index));
+                machine.clock.set_wall_offset(offset_ms);
+            }
+            NodeFault::SetClockRate { rate_ppm } => {
+                context.oracle.time_model.record_wrong_clock(ClockId::Monotonic(node_index));
+                machine.clock.set_rate(context.environment.get_time(), rate_ppm);
+            }
         }
     }
 }

@@ -65,6 +65,7 @@ impl Simulation {
                 reply_losing_nodes: Default::default(),
                 put_losing_nodes: Default::default(),
                 link_delays: Default::default(),
+                clock_offset_ms: 0,
                 put_latency_ms: scenario.put_latency_ms,
                 is_listing_ordered: scenario.is_listing_ordered,
             },

@@ -11,8 +11,8 @@ use slotdb_core::time::Instant;
 use slotdb_core::node::NodeTuning;
 
 use super::{Fault, NodeFault, Simulation, Target};
-use crate::environment::{NetworkFaults, StoreFaults, get_true_timestamp};
-use crate::oracle::{CheckResult, MAX_LOG_TIME_ERROR_MS, fail, require};
+use crate::environment::{NetworkFaults, StoreFaults};
+use crate::oracle::{CheckResult, fail};
 use crate::process::{ClientProcess, ClientSettings};
 use crate::workload::{Workload, create_live_indexes, create_order, create_schema, list_full_scans};
 
@@ -39,9 +39,9 @@ impl Simulation {
 
         let node_indexes = 0..self.machines.len();
         let create_probe = |number: usize, route| create_order(FIRST_PROBE_ORDER_ID + number as i64, 0, route);
+        let started_at = self.get_time();
         self.run_scripts(node_indexes.clone(), |node_index| vec![create_probe(2 * node_index, Route::Log)])?;
-        let lag_ms = get_true_timestamp(self.get_time()).0.saturating_sub(self.context.oracle.get_log_time().0);
-        require!(lag_ms <= MAX_LOG_TIME_ERROR_MS, Progress, "log time is {lag_ms} ms behind true time");
+        self.context.oracle.time_model.check_progress(started_at, self.context.oracle.get_log_time())?;
 
         let probe_time = self.get_time();
         self.run_scripts(node_indexes.clone(), |node_index| vec![create_probe(2 * node_index + 1, Route::Direct)])?;

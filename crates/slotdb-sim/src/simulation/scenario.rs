@@ -38,6 +38,9 @@ impl Scenario {
             return Self::new_stale_takeover(seed);
         }
         let mut scenario = Self::draw_scenario(seed, random.choose(&[1, 2, 2, 3, 3, 3, 3, 4, 5]), random);
+        if seed % 8 == 1 {
+            scenario.add_store_clock_faults(random);
+        }
         if seed % 50 == 49 {
             scenario.stretch_time();
         }
@@ -68,6 +71,19 @@ impl Scenario {
             scenario.store_faults = StoreFaults::default();
         }
         scenario
+    }
+
+    /// Makes the store's clock the only wrong one, in some runs from the start.
+    fn add_store_clock_faults(&mut self, random: &mut Random) {
+        self.faults.retain(|(_, fault)| {
+            !matches!(fault, Fault::Node(_, NodeFault::SetWallClockOffset { .. } | NodeFault::SetClockRate { .. }))
+        });
+        for _ in 0..random.draw_integer(1..=3) {
+            let step_time = random.draw_duration(0..=self.duration.as_millis() as u64);
+            let time = random.choose(&[Duration::ZERO, step_time, step_time]);
+            let offset_ms = random.choose(&[0, 2000, -2000, 86_400_000, -86_400_000]);
+            self.faults.push((time, Fault::SetStoreClockOffset { offset_ms }));
+        }
     }
 
     /// Reaches the timeouts of 30 to 60 s, such as the eviction of an idle writer's record.

@@ -11,9 +11,11 @@ use std::collections::VecDeque;
 
 pub use large_values::has_padding;
 use operations::{create_booking, create_transfer, draw_operation};
-pub use operations::{create_order, create_read, create_scan, create_write};
+pub use operations::{
+    create_mutation, create_order, create_read, create_scan, create_transaction, create_value, create_write,
+};
 use schema::{ACCOUNT_COUNT, INITIAL_BALANCE, ROOM_CAPACITY};
-pub use schema::{ORDERS, create_live_indexes, create_schema, list_full_scans};
+pub use schema::{ORDERS, SEATS, create_live_indexes, create_schema, list_full_scans};
 use slotdb_core::client::{ClientError, Reply, Request};
 use slotdb_core::ids::Position;
 use slotdb_core::model::{Consistency, Query, QueryResult, ReadResponse};

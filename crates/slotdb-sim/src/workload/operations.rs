@@ -61,8 +61,9 @@ pub fn draw_operation(last_position: Position, log_time: Timestamp, random: &mut
             return Step::new(create_read(query, Consistency::Local), Continuation::Watch);
         }
         72..74 => {
-            let time = Timestamp(log_time.0 - random.draw_integer(0..=300));
-            let consistency = random.choose(&[Consistency::AtPosition(last_position), Consistency::AtTime(time)]);
+            let time = log_time.add_offset_ms(random.draw_signed(-300..=600));
+            let position = last_position + random.choose(&[0, 0, 5]);
+            let consistency = random.choose(&[Consistency::AtPosition(position), Consistency::AtTime(time)]);
             create_read(Query::Conflicts { after: Position(0), limit: 100 }, consistency)
         }
         74..80 => create_read(draw_query(random), Consistency::StrongPage),

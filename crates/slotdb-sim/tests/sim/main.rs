@@ -1,5 +1,6 @@
 //! Simulation, model checking and decoder tests.
 
+mod clocks;
 mod damage;
 mod decoders;
 mod direct_inserts;

@@ -1,0 +1,87 @@
+//! Wrong clocks, expiry and as-of reads. The oracle compares log time and returned rows with true time.
+
+use std::time::Duration;
+
+use slotdb_core::client::Request;
+use slotdb_core::model::{Consistency, MutationKind, Query};
+use slotdb_core::time::Timestamp;
+use slotdb_sim::environment::get_true_timestamp;
+use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
+use slotdb_sim::workload::{SEATS, create_mutation, create_read, create_schema, create_transaction, create_value};
+
+const SECOND: Duration = Duration::from_secs(1);
+const DAY_MS: i64 = 86_400_000;
+
+fn create_hold(ttl_ms: u64) -> Request {
+    let kind = MutationKind::Put { value: create_value([("cart", 1.0), ("paid", 0.0)]), ttl_ms: Some(ttl_ms) };
+    create_transaction(Vec::new(), vec![create_mutation(SEATS, (0, 0), kind)])
+}
+
+fn read_hold(consistency: Consistency) -> Request {
+    create_read(Query::Get { keys: vec![(SEATS.into(), (0, 0).into())] }, consistency)
+}
+
+fn kill_all_nodes(simulation: &mut Simulation, downtime: Duration) {
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::Kill { downtime, closes_sockets: true }));
+    simulation.run_for(downtime).unwrap();
+}
+
+#[test]
+fn one_wrong_clock_neither_shortens_nor_extends_a_ttl() {
+    for (node_count, node_index) in [(1, None), (1, Some(0)), (3, None), (3, Some(0)), (3, Some(1)), (3, Some(2))] {
+        let create_fault = |offset_ms| match node_index {
+            Some(index) => Fault::Node(Target::Node(index), NodeFault::SetWallClockOffset { offset_ms }),
+            None => Fault::SetStoreClockOffset { offset_ms },
+        };
+        for offsets_ms in [[0, DAY_MS, 0], [0, -DAY_MS, 0], [DAY_MS, 0, -DAY_MS], [-DAY_MS, 0, DAY_MS]] {
+            println!("{node_count} nodes, clock of node {node_index:?}, offsets {offsets_ms:?}");
+            let mut simulation = Simulation::new(Scenario::new_healthy(0, node_count));
+            for offset_ms in offsets_ms {
+                simulation.inject_fault(create_fault(offset_ms));
+                for is_restarted in [false, true] {
+                    simulation.run_scripts(0..1, |_| [create_schema(), vec![create_hold(2000)]].concat()).unwrap();
+                    match is_restarted {
+                        true => kill_all_nodes(&mut simulation, 10 * SECOND),
+                        // The leader reads the store's clock once a minute.
+                        false => simulation.run_for(62 * SECOND).unwrap(),
+                    }
+                    simulation.run_scripts(0..node_count, |_| vec![read_hold(Consistency::Strong)]).unwrap();
+                }
+            }
+            simulation.run_to_end().unwrap();
+        }
+    }
+}
+
+#[test]
+fn no_read_returns_a_row_that_expired_during_a_restart_or_an_outage() {
+    for (seed, consistency) in (0..10).flat_map(|seed| [(seed, Consistency::Strong), (seed, Consistency::Local)]) {
+        let mut scenario = Scenario::new_healthy(seed, 3);
+        scenario.nodes.iter_mut().for_each(|node| node.cache_miss_probability = 1.0);
+        let mut simulation = Simulation::new(scenario);
+        simulation.run_scripts(0..1, |_| [create_schema(), vec![create_hold(2000)]].concat()).unwrap();
+        if seed % 2 == 0 {
+            kill_all_nodes(&mut simulation, 8 * SECOND);
+        } else {
+            simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::LosePuts));
+            simulation.run_for(8 * SECOND).unwrap();
+            simulation.inject_fault(Fault::ReconnectStore);
+        }
+        simulation.run_scripts(0..3, |_| vec![read_hold(consistency)]).unwrap();
+        assert_eq!(simulation.get_statistics().read_count, 3);
+    }
+}
+
+#[test]
+fn an_idle_leader_advances_the_log_past_the_time_of_an_as_of_read() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 3));
+    simulation.run_scripts(0..3, |_| create_schema()).unwrap();
+    for (node_index, lead_ms) in (0..3).flat_map(|node_index| [-1000, 0, 2000].map(|lead_ms| (node_index, lead_ms))) {
+        simulation.run_for(3 * SECOND).unwrap();
+        let time: Timestamp = get_true_timestamp(simulation.get_time()).add_offset_ms(lead_ms);
+        let position = simulation.get_oracle().get_position();
+        simulation.run_scripts([node_index], |_| vec![read_hold(Consistency::AtTime(time))]).unwrap();
+        assert!(simulation.get_oracle().get_log_time() > time);
+        assert_eq!(simulation.get_oracle().get_position(), position.next(), "one entry suffices");
+    }
+}
