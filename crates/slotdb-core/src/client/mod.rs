@@ -42,7 +42,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::codec::get_encoded_size;
 use crate::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, WriterId};
 use crate::limits::{MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS};
-use crate::model::{Consistency, Intent, InvalidInput, Operation, ReadRequest, ReadTimeouts, Route, Submission};
+use crate::model::{
+    Consistency, Intent, InvalidInput, Operation, ReadRequest, ReadTimeouts, Route, Submission, Transaction,
+};
 use crate::time::Instant;
 use crate::wire::ClientRequest;
 
@@ -59,6 +61,8 @@ pub struct Client {
     /// Writes that are not queued until their attachment is small enough, oldest first.
     held_writes: VecDeque<RequestId>,
     next_intent_id: IntentId,
+    /// The verdicts that the writer's record keeps once the newest intent is logged.
+    unconfirmed_count: u64,
     next_request_id: RequestId,
     last_position: Position,
     throttle: Throttle,
@@ -75,6 +79,7 @@ impl Client {
             fold_waiters: VecDeque::new(),
             held_writes: VecDeque::new(),
             next_intent_id: derive_first_intent_id(config.seed),
+            unconfirmed_count: 0,
             next_request_id: RequestId(0),
             last_position: Position(0),
             throttle: Throttle::default(),
@@ -116,6 +121,7 @@ impl Client {
         let started = StartedRequest { request_id: self.next_request_id, intent_id: request.get_intent_id() };
         self.next_request_id = self.next_request_id.next();
         if is_new_intent {
+            self.unconfirmed_count = unsettled_count + 1;
             self.next_intent_id.sequence = self.next_intent_id.sequence.next();
             if unsettled_count >= MAX_UNSETTLED_PER_WRITER {
                 self.next_intent_id = derive_first_intent_id(self.next_intent_id.writer_id.0);
@@ -188,6 +194,19 @@ impl Client {
         self.fail_waiting_requests(&RefusalReason::Closed);
     }
 
+    /// The last message after [`Self::close`]: an empty transaction that confirms the verdicts received.
+    /// It needs no response. `None` if the writer has at most one unconfirmed verdict, which the
+    /// message would only replace, or was retired with an unknown outcome, which must stay resolvable.
+    pub fn create_settlement(&self) -> Option<ClientRequest> {
+        (self.unconfirmed_count > 1 && self.next_intent_id.sequence > Sequence(0)).then(|| {
+            let intent = self.create_intent(Operation::Transaction(Transaction::default()));
+            ClientRequest::Submit {
+                submission: Arc::new(Submission { unfolded: Vec::new(), intent }),
+                route: Route::Log,
+            }
+        })
+    }
+
     pub fn poll_output(&mut self) -> Option<ClientOutput> {
         self.outputs.pop_front()
     }
@@ -235,6 +254,13 @@ impl Client {
         }
     }
 
+    fn create_intent(&self, operation: Operation) -> Intent {
+        let id = self.next_intent_id;
+        let lowest_sequence = self.pending.find_lowest_sequence(id.writer_id);
+        let settled_below = lowest_sequence.map_or(id.sequence, |lowest| lowest.min(id.sequence));
+        Intent { id, settled_below, operation }
+    }
+
     fn create_body(&self, request: Request) -> Result<(Body, usize), InvalidInput> {
         let create_write = |intent: Intent, route: Route| {
             let size_bytes = get_encoded_size(&intent);
@@ -259,11 +285,8 @@ impl Client {
                 Err(InvalidInput::new("an abort needs the intent id to resolve"))
             }
             Request::Write { operation, route } => {
-                let id = self.next_intent_id;
-                let lowest_sequence = self.pending.find_lowest_sequence(id.writer_id);
-                let settled_below = lowest_sequence.map_or(id.sequence, |lowest| lowest.min(id.sequence));
                 let route = if matches!(operation, Operation::Insert(_)) { route } else { Route::Log };
-                create_write(Intent { id, settled_below, operation }, route)
+                create_write(self.create_intent(operation), route)
             }
             Request::Resolve(id) => {
                 create_write(Intent { id, settled_below: Sequence(0), operation: Operation::Abort }, Route::Log)

@@ -109,6 +109,11 @@ impl Client {
                 self.fail_request(request_id, error.clone().into());
                 self.throttle.record_refusal(now, self.pending.get_waiting_count());
             }
+            // The insert was folded, and its verdict is no longer retained.
+            RequestError::Invalid(_) if is_stored => {
+                self.remove_request(request_id);
+                self.complete_fold_waiters();
+            }
             _ if is_stored => {}
             _ => self.fail_request(request_id, error.clone().into()),
         }

@@ -93,6 +93,18 @@ impl Driver {
         while !self.is_closed {
             std::future::poll_fn(|context| self.poll_step(context)).await;
         }
+        self.client.close();
+        self.send_settlement();
+    }
+
+    /// Does not wait for the socket: verdicts that stay unconfirmed expire instead.
+    fn send_settlement(&mut self) {
+        if let Some(Socket { state: SocketState::Open { connection, .. }, .. }) = &mut self.socket
+            && let Some(request) = self.client.create_settlement()
+            && connection.writer.queue_message(&request).is_ok()
+        {
+            _ = connection.writer.poll_flush(&mut Context::from_waker(std::task::Waker::noop()));
+        }
     }
 
     /// Is `Ready` if a source may have more to give. Input precedes timeouts, so that a response

@@ -135,3 +135,32 @@ fn transaction_waits_for_folds_instead_of_attaching_many_inserts() {
         submission.unfolded.iter().map(|intent| Some(intent.id)).eq(inserts[2..].iter().map(|insert| insert.intent_id))
     );
 }
+
+#[test]
+fn stored_insert_whose_verdict_is_no_longer_retained_counts_as_folded() {
+    let mut scenario = Scenario::new();
+    let intent_id = scenario.store_insert("orders", 1).intent_id.unwrap();
+    let waiter = scenario.start_request(Request::WaitUntilFolded);
+    let error = InvalidInput::new("its verdict is no longer retained").into();
+    scenario.respond(ClientResponse::SubmitFailed { intent_id, error });
+    assert!(matches!(scenario.get_result(waiter), Some(Ok(Reply::Folded(_)))));
+}
+
+#[test]
+fn closing_settles_neither_an_unfolded_insert_nor_an_unknown_outcome() {
+    for has_unknown_outcome in [false, true] {
+        let mut scenario = Scenario::new();
+        let (first, _) = scenario.send_transaction();
+        scenario.store_insert("orders", 1);
+        scenario.commit_intent(first, 5);
+        if has_unknown_outcome {
+            scenario.send_transaction();
+        }
+        scenario.client.close();
+        let settled_below = scenario.client.create_settlement().map(|request| match request {
+            ClientRequest::Submit { submission, .. } => submission.intent.settled_below,
+            other => panic!("expected a submission, got {other:?}"),
+        });
+        assert_eq!(settled_below, (!has_unknown_outcome).then_some(Sequence(1)));
+    }
+}
