@@ -50,3 +50,8 @@ old node runs on. The seal and `--database-id` have no such gap.
 
 The whole handshake, including the hello, races over a name's addresses, 50 ms apart. An attempt that the link times out continues
 beside the later ones. Raising the timeout instead would have slowed recovery from every dropped SYN.
+
+## Known gap
+
+A backup that runs during both a seal and a rival takeover can see fences above the seal's slot before the seal lands, and then copy
+it. That copy would be sealed, and would need a restore. `restore --seal-source` seals before it copies, so it is not affected.

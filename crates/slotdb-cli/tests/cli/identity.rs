@@ -7,9 +7,12 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use slotdb::{ConnectOptions, Database, Error, RefusalReason, Route, TableOptions};
+use slotdb_core::node::create_closing_request;
+use slotdb_core::store::StoreResponse;
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
+use slotdb_store::{Bucket, BucketOptions};
 
-use crate::process::{Output, Server, create_command};
+use crate::process::{Output, SECRET_ACCESS_KEY, Server, create_command};
 
 const OLD: &str = "s3://test/old";
 const NEW: &str = "s3://test/new";
@@ -218,6 +221,31 @@ async fn a_seal_holds_against_a_paused_leader_and_a_restart_and_is_not_copied() 
     store.start_node(OLD, ANY_PORT, &[]).run_client(&["put", "seats", "3", "{}"]).expect_error(NEW);
     store.run_command(OLD, &["backup", "--to", NEW]).expect_exit_code(0);
     store.start_node(NEW, ANY_PORT, &[]).run_client(&["put", "seats", "3", "{}", "--if-absent"]).expect_exit_code(0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn direct_acknowledgements_end_before_the_log_does() {
+    let store = Store::start();
+    let node = store.start_ready_node(OLD);
+    let database = connect_lazily(&[&node]).with_route(Route::Direct);
+    database.create_table("orders", TableOptions { direct: true }).await.unwrap();
+    let mut key = 0;
+    let mut insert_row = async || {
+        key += 1;
+        database.insert("orders", key, json!({})).await.unwrap()
+    };
+    wait_until("an insert takes the direct path", async || insert_row().await.is_direct()).await;
+
+    // The first step of a seal, as an interrupted command leaves it.
+    let options = BucketOptions::new(OLD).with_endpoint(store.0.get_endpoint());
+    let bucket = Bucket::open(&options.with_credentials("dummy", SECRET_ACCESS_KEY)).unwrap();
+    let request = create_closing_request(0, None).unwrap().unwrap();
+    assert_eq!(bucket.try_execute(request).await.unwrap(), StoreResponse::Done);
+    for _ in 0..50 {
+        assert!(insert_row().await.verdict.is_some_and(|verdict| verdict.is_committed()));
+    }
+    store.run_command(OLD, &["seal", "--no-successor"]).expect_exit_code(0);
+    node.run_client(&["put", "seats", "1", "{}"]).expect_error("sealed and has no successor");
 }
 
 #[test]
