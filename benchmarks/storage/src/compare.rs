@@ -8,8 +8,8 @@ use cpu_time::ProcessTime;
 use futures::StreamExt;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use slotdb_core::ids::KeyspaceId;
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
+use slotdb_format::ids::KeyspaceId;
 
 use crate::engines::{Fjall, PlainSlateDb, Reader, Slotdb, Writer};
 use crate::load::open_bucket;

@@ -7,10 +7,10 @@ use std::time::Instant;
 
 use anyhow::Context;
 use futures::StreamExt;
-use slotdb_core::checkpoint::{CheckpointRecord, Engine, collect_garbage, publish_record, read_newest};
-use slotdb_core::state::keyspace::FIRST_USER_KEYSPACE;
+use slotdb_checkpoint::{CheckpointRecord, Engine, collect_garbage, publish_record, read_newest};
 use slotdb_store::engine::{SlateEngine, TableCache};
 use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageConfig};
+use slotdb_txn::keyspace::FIRST_USER_KEYSPACE;
 
 use crate::rows::{Changes, RowArgs, Rows};
 

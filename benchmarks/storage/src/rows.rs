@@ -2,10 +2,10 @@
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use slotdb_core::ids::{KeyspaceId, Position};
-use slotdb_core::log::{StateKey, StoredValue};
-use slotdb_core::model::{Key, Value};
-use slotdb_core::state::Record;
+use slotdb_format::block::Record;
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::log::{StateKey, StoredValue};
+use slotdb_format::model::{Key, Value};
 
 pub const VENUE_COUNT: u64 = 3000;
 /// Above every event that `slotdb bench` sells.

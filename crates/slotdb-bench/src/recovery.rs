@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use slotdb_core::limits::MAX_PAGE_ROWS;
-use slotdb_core::log::{LogCursor, SealedBatch};
-use slotdb_core::model::{Key, KeyRange};
-use slotdb_core::store::{StoreRequest, StoreResponse};
+use slotdb_format::limits::MAX_PAGE_ROWS;
+use slotdb_format::log::{LogCursor, SealedBatch};
+use slotdb_format::model::{Key, KeyRange};
+use slotdb_format::store::{StoreRequest, StoreResponse};
 use slotdb_store::{Bucket, LogScanner};
 use tokio_util::sync::CancellationToken;
 

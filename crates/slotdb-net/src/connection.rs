@@ -1,8 +1,8 @@
 //! Opening a connection and exchanging the hello.
 
-use slotdb_core::ids::DatabaseId;
-use slotdb_core::limits::MAX_FRAME_BYTES;
-use slotdb_core::wire::{Hello, HelloResponse, PROTOCOL_VERSION};
+use slotdb_format::ids::DatabaseId;
+use slotdb_format::limits::MAX_FRAME_BYTES;
+use slotdb_format::wire::{Hello, HelloResponse, PROTOCOL_VERSION};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 

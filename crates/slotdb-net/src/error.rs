@@ -1,7 +1,7 @@
 //! Failures of a connection. Each one ends it.
 
-use slotdb_core::codec::DecodeError;
-use slotdb_core::log::DatabaseSeal;
+use slotdb_format::codec::DecodeError;
+use slotdb_format::log::DatabaseSeal;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {

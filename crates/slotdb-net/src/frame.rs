@@ -9,8 +9,8 @@ use std::task::{Context, Poll, ready};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use slotdb_core::codec::{DecodeError, append_value, decode_value};
-use slotdb_core::limits::MAX_FRAME_BYTES;
+use slotdb_format::codec::{DecodeError, append_value, decode_value};
+use slotdb_format::limits::MAX_FRAME_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::NetError;

@@ -1,8 +1,8 @@
 //! Framing, the handshake and TLS, over in-memory streams and loopback sockets.
 
-use slotdb_core::ids::DatabaseId;
-use slotdb_core::limits::MAX_FRAME_BYTES;
-use slotdb_core::wire::{Hello, PROTOCOL_VERSION};
+use slotdb_format::ids::DatabaseId;
+use slotdb_format::limits::MAX_FRAME_BYTES;
+use slotdb_format::wire::{Hello, PROTOCOL_VERSION};
 use slotdb_net::{ClientTls, Connection, NetError, ServerTls};
 use tokio::io::{AsyncWriteExt, duplex};
 use tokio::net::TcpListener;

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use slotdb_core::ids::{ConnectionId, RequestId};
-use slotdb_core::model::ReadRequest;
-use slotdb_core::node::Input;
-use slotdb_core::state::Checkpoint;
-use slotdb_core::wire::EncodedResponse;
+use slotdb_cluster::Input;
+use slotdb_format::ids::{ConnectionId, RequestId};
+use slotdb_format::model::ReadRequest;
+use slotdb_format::wire::EncodedResponse;
 use slotdb_store::CheckpointService;
+use slotdb_txn::Checkpoint;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::NodeError;

@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use slotdb_core::ids::{ConnectionId, DatabaseId};
-use slotdb_core::wire::NodeStatus;
+use slotdb_format::ids::{ConnectionId, DatabaseId};
+use slotdb_format::wire::NodeStatus;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;

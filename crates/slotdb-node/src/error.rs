@@ -1,6 +1,6 @@
 //! Why a node cannot start, or has stopped.
 
-use slotdb_core::log::LogError;
+use slotdb_log::LogError;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NodeError {

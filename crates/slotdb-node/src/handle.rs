@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use slotdb_core::ids::{DatabaseId, NodeId};
-use slotdb_core::node::{Input, Node, NodeConfig};
-use slotdb_core::wire::NodeStatus;
+use slotdb_cluster::{Input, Node, NodeConfig};
+use slotdb_format::ids::{DatabaseId, NodeId};
+use slotdb_format::wire::NodeStatus;
 use slotdb_net::NetError;
 use slotdb_store::{BucketError, ObjectClient, read_complete_below};
 use tokio::io::DuplexStream;

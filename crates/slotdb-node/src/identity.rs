@@ -4,8 +4,8 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use slotdb_core::ids::DatabaseId;
-use slotdb_core::log::DatabaseSeal;
+use slotdb_format::ids::DatabaseId;
+use slotdb_format::log::DatabaseSeal;
 use slotdb_net::NetError;
 
 use crate::{NodeError, NodeOptions};

@@ -1,7 +1,7 @@
 //! Runs a slotdb node: the protocol state machine on its own thread, and its I/O on Tokio.
 //!
 //! Layers: `handle` starts and stops a node. `connections` frames, validates and admits network
-//! input. `reactor` is the thread that owns [`slotdb_core::node::Node`] and turns its outputs into
+//! input. `reactor` is the thread that owns [`slotdb_cluster::Node`] and turns its outputs into
 //! tasks. `reads` executes reads. `checkpoints` connects it to the storage engine.
 
 mod checkpoints;
@@ -20,6 +20,6 @@ pub use error::NodeError;
 pub use handle::{NodeHandle, start_node};
 pub use options::{NodeOptions, Runtimes};
 pub use security::{Permission, Security, check_listen_address};
-pub use slotdb_core::node::NodeTuning;
+pub use slotdb_cluster::NodeTuning;
 pub use slotdb_net::NetError;
 pub use slotdb_store::{Bucket, BucketError, BucketOptions, StorageConfig};

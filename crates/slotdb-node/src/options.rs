@@ -3,8 +3,8 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
-use slotdb_core::ids::DatabaseId;
-use slotdb_core::node::NodeTuning;
+use slotdb_cluster::NodeTuning;
+use slotdb_format::ids::DatabaseId;
 use slotdb_store::{Bucket, StorageConfig};
 use tokio::runtime::Handle;
 

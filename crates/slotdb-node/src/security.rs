@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use slotdb_core::model::Operation;
+use slotdb_format::model::Operation;
 use slotdb_net::{ClientTls, ServerTls};
 use subtle::ConstantTimeEq;
 

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use slotdb_core::model::Route;
-use slotdb_core::time::Instant;
-use slotdb_core::wire::NodeRole;
+use slotdb_format::model::Route;
+use slotdb_format::time::Instant;
+use slotdb_format::wire::NodeRole;
 
 use crate::environment::Random;
 use crate::oracle::CheckResult;

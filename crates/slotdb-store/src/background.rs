@@ -2,7 +2,7 @@
 
 use std::future::Future;
 
-use slotdb_core::checkpoint::StorageError;
+use slotdb_checkpoint::StorageError;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 

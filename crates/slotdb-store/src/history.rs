@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use slotdb_core::checkpoint::StorageError;
-use slotdb_core::ids::{CheckpointNumber, Position};
-use slotdb_core::log::{Batch, LogHead};
-use slotdb_core::model::{Consistency, InvalidInput, Query, QueryResult, ReadRequest, ReadResponse};
-use slotdb_core::state::State;
-use slotdb_core::time::Timestamp;
-use slotdb_core::wire::{Refusal, RequestError};
+use slotdb_checkpoint::StorageError;
+use slotdb_format::ids::{CheckpointNumber, Position};
+use slotdb_format::log::{Batch, LogHead};
+use slotdb_format::model::{Consistency, InvalidInput, Query, QueryResult, ReadRequest, ReadResponse};
+use slotdb_format::time::Timestamp;
+use slotdb_format::wire::{Refusal, RequestError};
+use slotdb_txn::State;
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 
 use crate::engine::TableCache;

@@ -18,4 +18,4 @@ pub use log_scan::{LogScanner, read_complete_below, recover_state};
 pub use object_client::ObjectClient;
 pub use seal::seal_database;
 pub use service::CheckpointService;
-pub use slotdb_core::checkpoint::StorageError;
+pub use slotdb_checkpoint::StorageError;

@@ -15,8 +15,8 @@ use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload};
-use slotdb_core::checkpoint::{CheckpointBucket, ListedObject, StorageError};
-use slotdb_core::store::{ObjectName, PutCondition, StoredObject};
+use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError};
+use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -61,9 +61,10 @@ impl ObjectClient {
             let delay = HEDGE_DELAY + Duration::from_secs_f64(expected_length as f64 / HEDGE_BYTES_PER_SECOND);
             match retry_transient_errors(|| run_hedged(delay, || store.get_range(&path, range.clone()))).await {
                 Ok(bytes) if bytes.len() as u64 == expected_length => Ok(bytes),
-                Ok(_) => {
-                    Err(StorageError::Damaged { path: path.into(), source: slotdb_core::codec::DecodeError::Truncated })
-                }
+                Ok(_) => Err(StorageError::Damaged {
+                    path: path.into(),
+                    source: slotdb_format::codec::DecodeError::Truncated,
+                }),
                 Err(BucketError::Store(Error::NotFound { .. })) => Err(StorageError::Missing { path: path.into() }),
                 Err(error) => Err(to_storage_error(error)),
             }

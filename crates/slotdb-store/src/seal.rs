@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
-use slotdb_core::checkpoint::{CheckpointBucket, StorageError, read_newest};
-use slotdb_core::ids::{Position, SlotNumber};
-use slotdb_core::log::{DatabaseSeal, LogTail, Slot, Takeover, TakeoverEvent};
-use slotdb_core::node::create_closing_request;
-use slotdb_core::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
-use slotdb_core::time::Instant;
+use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest};
+use slotdb_cluster::create_closing_request;
+use slotdb_format::ids::{Position, SlotNumber};
+use slotdb_format::log::{DatabaseSeal, Slot};
+use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::time::Instant;
+use slotdb_log::{LogTail, Takeover, TakeoverEvent};
 
 use crate::{LogScanner, ObjectClient};
 

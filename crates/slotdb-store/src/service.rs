@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-use slotdb_core::checkpoint::{
+use slotdb_checkpoint::{
     CheckpointRecord, Publication, Retention, StorageError, collect_garbage, read_floor, read_newest, write_checkpoint,
 };
-use slotdb_core::ids::SlotNumber;
-use slotdb_core::model::{ReadRequest, ReadResponse};
-use slotdb_core::state::{Checkpoint, SealedLayer};
-use slotdb_core::wire::RequestError;
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::model::{ReadRequest, ReadResponse};
+use slotdb_format::wire::RequestError;
+use slotdb_txn::{Checkpoint, SealedLayer};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};

@@ -15,16 +15,16 @@ pub use api::{
 pub use runtime::ConnectOptions;
 #[cfg(feature = "host")]
 pub use runtime::host;
-pub use slotdb_core::client::{Acknowledgement, ClientError as Error, ClientLimits, RefusalReason};
-pub use slotdb_core::ids::{DatabaseId, IntentId, Position};
-pub use slotdb_core::model::{
+pub use slotdb_client::{Acknowledgement, ClientError as Error, ClientLimits, RefusalReason};
+pub use slotdb_format::ids::{DatabaseId, IntentId, Position};
+pub use slotdb_format::model::{
     Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal, FailedCheck,
     FailureReason, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, Outcome, Route, Row, TableInfo, TableOptions,
     Value,
 };
-pub use slotdb_core::time::Timestamp;
-pub use slotdb_core::wire::{NodeRole, NodeStatus};
-pub use slotdb_core::{limits, model};
+pub use slotdb_format::time::Timestamp;
+pub use slotdb_format::wire::{NodeRole, NodeStatus};
+pub use slotdb_format::{limits, model};
 #[cfg(feature = "embedded")]
 pub use slotdb_node::{Bucket, BucketOptions, NodeError, NodeHandle, NodeOptions};
 pub use value::{decode_json, encode_json};

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
-use slotdb_core::ids::Position;
+use slotdb_format::ids::Position;
 
 pub use replay::Checker;
 

@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use slotdb_core::ids::Position;
-use slotdb_core::model::{Check, Condition, Key, KeyRange, Mutation, MutationKind, Operation, Value};
-use slotdb_core::time::Timestamp;
+use slotdb_format::ids::Position;
+use slotdb_format::model::{Check, Condition, Key, KeyRange, Mutation, MutationKind, Operation, Value};
+use slotdb_format::time::Timestamp;
 
 use crate::history::{RowsDigest, Table, TableNames, hash_row, parse_integer_field};
 

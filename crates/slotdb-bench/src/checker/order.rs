@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotdb_core::ids::Position;
+use slotdb_format::ids::Position;
 
 use crate::history::{History, ReadResult, UnixMicros};
 

@@ -5,11 +5,11 @@
 use std::cmp::Reverse;
 
 use foldhash::HashMap;
-use slotdb_core::ids::{EpochId, IntentId, Position};
-use slotdb_core::log::{Entry, LogHead, Origin, SealedBatch, StoredOutcome, StoredValue};
-use slotdb_core::model::{Key, Outcome};
-use slotdb_core::state::Catalog;
-use slotdb_core::time::Timestamp;
+use slotdb_format::ids::{EpochId, IntentId, Position};
+use slotdb_format::log::{Entry, LogHead, Origin, SealedBatch, StoredOutcome, StoredValue};
+use slotdb_format::model::{Key, Outcome};
+use slotdb_format::time::Timestamp;
+use slotdb_txn::Catalog;
 
 use super::clients::check_client_records;
 use super::model::{Model, Rejection, RowChange};

@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use slotdb_core::ids::{EpochId, IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
-use slotdb_core::log::{Entry, LogHead, Origin, SealedBatch, StoredValue};
-use slotdb_core::model::{Intent, KeyRange, Operation, Outcome, Submission, TableOptions};
-use slotdb_core::state::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
-use slotdb_core::time::Timestamp;
+use slotdb_format::ids::{EpochId, IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
+use slotdb_format::log::{Entry, LogHead, Origin, SealedBatch, StoredValue};
+use slotdb_format::model::{Intent, KeyRange, Operation, Outcome, Submission, TableOptions};
+use slotdb_format::time::Timestamp;
+use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
 
 use super::ViolationKind::{self, *};
 use super::{Checker, CheckerArgs};

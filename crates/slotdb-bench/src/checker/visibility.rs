@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use slotdb_core::ids::Position;
+use slotdb_format::ids::Position;
 
 use super::{CheckerArgs, ViolationKind, Violations};
 use crate::history::{History, ReadResult, StorageCondition, Timing, UnixMicros, Write};

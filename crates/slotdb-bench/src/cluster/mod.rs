@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
-use slotdb_core::wire::NodeRole;
 use slotdb_emulator::{EmulatorClient, StorageProfile};
+use slotdb_format::wire::NodeRole;
 use slotdb_store::BucketOptions;
 
 pub use monitor::{ResourceSample, sample_resources};

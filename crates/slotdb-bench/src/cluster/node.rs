@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
-use slotdb_core::model::Route;
-use slotdb_core::wire::NodeStatus;
+use slotdb_format::model::Route;
+use slotdb_format::wire::NodeStatus;
 use tokio::net::TcpSocket;
 
 use super::proxy::Proxy;

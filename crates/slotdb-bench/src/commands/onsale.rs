@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::FutureExt;
-use slotdb_core::model::Route;
 use slotdb_emulator::StorageProfile;
+use slotdb_format::model::Route;
 use slotdb_store::Bucket;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
-use slotdb_core::checkpoint::CheckpointBucket;
-use slotdb_core::ids::SlotNumber;
-use slotdb_core::store::{LOG_DIRECTORY, ObjectName, PutCondition, StoreRequest, StoreResponse};
+use slotdb_checkpoint::CheckpointBucket;
 use slotdb_emulator::StorageProfile;
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::store::{LOG_DIRECTORY, ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_store::{Bucket, ObjectClient};
 
 use super::onsale::{OnsaleArgs, run_onsale};

@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures::future::{join_all, try_join_all};
 use rand::RngExt;
-use slotdb_core::model::Route;
-use slotdb_core::store::LOG_DIRECTORY;
-use slotdb_core::wire::NodeRole;
 use slotdb_emulator::{Fault, FaultId, FaultKind, Operation};
+use slotdb_format::model::Route;
+use slotdb_format::store::LOG_DIRECTORY;
+use slotdb_format::wire::NodeRole;
 use tokio::time::sleep;
 
 use super::retries::send_retries;

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use slotdb_core::codec::{append_value, decode_value};
+use slotdb_format::codec::{append_value, decode_value};
 
 pub struct FrameFileWriter<T> {
     file: BufWriter<File>,

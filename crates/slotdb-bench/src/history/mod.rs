@@ -11,9 +11,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
-use slotdb_core::ids::{IntentId, Position};
-use slotdb_core::model::{Key, KeyRange};
-use slotdb_core::time::Timestamp;
+use slotdb_format::ids::{IntentId, Position};
+use slotdb_format::model::{Key, KeyRange};
+use slotdb_format::time::Timestamp;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use clock::{Clock, UnixMicros};

@@ -1,8 +1,8 @@
 //! The benchmark's tables and writes. A worker and the checker derive the same operation from a [`Write`].
 
 use serde::{Deserialize, Serialize};
-use slotdb_core::ids::Position;
-use slotdb_core::model::{
+use slotdb_format::ids::Position;
+use slotdb_format::model::{
     Check, Comparison, Condition, Insert, Key, Mutation, MutationKind, Name, Operation, Transaction, Value,
 };
 

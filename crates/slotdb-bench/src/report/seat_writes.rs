@@ -1,6 +1,6 @@
 //! Finds the reads that ran while one of their seats had a write in flight.
 
-use slotdb_core::model::{Key, KeyRange};
+use slotdb_format::model::{Key, KeyRange};
 
 use crate::history::{Timing, UnixMicros, Write, WriteRecord, WriteResult};
 
@@ -48,7 +48,7 @@ impl SeatWrites {
 mod tests {
     use std::time::Duration;
 
-    use slotdb_core::ids::Position;
+    use slotdb_format::ids::Position;
 
     use super::*;
     use crate::workload::{Hold, Seats};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use slotdb_core::model::Route;
+use slotdb_format::model::Route;
 
 use crate::history::{ClientInfo, Write};
 use crate::workload::{Hold, WorkloadArgs};

@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
-use slotdb_core::ids::Position;
+use slotdb_format::ids::Position;
 
 use super::{OBSERVER_GRACE_PERIOD, Target, WorkerConfig, read_message};
 use crate::cluster::ChildProcess;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use slotdb_core::model::KeyRange;
+use slotdb_format::model::KeyRange;
 use slotdb_timer::PreciseTimer;
 
 use super::session::{Scan, Session, get_balance};

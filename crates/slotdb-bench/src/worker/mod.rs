@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use slotdb_core::model::{KeyRange, Operation};
+use slotdb_format::model::{KeyRange, Operation};
 
 pub use args::{LoadArgs, ReadConsistency, RouteName, TransactionKind};
 pub use fleet::{Fleet, FleetOptions};

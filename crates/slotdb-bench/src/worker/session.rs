@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{bail, ensure};
 use slotdb::{Acknowledgement, Database, Error};
-use slotdb_core::model::{Consistency, KeyRange, Operation, Outcome, Query, QueryResult, Row, TableOptions};
+use slotdb_format::model::{Consistency, KeyRange, Operation, Outcome, Query, QueryResult, Row, TableOptions};
 
 use crate::history::{
     BALANCE_FIELD, ClientInfo, Clock, Event, FrameFileWriter, Page, ReadRecord, ReadResult, RowsDigest, Table,

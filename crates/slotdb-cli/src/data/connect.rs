@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use slotdb::{ConnectOptions, Database, DatabaseId};
-use slotdb_core::client::DEFAULT_TIMEOUT;
+use slotdb_client::DEFAULT_TIMEOUT;
 use slotdb_node::Security;
 
 use crate::server::DEFAULT_PORT;

@@ -7,8 +7,8 @@ use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use slotdb::Position;
-use slotdb_core::checkpoint::CheckpointBucket;
-use slotdb_core::time::Timestamp;
+use slotdb_checkpoint::CheckpointBucket;
+use slotdb_format::time::Timestamp;
 use slotdb_store::maintenance::{CopySummary, LogPoint, back_up_database, restore_database, verify_database};
 use slotdb_store::{Bucket, ObjectClient, StorageError};
 

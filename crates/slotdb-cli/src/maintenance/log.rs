@@ -6,10 +6,10 @@ use std::process::ExitCode;
 use serde::Serialize;
 use slotdb::json::{JsonKey, JsonValue, JsonVerdict};
 use slotdb::{Key, Position, Verdict};
-use slotdb_core::log::{Effect, StoredValue};
-use slotdb_core::model::Name;
-use slotdb_core::state::Catalog;
+use slotdb_format::log::{Effect, StoredValue};
+use slotdb_format::model::Name;
 use slotdb_store::maintenance::{LogEntry, scan_log};
+use slotdb_txn::Catalog;
 
 use super::Source;
 use crate::data::output::{Printer, escape_controls, format_key, format_time, format_value};
@@ -57,7 +57,7 @@ pub async fn print_log(args: LogArgs, source: &Source, printer: &mut Printer) ->
 
 fn describe_entry(LogEntry { position, entry, sealed, catalog }: LogEntry<'_>) -> JsonEntry {
     let verdict = entry.origin.as_ref().map(|origin| {
-        let slotdb_core::model::Verdict { position, outcome } = origin.to_verdict(position);
+        let slotdb_format::model::Verdict { position, outcome } = origin.to_verdict(position);
         Verdict { position, outcome, intent_id: origin.intent_id }.into()
     });
     let rows: Vec<_> = entry.effects.iter().filter_map(|effect| describe_row_write(catalog, effect)).collect();

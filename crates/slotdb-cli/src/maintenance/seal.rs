@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::ensure;
 use serde::Serialize;
 use slotdb::Position;
-use slotdb_core::log::DatabaseSeal;
+use slotdb_format::log::DatabaseSeal;
 use slotdb_store::seal_database;
 
 use super::Source;

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use futures::TryStreamExt;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use slotdb_core::checkpoint::{CheckpointBucket, read_newest};
-use slotdb_core::codec::{FORMAT_VERSION, ObjectKind, encode_object};
-use slotdb_core::ids::{IntentId, NodeId, Sequence, WriterId};
-use slotdb_core::model::{Insert, Intent, Operation, Submission};
-use slotdb_core::store::{InboxName, ObjectName, PutCondition};
+use slotdb_checkpoint::{CheckpointBucket, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
+use slotdb_format::codec::{FORMAT_VERSION, ObjectKind, encode_object};
+use slotdb_format::ids::{IntentId, NodeId, Sequence, WriterId};
+use slotdb_format::model::{Insert, Intent, Operation, Submission};
+use slotdb_format::store::{InboxName, ObjectName, PutCondition};
 use slotdb_store::{Bucket, BucketOptions, ObjectClient};
 
 use crate::process::{Output, SECRET_ACCESS_KEY, Server, create_command};

@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::process::Signal;
-use slotdb_core::wire::{Hello, PROTOCOL_VERSION};
 use slotdb_emulator::{Emulator, EmulatorConfig};
+use slotdb_format::wire::{Hello, PROTOCOL_VERSION};
 use slotdb_net::{ClientTls, Connection, NetError};
 use slotdb_node::Security;
 

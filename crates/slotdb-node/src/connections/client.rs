@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{self, Poll, ready};
 
-use slotdb_core::ids::ConnectionId;
-use slotdb_core::model::Submission;
-use slotdb_core::node::{Input, ReadJob};
-use slotdb_core::wire::{ClientRequest, ClientResponse, Refusal, RequestError};
+use slotdb_cluster::{Input, ReadJob};
+use slotdb_format::ids::ConnectionId;
+use slotdb_format::model::Submission;
+use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError};
 use slotdb_net::{Connection, FrameReader, NetError};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 

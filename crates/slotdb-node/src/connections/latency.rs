@@ -3,9 +3,9 @@
 use std::time::Instant;
 
 use prometheus::{Histogram, HistogramOpts};
-use slotdb_core::collections::HashMap;
-use slotdb_core::ids::IntentId;
-use slotdb_core::wire::ClientResponse;
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::IntentId;
+use slotdb_format::wire::ClientResponse;
 
 /// Dense from 25 to 150 ms, where commits on object storage fall.
 pub const LATENCY_BUCKETS_SECONDS: [f64; 15] =

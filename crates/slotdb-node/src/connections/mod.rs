@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use slotdb_core::wire::Hello;
+use slotdb_format::wire::Hello;
 use slotdb_net::{Connection, NetError};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::DuplexStream;

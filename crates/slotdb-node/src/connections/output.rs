@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{self, Poll, Waker};
 
-use slotdb_core::codec::get_encoded_size;
-use slotdb_core::collections::HashMap;
-use slotdb_core::ids::RequestId;
-use slotdb_core::limits::MAX_FRAME_BYTES;
-use slotdb_core::model::InvalidInput;
-use slotdb_core::wire::{ClientResponse, EncodedResponse, Refusal, RequestError};
+use slotdb_format::codec::get_encoded_size;
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::RequestId;
+use slotdb_format::limits::MAX_FRAME_BYTES;
+use slotdb_format::model::InvalidInput;
+use slotdb_format::wire::{ClientResponse, EncodedResponse, Refusal, RequestError};
 use slotdb_net::FrameWriter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 

@@ -6,10 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use slotdb_core::ids::DatabaseId;
-use slotdb_core::limits::MAX_FRAME_BYTES;
-use slotdb_core::node::{Input, PeerLink};
-use slotdb_core::wire::{Hello, PROTOCOL_VERSION, PeerMessage};
+use slotdb_cluster::wire::PeerMessage;
+use slotdb_cluster::{Input, PeerLink};
+use slotdb_format::ids::DatabaseId;
+use slotdb_format::limits::MAX_FRAME_BYTES;
+use slotdb_format::wire::{Hello, PROTOCOL_VERSION};
 use slotdb_net::{Connection, FrameReader, FrameWriter, NetError, connect_to_any};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 

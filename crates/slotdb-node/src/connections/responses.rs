@@ -9,9 +9,9 @@ use std::task::Waker;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use slotdb_core::collections::HashMap;
-use slotdb_core::ids::ConnectionId;
-use slotdb_core::wire::ClientResponse;
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::ConnectionId;
+use slotdb_format::wire::ClientResponse;
 use slotdb_net::FrameWriter;
 use tokio::sync::{Semaphore, mpsc};
 

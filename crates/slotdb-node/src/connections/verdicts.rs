@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use slotdb_core::node::VerdictJob;
+use slotdb_cluster::VerdictJob;
 
 use super::SharedOutput;
 use crate::context::Context;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use slotdb_core::time::{Instant, Now, Timestamp};
+use slotdb_format::time::{Instant, Now, Timestamp};
 
 /// The reading at `origin`. It leaves room for earlier instants.
 const ORIGIN_INSTANT: Instant = Instant(86_400_000_000);

@@ -12,9 +12,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use slotdb_core::node::{Input, Node};
-use slotdb_core::time::{Instant, Now};
-use slotdb_core::wire::NodeRole;
+use slotdb_cluster::{Input, Node};
+use slotdb_format::time::{Instant, Now};
+use slotdb_format::wire::NodeRole;
 
 pub use clock::Clock;
 pub use queue::{Event, InputQueue};

@@ -3,11 +3,11 @@
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
-use slotdb_core::collections::HashMap;
-use slotdb_core::node::{ComputeJob, Input, Node, OperationId, Output, PeerLink};
-use slotdb_core::state::LoadRequest;
-use slotdb_core::store::StoreRequest;
-use slotdb_core::wire::PeerMessage;
+use slotdb_cluster::wire::PeerMessage;
+use slotdb_cluster::{ComputeJob, Input, Node, OperationId, Output, PeerLink};
+use slotdb_format::collections::HashMap;
+use slotdb_format::store::StoreRequest;
+use slotdb_txn::LoadRequest;
 use tokio::sync::mpsc;
 use tokio::sync::mpsc::error::TrySendError;
 

@@ -7,8 +7,9 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use slotdb_core::node::{Input, NodeTuning, PeerLink};
-use slotdb_core::wire::{ClientRequest, NodeStatus, PeerMessage};
+use slotdb_cluster::wire::PeerMessage;
+use slotdb_cluster::{Input, NodeTuning, PeerLink};
+use slotdb_format::wire::{ClientRequest, NodeStatus};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 /// About 30 ms of work for the node's thread. A longer queue would add only latency.

@@ -14,11 +14,11 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use parking_lot::{RwLock, RwLockReadGuard};
-use slotdb_core::ids::{ConnectionId, RequestId};
-use slotdb_core::model::ReadRequest;
-use slotdb_core::node::{Input, LocalSnapshot, ReadJob, ReadOutcome, ReadView};
-use slotdb_core::state::yield_once;
-use slotdb_core::wire::{EncodedResponse, Refusal};
+use slotdb_cluster::{Input, LocalSnapshot, ReadJob, ReadOutcome, ReadView};
+use slotdb_format::ids::{ConnectionId, RequestId};
+use slotdb_format::model::ReadRequest;
+use slotdb_format::wire::{EncodedResponse, Refusal};
+use slotdb_lsm::yield_once;
 use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::coop::unconstrained;

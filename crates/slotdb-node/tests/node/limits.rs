@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use slotdb_core::ids::{IntentId, Position, RequestId, Sequence, WriterId};
-use slotdb_core::limits::{MAX_FRAME_BYTES, MAX_VALUE_BYTES};
-use slotdb_core::model::{
+use slotdb_emulator::{Fault, FaultKind};
+use slotdb_format::ids::{IntentId, Position, RequestId, Sequence, WriterId};
+use slotdb_format::limits::{MAX_FRAME_BYTES, MAX_VALUE_BYTES};
+use slotdb_format::model::{
     Consistency, Insert, Intent, Operation, Outcome, Query, QueryResult, ReadRequest, Route, Submission,
 };
-use slotdb_core::wire::{ClientRequest, ClientResponse, Hello, PROTOCOL_VERSION, Refusal, RequestError};
-use slotdb_emulator::{Fault, FaultKind};
+use slotdb_format::wire::{ClientRequest, ClientResponse, Hello, PROTOCOL_VERSION, Refusal, RequestError};
 use slotdb_net::{Connection, NetError};
 use slotdb_node::Permission;
 use tokio::io::AsyncReadExt;

@@ -1,9 +1,9 @@
 //! Starting and stopping.
 
-use slotdb_core::ids::SlotNumber;
-use slotdb_core::node::encode_vacant_lease;
-use slotdb_core::store::{ObjectName, PutCondition, StoreRequest};
+use slotdb_cluster::encode_vacant_lease;
 use slotdb_emulator::{Fault, FaultKind};
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::store::{ObjectName, PutCondition, StoreRequest};
 use slotdb_node::NodeError;
 use tracing_subscriber::fmt::format::debug_fn;
 

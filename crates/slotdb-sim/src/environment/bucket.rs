@@ -5,11 +5,11 @@ use std::fmt;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use slotdb_core::checkpoint::ListedObject;
-use slotdb_core::store::{
+use slotdb_checkpoint::ListedObject;
+use slotdb_format::store::{
     INBOX_DIRECTORY, InboxName, ObjectVersion, PutCondition, StoreRequest, StoreResponse, StoredObject,
 };
-use slotdb_core::time::Timestamp;
+use slotdb_format::time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone)]

@@ -1,6 +1,6 @@
 //! The clocks of one simulated machine, as functions of true time.
 
-use slotdb_core::time::{Instant, Now, Timestamp};
+use slotdb_format::time::{Instant, Now, Timestamp};
 
 /// The true wall-clock time at true instant 0.
 const ORIGIN_MS: u64 = 1_800_000_000_000;

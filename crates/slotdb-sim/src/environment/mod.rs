@@ -16,7 +16,7 @@ pub use clock::{Clock, get_true_timestamp};
 pub use network::{Host, Network, Packet, SocketId};
 pub use queue::EventQueue;
 pub use random::Random;
-use slotdb_core::time::Instant;
+use slotdb_format::time::Instant;
 pub use store::{Store, StoreCall, StoreCallId, StoreFaults};
 
 #[derive(Debug)]

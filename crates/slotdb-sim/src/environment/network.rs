@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use slotdb_core::time::Instant;
-use slotdb_core::wire::{ClientRequest, ClientResponse, PeerMessage};
+use slotdb_cluster::wire::PeerMessage;
+use slotdb_format::time::Instant;
+use slotdb_format::wire::{ClientRequest, ClientResponse};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Host {

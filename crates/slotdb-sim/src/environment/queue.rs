@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use slotdb_core::time::Instant;
+use slotdb_format::time::Instant;
 
 pub struct EventQueue<E> {
     now: Instant,

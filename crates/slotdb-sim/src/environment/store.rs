@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use slotdb_core::time::{Instant, Timestamp};
+use slotdb_format::time::{Instant, Timestamp};
 
 use super::{Bucket, BucketChange, Command, CommandResult, Event, EventQueue, Random, get_true_timestamp};
 

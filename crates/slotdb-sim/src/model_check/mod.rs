@@ -9,7 +9,7 @@ mod system;
 
 use std::hash::Hash;
 
-use slotdb_core::collections::HashSet;
+use slotdb_format::collections::HashSet;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::oracle::Violation;

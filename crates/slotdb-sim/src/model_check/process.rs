@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use slotdb_core::ids::{EpochId, NodeId, Position, SlotNumber};
-use slotdb_core::log::{
-    Entries, Entry, LogCursor, LogError, LogReader, LogWriter, ReaderEvent, ReaderTag, SealedBatch, SlotPolicy,
-    Takeover, TakeoverEvent, TakeoverTag, WriterEvent, WriterTag,
+use slotdb_format::ids::{EpochId, NodeId, Position, SlotNumber};
+use slotdb_format::log::{Entries, Entry, LogCursor, SealedBatch};
+use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_log::{
+    LogError, LogReader, LogWriter, ReaderEvent, ReaderTag, SlotPolicy, Takeover, TakeoverEvent, TakeoverTag,
+    WriterEvent, WriterTag,
 };
-use slotdb_core::store::{ObjectName, StoreRequest, StoreResponse};
-use slotdb_core::time::{Instant, Timestamp};
 
 use crate::oracle::{CheckResult, CommittedLog, Property, Violation, require};
 

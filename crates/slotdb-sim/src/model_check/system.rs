@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use slotdb_core::ids::{NodeId, SlotNumber};
-use slotdb_core::log::{Floor, LogCursor, Slot};
-use slotdb_core::store::{ObjectName, ObjectVersion, StoreRequest, StoreResponse, StoredObject};
-use slotdb_core::time::Timestamp;
+use slotdb_format::ids::{NodeId, SlotNumber};
+use slotdb_format::log::{Floor, LogCursor, Slot};
+use slotdb_format::store::{ObjectName, ObjectVersion, StoreRequest, StoreResponse, StoredObject};
+use slotdb_format::time::Timestamp;
 
 use super::Bounds;
 use super::process::{Decision, Process, Tag, get_object_name};

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use slotdb_core::ids::IntentId;
-use slotdb_core::log::{Origin, StoredOutcome, StoredReason};
-use slotdb_core::model::{
+use slotdb_format::ids::IntentId;
+use slotdb_format::log::{Origin, StoredOutcome, StoredReason};
+use slotdb_format::model::{
     Check, Comparison, Condition, Conflict, FailedCheck, FailureReason, Insert, InvalidInput, Key, Mutation,
     MutationKind, Name, Operation, Outcome, Row, Transaction, Verdict,
 };
-use slotdb_core::time::Timestamp;
+use slotdb_format::time::Timestamp;
 
 use super::tables::{Table, Tables, encode_document, parse_document};
 

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use slotdb_core::ids::{EpochId, Position, SlotNumber};
-use slotdb_core::log::{EncodedBatch, LogHead, Slot};
+use slotdb_format::ids::{EpochId, Position, SlotNumber};
+use slotdb_format::log::{EncodedBatch, LogHead, Slot};
 
 use super::{CheckResult, fail, require};
 

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use slotdb_core::checkpoint::{CheckpointRecord, get_checkpoint_path};
-use slotdb_core::codec::{ObjectKind, decode_object};
-use slotdb_core::ids::{CheckpointNumber, IntentId, Position, SlotNumber};
-use slotdb_core::log::Floor;
-use slotdb_core::model::{Operation, Submission};
-use slotdb_core::store::{INBOX_DIRECTORY, LOG_DIRECTORY, ObjectName};
+use slotdb_checkpoint::{CheckpointRecord, get_checkpoint_path};
+use slotdb_format::codec::{ObjectKind, decode_object};
+use slotdb_format::ids::{CheckpointNumber, IntentId, Position, SlotNumber};
+use slotdb_format::log::Floor;
+use slotdb_format::model::{Operation, Submission};
+use slotdb_format::store::{INBOX_DIRECTORY, LOG_DIRECTORY, ObjectName};
 
 use super::{CheckResult, Oracle, fail, require};
 use crate::environment::{Bucket, BucketChange};

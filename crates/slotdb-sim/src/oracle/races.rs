@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
-use slotdb_core::ids::IntentId;
-use slotdb_core::model::{Operation, Outcome};
+use slotdb_format::ids::IntentId;
+use slotdb_format::model::{Operation, Outcome};
 
 use super::{CheckResult, IntentRecord, Oracle, fail, require};
 

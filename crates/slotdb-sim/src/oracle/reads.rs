@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use slotdb_core::ids::{IntentId, Position};
-use slotdb_core::model::{
+use slotdb_format::ids::{IntentId, Position};
+use slotdb_format::model::{
     Change, ChangeKind, ChangeSet, Consistency, Insert, KeyRange, Name, Operation, Query, QueryResult, ReadResponse,
 };
-use slotdb_core::time::Instant;
+use slotdb_format::time::Instant;
 
 use super::{CheckResult, Oracle, fail, require};
 

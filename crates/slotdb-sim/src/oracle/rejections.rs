@@ -1,10 +1,10 @@
 //! The rows that rejections show.
 
-use slotdb_core::codec::encode_value;
-use slotdb_core::ids::Position;
-use slotdb_core::log::{Entry, Origin, StoredOutcome};
-use slotdb_core::model::{Outcome, Row, Verdict};
-use slotdb_core::state::keyspace::IDEMPOTENCY_KEYS;
+use slotdb_format::codec::encode_value;
+use slotdb_format::ids::Position;
+use slotdb_format::log::{Entry, Origin, StoredOutcome};
+use slotdb_format::model::{Outcome, Row, Verdict};
+use slotdb_txn::keyspace::IDEMPOTENCY_KEYS;
 
 use super::tables::Tables;
 use super::{CheckResult, Oracle, require};

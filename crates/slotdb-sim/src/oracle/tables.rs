@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use slotdb_core::ids::Position;
-use slotdb_core::model::{Conflict, Decimal, Insert, Key, KeyRange, Name, Query, QueryResult, Row, Value};
-use slotdb_core::time::Timestamp;
+use slotdb_format::ids::Position;
+use slotdb_format::model::{Conflict, Decimal, Insert, Key, KeyRange, Name, Query, QueryResult, Row, Value};
+use slotdb_format::time::Timestamp;
 
 pub type Document = BTreeMap<String, f64>;
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use slotdb_core::model::{QueryResult, ReadResponse};
-use slotdb_core::time::{Instant, Timestamp};
+use slotdb_format::model::{QueryResult, ReadResponse};
+use slotdb_format::time::{Instant, Timestamp};
 
 use super::{CheckResult, require};
 use crate::environment::get_true_timestamp;

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use slotdb_core::client::{
+use slotdb_client::{
     Acknowledgement, Client, ClientConfig, ClientError, ClientLimits, ClientOutput, CloseReason, DEFAULT_TIMEOUT,
     Reply, Request,
 };
-use slotdb_core::ids::{ConnectionId, IntentId, RequestId};
-use slotdb_core::model::{Consistency, Query};
-use slotdb_core::time::Instant;
+use slotdb_format::ids::{ConnectionId, IntentId, RequestId};
+use slotdb_format::model::{Consistency, Query};
+use slotdb_format::time::Instant;
 
 use super::Context;
 use crate::environment::{Host, Packet, SocketId, Timer};

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use slotdb_core::checkpoint::Retention;
-use slotdb_core::ids::{ConnectionId, NodeId};
-use slotdb_core::node::{Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink, ReadOutcome};
-use slotdb_core::store::{ObjectName, StoreRequest};
-use slotdb_core::time::Instant;
-use slotdb_core::wire::{ClientResponse, NodeRole, Refusal};
+use slotdb_checkpoint::Retention;
+use slotdb_cluster::{Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink, ReadOutcome};
+use slotdb_format::ids::{ConnectionId, NodeId};
+use slotdb_format::store::{ObjectName, StoreRequest};
+use slotdb_format::time::Instant;
+use slotdb_format::wire::{ClientResponse, NodeRole, Refusal};
 
 use super::storage::{BucketClient, MemoryEngine};
 use super::tasks::{TaskResult, Tasks};
@@ -248,7 +248,7 @@ impl Machine {
             let input = match result {
                 TaskResult::Read(ReadOutcome::Respond { connection_id, response }) => {
                     let response =
-                        slotdb_core::wire::decode_client_response(&response.bytes).expect("a read response decodes");
+                        slotdb_format::wire::decode_client_response(&response.bytes).expect("a read response decodes");
                     process.send_response(connection_id, response, context)?;
                     continue;
                 }

@@ -12,14 +12,15 @@ use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_core::checkpoint::{
+use slotdb_checkpoint::{
     CheckpointBucket, CheckpointRecord, Engine, EngineState, ListedObject, StorageError, TableName,
 };
-use slotdb_core::codec::encode_value;
-use slotdb_core::log::StateKey;
-use slotdb_core::state::keyspace::{IDEMPOTENCY_KEYS, WRITERS};
-use slotdb_core::state::{BaseReader, BlockSlice, LoadError, Record, RowBlock, ScanRequest, SharedBase};
-use slotdb_core::store::{PutCondition, StoredObject};
+use slotdb_format::block::{BlockSlice, Record, RowBlock};
+use slotdb_format::codec::encode_value;
+use slotdb_format::log::StateKey;
+use slotdb_format::store::{PutCondition, StoredObject};
+use slotdb_lsm::{BaseReader, LoadError, ScanRequest, SharedBase};
+use slotdb_txn::keyspace::{IDEMPOTENCY_KEYS, WRITERS};
 
 use crate::environment::{Command, CommandResult, Random};
 use crate::workload::has_padding;

@@ -10,13 +10,12 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
-use slotdb_core::checkpoint::{
-    Engine, Publication, Retention, StorageError, collect_garbage, read_newest, write_checkpoint,
-};
-use slotdb_core::ids::{ConnectionId, SlotNumber};
-use slotdb_core::node::{Input, ReadOutcome};
-use slotdb_core::state::{LoadError, SealedLayer};
-use slotdb_core::wire::ClientResponse;
+use slotdb_checkpoint::{Engine, Publication, Retention, StorageError, collect_garbage, read_newest, write_checkpoint};
+use slotdb_cluster::{Input, ReadOutcome};
+use slotdb_format::ids::{ConnectionId, SlotNumber};
+use slotdb_format::wire::ClientResponse;
+use slotdb_lsm::LoadError;
+use slotdb_txn::SealedLayer;
 
 use super::storage::MemoryEngine;
 use crate::oracle::{CheckResult, fail};

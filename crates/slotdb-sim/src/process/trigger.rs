@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use slotdb_core::checkpoint::{CHECKPOINT_DIRECTORY, TABLE_DIRECTORY};
-use slotdb_core::log::Slot;
-use slotdb_core::store::{INBOX_DIRECTORY, ObjectName};
+use slotdb_checkpoint::{CHECKPOINT_DIRECTORY, TABLE_DIRECTORY};
+use slotdb_format::log::Slot;
+use slotdb_format::store::{INBOX_DIRECTORY, ObjectName};
 
 use crate::environment::Command;
 use crate::oracle::parse_slot_number;

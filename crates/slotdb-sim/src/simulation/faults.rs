@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use slotdb_core::client::Request;
-use slotdb_core::wire::NodeRole;
+use slotdb_client::Request;
+use slotdb_format::wire::NodeRole;
 
 use super::Simulation;
 use crate::environment::{Host, Packet, Random, SocketId};

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 pub use faults::{Fault, NodeFault, Target};
 pub use scenario::Scenario;
-use slotdb_core::codec::encode_value;
-use slotdb_core::time::Instant;
-use slotdb_core::wire::NodeRole;
+use slotdb_format::codec::encode_value;
+use slotdb_format::time::Instant;
+use slotdb_format::wire::NodeRole;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::environment::{Bucket, Environment, Event, EventQueue, Host, Network, Packet, Random, SocketId, Store};

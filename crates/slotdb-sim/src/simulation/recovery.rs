@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use slotdb_core::client::Request;
-use slotdb_core::ids::Position;
-use slotdb_core::model::Route;
-use slotdb_core::store::INBOX_DIRECTORY;
-use slotdb_core::time::Instant;
+use slotdb_client::Request;
+use slotdb_format::ids::Position;
+use slotdb_format::model::Route;
+use slotdb_format::store::INBOX_DIRECTORY;
+use slotdb_format::time::Instant;
 
-use slotdb_core::node::NodeTuning;
+use slotdb_cluster::NodeTuning;
 
 use super::{Fault, NodeFault, Simulation, Target};
 use crate::environment::{NetworkFaults, StoreFaults};

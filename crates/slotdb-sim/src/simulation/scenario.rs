@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use slotdb_core::checkpoint::Retention;
-use slotdb_core::client::ClientLimits;
-use slotdb_core::log::SlotPolicy;
-use slotdb_core::node::NodeTuning;
+use slotdb_checkpoint::Retention;
+use slotdb_client::ClientLimits;
+use slotdb_cluster::NodeTuning;
+use slotdb_log::SlotPolicy;
 
 use super::faults::{FAULT_KIND_COUNT, Fault, NodeFault, draw_faults, draw_lasting_fault, draw_stale_takeover};
 use crate::environment::{NetworkFaults, Random, StoreFaults};

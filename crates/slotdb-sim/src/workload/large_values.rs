@@ -2,9 +2,9 @@
 //!
 //! A row is large through the name of one field, so it is still a flat object of integers.
 
-use slotdb_core::client::Request;
-use slotdb_core::limits::MAX_VALUE_BYTES;
-use slotdb_core::model::{Key, MutationKind};
+use slotdb_client::Request;
+use slotdb_format::limits::MAX_VALUE_BYTES;
+use slotdb_format::model::{Key, MutationKind};
 
 use super::operations::{create_mutation, create_transaction, create_value, draw_seat};
 use super::schema::{COUNTERS, SEATS};

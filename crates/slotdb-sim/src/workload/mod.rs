@@ -16,10 +16,10 @@ pub use operations::{
 };
 use schema::{ACCOUNT_COUNT, INITIAL_BALANCE, ROOM_CAPACITY};
 pub use schema::{ORDERS, SEATS, create_live_indexes, create_schema, list_full_scans};
-use slotdb_core::client::{ClientError, Reply, Request};
-use slotdb_core::ids::Position;
-use slotdb_core::model::{Consistency, Query, QueryResult, ReadResponse};
-use slotdb_core::time::Timestamp;
+use slotdb_client::{ClientError, Reply, Request};
+use slotdb_format::ids::Position;
+use slotdb_format::model::{Consistency, Query, QueryResult, ReadResponse};
+use slotdb_format::time::Timestamp;
 
 use crate::environment::Random;
 use crate::oracle::{CheckResult, parse_document, require};

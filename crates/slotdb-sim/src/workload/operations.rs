@@ -1,12 +1,12 @@
 //! Random operations on the workload's tables.
 
-use slotdb_core::client::Request;
-use slotdb_core::ids::Position;
-use slotdb_core::model::{
+use slotdb_client::Request;
+use slotdb_format::ids::Position;
+use slotdb_format::model::{
     Check, Comparison, Condition, Consistency, Decimal, FieldUpdate, Insert, Key, KeyPart, KeyRange, Mutation,
     MutationKind, Name, Operation, Query, Route, Row, Transaction, Value,
 };
-use slotdb_core::time::Timestamp;
+use slotdb_format::time::Timestamp;
 
 use super::schema::{
     ACCOUNTS, BADGES, BOOKINGS, COUNTERS, LIVE_INDEXES, ORDERS, ROOM_CAPACITY, SEATS, create_live_indexes,

@@ -1,7 +1,7 @@
 //! The workload's tables and indexes.
 
-use slotdb_core::client::Request;
-use slotdb_core::model::{Consistency, KeyRange, MutationKind, Operation, TableOptions};
+use slotdb_client::Request;
+use slotdb_format::model::{Consistency, KeyRange, MutationKind, Operation, TableOptions};
 
 use super::operations::{create_mutation, create_read, create_scan, create_transaction, create_value, create_write};
 

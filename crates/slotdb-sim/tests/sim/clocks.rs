@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use slotdb_core::client::Request;
-use slotdb_core::model::{Consistency, MutationKind, Query};
-use slotdb_core::time::Timestamp;
+use slotdb_client::Request;
+use slotdb_format::model::{Consistency, MutationKind, Query};
+use slotdb_format::time::Timestamp;
 use slotdb_sim::environment::get_true_timestamp;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 use slotdb_sim::workload::{SEATS, create_mutation, create_read, create_schema, create_transaction, create_value};

@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use slotdb_core::log::Slot;
-use slotdb_core::model::Route;
-use slotdb_core::store::{LOG_DIRECTORY, PutCondition};
-use slotdb_core::time::Timestamp;
+use slotdb_format::log::Slot;
+use slotdb_format::model::Route;
+use slotdb_format::store::{LOG_DIRECTORY, PutCondition};
+use slotdb_format::time::Timestamp;
 use slotdb_sim::environment::Command;
 use slotdb_sim::oracle::{Property, parse_slot_number};
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use slotdb_core::ids::SlotNumber;
-use slotdb_core::log::Slot;
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::log::Slot;
 use slotdb_sim::decoders::{check_decoders, collect_samples};
 
 static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| collect_samples(0..4));

@@ -4,12 +4,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use slotdb_core::client::Request;
-use slotdb_core::model::{Mutation, MutationKind, Operation, Route, Transaction, Value};
-use slotdb_core::planted_bugs::{PlantedBug, set_planted_bug};
-use slotdb_core::store::{INBOX_DIRECTORY, PutCondition};
-use slotdb_core::time::{Instant, Timestamp};
-use slotdb_core::wire::NodeRole;
+use slotdb_client::Request;
+use slotdb_format::model::{Mutation, MutationKind, Operation, Route, Transaction, Value};
+use slotdb_format::planted_bugs::{PlantedBug, set_planted_bug};
+use slotdb_format::store::{INBOX_DIRECTORY, PutCondition};
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::Command;
 use slotdb_sim::oracle::{CheckResult, Property};
 use slotdb_sim::process::ClientSettings;

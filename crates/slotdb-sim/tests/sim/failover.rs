@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use slotdb_core::model::Route;
-use slotdb_core::wire::NodeRole;
+use slotdb_format::model::Route;
+use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::{Host, StoreFaults};
 use slotdb_sim::process::{ClientSettings, CommandKind, Interruption, Trigger};
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};

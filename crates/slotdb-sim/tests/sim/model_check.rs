@@ -91,7 +91,7 @@ fn deleting_fences_is_caught() {
 
 #[cfg(debug_assertions)]
 mod planted_bugs {
-    use slotdb_core::planted_bugs::{PlantedBug, set_planted_bug};
+    use slotdb_format::planted_bugs::{PlantedBug, set_planted_bug};
     use slotdb_sim::oracle::Property;
 
     use super::*;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use slotdb_core::model::Route;
-use slotdb_core::planted_bugs::{PlantedBug, set_planted_bug};
-use slotdb_core::wire::NodeRole;
+use slotdb_format::model::Route;
+use slotdb_format::planted_bugs::{PlantedBug, set_planted_bug};
+use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::StoreFaults;
 use slotdb_sim::oracle::{CheckResult, Property};
 use slotdb_sim::process::{ClientSettings, CommandKind, Interruption, Trigger};

@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use slotdb_core::model::Route;
-use slotdb_core::time::Instant;
-use slotdb_core::wire::NodeRole;
+use slotdb_format::model::Route;
+use slotdb_format::time::Instant;
+use slotdb_format::wire::NodeRole;
 use slotdb_sim::process::{ClientSettings, CommandKind, Interruption, Trigger};
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 use slotdb_sim::workload::{Workload, create_order, create_schema};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use slotdb_core::model::Route;
-use slotdb_core::wire::NodeRole;
+use slotdb_format::model::Route;
+use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::Random;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 use slotdb_sim::workload::create_order;

@@ -24,11 +24,11 @@ use bytes::Bytes;
 use futures::StreamExt;
 use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
-use slotdb_core::store::{
+use slotdb_format::store::{
     INBOX_DIRECTORY, InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, ObjectVersion, PutCondition, StoreRequest,
     StoreResponse, StoredObject,
 };
-use slotdb_core::time::Timestamp;
+use slotdb_format::time::Timestamp;
 
 pub use counters::RequestCounts;
 pub use options::{BucketError, BucketOptions, Credentials};

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use object_store::path::Path;
-use slotdb_core::codec::DecodeError;
+use slotdb_format::codec::DecodeError;
 
 /// Settings that are `None` come from the provider's `AWS_*`, `GOOGLE_*` or `AZURE_*` environment variables.
 #[derive(Clone, Debug)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload, RetryError};
-use slotdb_core::store::PutCondition;
+use slotdb_format::store::PutCondition;
 use tokio::time::Instant;
 
 use super::{BucketError, to_put_mode};

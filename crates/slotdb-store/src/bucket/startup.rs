@@ -5,10 +5,10 @@ use std::time::Instant;
 
 use futures::TryFutureExt;
 use object_store::path::Path;
-use slotdb_core::codec::{ObjectKind, decode_object, encode_object};
-use slotdb_core::ids::DatabaseId;
-use slotdb_core::store::{PutCondition, StoredObject};
-use slotdb_core::time::{MAX_CLOCK_SAMPLE_DURATION, Timestamp};
+use slotdb_format::codec::{ObjectKind, decode_object, encode_object};
+use slotdb_format::ids::DatabaseId;
+use slotdb_format::store::{PutCondition, StoredObject};
+use slotdb_format::time::{MAX_CLOCK_SAMPLE_DURATION, Timestamp};
 
 use super::retry::{Backoff, attempt_put, retry_transient_errors};
 use super::{Bucket, BucketError};

@@ -1,7 +1,7 @@
-use slotdb_core::checkpoint::CheckpointBucket;
-use slotdb_core::codec::{DecodeError, FORMAT_VERSION, ObjectKind, encode_object};
-use slotdb_core::ids::{DatabaseId, NodeId, SlotNumber};
+use slotdb_checkpoint::CheckpointBucket;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, Operation};
+use slotdb_format::codec::{DecodeError, FORMAT_VERSION, ObjectKind, encode_object};
+use slotdb_format::ids::{DatabaseId, NodeId, SlotNumber};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use super::*;

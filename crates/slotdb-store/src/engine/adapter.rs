@@ -14,7 +14,7 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, UploadPart,
 };
-use slotdb_core::checkpoint::StorageError;
+use slotdb_checkpoint::StorageError;
 use ulid::Ulid;
 
 /// The path of the tree within an [`EngineStore`].

@@ -11,8 +11,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use slotdb_core::checkpoint::{CheckpointRecord, StorageError};
-use slotdb_core::state::RowBlock;
+use slotdb_checkpoint::{CheckpointRecord, StorageError};
+use slotdb_format::block::RowBlock;
 
 use super::TableReader;
 use super::disk_cache::DiskCache;

@@ -7,12 +7,12 @@
 
 use serde::{Deserialize, Serialize};
 use slatedb::{RowEntry, ValueDeletable};
-use slotdb_core::codec::{BorrowedBytes, DecodeError, append_value, take_value};
-use slotdb_core::ids::{KeyspaceId, Position};
-use slotdb_core::log::StoredValue;
-use slotdb_core::model::Value;
-use slotdb_core::state::{Record, RecordRef, RowBlock, RowBlockBuilder};
-use slotdb_core::time::Timestamp;
+use slotdb_format::block::{Record, RecordRef, RowBlock, RowBlockBuilder};
+use slotdb_format::codec::{BorrowedBytes, DecodeError, append_value, take_value};
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::log::StoredValue;
+use slotdb_format::model::Value;
+use slotdb_format::time::Timestamp;
 use smallvec::SmallVec;
 
 /// Typical keys stay on the stack.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use slatedb::{Filter, FilterBuilder, FilterPolicy, FilterQuery, RowEntry};
-use slotdb_core::codec::DecodeError;
+use slotdb_format::codec::DecodeError;
 use xorf::{BinaryFuse16, Descriptor, Filter as _};
 use xxhash_rust::xxh3::xxh3_64;
 

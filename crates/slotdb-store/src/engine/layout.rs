@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use slotdb_core::checkpoint::{CheckpointRecord, StorageError, TableName, get_checkpoint_path};
-use slotdb_core::codec::decode_value;
+use slotdb_checkpoint::{CheckpointRecord, StorageError, TableName, get_checkpoint_path};
+use slotdb_format::codec::decode_value;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Layout {

@@ -27,7 +27,7 @@ pub use cache::TableCache;
 pub use reader::TableReader;
 pub use writer::SlateEngine;
 
-use slotdb_core::checkpoint::StorageError;
+use slotdb_checkpoint::StorageError;
 
 fn to_engine_error(error: impl ToString) -> StorageError {
     StorageError::Engine(error.to_string())

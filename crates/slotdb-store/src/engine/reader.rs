@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use slotdb_core::checkpoint::StorageError;
-use slotdb_core::ids::KeyspaceId;
-use slotdb_core::log::StateKey;
-use slotdb_core::state::{BaseReader, BlockSlice, KeyPrefix, LoadError, Record, ScanRequest};
+use slotdb_checkpoint::StorageError;
+use slotdb_format::block::{BlockSlice, Record};
+use slotdb_format::ids::KeyspaceId;
+use slotdb_format::key_prefix::KeyPrefix;
+use slotdb_format::log::StateKey;
+use slotdb_lsm::{BaseReader, LoadError, ScanRequest};
 use smallvec::SmallVec;
 
 use super::TableCache;

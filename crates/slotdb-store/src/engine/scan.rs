@@ -1,13 +1,14 @@
 //! Finds the block of one run at which a scan continues. The core merges the runs.
 
-use slotdb_core::checkpoint::StorageError;
-use slotdb_core::state::{BlockSlice, ScanRequest};
+use slotdb_checkpoint::StorageError;
+use slotdb_format::block::BlockSlice;
+use slotdb_lsm::ScanRequest;
 
 use super::encoding::encode_key;
 use super::readahead::Direction;
 use super::reader::Run;
 
-/// See [`slotdb_core::state::BaseReader::read_block`].
+/// See [`slotdb_lsm::BaseReader::read_block`].
 pub async fn read_first_block(
     run: &Run,
     request: &ScanRequest,

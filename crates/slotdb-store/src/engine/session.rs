@@ -19,11 +19,11 @@ use slatedb::config::{
 use slatedb::manifest::SsTableView;
 use slatedb::{Db, Settings, SstBlockSize, VersionedManifest, WriteBatch};
 use slatedb_common::clock::SystemClock;
-use slotdb_core::checkpoint::{EngineState, StorageError, TableName};
-use slotdb_core::codec::encode_value;
-use slotdb_core::ids::CheckpointNumber;
-use slotdb_core::log::StateKey;
-use slotdb_core::state::Record;
+use slotdb_checkpoint::{EngineState, StorageError, TableName};
+use slotdb_format::block::Record;
+use slotdb_format::codec::encode_value;
+use slotdb_format::ids::CheckpointNumber;
+use slotdb_format::log::StateKey;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use ulid::Ulid;

@@ -10,9 +10,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use slatedb::db_cache::{CacheFetch, CacheLoader, CachedEntry, CachedKey, DbCache};
 use slatedb::{SstFile, SstIndex, SstReader};
-use slotdb_core::checkpoint::StorageError;
-use slotdb_core::codec::DecodeError;
-use slotdb_core::state::{RowBlock, encode_key_prefix};
+use slotdb_checkpoint::StorageError;
+use slotdb_format::block::RowBlock;
+use slotdb_format::codec::DecodeError;
+use slotdb_format::key_prefix::encode_key_prefix;
 use tokio::sync::OnceCell;
 
 use super::adapter::{EngineStore, ROOT_PATH, TableStorage};

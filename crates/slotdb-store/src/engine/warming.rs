@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_core::checkpoint::StorageError;
+use slotdb_checkpoint::StorageError;
 
 use super::cache::{CHUNK_BYTES, TableCache, to_chunk_indexes};
 use super::filter::hash_key;

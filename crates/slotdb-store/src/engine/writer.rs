@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use slotdb_core::checkpoint::{CheckpointRecord, Engine, EngineState, StorageError};
-use slotdb_core::log::StateKey;
-use slotdb_core::state::{Record, SharedBase};
+use slotdb_checkpoint::{CheckpointRecord, Engine, EngineState, StorageError};
+use slotdb_format::block::Record;
+use slotdb_format::log::StateKey;
+use slotdb_lsm::SharedBase;
 use tokio::sync::watch;
 
 use super::TableCache;

@@ -1,11 +1,11 @@
 //! A backup is a database: one checkpoint, the log after it, and the inbox.
 
 use futures::TryStreamExt;
-use slotdb_core::checkpoint::{CheckpointBucket, CheckpointRecord, StorageError, read_newest};
-use slotdb_core::ids::SlotNumber;
-use slotdb_core::log::LogCursor;
-use slotdb_core::node::encode_vacant_lease;
-use slotdb_core::store::{INBOX_DIRECTORY, LOG_DIRECTORY, ObjectName};
+use slotdb_checkpoint::{CheckpointBucket, CheckpointRecord, StorageError, read_newest};
+use slotdb_cluster::encode_vacant_lease;
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::log::LogCursor;
+use slotdb_format::store::{INBOX_DIRECTORY, LOG_DIRECTORY, ObjectName};
 
 use super::copy::{CopySummary, DatabaseCopy};
 use super::{LogPoint, find_checkpoint_before, retry_if_collected};

@@ -8,12 +8,12 @@ use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_core::checkpoint::{
+use slotdb_checkpoint::{
     CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, StorageError, TABLE_DIRECTORY, publish_record, read_floor,
 };
-use slotdb_core::ids::{CheckpointNumber, Position};
-use slotdb_core::log::Floor;
-use slotdb_core::store::{ObjectName, PutCondition};
+use slotdb_format::ids::{CheckpointNumber, Position};
+use slotdb_format::log::Floor;
+use slotdb_format::store::{ObjectName, PutCondition};
 
 use crate::ObjectClient;
 

@@ -1,10 +1,10 @@
 //! Reads the retained log entry by entry.
 
 use parking_lot::Mutex;
-use slotdb_core::checkpoint::{CheckpointRecord, StorageError};
-use slotdb_core::ids::Position;
-use slotdb_core::log::{Entry, SealedBatch};
-use slotdb_core::state::Catalog;
+use slotdb_checkpoint::{CheckpointRecord, StorageError};
+use slotdb_format::ids::Position;
+use slotdb_format::log::{Entry, SealedBatch};
+use slotdb_txn::Catalog;
 
 use super::{LogPoint, find_checkpoint_before, retry_if_collected};
 use crate::{LogScanner, ObjectClient};

@@ -12,10 +12,10 @@ pub use log::{LogEntry, scan_log};
 pub use restore::restore_database;
 pub use verify::{VerifyReport, verify_database};
 
-use slotdb_core::checkpoint::{CheckpointRecord, StorageError, find_checkpoint, read_newest};
-use slotdb_core::ids::Position;
-use slotdb_core::log::LogHead;
-use slotdb_core::time::Timestamp;
+use slotdb_checkpoint::{CheckpointRecord, StorageError, find_checkpoint, read_newest};
+use slotdb_format::ids::Position;
+use slotdb_format::log::LogHead;
+use slotdb_format::time::Timestamp;
 
 use crate::ObjectClient;
 

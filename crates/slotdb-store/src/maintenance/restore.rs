@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use slotdb_core::checkpoint::{CheckpointRecord, Engine, StorageError};
-use slotdb_core::log::{Batch, LogCursor, LogHead};
-use slotdb_core::state::{State, collect_changes};
+use slotdb_checkpoint::{CheckpointRecord, Engine, StorageError};
+use slotdb_format::log::{Batch, LogCursor, LogHead};
+use slotdb_txn::{State, collect_changes};
 use tokio::sync::{OnceCell, watch};
 
 use super::copy::{CopySummary, DatabaseCopy};

@@ -4,14 +4,14 @@ use std::collections::{HashSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use slotdb_core::checkpoint::{
+use slotdb_checkpoint::{
     CheckpointBucket, CheckpointRecord, StorageError, TableName, get_checkpoint_path, read_newest, read_record,
 };
-use slotdb_core::codec::{DecodeError, ObjectKind, decode_object};
-use slotdb_core::ids::{CheckpointNumber, Position};
-use slotdb_core::log::LogHead;
-use slotdb_core::model::Submission;
-use slotdb_core::store::INBOX_DIRECTORY;
+use slotdb_format::codec::{DecodeError, ObjectKind, decode_object};
+use slotdb_format::ids::{CheckpointNumber, Position};
+use slotdb_format::log::LogHead;
+use slotdb_format::model::Submission;
+use slotdb_format::store::INBOX_DIRECTORY;
 use tokio::sync::Mutex;
 
 use super::retry_if_collected;

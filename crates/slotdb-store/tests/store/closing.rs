@@ -6,9 +6,9 @@ use std::time::Duration;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use parking_lot::Mutex;
-use slotdb_core::checkpoint::{CheckpointRecord, Engine};
-use slotdb_core::ids::KeyspaceId;
-use slotdb_core::log::StateKey;
+use slotdb_checkpoint::{CheckpointRecord, Engine};
+use slotdb_format::ids::KeyspaceId;
+use slotdb_format::log::StateKey;
 use slotdb_store::ObjectClient;
 
 use crate::database::create_engine;

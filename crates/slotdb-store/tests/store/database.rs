@@ -7,20 +7,18 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
-use slotdb_core::checkpoint::{
-    CheckpointBucket, Publication, Retention, StorageError, collect_garbage, write_checkpoint,
-};
-use slotdb_core::ids::{EpochId, IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
-use slotdb_core::log::{EpochHeader, LogCursor, SealedBatch, Slot};
-use slotdb_core::model::{
+use slotdb_checkpoint::{CheckpointBucket, Publication, Retention, StorageError, collect_garbage, write_checkpoint};
+use slotdb_format::ids::{EpochId, IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
+use slotdb_format::log::{EpochHeader, LogCursor, SealedBatch, Slot};
+use slotdb_format::model::{
     Intent, Key, KeyRange, Mutation, MutationKind, Operation, Query, QueryResult, ReadResponse, Submission,
     TableOptions, Transaction, Value,
 };
-use slotdb_core::state::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
-use slotdb_core::store::{ObjectName, PutCondition};
-use slotdb_core::time::{Instant, Timestamp};
+use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::time::{Instant, Timestamp};
 use slotdb_store::engine::{SlateEngine, TableCache};
 use slotdb_store::{ObjectClient, StorageConfig, recover_state};
+use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
 
 pub const TABLE: &str = "rows";
 pub const WRITER_ID: WriterId = WriterId(7);

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use slotdb_core::checkpoint::read_newest;
-use slotdb_core::ids::Position;
-use slotdb_core::model::{ChangeKind, Consistency, KeyRange, Query, QueryResult, ReadRequest};
-use slotdb_core::state::State;
-use slotdb_core::time::Timestamp;
-use slotdb_core::wire::{Refusal, RequestError};
+use slotdb_checkpoint::read_newest;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, Operation, StorageProfile};
+use slotdb_format::ids::Position;
+use slotdb_format::model::{ChangeKind, Consistency, KeyRange, Query, QueryResult, ReadRequest};
+use slotdb_format::time::Timestamp;
+use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_store::maintenance::back_up_database;
 use slotdb_store::{Bucket, BucketOptions, CheckpointService, ObjectClient, StorageConfig};
+use slotdb_txn::State;
 
 use crate::database::{TABLE, TestDatabase, create_scan, recover_rows, to_rows};
 

@@ -4,12 +4,10 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use slotdb_core::checkpoint::{
-    CheckpointBucket, ListedObject, StorageError, collect_garbage, read_newest, write_checkpoint,
-};
-use slotdb_core::ids::SlotNumber;
-use slotdb_core::log::LogCursor;
-use slotdb_core::store::{ObjectName, PutCondition, StoredObject};
+use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError, collect_garbage, read_newest, write_checkpoint};
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::log::LogCursor;
+use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
 use slotdb_store::{LogScanner, ObjectClient};
 use tokio::sync::Notify;
 

@@ -4,9 +4,9 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use slotdb_core::checkpoint::CheckpointBucket;
-use slotdb_core::ids::Position;
+use slotdb_checkpoint::CheckpointBucket;
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
+use slotdb_format::ids::Position;
 use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database, scan_log, verify_database};
 use slotdb_store::{Bucket, ObjectClient, StorageError};
 
@@ -109,7 +109,7 @@ async fn listings_and_deletions_survive_the_failure_of_any_request() {
     let put_objects = async |prefix: &str, paths: &[String]| {
         let client = create_client(&open_bucket(&emulator.get_endpoint(), prefix));
         for path in paths {
-            client.put_object(path, "x".into(), slotdb_core::store::PutCondition::Overwrite).await.unwrap();
+            client.put_object(path, "x".into(), slotdb_format::store::PutCondition::Overwrite).await.unwrap();
         }
     };
     put_objects("source", &expected_paths).await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use slotdb_core::client::{Reply, Request};
+use slotdb_client::{Reply, Request};
 
 use super::create_mismatch_error;
 use crate::runtime::{Completion, Connector, Sessions};

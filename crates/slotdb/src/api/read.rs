@@ -1,7 +1,7 @@
 //! Point reads and the conflicts listing.
 
-use slotdb_core::client::{Reply, Request};
-use slotdb_core::model::{Insert, Name, Query, QueryResult, ReadResponse};
+use slotdb_client::{Reply, Request};
+use slotdb_format::model::{Insert, Name, Query, QueryResult, ReadResponse};
 
 use super::{Database, create_mismatch_error};
 use crate::{Check, Condition, Conflict, Key, Position, Result, Row};

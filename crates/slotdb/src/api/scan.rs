@@ -2,9 +2,9 @@
 //!
 //! While the caller processes a page, the next one is read ahead.
 
-use slotdb_core::client::{Reply, Request};
-use slotdb_core::limits::MAX_PAGE_ROWS;
-use slotdb_core::model::{Insert, Name, Query, QueryResult};
+use slotdb_client::{Reply, Request};
+use slotdb_format::limits::MAX_PAGE_ROWS;
+use slotdb_format::model::{Insert, Name, Query, QueryResult};
 use tokio::time::Instant;
 
 use super::{Database, create_mismatch_error};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotdb_core::model::{Name, Operation, Query, QueryResult};
+use slotdb_format::model::{Name, Operation, Query, QueryResult};
 
 use super::{Database, convert_to_ms, create_mismatch_error};
 use crate::{Consistency, IndexInfo, InvalidInput, Position, Result, TableInfo, TableOptions};

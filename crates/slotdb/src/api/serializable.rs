@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use slotdb_core::model::{Mutation, MutationKind, Name, Operation, Transaction};
+use slotdb_format::model::{Mutation, MutationKind, Name, Operation, Transaction};
 
 use super::{Database, Scan, convert_to_ms};
 use crate::runtime::generate_random;

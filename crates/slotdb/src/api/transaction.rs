@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use slotdb_core::model::{FieldUpdate, Mutation, MutationKind, Name, Operation, Transaction};
+use slotdb_format::model::{FieldUpdate, Mutation, MutationKind, Name, Operation, Transaction};
 
 use super::{Database, Lookup, Verdict, convert_to_ms};
 use crate::value::encode_text;

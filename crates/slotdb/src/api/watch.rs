@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::Stream;
 use futures::future::BoxFuture;
-use slotdb_core::model::{Name, Query, QueryResult, ReadResponse};
+use slotdb_format::model::{Name, Query, QueryResult, ReadResponse};
 
 use super::{Database, create_mismatch_error};
 use crate::{ChangeSet, Consistency, KeyRange, Position, Result};

@@ -1,7 +1,7 @@
 //! Submitting intents, inserts, and resolving unknown outcomes.
 
-use slotdb_core::client::{Reply, Request};
-use slotdb_core::model::{Insert, Operation};
+use slotdb_client::{Reply, Request};
+use slotdb_format::model::{Insert, Operation};
 
 use super::{Database, create_mismatch_error};
 use crate::{Acknowledgement, FailedCheck, IntentId, Key, Outcome, Position, Result, Value};

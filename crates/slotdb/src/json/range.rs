@@ -1,7 +1,7 @@
 //! A scanned range and its snapshot as an opaque token, for cursors and range checks.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use slotdb_core::codec::{append_value, decode_value};
+use slotdb_format::codec::{append_value, decode_value};
 
 use crate::{Check, InvalidInput};
 

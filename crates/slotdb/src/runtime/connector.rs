@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::OnceLock;
 
-use slotdb_core::ids::DatabaseId;
-use slotdb_core::model::InvalidInput;
-use slotdb_core::wire::{Hello, PROTOCOL_VERSION};
+use slotdb_format::ids::DatabaseId;
+use slotdb_format::model::InvalidInput;
+use slotdb_format::wire::{Hello, PROTOCOL_VERSION};
 use slotdb_net::{ClientTls, Connection, NetError, connect_to_any, open_socket};
 use tokio::net::TcpStream;
 

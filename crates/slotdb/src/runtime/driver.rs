@@ -9,12 +9,12 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
-use slotdb_core::client::{Client, ClientOutput, CloseReason, RefusalReason};
-use slotdb_core::collections::HashMap;
-use slotdb_core::ids::{ConnectionId, DatabaseId, IntentId, Position, RequestId};
-use slotdb_core::model::InvalidInput;
-use slotdb_core::time::Instant;
-use slotdb_core::wire::{ClientRequest, ClientResponse, decode_client_response};
+use slotdb_client::{Client, ClientOutput, CloseReason, RefusalReason};
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::{ConnectionId, DatabaseId, IntentId, Position, RequestId};
+use slotdb_format::model::InvalidInput;
+use slotdb_format::time::Instant;
+use slotdb_format::wire::{ClientRequest, ClientResponse, decode_client_response};
 use slotdb_net::{Connection, NetError};
 use tokio::sync::{mpsc, oneshot};
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use slotdb_core::client::{ClientLimits, DEFAULT_TIMEOUT};
-use slotdb_core::ids::DatabaseId;
-use slotdb_core::model::Route;
+use slotdb_client::{ClientLimits, DEFAULT_TIMEOUT};
+use slotdb_format::ids::DatabaseId;
+use slotdb_format::model::Route;
 
 /// Has no `Debug`, so that the token cannot reach a log.
 #[derive(Clone)]

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use slotdb_core::client::{Client, ClientConfig, ClientLimits, RefusalReason, Reply, Request};
-use slotdb_core::ids::{IntentId, Position};
+use slotdb_client::{Client, ClientConfig, ClientLimits, RefusalReason, Reply, Request};
+use slotdb_format::ids::{IntentId, Position};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::coop;
 use tokio::time::Instant;

@@ -13,8 +13,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use slotdb_core::ids::DatabaseId;
-use slotdb_core::time::Instant;
+use slotdb_format::ids::DatabaseId;
+use slotdb_format::time::Instant;
 use slotdb_net::NetError;
 
 use super::Connector;

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Registry, Token};
 use parking_lot::Mutex;
-use slotdb_core::collections::HashMap;
+use slotdb_format::collections::HashMap;
 
 use super::task::DriverTask;
 

@@ -1,0 +1,76 @@
+//! What the checkpoint protocol needs from an object store and from a storage engine.
+#![allow(async_fn_in_trait, reason = "callers name concrete types, and the simulation's futures are not Send")]
+
+use bytes::Bytes;
+use futures::Stream;
+use slotdb_format::block::Record;
+use slotdb_format::codec::DecodeError;
+use slotdb_format::ids::Position;
+use slotdb_format::log::StateKey;
+use slotdb_format::store::{PutCondition, StoredObject};
+use slotdb_log::LogError;
+use slotdb_lsm::{LoadError, SharedBase};
+
+use super::{CheckpointRecord, EngineState};
+
+/// Paths are relative to the database's prefix. A failed write may still be applied later.
+pub trait CheckpointBucket {
+    async fn get_object(&self, path: &str) -> Result<Option<StoredObject>, StorageError>;
+
+    /// Returns `false` if the condition failed, which does not prove that the write did not land.
+    async fn put_object(&self, path: &str, bytes: Bytes, condition: PutCondition) -> Result<bool, StorageError>;
+
+    /// The objects in `directory` whose paths sort after `start_after`, in any order.
+    fn list_objects(
+        &self,
+        directory: &str,
+        start_after: Option<String>,
+    ) -> impl Stream<Item = Result<ListedObject, StorageError>>;
+
+    /// Absent objects are not an error.
+    async fn delete_objects(&self, paths: Vec<String>) -> Result<(), StorageError>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedObject {
+    pub path: String,
+    pub byte_count: u64,
+}
+
+/// Derives one immutable state from another. It creates table objects and never deletes any.
+pub trait Engine {
+    fn open_reader(&self, record: &CheckpointRecord) -> Result<SharedBase, StorageError>;
+
+    /// The state of checkpoint `parent.number + 1`: `parent` with `changes`, which are sorted by
+    /// key. All its tables are durable on return.
+    async fn write_changes(
+        &mut self,
+        parent: &CheckpointRecord,
+        changes: Vec<(StateKey, Option<Record>)>,
+    ) -> Result<EngineState, StorageError>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    /// A retry may succeed.
+    #[error("the object store is unavailable: {0}")]
+    Unavailable(String),
+    #[error("the requested history is no longer retained; the oldest readable position is {oldest_position}")]
+    NotRetained { oldest_position: Position },
+    #[error("object {path} is missing")]
+    Missing { path: String },
+    #[error("object {path} cannot be read: {source}")]
+    Damaged { path: String, source: DecodeError },
+    #[error(
+        "a backup or restore into this prefix has not finished; if it has stopped, delete the prefix and run it again"
+    )]
+    IncompleteCopy,
+    #[error(transparent)]
+    Log(#[from] LogError),
+    #[error(transparent)]
+    Load(#[from] LoadError),
+    #[error("the storage engine failed: {0}")]
+    Engine(String),
+    #[error("{0}")]
+    InvalidArgument(String),
+}

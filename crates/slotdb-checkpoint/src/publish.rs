@@ -1,0 +1,127 @@
+//! Writing the next checkpoint: tables, then the checkpoint object, then the floor.
+
+use std::sync::Arc;
+
+use slotdb_format::collections::HashSet;
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::log::LogCursor;
+use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_txn::{SealedLayer, collect_changes};
+
+use super::{
+    CheckpointBucket, CheckpointRecord, Engine, EngineState, Newest, StorageError, find_checkpoint,
+    get_checkpoint_path, read_newest, read_record,
+};
+
+/// Bounds the memory of one checkpoint. It ends with the layer that takes it past this size.
+const MAX_CHECKPOINT_BYTES: usize = 512 << 20;
+
+/// How much log time stays readable before the newest checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retention {
+    /// Applies unless the catalog has a setting.
+    pub default_ms: u64,
+    /// Overrides a shorter setting, so that nodes can move to a checkpoint before theirs is deleted.
+    pub min_ms: u64,
+}
+
+/// A checkpoint whose floor this process wrote.
+#[derive(Clone, Debug)]
+pub struct Publication {
+    pub record: CheckpointRecord,
+    /// Checkpoint `record.oldest_number`. It was read before the floor moved, so it is no stray.
+    pub(super) oldest: CheckpointRecord,
+}
+
+/// Publishes a checkpoint of those `layers` that the newest checkpoint lacks. Returns `None` if it
+/// lacks none, or if another process moved the floor first. Overwrites the floor at most once.
+///
+/// `collected_below` is the last result of [`super::collect_garbage`] in this process, or 0.
+pub async fn write_checkpoint(
+    bucket: &impl CheckpointBucket,
+    engine: &mut impl Engine,
+    layers: &[Arc<SealedLayer>],
+    retention: Retention,
+    collected_below: SlotNumber,
+) -> Result<Option<Publication>, StorageError> {
+    let Newest { record: parent, floor_condition } = read_newest(bucket).await?;
+    let parent_position = parent.cursor.head.position;
+    let layers = &layers[layers.partition_point(|layer| layer.get_cursor().head.position <= parent_position)..];
+    let mut total_bytes = 0;
+    let last_index = layers.iter().position(|layer| {
+        total_bytes += layer.get_memory_bytes();
+        total_bytes >= MAX_CHECKPOINT_BYTES
+    });
+    let layers = last_index.map_or(layers, |index| &layers[..=index]);
+    let (Some(first_layer), Some(last_layer)) = (layers.first(), layers.last()) else { return Ok(None) };
+    if first_layer.get_start_position() > parent_position {
+        return Err(StorageError::InvalidArgument(format!(
+            "the layers start at position {}, past the newest checkpoint at position {parent_position}",
+            first_layer.get_start_position()
+        )));
+    }
+
+    let cursor = advance_cursor(parent.cursor, last_layer.get_cursor());
+    let catalog = last_layer.get_catalog();
+    let retention_ms = catalog.get_history_retention_ms().unwrap_or(retention.default_ms).max(retention.min_ms);
+    let find_oldest =
+        find_checkpoint(bucket, &parent, |head| head.time.0.saturating_add(retention_ms) <= cursor.head.time.0);
+    let write_tables = async {
+        let changes = collect_changes(&parent.to_checkpoint(engine.open_reader(&parent)?), layers).await?;
+        engine.write_changes(&parent, changes).await
+    };
+    let (oldest, engine_state) = futures::join!(find_oldest, write_tables);
+    let (oldest, engine_state) = (oldest?, engine_state?);
+    check_generations(&parent, &engine_state)?;
+
+    let record = CheckpointRecord {
+        number: parent.number.next(),
+        cursor,
+        oldest_number: oldest.number,
+        oldest_cursor: oldest.cursor,
+        collected_below: collected_below.max(parent.collected_below),
+        catalog,
+        engine: engine_state,
+    };
+    publish_record(bucket, record, oldest, floor_condition).await
+}
+
+/// Creates the object of `record` and moves the floor to it. If the object exists, its writer may
+/// have died, so that checkpoint is published instead.
+pub async fn publish_record(
+    bucket: &impl CheckpointBucket,
+    mut record: CheckpointRecord,
+    mut oldest: CheckpointRecord,
+    floor_condition: PutCondition,
+) -> Result<Option<Publication>, StorageError> {
+    if !bucket.put_object(&get_checkpoint_path(record.number), record.encode(), PutCondition::CreateOnly).await? {
+        record = read_record(bucket, record.number).await?;
+        oldest = read_record(bucket, record.oldest_number).await?;
+    }
+    // Success shows that the floor did not move since `floor_condition` was read. No object read or
+    // written since then can therefore have been deleted and created again.
+    let is_published =
+        bucket.put_object(&ObjectName::Floor.to_string(), record.to_floor().encode(), floor_condition).await?;
+    Ok(is_published.then_some(Publication { record, oldest }))
+}
+
+/// The writer of `parent` may have known of more landed slots. Its resume slot is valid for every
+/// later head, and keeping it means that the floor never passes a retained checkpoint.
+fn advance_cursor(parent: LogCursor, cursor: LogCursor) -> LogCursor {
+    if parent.resume_slot > cursor.resume_slot { LogCursor { head: cursor.head, ..parent } } else { cursor }
+}
+
+/// Enforces the promise of [`EngineState::settled_below`], on which the deletion of tables rests.
+fn check_generations(parent: &CheckpointRecord, state: &EngineState) -> Result<(), StorageError> {
+    let parent_tables: HashSet<_> = parent.engine.tables.iter().collect();
+    let settled_below = parent.engine.settled_below;
+    let mut new_tables = state.tables.iter().filter(|table| !parent_tables.contains(table));
+    if let Some(table) = new_tables.find(|table| table.generation < settled_below) {
+        return Err(StorageError::Engine(format!("new table {table} is below settled generation {settled_below}")));
+    }
+    let allowed = settled_below..=parent.number + 2;
+    if !allowed.contains(&state.settled_below) {
+        return Err(StorageError::Engine(format!("settled generation {} is not in {allowed:?}", state.settled_below)));
+    }
+    Ok(())
+}

@@ -1,0 +1,116 @@
+//! Everything that enters and leaves a [`super::Client`].
+
+use std::time::Duration;
+
+use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
+use slotdb_format::limits::MAX_UNFOLDED_BYTES;
+use slotdb_format::model::{Consistency, Insert, Operation, Query, ReadResponse, Route, Verdict};
+use slotdb_format::wire::NodeStatus;
+
+use super::{ClientError, RefusalReason};
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// Random, and new in each process. Determines the writer ids and the order of the nodes.
+    pub seed: u128,
+    /// At least 1. The driver maps node indexes to addresses.
+    pub node_count: usize,
+    pub limits: ClientLimits,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ClientLimits {
+    /// Further requests wait in the client until a response arrives.
+    pub max_in_flight_requests: usize,
+    /// Requests in flight or waiting. One past either limit is refused at once.
+    pub max_pending_requests: usize,
+    pub max_pending_bytes: usize,
+    /// Inserts past this limit take the log. Values above [`MAX_UNFOLDED_BYTES`] count as that limit.
+    pub max_unfolded_bytes: usize,
+}
+
+impl Default for ClientLimits {
+    fn default() -> Self {
+        Self {
+            max_in_flight_requests: 16_384,
+            max_pending_requests: 65_536,
+            max_pending_bytes: 256 << 20,
+            max_unfolded_bytes: MAX_UNFOLDED_BYTES,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Completes with [`Reply::Written`]. `route` applies to inserts only.
+    Write {
+        operation: Operation,
+        route: Route,
+    },
+    /// Logs an abort under the id unless it is applied. Completes with the id's final verdict.
+    Resolve(IntentId),
+    Read {
+        query: Query,
+        consistency: Consistency,
+        /// The client's last position applies if it is greater.
+        min_position: Position,
+        /// The inserts to merge in. `None` selects the client's unfolded inserts for a `Strong` or
+        /// `Local` read. A later page of a scan passes those of its first page.
+        unfolded: Option<Vec<Insert>>,
+    },
+    Status,
+    /// Completes with [`Reply::Folded`] when every insert acknowledged so far is in the log.
+    WaitUntilFolded,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Written(Acknowledgement),
+    /// `unfolded` holds the inserts that the node was asked to merge in.
+    Read {
+        response: ReadResponse,
+        unfolded: Vec<Insert>,
+    },
+    Status(Box<NodeStatus>),
+    /// The client's last position.
+    Folded(Position),
+}
+
+/// Proof that an intent is durable.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Acknowledgement {
+    /// The insert took the direct path: it is in the inbox and has no position yet.
+    Stored,
+    Decided(Verdict),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ClientOutput {
+    /// Open a connection and perform the handshake. Report `handle_connected` or `handle_closed`.
+    Connect { connection_id: ConnectionId, node_index: usize },
+    /// Drop the connection or the attempt to open it. No `handle_closed` is needed.
+    Disconnect(ConnectionId),
+    /// Emitted exactly once for each request that was started.
+    Complete { request_id: RequestId, result: Result<Reply, ClientError> },
+    /// An insert that was acknowledged as `Stored` is now in the log.
+    Folded { intent_id: IntentId, verdict: Verdict },
+}
+
+/// A request that the client has accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StartedRequest {
+    pub request_id: RequestId,
+    /// Present for `Write` and `Resolve`.
+    pub intent_id: Option<IntentId>,
+}
+
+/// Why a connection ended or could not be opened.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CloseReason {
+    Failed(String),
+    /// The token, certificate, protocol version or database is wrong, or the database is sealed; this node will deny a retry too.
+    Denied(RefusalReason),
+}
+
+/// How long a request may take unless the caller sets a timeout.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);

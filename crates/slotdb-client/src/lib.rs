@@ -1,0 +1,351 @@
+//! The client's state machine: intent ids, resends, failover and read-your-writes.
+//!
+//! After each run of `start_request` and `handle_*` calls, and at the deadline, the driver calls
+//! [`Client::handle_timeout`], drains [`Client::poll_output`], takes messages from
+//! [`Client::poll_transmit`] while the socket accepts them, and then reads [`Client::get_deadline`].
+//!
+//! Invariants:
+//! - A write is reported as refused or invalid only if no attempt can still be applied. An attempt
+//!   exists from the moment `poll_transmit` returns it.
+//! - An intent's `settled_below` is fixed when it is created, at or below every unsettled number
+//!   of its writer. After an unknown outcome that writer id gets no new intent, so the verdict of
+//!   the unknown one stays resolvable.
+//! - An acknowledged insert is in the unfolded set or at or below the last position. A local read
+//!   takes both at the same moment, when it is transmitted. A strong read waits for the fold instead.
+
+mod error;
+mod io;
+mod link;
+mod liveness;
+mod pending;
+mod responses;
+#[cfg(test)]
+mod tests;
+mod throttle;
+mod unfolded;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use error::{ClientError, RefusalReason};
+pub use io::{
+    Acknowledgement, ClientConfig, ClientLimits, ClientOutput, CloseReason, DEFAULT_TIMEOUT, Reply, Request,
+    StartedRequest,
+};
+use link::Link;
+use pending::{Body, PendingRequest, PendingRequests, PendingWrite, Phase};
+use slotdb_format::codec::get_encoded_size;
+use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, WriterId};
+use slotdb_format::limits::{MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS};
+use slotdb_format::model::{
+    Consistency, Intent, InvalidInput, Operation, ReadRequest, ReadTimeouts, Route, Submission, Transaction,
+};
+use slotdb_format::time::Instant;
+use slotdb_format::wire::ClientRequest;
+use throttle::Throttle;
+use unfolded::UnfoldedInserts;
+use xxhash_rust::xxh3::xxh3_128;
+
+/// One stuck request keeps every later verdict of its writer in the state, so the client then takes a new writer id.
+const MAX_UNSETTLED_PER_WRITER: u64 = MAX_UNSETTLED_INTENTS / 4;
+
+pub struct Client {
+    limits: ClientLimits,
+    link: Link,
+    pending: PendingRequests,
+    unfolded: UnfoldedInserts,
+    /// `WaitUntilFolded` requests, oldest first; some may have timed out.
+    fold_waiters: VecDeque<RequestId>,
+    /// Writes that are not queued until their attachment is small enough, oldest first.
+    held_writes: VecDeque<RequestId>,
+    next_intent_id: IntentId,
+    /// The verdicts that the writer's record keeps once the newest intent is logged.
+    unconfirmed_count: u64,
+    next_request_id: RequestId,
+    last_position: Position,
+    throttle: Throttle,
+    outputs: VecDeque<ClientOutput>,
+}
+
+impl Client {
+    pub fn new(config: ClientConfig) -> Self {
+        Self {
+            limits: config.limits,
+            link: Link::new(config.seed, config.node_count),
+            pending: PendingRequests::default(),
+            unfolded: UnfoldedInserts::new(config.limits.max_unfolded_bytes.min(MAX_UNFOLDED_BYTES)),
+            fold_waiters: VecDeque::new(),
+            held_writes: VecDeque::new(),
+            next_intent_id: derive_first_intent_id(config.seed),
+            unconfirmed_count: 0,
+            next_request_id: RequestId(0),
+            last_position: Position(0),
+            throttle: Throttle::default(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Accepts a request, which [`ClientOutput::Complete`] ends within `timeout`.
+    pub fn start_request(
+        &mut self,
+        now: Instant,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<StartedRequest, ClientError> {
+        let is_new_intent = matches!(request, Request::Write { .. });
+        let (body, size_bytes) = self.create_body(request)?;
+        if self.pending.get_waiting_count() >= self.limits.max_pending_requests
+            || self.pending.get_total_bytes() + size_bytes > self.limits.max_pending_bytes
+        {
+            return Err(RefusalReason::QueueFull.into());
+        }
+        if is_new_intent && !self.throttle.is_write_allowed(now, self.pending.get_waiting_count()) {
+            return Err(RefusalReason::Overloaded.into());
+        }
+        let unsettled_count = match &body {
+            Body::Write(write) => write.submission.intent.count_unsettled(),
+            _ => 0,
+        };
+        let is_fold_waiter = matches!(body, Body::WaitUntilFolded(_));
+        let is_held =
+            matches!(&body, Body::Write(write) if self.unfolded.is_too_large_to_attach(write.newest_unfolded));
+        let is_held_read = match &body {
+            Body::Read { request, selects_unfolded: true } if request.consistency != Consistency::Local => {
+                self.unfolded.hold_read(self.next_request_id, &request.query)
+            }
+            _ => false,
+        };
+        let request = PendingRequest::new(body, size_bytes, now, now + timeout);
+        let started = StartedRequest { request_id: self.next_request_id, intent_id: request.get_intent_id() };
+        self.next_request_id = self.next_request_id.next();
+        if is_new_intent {
+            self.unconfirmed_count = unsettled_count + 1;
+            self.next_intent_id.sequence = self.next_intent_id.sequence.next();
+            if unsettled_count >= MAX_UNSETTLED_PER_WRITER {
+                self.next_intent_id = derive_first_intent_id(self.next_intent_id.writer_id.0);
+            }
+        } else if let Some(original) = started.intent_id.and_then(|id| self.pending.find_by_intent(id, None)) {
+            // Responses carry only the intent id, so a refusal of the abort cannot be told from one of the original.
+            self.pending.mark_ambiguous(original);
+        }
+        self.pending.insert(started.request_id, request);
+        if is_fold_waiter {
+            self.fold_waiters.push_back(started.request_id);
+            self.complete_fold_waiters();
+        } else if is_held {
+            self.pending.set_phase(started.request_id, Phase::Delayed(now + timeout));
+            self.held_writes.push_back(started.request_id);
+        } else if is_held_read {
+            self.pending.set_phase(started.request_id, Phase::Delayed(now + timeout));
+        }
+        Ok(started)
+    }
+
+    pub fn handle_connected(&mut self, now: Instant, connection_id: ConnectionId) {
+        if self.is_current(connection_id) {
+            self.link.handle_connected(now);
+        }
+    }
+
+    /// Part of a message has arrived, or a blocked write has advanced: the node is alive.
+    pub fn handle_progress(&mut self, now: Instant, connection_id: ConnectionId) {
+        if self.is_current(connection_id)
+            && let Some(liveness) = self.link.get_liveness()
+        {
+            liveness.handle_activity(now, self.pending.is_response_expected());
+        }
+    }
+
+    pub fn handle_closed(&mut self, now: Instant, connection_id: ConnectionId, reason: CloseReason) {
+        if self.is_current(connection_id) {
+            self.pending.requeue_in_flight();
+            if let Some(denial) = self.link.handle_closed(now, reason) {
+                self.fail_waiting_requests(&denial);
+            }
+        }
+    }
+
+    /// Does the work that is due: timeouts, retries, pings, failover and connecting.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        while let Some(request_id) = self.pending.find_expired(now) {
+            self.expire_request(now, request_id);
+        }
+        self.complete_fold_waiters();
+        self.release_held_writes();
+        for request_id in self.unfolded.take_released_reads() {
+            self.pending.set_phase(request_id, Phase::Queued);
+        }
+        self.pending.requeue_delayed(now);
+        if let Some(connection_id) = self.link.get_connection_id()
+            && let Some(reason) = self.link.check_timeouts(now, self.pending.is_response_expected())
+        {
+            self.outputs.push_back(ClientOutput::Disconnect(connection_id));
+            self.handle_closed(now, connection_id, CloseReason::Failed(reason.to_owned()));
+        }
+        if !self.pending.is_empty() {
+            self.outputs.extend(self.link.start_connection(now));
+        }
+    }
+
+    /// Fails every request whose caller is waiting. Stored inserts are durable and are folded without the client.
+    pub fn close(&mut self) {
+        self.fail_waiting_requests(&RefusalReason::Closed);
+    }
+
+    /// The last message after [`Self::close`]: an empty transaction that confirms the verdicts received.
+    /// It needs no response. `None` if the writer has at most one unconfirmed verdict, which the
+    /// message would only replace, or was retired with an unknown outcome, which must stay resolvable.
+    pub fn create_settlement(&self) -> Option<ClientRequest> {
+        (self.unconfirmed_count > 1 && self.next_intent_id.sequence > Sequence(0)).then(|| {
+            let intent = self.create_intent(Operation::Transaction(Transaction::default()));
+            ClientRequest::Submit {
+                submission: Arc::new(Submission { unfolded: Vec::new(), intent }),
+                route: Route::Log,
+            }
+        })
+    }
+
+    pub fn poll_output(&mut self) -> Option<ClientOutput> {
+        self.outputs.pop_front()
+    }
+
+    /// The next message for the open connection.
+    pub fn poll_transmit(&mut self, now: Instant) -> Option<(ConnectionId, ClientRequest)> {
+        let connection_id = self.link.get_connection_id().filter(|_| self.link.is_writable())?;
+        if self.link.get_liveness()?.take_queued_ping() {
+            return Some((connection_id, ClientRequest::Ping));
+        }
+        let request_id = self.pending.find_sendable(self.limits.max_in_flight_requests)?;
+        self.pending.set_phase(request_id, Phase::InFlight);
+        let (message, size_bytes) = self.create_message(now, request_id);
+        self.link.get_liveness()?.handle_sent(now, size_bytes);
+        Some((connection_id, message))
+    }
+
+    /// When to call [`Self::handle_timeout`]; [`Instant::NEVER`] for an idle client.
+    pub fn get_deadline(&self) -> Instant {
+        self.pending.get_deadline().min(self.link.get_deadline(!self.pending.is_empty()))
+    }
+
+    /// The highest position that this client has written, read or been given.
+    pub fn get_last_position(&self) -> Position {
+        self.last_position
+    }
+
+    pub fn advance_last_position(&mut self, position: Position) {
+        self.last_position = self.last_position.max(position);
+    }
+
+    fn is_current(&self, connection_id: ConnectionId) -> bool {
+        self.link.get_connection_id() == Some(connection_id)
+    }
+
+    fn release_held_writes(&mut self) {
+        while let Some(&request_id) = self.held_writes.front() {
+            if let Some(PendingRequest { body: Body::Write(write), .. }) = self.pending.get_mut(request_id)
+                && self.unfolded.is_too_large_to_attach(write.newest_unfolded)
+            {
+                return;
+            }
+            self.pending.set_phase(request_id, Phase::Queued);
+            self.held_writes.pop_front();
+        }
+    }
+
+    fn create_intent(&self, operation: Operation) -> Intent {
+        let id = self.next_intent_id;
+        let lowest_sequence = self.pending.find_lowest_sequence(id.writer_id);
+        let settled_below = lowest_sequence.map_or(id.sequence, |lowest| lowest.min(id.sequence));
+        Intent { id, settled_below, operation }
+    }
+
+    fn create_body(&self, request: Request) -> Result<(Body, usize), InvalidInput> {
+        let create_write = |intent: Intent, route: Route| {
+            let size_bytes = get_encoded_size(&intent);
+            let newest_unfolded =
+                self.unfolded.get_newest_request().filter(|_| !matches!(intent.operation, Operation::Insert(_)));
+            let submission = Submission { unfolded: Vec::new(), intent };
+            submission.validate()?;
+            let submission = Arc::new(submission);
+            Ok((
+                Body::Write(PendingWrite {
+                    submission,
+                    route,
+                    is_ambiguous: false,
+                    has_reservation: false,
+                    newest_unfolded,
+                }),
+                size_bytes,
+            ))
+        };
+        match request {
+            Request::Write { operation: Operation::Abort, .. } => {
+                Err(InvalidInput::new("an abort needs the intent id to resolve"))
+            }
+            Request::Write { operation, route } => {
+                let route = if matches!(operation, Operation::Insert(_)) { route } else { Route::Log };
+                create_write(self.create_intent(operation), route)
+            }
+            Request::Resolve(id) => {
+                create_write(Intent { id, settled_below: Sequence(0), operation: Operation::Abort }, Route::Log)
+            }
+            Request::Read { query, consistency, min_position, unfolded } => {
+                let selects_unfolded =
+                    unfolded.is_none() && !matches!(consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
+                let (unfolded, timeouts) = (unfolded.unwrap_or_default(), ReadTimeouts::default());
+                let request = ReadRequest { query, consistency, min_position, unfolded, timeouts };
+                request.validate()?;
+                let size_bytes = get_encoded_size(&request);
+                Ok((Body::Read { request, selects_unfolded }, size_bytes))
+            }
+            Request::Status => Ok((Body::Status, 0)),
+            Request::WaitUntilFolded => Ok((Body::WaitUntilFolded(self.unfolded.get_newest_request()), 0)),
+        }
+    }
+
+    /// Builds the next attempt of a request and returns it with its approximate size.
+    fn create_message(&mut self, now: Instant, request_id: RequestId) -> (ClientRequest, usize) {
+        let pending = self.pending.get_mut(request_id).expect("a queued request is in the table");
+        let (is_stored, size_bytes) = (pending.is_stored(), pending.size_bytes);
+        let read_timeouts = pending.get_read_timeouts(now, self.link.get_node_count());
+        match &mut pending.body {
+            // The insert is durable already; the resend only asks for its position.
+            Body::Write(write) if is_stored => {
+                (ClientRequest::Submit { submission: write.submission.clone(), route: Route::Log }, size_bytes)
+            }
+            Body::Write(write) => {
+                let unfolded =
+                    self.unfolded.select_for_write(&write.submission.intent.operation, write.newest_unfolded);
+                if write.route != Route::Log && !write.has_reservation {
+                    write.has_reservation = self.unfolded.try_reserve(size_bytes);
+                }
+                let route = if write.has_reservation && unfolded.is_empty() { write.route } else { Route::Log };
+                let attached_bytes = get_encoded_size(&unfolded);
+                // The attachment is not kept with the request, whose size the limits have counted without it.
+                let submission = match unfolded.is_empty() {
+                    true => write.submission.clone(),
+                    false => Arc::new(Submission { unfolded, intent: write.submission.intent.clone() }),
+                };
+                (ClientRequest::Submit { submission, route }, size_bytes + attached_bytes)
+            }
+            Body::Read { request, selects_unfolded } => {
+                request.min_position = request.min_position.max(self.last_position);
+                request.timeouts = read_timeouts;
+                let mut attached_bytes = 0;
+                if *selects_unfolded && request.consistency == Consistency::Local {
+                    request.unfolded = self.unfolded.select_for_read(&request.query);
+                    attached_bytes = get_encoded_size(&request.unfolded);
+                }
+                (ClientRequest::Read { request_id, request: request.clone() }, size_bytes + attached_bytes)
+            }
+            Body::Status => (ClientRequest::Status { request_id }, 0),
+            Body::WaitUntilFolded(_) => unreachable!("a fold waiter expires before it is queued"),
+        }
+    }
+}
+
+/// The first intent of the writer that follows from a seed or from the previous writer id.
+fn derive_first_intent_id(seed: u128) -> IntentId {
+    IntentId { writer_id: WriterId(xxh3_128(&seed.to_le_bytes())), sequence: Sequence(0) }
+}

@@ -1,0 +1,183 @@
+//! The client's one connection: which node it goes to, and when it moves to the next.
+//!
+//! Nodes are tried in a cyclic order that is random for each client. A round is one failure on
+//! every node; each round without a served request doubles the timeouts and the backoff.
+
+use std::time::Duration;
+
+use slotdb_format::ids::ConnectionId;
+use slotdb_format::time::Instant;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::liveness::Liveness;
+use super::{Client, ClientOutput, CloseReason, RefusalReason};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(150);
+const PING_TIMEOUT: Duration = Duration::from_millis(100);
+/// Timeouts double at most this often. A client of one node starts there, as it has no alternative.
+const MAX_TIMEOUT_DOUBLINGS: usize = 4;
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+/// How long a node that is being left may answer the requests in flight, which are otherwise ambiguous.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(20);
+
+pub(super) struct Link {
+    seed: u128,
+    node_order: Vec<usize>,
+    /// Exceeds the length of `node_order` if a host name leads to several nodes.
+    known_node_count: usize,
+    /// Index into `node_order`.
+    cursor: usize,
+    connection_id: ConnectionId,
+    state: State,
+    /// Failures since a request was last served.
+    failure_count: usize,
+    last_failure: Option<String>,
+    /// A denial since the last successful handshake.
+    denial: Option<RefusalReason>,
+}
+
+enum State {
+    Closed { backoff_end: Instant },
+    Connecting { start: Instant, deadline: Instant },
+    Open { liveness: Liveness, drain_deadline: Option<Instant> },
+}
+
+impl Client {
+    /// Records that the addresses lead to `node_count` nodes. The driver takes a host name's addresses in turn.
+    pub fn set_known_node_count(&mut self, node_count: usize) {
+        self.link.known_node_count = node_count;
+    }
+}
+
+impl Link {
+    pub fn new(seed: u128, node_count: usize) -> Self {
+        assert!(node_count > 0, "a client needs at least one node");
+        let mut node_order: Vec<usize> = (0..node_count).collect();
+        node_order.sort_by_key(|index| xxh3_64_with_seed(&seed.to_le_bytes(), *index as u64));
+        Self {
+            seed,
+            node_order,
+            known_node_count: 0,
+            cursor: 0,
+            connection_id: ConnectionId(0),
+            state: State::Closed { backoff_end: Instant::default() },
+            failure_count: 0,
+            last_failure: None,
+            denial: None,
+        }
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.node_order.len().max(self.known_node_count)
+    }
+
+    /// The connection that is open or being opened.
+    pub fn get_connection_id(&self) -> Option<ConnectionId> {
+        (!matches!(self.state, State::Closed { .. })).then_some(self.connection_id)
+    }
+
+    pub fn get_last_failure(&self) -> Option<&str> {
+        self.last_failure.as_deref()
+    }
+
+    pub fn get_liveness(&mut self) -> Option<&mut Liveness> {
+        match &mut self.state {
+            State::Open { liveness, .. } => Some(liveness),
+            _ => None,
+        }
+    }
+
+    pub fn is_writable(&self) -> bool {
+        matches!(self.state, State::Open { drain_deadline: None, .. })
+    }
+
+    /// Starts a connection if there is none and the backoff has ended.
+    pub fn start_connection(&mut self, now: Instant) -> Option<ClientOutput> {
+        matches!(self.state, State::Closed { backoff_end } if backoff_end <= now).then(|| {
+            self.connection_id = self.connection_id.next();
+            self.state = State::Connecting { start: now, deadline: now + self.scale_timeout(CONNECT_TIMEOUT) };
+            ClientOutput::Connect { connection_id: self.connection_id, node_index: self.node_order[self.cursor] }
+        })
+    }
+
+    pub fn handle_connected(&mut self, now: Instant) {
+        if let State::Connecting { start, .. } = self.state {
+            self.state = State::Open { liveness: Liveness::new(now - start), drain_deadline: None };
+            self.denial = None;
+        }
+    }
+
+    pub fn handle_served(&mut self) {
+        self.failure_count = 0;
+        self.last_failure = None;
+    }
+
+    /// Stops sending, so that the connection can move to the next node.
+    pub fn start_drain(&mut self, now: Instant) {
+        if self.get_node_count() > 1
+            && let State::Open { drain_deadline, .. } = &mut self.state
+        {
+            drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
+        }
+    }
+
+    /// Returns the reason if the connection must be dropped now.
+    pub fn check_timeouts(&mut self, now: Instant, is_response_expected: bool) -> Option<&'static str> {
+        let ping_timeout = self.scale_timeout(PING_TIMEOUT);
+        match &mut self.state {
+            State::Closed { .. } => None,
+            State::Connecting { deadline, .. } => (*deadline <= now).then_some("the handshake timed out"),
+            State::Open { drain_deadline: Some(deadline), .. } if *deadline <= now || !is_response_expected => {
+                Some("the node was unavailable")
+            }
+            State::Open { liveness, .. } => {
+                (!liveness.check_responsive(now, ping_timeout)).then_some("the node stopped responding")
+            }
+        }
+    }
+
+    /// Selects the next node. Returns a denial if a round with one has ended without a handshake.
+    pub fn handle_closed(&mut self, now: Instant, reason: CloseReason) -> Option<RefusalReason> {
+        let was_drained = matches!(self.state, State::Open { drain_deadline: Some(_), .. });
+        self.state = State::Closed { backoff_end: now };
+        self.cursor = (self.cursor + 1) % self.node_order.len();
+        self.last_failure = Some(match reason {
+            CloseReason::Failed(message) => message,
+            // A seal explains why the other addresses serve another database, and names it.
+            CloseReason::Denied(denial) if matches!(self.denial, Some(RefusalReason::Sealed(_))) => denial.to_string(),
+            CloseReason::Denied(denial) => self.denial.insert(denial).to_string(),
+        });
+        // The retry delay of the refused request already limits the rate of drains.
+        if was_drained {
+            return None;
+        }
+        self.failure_count += 1;
+        if !self.failure_count.is_multiple_of(self.node_order.len()) {
+            return None;
+        }
+        let backoff = MIN_BACKOFF * (1 << (self.get_round_count() - 1).min(MAX_TIMEOUT_DOUBLINGS));
+        let jitter_percent = xxh3_64_with_seed(&self.seed.to_be_bytes(), self.connection_id.0) % 100;
+        self.state = State::Closed { backoff_end: now + backoff + backoff * jitter_percent as u32 / 100 };
+        self.denial.take()
+    }
+
+    pub fn get_deadline(&self, has_requests: bool) -> Instant {
+        match &self.state {
+            State::Closed { backoff_end } if has_requests => *backoff_end,
+            State::Closed { .. } => Instant::NEVER,
+            State::Connecting { deadline, .. } => *deadline,
+            State::Open { liveness, drain_deadline } => {
+                liveness.get_deadline().min(drain_deadline.unwrap_or(Instant::NEVER))
+            }
+        }
+    }
+
+    fn scale_timeout(&self, timeout: Duration) -> Duration {
+        let doubling_count = if self.get_node_count() == 1 { MAX_TIMEOUT_DOUBLINGS } else { self.get_round_count() };
+        timeout * (1 << doubling_count.min(MAX_TIMEOUT_DOUBLINGS))
+    }
+
+    fn get_round_count(&self) -> usize {
+        self.failure_count / self.node_order.len()
+    }
+}

@@ -1,0 +1,99 @@
+//! Decides when the node of an open connection has stopped responding.
+//!
+//! No timer runs while the node owes nothing. Time that the client itself was stalled, and time
+//! that a large request needs on the network, is not counted as the node's silence.
+
+use std::time::Duration;
+
+use slotdb_format::time::Instant;
+
+/// Silence after which a ping is sent.
+const PING_DELAY: Duration = Duration::from_millis(50);
+/// A timer that fires later than this shows that the client was stalled.
+const STALL_THRESHOLD: Duration = Duration::from_millis(20);
+/// Requests of at least this size get time to upload, at 10 MB/s.
+const LARGE_REQUEST_BYTES: usize = 32 << 10;
+const UPLOAD_BYTES_PER_MICROSECOND: usize = 10;
+const MAX_UPLOAD_ALLOWANCE: Duration = Duration::from_secs(1);
+
+pub(super) struct Liveness {
+    probe: Probe,
+    is_ping_queued: bool,
+    /// When the oldest unanswered ping was queued.
+    ping_time: Option<Instant>,
+    /// The shortest handshake or ping of this connection.
+    round_trip: Duration,
+    /// When the large requests sent so far should have reached the node.
+    upload_end: Instant,
+}
+
+#[derive(Clone, Copy)]
+enum Probe {
+    Idle,
+    Waiting { ping_deadline: Instant },
+    Pinged { deadline: Instant, is_extended: bool },
+}
+
+impl Liveness {
+    pub fn new(handshake_duration: Duration) -> Self {
+        let (probe, upload_end) = (Probe::Idle, Instant::default());
+        Self { probe, is_ping_queued: false, ping_time: None, round_trip: handshake_duration, upload_end }
+    }
+
+    pub fn handle_sent(&mut self, now: Instant, size_bytes: usize) {
+        if size_bytes >= LARGE_REQUEST_BYTES {
+            let duration = Duration::from_micros((size_bytes / UPLOAD_BYTES_PER_MICROSECOND) as u64);
+            self.upload_end = (self.upload_end.max(now) + duration).min(now + MAX_UPLOAD_ALLOWANCE);
+        }
+        if matches!(self.probe, Probe::Idle) {
+            self.probe = Probe::Waiting { ping_deadline: now + PING_DELAY };
+        }
+    }
+
+    /// The node sent bytes, or accepted bytes that it had not accepted before.
+    pub fn handle_activity(&mut self, now: Instant, is_response_expected: bool) {
+        self.probe =
+            if is_response_expected { Probe::Waiting { ping_deadline: now + PING_DELAY } } else { Probe::Idle };
+    }
+
+    pub fn handle_pong(&mut self, now: Instant) {
+        if let Some(ping_time) = self.ping_time.take() {
+            self.round_trip = self.round_trip.min(now - ping_time);
+        }
+    }
+
+    /// Returns `false` once a ping is unanswered for `ping_timeout` plus the network's share.
+    pub fn check_responsive(&mut self, now: Instant, ping_timeout: Duration) -> bool {
+        match self.probe {
+            _ if now < self.get_deadline() => {}
+            Probe::Idle => {}
+            Probe::Waiting { .. } => {
+                self.is_ping_queued = true;
+                self.ping_time.get_or_insert(now);
+                let deadline = now.max(self.upload_end) + ping_timeout + self.round_trip * 2;
+                self.probe = Probe::Pinged { deadline, is_extended: false };
+            }
+            // The pong may be waiting in the socket. One extension bounds the delay on a busy client.
+            Probe::Pinged { deadline, is_extended: false } if is_stalled(now, deadline) => {
+                self.probe = Probe::Pinged { deadline: now + ping_timeout, is_extended: true };
+            }
+            Probe::Pinged { .. } => return false,
+        }
+        true
+    }
+
+    pub fn take_queued_ping(&mut self) -> bool {
+        std::mem::take(&mut self.is_ping_queued)
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        match self.probe {
+            Probe::Idle => Instant::NEVER,
+            Probe::Waiting { ping_deadline: deadline } | Probe::Pinged { deadline, .. } => deadline,
+        }
+    }
+}
+
+fn is_stalled(now: Instant, deadline: Instant) -> bool {
+    now - deadline > STALL_THRESHOLD
+}

@@ -1,0 +1,241 @@
+//! The table of unfinished requests, with its send queue, timers and totals.
+//!
+//! A request is queued, in flight on the current connection, or delayed before a retry. The
+//! indexes change only in `insert`, `remove` and `set_phase`, so they cannot disagree with it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::{IntentId, RequestId, Sequence, WriterId};
+use slotdb_format::model::{ReadRequest, ReadTimeouts, Route, Submission};
+use slotdb_format::time::Instant;
+
+pub(super) struct PendingRequest {
+    pub body: Body,
+    pub size_bytes: usize,
+    pub start: Instant,
+    /// `None` once the caller has its reply and only the fold is awaited.
+    deadline: Option<Instant>,
+    phase: Phase,
+    pub refusal_count: usize,
+    pub last_refusal: Option<super::ClientError>,
+}
+
+pub(super) enum Body {
+    Write(PendingWrite),
+    Read {
+        request: ReadRequest,
+        selects_unfolded: bool,
+    },
+    Status,
+    /// Never sent. Waits for the unfolded inserts up to this request.
+    WaitUntilFolded(Option<RequestId>),
+}
+
+pub(super) struct PendingWrite {
+    pub submission: Arc<Submission>,
+    pub route: Route,
+    /// An attempt ended without a response, so the intent may be applied at any time.
+    pub is_ambiguous: bool,
+    /// The insert holds a share of the unfolded limit.
+    pub has_reservation: bool,
+    /// The newest insert that was unfolded when the caller started this write, unless that is an insert too.
+    pub newest_unfolded: Option<RequestId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    Queued,
+    InFlight,
+    Delayed(Instant),
+}
+
+impl PendingRequest {
+    pub fn new(body: Body, size_bytes: usize, start: Instant, deadline: Instant) -> Self {
+        let phase = if matches!(body, Body::WaitUntilFolded(_)) { Phase::Delayed(deadline) } else { Phase::Queued };
+        Self { body, size_bytes, start, deadline: Some(deadline), phase, refusal_count: 0, last_refusal: None }
+    }
+
+    /// `None` once the caller has its reply.
+    pub fn get_timeout(&self) -> Option<Duration> {
+        self.deadline.map(|deadline| deadline - self.start)
+    }
+
+    /// The catch-up timeout doubles each time that all `node_count` nodes have refused, so a node
+    /// that needs longer for a proof, as on a slow store, is given that time.
+    pub fn get_read_timeouts(&self, now: Instant, node_count: usize) -> ReadTimeouts {
+        let total = self.deadline.map_or(Duration::ZERO, |deadline| deadline - now);
+        let factor = 2u32.saturating_pow((self.refusal_count / node_count) as u32);
+        ReadTimeouts { total, catch_up: ReadTimeouts::default().catch_up.saturating_mul(factor).min(total) }
+    }
+
+    /// Whether this is an insert that was acknowledged by the direct path.
+    pub fn is_stored(&self) -> bool {
+        self.deadline.is_none()
+    }
+
+    pub fn is_in_flight(&self) -> bool {
+        self.phase == Phase::InFlight
+    }
+
+    pub fn get_intent_id(&self) -> Option<IntentId> {
+        match &self.body {
+            Body::Write(write) => Some(write.submission.intent.id),
+            _ => None,
+        }
+    }
+
+    /// The id of the intent, if a node may have received it and has not refused it.
+    pub fn get_ambiguous_id(&self) -> Option<IntentId> {
+        let is_ambiguous = matches!(&self.body, Body::Write(write) if write.is_ambiguous || self.is_in_flight());
+        self.get_intent_id().filter(|_| is_ambiguous)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PendingRequests {
+    requests: HashMap<RequestId, PendingRequest>,
+    /// Several requests share an intent id if it is being resolved.
+    by_intent: BTreeSet<(IntentId, RequestId)>,
+    deadlines: BTreeSet<(Instant, RequestId)>,
+    queued: BTreeSet<RequestId>,
+    delayed: BTreeSet<(Instant, RequestId)>,
+    in_flight_count: usize,
+    stored_in_flight_count: usize,
+    total_bytes: usize,
+}
+
+impl PendingRequests {
+    pub fn insert(&mut self, request_id: RequestId, request: PendingRequest) {
+        self.by_intent.extend(request.get_intent_id().map(|intent_id| (intent_id, request_id)));
+        self.deadlines.extend(request.deadline.map(|deadline| (deadline, request_id)));
+        self.total_bytes += request.size_bytes;
+        self.enter_phase(request_id, request.phase, request.is_stored());
+        self.requests.insert(request_id, request);
+    }
+
+    pub fn remove(&mut self, request_id: RequestId) -> Option<PendingRequest> {
+        let request = self.requests.remove(&request_id)?;
+        if let Some(intent_id) = request.get_intent_id() {
+            self.by_intent.remove(&(intent_id, request_id));
+        }
+        if let Some(deadline) = request.deadline {
+            self.deadlines.remove(&(deadline, request_id));
+        }
+        self.total_bytes -= request.size_bytes;
+        self.leave_phase(request_id, request.phase, request.is_stored());
+        Some(request)
+    }
+
+    pub fn set_phase(&mut self, request_id: RequestId, phase: Phase) {
+        let Some(request) = self.requests.get_mut(&request_id) else { return };
+        let (old_phase, is_stored) = (std::mem::replace(&mut request.phase, phase), request.is_stored());
+        self.leave_phase(request_id, old_phase, is_stored);
+        self.enter_phase(request_id, phase, is_stored);
+    }
+
+    pub fn mark_stored(&mut self, request_id: RequestId) {
+        if let Some(request) = self.remove(request_id) {
+            self.insert(request_id, PendingRequest { deadline: None, ..request });
+        }
+    }
+
+    /// Queues every request that was in flight on a connection that has ended.
+    pub fn requeue_in_flight(&mut self) {
+        for request_id in self.find_requests(PendingRequest::is_in_flight) {
+            self.mark_ambiguous(request_id);
+            self.set_phase(request_id, Phase::Queued);
+        }
+    }
+
+    pub fn mark_ambiguous(&mut self, request_id: RequestId) {
+        if let Some(PendingRequest { body: Body::Write(write), .. }) = self.requests.get_mut(&request_id) {
+            write.is_ambiguous = true;
+        }
+    }
+
+    pub fn requeue_delayed(&mut self, now: Instant) {
+        while let Some(&(_, request_id)) = self.delayed.first().filter(|(retry_time, _)| *retry_time <= now) {
+            self.set_phase(request_id, Phase::Queued);
+        }
+    }
+
+    pub fn get_mut(&mut self, request_id: RequestId) -> Option<&mut PendingRequest> {
+        self.requests.get_mut(&request_id)
+    }
+
+    /// In the order in which they were started. Visits every request.
+    pub fn find_requests(&self, predicate: impl Fn(&PendingRequest) -> bool) -> Vec<RequestId> {
+        let mut request_ids: Vec<RequestId> =
+            self.requests.iter().filter(|(_, request)| predicate(request)).map(|(request_id, _)| *request_id).collect();
+        request_ids.sort_unstable();
+        request_ids
+    }
+
+    /// The first request for `intent_id` that is later than `after`.
+    pub fn find_by_intent(&self, intent_id: IntentId, after: Option<RequestId>) -> Option<RequestId> {
+        let start = (intent_id, after.map_or(RequestId(0), RequestId::next));
+        self.by_intent.range(start..).next().filter(|(id, _)| *id == intent_id).map(|(_, request_id)| *request_id)
+    }
+
+    pub fn find_lowest_sequence(&self, writer_id: WriterId) -> Option<Sequence> {
+        let start = (IntentId { writer_id, sequence: Sequence(0) }, RequestId(0));
+        self.by_intent.range(start..).next().filter(|(id, _)| id.writer_id == writer_id).map(|(id, _)| id.sequence)
+    }
+
+    pub fn find_expired(&self, now: Instant) -> Option<RequestId> {
+        self.deadlines.first().filter(|(deadline, _)| *deadline <= now).map(|(_, request_id)| *request_id)
+    }
+
+    /// The oldest queued request, unless the limit is reached. Stored inserts do not count toward it.
+    pub fn find_sendable(&self, max_in_flight_requests: usize) -> Option<RequestId> {
+        self.queued.first().copied().filter(|_| self.in_flight_count < max_in_flight_requests)
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.deadlines
+            .first()
+            .into_iter()
+            .chain(self.delayed.first())
+            .map(|timer| timer.0)
+            .min()
+            .unwrap_or(Instant::NEVER)
+    }
+
+    /// Requests whose caller is waiting.
+    pub fn get_waiting_count(&self) -> usize {
+        self.deadlines.len()
+    }
+
+    pub fn get_total_bytes(&self) -> usize {
+        self.total_bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    pub fn is_response_expected(&self) -> bool {
+        self.in_flight_count + self.stored_in_flight_count > 0
+    }
+
+    fn enter_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool) {
+        match phase {
+            Phase::Queued => _ = self.queued.insert(request_id),
+            Phase::InFlight if is_stored => self.stored_in_flight_count += 1,
+            Phase::InFlight => self.in_flight_count += 1,
+            Phase::Delayed(retry_time) => _ = self.delayed.insert((retry_time, request_id)),
+        }
+    }
+
+    fn leave_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool) {
+        match phase {
+            Phase::Queued => _ = self.queued.remove(&request_id),
+            Phase::InFlight if is_stored => self.stored_in_flight_count -= 1,
+            Phase::InFlight => self.in_flight_count -= 1,
+            Phase::Delayed(retry_time) => _ = self.delayed.remove(&(retry_time, request_id)),
+        }
+    }
+}

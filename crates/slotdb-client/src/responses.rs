@@ -1,0 +1,183 @@
+//! How a request ends: by a response, a refusal or its timeout.
+
+use std::time::Duration;
+
+use slotdb_format::ids::{ConnectionId, IntentId, RequestId};
+use slotdb_format::model::{ReadResponse, Verdict};
+use slotdb_format::time::Instant;
+use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
+
+use super::pending::{Body, PendingRequest, Phase};
+use super::{Acknowledgement, Client, ClientError, ClientOutput, RefusalReason, Reply, derive_first_intent_id};
+
+/// The delay before a refused request is sent again, unless it goes to a node that it has not tried.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Retries to an overloaded node back off, or they would keep it overloaded.
+const MAX_RETRY_DOUBLINGS: usize = 4;
+/// A request that every node has refused moves the connection on only one refusal in this many.
+const REFUSALS_PER_FAILOVER: usize = 20;
+
+impl Client {
+    pub fn handle_response(&mut self, now: Instant, connection_id: ConnectionId, response: ClientResponse) {
+        if !self.is_current(connection_id) {
+            return;
+        }
+        match response {
+            ClientResponse::Stored { intent_id } => self.for_each_request(intent_id, Self::handle_stored),
+            ClientResponse::Decided { intent_id, verdict } => {
+                self.advance_last_position(verdict.position);
+                self.for_each_request(intent_id, |client, request_id| client.handle_decided(now, request_id, &verdict));
+                self.complete_fold_waiters();
+            }
+            ClientResponse::SubmitFailed { intent_id, error } => {
+                self.for_each_request(intent_id, |client, request_id| client.handle_refusal(now, request_id, &error));
+            }
+            ClientResponse::Read { request_id, result: Ok(response) } => self.handle_read(request_id, response),
+            ClientResponse::Read { request_id, result: Err(error) } => self.handle_refusal(now, request_id, &error),
+            ClientResponse::Status { request_id, status } => {
+                if self.remove_request(request_id).is_some() {
+                    self.complete_request(request_id, Reply::Status(status));
+                }
+            }
+            ClientResponse::Pong => self.link.get_liveness().into_iter().for_each(|liveness| liveness.handle_pong(now)),
+        }
+        self.handle_progress(now, connection_id);
+    }
+
+    fn for_each_request(&mut self, intent_id: IntentId, mut handle_request: impl FnMut(&mut Self, RequestId)) {
+        let mut previous = None;
+        while let Some(request_id) = self.pending.find_by_intent(intent_id, previous) {
+            handle_request(self, request_id);
+            previous = Some(request_id);
+        }
+    }
+
+    fn handle_stored(&mut self, request_id: RequestId) {
+        // Without a reservation the request was sent with `Route::Log`, or it resolves the insert.
+        if let Some(request) = self.pending.get_mut(request_id).filter(|request| !request.is_stored())
+            && let Body::Write(write) = &request.body
+            && write.has_reservation
+        {
+            self.unfolded.add_intent(request_id, &write.submission.intent);
+            self.pending.mark_stored(request_id);
+            self.complete_request(request_id, Reply::Written(Acknowledgement::Stored));
+        }
+    }
+
+    fn handle_decided(&mut self, now: Instant, request_id: RequestId, verdict: &Verdict) {
+        let Some(request) = self.remove_request(request_id) else { return };
+        self.throttle.record_verdict(now, now - request.start, request.get_timeout(), self.pending.get_waiting_count());
+        let verdict = verdict.clone();
+        match request.get_intent_id().filter(|_| request.is_stored()) {
+            Some(intent_id) => self.outputs.push_back(ClientOutput::Folded { intent_id, verdict }),
+            None => self.complete_request(request_id, Reply::Written(Acknowledgement::Decided(verdict))),
+        }
+    }
+
+    fn handle_read(&mut self, request_id: RequestId, response: ReadResponse) {
+        if let Some(PendingRequest { body: Body::Read { request, .. }, .. }) = self.remove_request(request_id) {
+            self.advance_last_position(response.position);
+            self.complete_request(request_id, Reply::Read { response, unfolded: request.unfolded });
+        }
+    }
+
+    fn handle_refusal(&mut self, now: Instant, request_id: RequestId, error: &RequestError) {
+        let Some(request) = self.pending.get_mut(request_id).filter(|request| request.is_in_flight()) else { return };
+        request.refusal_count += 1;
+        request.last_refusal = Some(error.clone().into());
+        let (refusal_count, is_stored) = (request.refusal_count, request.is_stored());
+        let is_write = matches!(request.body, Body::Write(_));
+        let is_ambiguous = matches!(&request.body, Body::Write(write) if write.is_ambiguous);
+        self.pending.set_phase(request_id, Phase::Delayed(now + RETRY_DELAY));
+        match error {
+            RequestError::Refused(Refusal::Unavailable(_)) => {
+                let has_untried_node = refusal_count < self.link.get_node_count();
+                if has_untried_node {
+                    self.pending.set_phase(request_id, Phase::Queued);
+                }
+                if has_untried_node || refusal_count.is_multiple_of(REFUSALS_PER_FAILOVER) {
+                    self.link.start_drain(now);
+                }
+            }
+            // A retry can still turn an unknown outcome into a verdict.
+            RequestError::Refused(Refusal::Overloaded) if is_ambiguous || is_stored => {
+                let doubling_count = (refusal_count - 1).min(MAX_RETRY_DOUBLINGS);
+                let retry_time = now + RETRY_DELAY * (1 << doubling_count);
+                self.pending.set_phase(request_id, Phase::Delayed(retry_time));
+                self.throttle.record_refused_retry(now + RETRY_DELAY);
+            }
+            RequestError::Refused(Refusal::Overloaded) if is_write => {
+                self.fail_request(request_id, error.clone().into());
+                self.throttle.record_refusal(now, self.pending.get_waiting_count());
+            }
+            // The insert was folded, and its verdict is no longer retained.
+            RequestError::Invalid(_) if is_stored => {
+                self.remove_request(request_id);
+                self.complete_fold_waiters();
+            }
+            _ if is_stored => {}
+            _ => self.fail_request(request_id, error.clone().into()),
+        }
+    }
+
+    pub(super) fn expire_request(&mut self, now: Instant, request_id: RequestId) {
+        let is_held_read = self.unfolded.cancel_read(request_id);
+        let Some(request) = self.pending.get_mut(request_id) else { return };
+        let cause = match (request.last_refusal.take(), self.link.get_last_failure(), &request.body) {
+            (Some(ClientError::Refused(reason)), _, _) => reason.to_string(),
+            (_, Some(failure), _) => failure.to_owned(),
+            (_, _, body) if is_held_read || matches!(body, Body::WaitUntilFolded(_)) => {
+                "acknowledged inserts are not folded yet".to_owned()
+            }
+            _ if request.is_in_flight() => "the node has not responded".to_owned(),
+            _ => "the request was still queued in the client".to_owned(),
+        };
+        let message = format!("timed out after {} ms; {cause}", (now - request.start).as_millis());
+        self.fail_request(request_id, RefusalReason::Unavailable(message).into());
+    }
+
+    /// Ends every request whose caller is waiting. A write that has been sent gets an unknown outcome.
+    pub fn fail_waiting_requests(&mut self, reason: &RefusalReason) {
+        for request_id in self.pending.find_requests(|request| !request.is_stored()) {
+            self.fail_request(request_id, reason.clone().into());
+        }
+    }
+
+    pub(super) fn complete_fold_waiters(&mut self) {
+        while let Some(&request_id) = self.fold_waiters.front() {
+            if let Some(PendingRequest { body: Body::WaitUntilFolded(newest), .. }) = self.pending.get_mut(request_id) {
+                if self.unfolded.get_oldest_request().is_some_and(|oldest| Some(oldest) <= *newest) {
+                    return;
+                }
+                self.pending.remove(request_id);
+                let result = Ok(Reply::Folded(self.last_position));
+                self.outputs.push_back(ClientOutput::Complete { request_id, result });
+            }
+            self.fold_waiters.pop_front();
+        }
+    }
+
+    fn complete_request(&mut self, request_id: RequestId, reply: Reply) {
+        self.link.handle_served();
+        self.outputs.push_back(ClientOutput::Complete { request_id, result: Ok(reply) });
+    }
+
+    fn fail_request(&mut self, request_id: RequestId, mut error: ClientError) {
+        let Some(request) = self.remove_request(request_id) else { return };
+        if let Some(intent_id) = request.get_ambiguous_id() {
+            if intent_id.writer_id == self.next_intent_id.writer_id {
+                self.next_intent_id = derive_first_intent_id(intent_id.writer_id.0);
+            }
+            error = error.into_outcome_unknown(intent_id);
+        }
+        self.outputs.push_back(ClientOutput::Complete { request_id, result: Err(error) });
+    }
+
+    fn remove_request(&mut self, request_id: RequestId) -> Option<PendingRequest> {
+        let request = self.pending.remove(request_id)?;
+        if matches!(&request.body, Body::Write(write) if write.has_reservation) {
+            self.unfolded.release_request(request_id, request.size_bytes);
+        }
+        Some(request)
+    }
+}

@@ -1,0 +1,167 @@
+//! Read-your-writes for inserts that the direct path has acknowledged.
+
+use slotdb_format::model::KeyRange;
+
+use super::*;
+
+fn create_insert(table: &str, key: i64) -> Request {
+    let insert = Insert { table: table.into(), key: key.into(), value: vec![0; 100].into() };
+    Request::Write { operation: Operation::Insert(insert), route: Route::Direct }
+}
+
+impl Scenario {
+    fn store_insert(&mut self, table: &str, key: i64) -> StartedRequest {
+        let started = self.start_request(create_insert(table, key));
+        assert_eq!(self.take_submissions()[0].1, Route::Direct);
+        self.respond(ClientResponse::Stored { intent_id: started.intent_id.unwrap() });
+        assert_eq!(self.get_result(started), Some(&Ok(Reply::Written(Acknowledgement::Stored))));
+        started
+    }
+
+    /// Returns the keys that the read attaches, and its `min_position`.
+    fn send_read(&mut self, query: Query, consistency: Consistency) -> (Vec<Key>, Position) {
+        self.start_request(Request::Read { query, consistency, min_position: Position(0), unfolded: None });
+        let Some(ClientRequest::Read { request, .. }) = self.take_messages().pop() else { panic!("no read was sent") };
+        (request.unfolded.into_iter().map(|insert| insert.key).collect(), request.min_position)
+    }
+}
+
+#[test]
+fn stored_insert_is_attached_and_unsettled_until_it_is_decided() {
+    let mut scenario = Scenario::new();
+    let insert = scenario.store_insert("orders", 1);
+    let (transaction, submission) = scenario.send_transaction();
+    assert_eq!((Some(submission.unfolded[0].id), submission.intent.settled_below), (insert.intent_id, Sequence(0)));
+    scenario.commit_intent(insert, 5);
+    scenario.commit_intent(transaction, 6);
+    let (_, submission) = scenario.send_transaction();
+    assert_eq!((submission.unfolded.len(), submission.intent.settled_below), (0, Sequence(2)));
+}
+
+#[test]
+fn reads_attach_the_relevant_inserts_or_a_position_that_covers_them() {
+    let mut scenario = Scenario::new();
+    let inserts = [("orders", 1), ("orders", 2), ("orders", 3), ("other", 2)]
+        .map(|(table, key)| scenario.store_insert(table, key));
+    let get = Query::Get { keys: vec![("orders".into(), 2.into()), ("orders".into(), 0.into())] };
+    let create_scan = |index: Option<&str>| {
+        let range = KeyRange::between(2, 3);
+        Query::Scan { table: "orders".into(), index: index.map(Into::into), range, is_reverse: false, limit: 10 }
+    };
+    assert_eq!(scenario.send_read(get.clone(), Consistency::Local).0, [Key::from(2)]);
+    assert_eq!(scenario.send_read(create_scan(None), Consistency::Local).0, [Key::from(2)]);
+    assert_eq!(scenario.send_read(create_scan(Some("by_cart")), Consistency::Local).0, [1, 2, 3].map(Key::from));
+    assert_eq!(scenario.send_read(get.clone(), Consistency::AtPosition(Position(0))).0, []);
+    scenario.commit_intent(inserts[1], 8);
+    assert_eq!(scenario.send_read(get, Consistency::Local), (Vec::new(), Position(8)));
+}
+
+#[test]
+fn strong_read_waits_for_the_fold_of_the_earlier_inserts_that_it_covers() {
+    for consistency in [Consistency::Strong, Consistency::StrongSnapshot, Consistency::StrongPage] {
+        let mut scenario = Scenario::new();
+        let covered = scenario.store_insert("orders", 1);
+        scenario.store_insert("orders", 9);
+        let other_key = Query::Get { keys: vec![("orders".into(), 2.into())] };
+        assert_eq!(scenario.send_read(other_key, consistency).0, []);
+        let range = KeyRange::between(0, 5);
+        let query = Query::Scan { table: "orders".into(), index: None, range, is_reverse: false, limit: 10 };
+        scenario.start_request(Request::Read { query, consistency, min_position: Position(0), unfolded: None });
+        assert_eq!(scenario.take_messages(), []);
+        scenario.store_insert("orders", 3);
+        scenario.commit_intent(covered, 7);
+        let Some(ClientRequest::Read { request, .. }) = scenario.take_messages().pop() else {
+            panic!("no read was sent")
+        };
+        assert_eq!((request.unfolded, request.min_position), (Vec::new(), Position(7)));
+    }
+}
+
+#[test]
+fn stored_insert_outlives_timeouts_and_refusals() {
+    let mut scenario = Scenario::new();
+    let insert = scenario.store_insert("orders", 1);
+    scenario.advance_ms(60_000);
+    scenario.reset_connection();
+    scenario.advance_ms(400);
+    assert_eq!(scenario.take_submissions()[0].1, Route::Log);
+    scenario.refuse_intent(insert, Refusal::Overloaded);
+    scenario.advance_ms(50);
+    assert_eq!(Some(scenario.take_submissions()[0].0.intent.id), insert.intent_id);
+}
+
+#[test]
+fn second_insert_of_an_unfolded_key_takes_the_log_behind_the_first() {
+    let mut scenario = Scenario::new();
+    let first = scenario.store_insert("orders", 1);
+    scenario.store_insert("orders", 2);
+    scenario.start_request(create_insert("orders", 1));
+    let (submission, route) = scenario.take_submissions().remove(0);
+    let attached_ids: Vec<_> = submission.unfolded.iter().map(|intent| Some(intent.id)).collect();
+    assert_eq!((attached_ids, route), (vec![first.intent_id], Route::Log));
+}
+
+#[test]
+fn inserts_past_the_unfolded_limit_take_the_log() {
+    let mut scenario = Scenario::with_config(7, 3, ClientLimits { max_unfolded_bytes: 200, ..ClientLimits::default() });
+    let first = scenario.store_insert("orders", 1);
+    scenario.start_request(create_insert("orders", 2));
+    assert_eq!(scenario.take_submissions()[0].1, Route::Log);
+    scenario.commit_intent(first, 1);
+    scenario.store_insert("orders", 3);
+}
+
+#[test]
+fn fold_waiter_ignores_later_inserts() {
+    let mut scenario = Scenario::new();
+    let earlier = scenario.store_insert("orders", 1);
+    let waiter = scenario.start_request(Request::WaitUntilFolded);
+    scenario.store_insert("orders", 2);
+    assert_eq!(scenario.get_result(waiter), None);
+    scenario.commit_intent(earlier, 4);
+    assert_eq!(scenario.get_result(waiter), Some(&Ok(Reply::Folded(Position(4)))));
+}
+
+#[test]
+fn transaction_waits_for_folds_instead_of_attaching_many_inserts() {
+    let mut scenario = Scenario::new();
+    let inserts: Vec<StartedRequest> = (0..34).map(|key| scenario.store_insert("orders", key)).collect();
+    scenario.start_request(create_transaction(1));
+    scenario.store_insert("orders", 100);
+    scenario.commit_intent(inserts[0], 1);
+    assert_eq!(scenario.take_submissions(), []);
+    scenario.commit_intent(inserts[1], 2);
+    let submission = scenario.take_submissions().remove(0).0;
+    assert!(
+        submission.unfolded.iter().map(|intent| Some(intent.id)).eq(inserts[2..].iter().map(|insert| insert.intent_id))
+    );
+}
+
+#[test]
+fn stored_insert_whose_verdict_is_no_longer_retained_counts_as_folded() {
+    let mut scenario = Scenario::new();
+    let intent_id = scenario.store_insert("orders", 1).intent_id.unwrap();
+    let waiter = scenario.start_request(Request::WaitUntilFolded);
+    let error = InvalidInput::new("its verdict is no longer retained").into();
+    scenario.respond(ClientResponse::SubmitFailed { intent_id, error });
+    assert!(matches!(scenario.get_result(waiter), Some(Ok(Reply::Folded(_)))));
+}
+
+#[test]
+fn closing_settles_neither_an_unfolded_insert_nor_an_unknown_outcome() {
+    for has_unknown_outcome in [false, true] {
+        let mut scenario = Scenario::new();
+        let (first, _) = scenario.send_transaction();
+        scenario.store_insert("orders", 1);
+        scenario.commit_intent(first, 5);
+        if has_unknown_outcome {
+            scenario.send_transaction();
+        }
+        scenario.client.close();
+        let settled_below = scenario.client.create_settlement().map(|request| match request {
+            ClientRequest::Submit { submission, .. } => submission.intent.settled_below,
+            other => panic!("expected a submission, got {other:?}"),
+        });
+        assert_eq!(settled_below, (!has_unknown_outcome).then_some(Sequence(1)));
+    }
+}

@@ -1,0 +1,169 @@
+//! The abort list: the intent ids that a resolver may abort. It keeps an abort and a direct
+//! acknowledgement of one id from both happening, although neither involves the other's node.
+//!
+//! Each side writes and then reads what the other writes. A resolver adds the id to the list and then
+//! searches the inbox; a node stores an insert in the inbox and then reads the list. So the resolver
+//! finds the insert, or the node finds the id. See `journal/resolve-and-direct-path.md`.
+//!
+//! Invariants:
+//! - Versions are numbered from 0 without gaps, are create-only, and are never deleted.
+//! - Every id of an earlier version is in a later one, or was decided at or before its `position`.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use slotdb_format::codec::{DecodeError, ObjectKind, decode_object, encode_object};
+use slotdb_format::ids::{IntentId, Position};
+use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::time::Instant;
+use slotdb_log::{Backoff, LogError};
+
+use super::effects::{Effects, Operation};
+
+const HEDGE_DELAY: Duration = Duration::from_millis(60);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct AbortList {
+    pub position: Position,
+    pub intent_ids: BTreeSet<IntentId>,
+}
+
+impl AbortList {
+    pub fn to_request(&self, version: u64) -> StoreRequest {
+        StoreRequest::Put {
+            name: ObjectName::AbortList(version),
+            chunks: vec![encode_object(ObjectKind::AbortList, self)],
+            condition: PutCondition::CreateOnly,
+        }
+    }
+}
+
+/// The request for the `version` of the list after `latest` that ends direct acknowledgements for good: no node
+/// reaches its position, and later versions keep it. `None` if `latest` has done so.
+pub fn create_closing_request(version: u64, latest: Option<&[u8]>) -> Result<Option<StoreRequest>, DecodeError> {
+    let latest: AbortList =
+        latest.map_or(Ok(AbortList::default()), |bytes| decode_object(ObjectKind::AbortList, bytes))?;
+    let position = Position(u64::MAX);
+    Ok((latest.position != position).then(|| AbortList { position, ..latest }.to_request(version)))
+}
+
+/// Numbers the requests to read the list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ListCheck(u64);
+
+#[derive(Clone, Copy)]
+pub(super) struct AbortListTag {
+    version: u64,
+    /// The latest check that was requested before the GET started.
+    check: ListCheck,
+}
+
+/// Finds the latest version of the list.
+#[derive(Default)]
+pub(super) struct AbortListReader {
+    /// Version `version_count - 1`.
+    list: AbortList,
+    version_count: u64,
+    /// Grows with each version found, so that a new node reaches the latest in logarithmic time.
+    stride_exponent: u32,
+    requested: ListCheck,
+    completed: ListCheck,
+    retry: Backoff,
+}
+
+impl AbortListReader {
+    pub fn get_list(&self) -> &AbortList {
+        &self.list
+    }
+
+    /// Once the check is complete, `get_list` includes every version that exists now.
+    pub fn request_check(&mut self) -> ListCheck {
+        self.requested.0 += 1;
+        self.retry = Backoff::default();
+        self.requested
+    }
+
+    pub fn is_complete(&self, check: ListCheck) -> bool {
+        check <= self.completed
+    }
+
+    /// The version after the one that `get_list` returns.
+    pub fn get_next_version(&self) -> u64 {
+        self.version_count
+    }
+
+    /// Takes a version that is known to exist, unless a later one is known.
+    pub fn record_version(&mut self, version: u64, list: AbortList) {
+        if version >= self.version_count {
+            (self.list, self.version_count, self.retry) = (list, version + 1, Backoff::default());
+        }
+    }
+
+    pub fn run_due_work(&mut self, now: Instant, effects: &mut Effects) {
+        if self.completed < self.requested && effects.is_due(now, self.retry.due_at) {
+            self.retry.start_hedged_attempt(now, HEDGE_DELAY);
+            let version = self.version_count + (1 << self.stride_exponent) / 4;
+            let operation = Operation::ReadAbortList(AbortListTag { version, check: self.requested });
+            effects.start_store_request(operation, StoreRequest::Get(ObjectName::AbortList(version)));
+        }
+    }
+
+    pub fn handle_response(
+        &mut self,
+        now: Instant,
+        tag: AbortListTag,
+        response: StoreResponse,
+    ) -> Result<(), LogError> {
+        match response {
+            StoreResponse::Found(object) if tag.version >= self.version_count => {
+                let name = ObjectName::AbortList(tag.version);
+                let list = decode_object(ObjectKind::AbortList, &object.bytes)
+                    .map_err(|source| LogError::Damaged { name, source })?;
+                self.record_version(tag.version, list);
+                self.stride_exponent = (self.stride_exponent + 1).min(32);
+            }
+            StoreResponse::Found(_) => {}
+            StoreResponse::NotFound if tag.version <= self.version_count => {
+                self.completed = self.completed.max(tag.check);
+                self.stride_exponent = 0;
+            }
+            StoreResponse::NotFound => {
+                self.stride_exponent = self.stride_exponent.saturating_sub(2);
+                self.retry = Backoff::default();
+            }
+            _ => self.retry.record_failure(now),
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Output;
+    use slotdb_format::store::StoredObject;
+    use slotdb_format::time::Timestamp;
+
+    #[test]
+    fn latest_version_is_found_in_logarithmic_time() {
+        for version_count in [0, 1, 2, 3, 100, 1_000_000] {
+            let (mut reader, mut effects) = (AbortListReader::default(), Effects::default());
+            let (check, mut request_count) = (reader.request_check(), 0);
+            while !reader.is_complete(check) {
+                reader.run_due_work(Instant(1), &mut effects);
+                let Some(Output::Store { operation_id, .. }) = effects.outputs.pop_front() else { panic!("no GET") };
+                let Some(Operation::ReadAbortList(tag)) = effects.finish_operation(operation_id) else { panic!() };
+                let list = AbortList { position: Position(tag.version + 1), ..AbortList::default() };
+                let bytes = encode_object(ObjectKind::AbortList, &list);
+                let object = StoredObject { bytes, version: Default::default(), modified_at: Timestamp(0) };
+                let response =
+                    if tag.version < version_count { StoreResponse::Found(object) } else { StoreResponse::NotFound };
+                reader.handle_response(Instant(1), tag, response).unwrap();
+                request_count += 1;
+            }
+            assert_eq!(reader.get_list().position, Position(version_count));
+            assert!(request_count <= 80, "{request_count} GETs for {version_count} versions");
+        }
+    }
+}

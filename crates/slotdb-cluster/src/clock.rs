@@ -1,0 +1,263 @@
+//! A node's estimate of the present log time. The leader gives it to its batches.
+//!
+//! Log time advances by the monotonic clock, and departs from that only as far as the wall clock and
+//! the store's clock both do. No single wrong clock therefore expires rows early or stops expiry.
+//! Followers copy the leader's estimate, and the lease carries it across a restart of all nodes.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use slotdb_format::store::StoreResponse;
+use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, Now, Timestamp};
+
+use super::lease::decode_clock_reading;
+use crate::wire::PeerMessage;
+
+/// Ordinary skew. Log time closes a difference of up to this size in one step.
+const MAX_SKEW_MS: i64 = 2000;
+/// It closes a larger one by 1 ms in this many, which bounds the error of a TTL meanwhile.
+const SLEW_DIVISOR: i64 = 100;
+const STORE_RESOLUTION: Duration = Duration::from_secs(1);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
+/// How often a follower asks for the leader's estimate. It discards an answer that takes longer.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What the log, one node's wall clock and the store's clock read at the same moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ClockReading {
+    log_time: Timestamp,
+    wall_clock: Timestamp,
+    store_time: Timestamp,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct LogClock {
+    read_at: Instant,
+    reading: ClockReading,
+    /// When the store's clock was last read.
+    sampled_at: Instant,
+    next_request_at: Instant,
+    /// The estimate rests on the checkpoint alone, and the reading in the lease replaces it.
+    is_provisional: bool,
+}
+
+impl LogClock {
+    /// `checkpoint_time` is 0 in a new database, whose log time starts at the store's.
+    pub fn new(now: Now, (sampled_at, store_time): (Instant, Timestamp), checkpoint_time: Timestamp) -> Self {
+        let store_time = store_time + (now.instant - sampled_at);
+        let reading = ClockReading { log_time: store_time, wall_clock: now.wall_clock, store_time };
+        let mut clock =
+            Self { read_at: now.instant, reading, sampled_at, next_request_at: now.instant, is_provisional: true };
+        match checkpoint_time {
+            Timestamp(0) => clock.correct_offset(Duration::ZERO, Duration::ZERO),
+            time => clock.resume_from(ClockReading { log_time: time, wall_clock: time, store_time: time }),
+        }
+        clock
+    }
+
+    pub fn get_time(&self, now: Instant) -> Timestamp {
+        self.reading.log_time + (now - self.read_at)
+    }
+
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
+    }
+
+    pub fn get_reading(&self) -> ClockReading {
+        self.reading
+    }
+
+    /// A lower bound on the age of an object, by the store's clock alone.
+    pub fn get_object_age(&self, now: Instant, modified_at: Timestamp) -> Duration {
+        Duration::from_millis(self.get_store_time(now).0.saturating_sub((modified_at + STORE_RESOLUTION).0))
+    }
+
+    /// Only the first successful read of the lease counts.
+    pub fn record_lease_response(&mut self, now: Now, response: &StoreResponse) {
+        match response {
+            StoreResponse::Found(object) => {
+                self.record_lease(now, decode_clock_reading(&object.bytes));
+            }
+            StoreResponse::NotFound => self.record_lease(now, None),
+            _ => {}
+        }
+    }
+
+    fn record_lease(&mut self, now: Now, previous: Option<ClockReading>) {
+        if let (true, Some(previous)) = (std::mem::take(&mut self.is_provisional), previous) {
+            self.set_time(now, previous.log_time);
+            self.resume_from(previous);
+        }
+    }
+
+    /// Continues from `head_time`, the time of the last committed batch, if the estimate is well behind it.
+    pub fn record_head(&mut self, now: Now, head_time: Timestamp) {
+        if head_time.get_offset_ms(self.get_time(now.instant)) > MAX_SKEW_MS {
+            self.set_time(now, head_time);
+        }
+    }
+
+    /// A follower's request for the leader's estimate, if one is due.
+    pub fn poll_request(&mut self, now: Instant) -> Option<PeerMessage> {
+        (now >= self.next_request_at).then(|| {
+            self.next_request_at = now + REQUEST_INTERVAL;
+            PeerMessage::RequestLogTime { requested_at: now }
+        })
+    }
+
+    pub fn request_again(&mut self, now: Instant) {
+        self.next_request_at = now;
+    }
+
+    /// The leader read `time` at some moment since `requested_at`.
+    pub fn record_leader_time(&mut self, now: Now, requested_at: Instant, time: Timestamp) {
+        let round_trip = now.instant - requested_at;
+        if round_trip <= REQUEST_INTERVAL {
+            self.is_provisional = false;
+            self.set_time(now, self.get_time(now.instant).clamp(time, time + round_trip));
+        }
+    }
+
+    pub fn needs_sample(&self, now: Now) -> bool {
+        now.instant - self.sampled_at >= SAMPLE_INTERVAL || self.get_wall_step_ms(now).abs() > MAX_SKEW_MS / 2
+    }
+
+    /// `modified_at` belongs to an object whose PUT was sent at `sent_at`.
+    pub fn record_sample(&mut self, now: Now, sent_at: Instant, modified_at: Timestamp) {
+        let sample_duration = now.instant - sent_at;
+        if sample_duration > MAX_CLOCK_SAMPLE_DURATION {
+            return;
+        }
+        let store_step_ms = modified_at.get_offset_ms(self.get_store_time(now.instant));
+        let step_ms = get_common_offset_ms(self.get_wall_step_ms(now), store_step_ms);
+        let log_time = self.get_time(now.instant).add_offset_ms(step_ms);
+        let interval = now.instant - self.read_at;
+        self.reading = ClockReading { log_time, wall_clock: now.wall_clock, store_time: modified_at };
+        (self.read_at, self.sampled_at) = (now.instant, now.instant);
+        self.correct_offset(interval, sample_duration);
+    }
+
+    /// No monotonic clock spans the time since `previous`, so the other clock that shows less of it
+    /// counts, unless it has gone back.
+    fn resume_from(&mut self, previous: ClockReading) {
+        let elapsed_ms = [
+            self.reading.wall_clock.get_offset_ms(previous.wall_clock),
+            self.reading.store_time.get_offset_ms(previous.store_time),
+        ];
+        let elapsed_ms = elapsed_ms.into_iter().filter(|elapsed_ms| *elapsed_ms >= -MAX_SKEW_MS).min();
+        self.reading.log_time = previous.log_time.add_offset_ms(elapsed_ms.unwrap_or(0));
+        self.correct_offset(Duration::ZERO, Duration::ZERO);
+    }
+
+    /// Moves log time towards the wall clock, as far as the store's clock agrees. `interval` is the time
+    /// since the last correction, and `sample_duration` widens the range of the store's reading.
+    fn correct_offset(&mut self, interval: Duration, sample_duration: Duration) {
+        let ClockReading { log_time, wall_clock, store_time } = self.reading;
+        let store_range = store_time..=store_time + STORE_RESOLUTION + sample_duration;
+        let store_time = match store_range.contains(&wall_clock) {
+            true => wall_clock,
+            false => log_time.clamp(*store_range.start(), *store_range.end()),
+        };
+        let (wall_offset_ms, store_offset_ms) =
+            (wall_clock.get_offset_ms(log_time), store_time.get_offset_ms(log_time));
+        let offset_ms = get_common_offset_ms(wall_offset_ms, store_offset_ms);
+        let max_slew_ms = interval.as_millis() as i64 / SLEW_DIVISOR;
+        let correction_ms =
+            if offset_ms.abs() <= MAX_SKEW_MS { offset_ms } else { offset_ms.clamp(-max_slew_ms, max_slew_ms) };
+        self.reading.log_time = log_time.add_offset_ms(correction_ms);
+        if wall_offset_ms.abs().max(store_offset_ms.abs()) > MAX_SKEW_MS {
+            tracing::warn!(wall_offset_ms, store_offset_ms, "this node's clock or the store's differs from log time");
+        }
+    }
+
+    fn set_time(&mut self, now: Now, log_time: Timestamp) {
+        let store_time = self.get_store_time(now.instant);
+        (self.read_at, self.reading) = (now.instant, ClockReading { log_time, wall_clock: now.wall_clock, store_time });
+    }
+
+    fn get_store_time(&self, now: Instant) -> Timestamp {
+        self.reading.store_time + (now - self.read_at)
+    }
+
+    /// How much further the wall clock has advanced than the monotonic clock since `read_at`.
+    fn get_wall_step_ms(&self, now: Now) -> i64 {
+        now.wall_clock.get_offset_ms(self.reading.wall_clock + (now.instant - self.read_at))
+    }
+}
+
+/// The median of the two offsets and 0.
+fn get_common_offset_ms(first_ms: i64, second_ms: i64) -> i64 {
+    0.clamp(first_ms.min(second_ms), first_ms.max(second_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
+    const MINUTE_MS: i64 = 60_000;
+    const DAY_MS: i64 = 86_400_000;
+
+    fn create_now(monotonic_ms: i64, wall_ms: i64) -> Now {
+        Now { instant: Instant(monotonic_ms as u64 * 1000), wall_clock: ORIGIN.add_offset_ms(wall_ms) }
+    }
+
+    fn start_clock(wall_ms: i64, store_ms: i64, checkpoint_time: Timestamp) -> LogClock {
+        LogClock::new(create_now(0, wall_ms), (Instant(0), ORIGIN.add_offset_ms(store_ms)), checkpoint_time)
+    }
+
+    /// Returns the log time after the sample. All times count from `ORIGIN`.
+    fn sample_clocks(clock: &mut LogClock, [monotonic_ms, wall_ms, store_ms]: [i64; 3]) -> i64 {
+        let now = create_now(monotonic_ms, wall_ms);
+        clock.record_sample(now, now.instant, ORIGIN.add_offset_ms(store_ms));
+        clock.get_time(now.instant).get_offset_ms(ORIGIN)
+    }
+
+    #[test]
+    fn a_step_of_any_one_clock_does_not_move_log_time() {
+        for (clock_index, step_ms) in (0..3).flat_map(|index| [(index, DAY_MS), (index, -MINUTE_MS / 2)]) {
+            let mut readings = [MINUTE_MS; 3];
+            readings[clock_index] += step_ms;
+            let time_ms = sample_clocks(&mut start_clock(0, 0, Timestamp(0)), readings);
+            assert_eq!(time_ms, MINUTE_MS, "{readings:?}");
+        }
+    }
+
+    #[test]
+    fn correcting_a_store_clock_that_was_wrong_from_the_start_changes_the_rate_by_one_percent() {
+        for offset_ms in [DAY_MS, -DAY_MS] {
+            let mut clock = start_clock(0, offset_ms, Timestamp(0));
+            let start_ms = clock.get_time(Instant(0)).get_offset_ms(ORIGIN);
+            assert_eq!(sample_clocks(&mut clock, [MINUTE_MS; 3]) - start_ms, MINUTE_MS - 600 * offset_ms.signum());
+        }
+    }
+
+    #[test]
+    fn a_restart_counts_the_downtime_with_one_wrong_clock() {
+        let previous = start_clock(0, 0, Timestamp(0)).get_reading();
+        for (wall_ms, store_ms) in [(0, 0), (DAY_MS, 0), (-DAY_MS, 0), (0, DAY_MS), (0, -DAY_MS)] {
+            let mut clock = start_clock(MINUTE_MS + wall_ms, MINUTE_MS + store_ms, ORIGIN);
+            assert_eq!(clock.get_time(Instant(0)), ORIGIN.add_offset_ms(MINUTE_MS), "{wall_ms} {store_ms}");
+            clock.record_lease(create_now(0, MINUTE_MS + wall_ms), Some(previous));
+            assert_eq!(clock.get_time(Instant(0)), ORIGIN.add_offset_ms(MINUTE_MS), "{wall_ms} {store_ms}");
+        }
+    }
+
+    #[test]
+    fn a_log_time_that_is_ahead_keeps_advancing_also_across_a_restart() {
+        let mut clock = start_clock(0, 0, ORIGIN.add_offset_ms(DAY_MS));
+        assert_eq!(clock.get_time(Instant(5_000_000)), ORIGIN.add_offset_ms(DAY_MS + 5000));
+        let time_ms = sample_clocks(&mut clock, [MINUTE_MS; 3]);
+        let mut restarted = start_clock(3 * MINUTE_MS, 3 * MINUTE_MS, ORIGIN.add_offset_ms(DAY_MS));
+        restarted.record_lease(create_now(0, 3 * MINUTE_MS), Some(clock.get_reading()));
+        assert_eq!(restarted.get_time(Instant(0)), ORIGIN.add_offset_ms(time_ms + 2 * MINUTE_MS));
+    }
+
+    #[test]
+    fn a_sample_taken_across_a_pause_is_discarded() {
+        let (mut clock, now) = (start_clock(0, 0, Timestamp(0)), create_now(MINUTE_MS, MINUTE_MS));
+        clock.record_sample(now, Instant(1_000_000), ORIGIN.add_offset_ms(1000));
+        assert!(clock.needs_sample(now));
+        assert_eq!(clock.get_time(now.instant), now.wall_clock);
+    }
+}

@@ -1,0 +1,63 @@
+//! Settings of one node.
+
+use std::time::Duration;
+
+use slotdb_format::ids::NodeId;
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_log::SlotPolicy;
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// Random, and new in each run of the process. Also seeds the node's backoff jitter.
+    pub node_id: NodeId,
+    /// Where other nodes connect to this one.
+    pub address: String,
+    /// A reading of the object store's clock and when it was taken. It overrides a wall clock that is far off.
+    pub store_clock: (Instant, Timestamp),
+    pub tuning: NodeTuning,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeTuning {
+    pub slot_policy: SlotPolicy,
+    /// Submissions past either limit are refused.
+    pub max_pending_intents: usize,
+    pub max_pending_bytes: usize,
+    /// A memory layer is sealed for a checkpoint at this size or age.
+    pub layer_bytes: usize,
+    pub layer_age: Duration,
+    /// Submissions are refused while more state than this waits for a checkpoint.
+    pub max_memory_state_bytes: usize,
+    /// Committed batches kept for followers that reconnect and for watches.
+    pub backlog_bytes: usize,
+    /// A local read needs a state that was current this recently.
+    pub max_staleness: Duration,
+    /// The direct path closes while an acknowledged row is unfolded, or the state is stale, for this long.
+    /// Nothing else stops a node from acknowledging rows faster than the leader folds them.
+    pub max_fold_delay: Duration,
+    /// The leader streams to at least this many followers itself, and they relay to the rest. At least 2.
+    pub min_direct_followers: usize,
+    /// A leader with this many waiting submissions looks their rows up on other threads, and compresses
+    /// a batch of this size there. For less work, the handover costs more latency than it saves.
+    pub min_offloaded_submissions: usize,
+    pub min_offloaded_batch_bytes: usize,
+}
+
+impl Default for NodeTuning {
+    fn default() -> Self {
+        Self {
+            slot_policy: SlotPolicy::default(),
+            max_pending_intents: 65_536,
+            max_pending_bytes: 64 << 20,
+            layer_bytes: 64 << 20,
+            layer_age: Duration::from_secs(5),
+            max_memory_state_bytes: 1536 << 20,
+            backlog_bytes: 32 << 20,
+            max_staleness: Duration::from_millis(300),
+            max_fold_delay: Duration::from_millis(800),
+            min_direct_followers: 4,
+            min_offloaded_submissions: 32,
+            min_offloaded_batch_bytes: 128 << 10,
+        }
+    }
+}

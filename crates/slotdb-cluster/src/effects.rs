@@ -1,0 +1,114 @@
+//! Collects a node's outputs, its next deadline, and the purpose of each operation in flight.
+
+use std::collections::VecDeque;
+
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::{ConnectionId, IntentId};
+use slotdb_format::store::StoreRequest;
+use slotdb_format::time::Instant;
+use slotdb_format::wire::{ClientResponse, NodeStatus};
+use slotdb_log::ReaderTag;
+use slotdb_txn::LoadRequest;
+
+use super::abort_list::AbortListTag;
+use super::follower::LeaseTag;
+use super::inbox::InboxTag;
+use super::inbox_search::SearchTag;
+use super::leader::{ComputeJob, LeaderTag, Work};
+use super::resolver::ResolverTag;
+use super::{OperationId, Output, PeerLink};
+use crate::wire::PeerMessage;
+
+pub(super) enum Operation {
+    ReadLog(ReaderTag),
+    WriteInbox(InboxTag),
+    ReadAbortList(AbortListTag),
+    Resolve(ResolverTag),
+    CheckKeys(SearchTag),
+    ProbeLog(ReaderTag),
+    LoadForIngress(IntentId),
+    LoadWriterRecords,
+    Lease(LeaseTag),
+    Lead(LeaderTag),
+    /// `None` is the sequencer's background step.
+    LoadForLeader(Option<Work>),
+    ComputeForLeader,
+}
+
+#[derive(Default)]
+pub(super) struct Effects {
+    pub outputs: VecDeque<Output>,
+    pub deadline: Instant,
+    /// Only the fields that count events are used.
+    pub counters: NodeStatus,
+    operations: HashMap<OperationId, Operation>,
+    last_id: u64,
+}
+
+impl Effects {
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn respond(&mut self, connection_id: ConnectionId, response: ClientResponse) {
+        self.push(Output::Respond { connection_id, response });
+    }
+
+    pub fn send(&mut self, link: PeerLink, message: PeerMessage) {
+        self.push(Output::Send { link, message });
+    }
+
+    pub fn connect(&mut self, address: String) -> PeerLink {
+        self.last_id += 1;
+        let link = PeerLink::Outbound(ConnectionId(self.last_id));
+        self.push(Output::Connect { link, address });
+        link
+    }
+
+    pub fn start_store_request(&mut self, operation: Operation, request: StoreRequest) {
+        let operation_id = self.start_operation(operation);
+        self.push(Output::Store { operation_id, request });
+    }
+
+    pub fn start_load(&mut self, operation: Operation, request: LoadRequest) {
+        let operation_id = self.start_operation(operation);
+        self.push(Output::Load { operation_id, request });
+    }
+
+    pub fn start_computation(&mut self, job: ComputeJob) {
+        let operation_id = self.start_operation(Operation::ComputeForLeader);
+        self.push(Output::Compute { operation_id, job });
+    }
+
+    fn start_operation(&mut self, operation: Operation) -> OperationId {
+        self.last_id += 1;
+        self.operations.insert(OperationId(self.last_id), operation);
+        OperationId(self.last_id)
+    }
+
+    pub fn finish_operation(&mut self, operation_id: OperationId) -> Option<Operation> {
+        self.operations.remove(&operation_id)
+    }
+
+    /// Forgets the operations of the current role, so that a later role never sees their results.
+    pub fn cancel_role_operations(&mut self) {
+        self.operations.retain(|_, operation| {
+            !matches!(
+                operation,
+                Operation::Lease(_) | Operation::Lead(_) | Operation::LoadForLeader(_) | Operation::ComputeForLeader
+            )
+        });
+    }
+
+    pub fn wake_at(&mut self, deadline: Instant) {
+        self.deadline = self.deadline.min(deadline);
+    }
+
+    /// Whether `deadline` has passed. If it has not, the node wakes then.
+    pub fn is_due(&mut self, now: Instant, deadline: Instant) -> bool {
+        if now < deadline {
+            self.wake_at(deadline);
+        }
+        now >= deadline
+    }
+}

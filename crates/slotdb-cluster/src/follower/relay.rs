@@ -1,0 +1,128 @@
+//! The stream of committed batches between two followers: this node's subscription to the relay that
+//! the leader has named, and the subscribers for which this node is the relay. Submissions travel the
+//! other way on the same links, so that the leader gets them in few messages.
+
+use std::time::Duration;
+
+use slotdb_format::ids::{Position, SlotNumber};
+use slotdb_format::time::Instant;
+
+use crate::effects::Effects;
+use crate::replica::Replica;
+use crate::wire::PeerMessage;
+use crate::{Output, PeerLink};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
+/// Submissions bypass a relay that has answered no renewal for this long.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(2);
+const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+
+struct Subscription {
+    address: String,
+    link: Option<PeerLink>,
+    renew_at: Instant,
+    /// When the oldest unanswered renewal was sent.
+    unanswered_since: Option<Instant>,
+    is_bypassed: bool,
+}
+
+struct Subscriber {
+    link: PeerLink,
+    renewed_at: Instant,
+    sent_position: Position,
+}
+
+#[derive(Default)]
+pub(super) struct Relay {
+    subscription: Option<Subscription>,
+    subscribers: Vec<Subscriber>,
+    is_link_lost: bool,
+}
+
+impl Relay {
+    /// Whether the latest leader has left this node's stream to another follower.
+    pub fn has_subscription(&self) -> bool {
+        self.subscription.is_some()
+    }
+
+    pub fn get_subscription_link(&self) -> Option<PeerLink> {
+        self.subscription.as_ref()?.link
+    }
+
+    /// The link for this node's submissions, unless they go to the leader itself.
+    pub fn get_forward_link(&self) -> Option<PeerLink> {
+        self.subscription.as_ref().filter(|subscription| !subscription.is_bypassed)?.link
+    }
+
+    pub fn record_renewal_answer(&mut self) {
+        if let Some(subscription) = &mut self.subscription {
+            (subscription.unanswered_since, subscription.is_bypassed) = (None, false);
+        }
+    }
+
+    /// Whether a link to a relay has ended or timed out since the last call, and with it the submissions sent on it.
+    pub fn take_link_loss(&mut self) -> bool {
+        std::mem::take(&mut self.is_link_lost)
+    }
+
+    pub fn set_relay_address(&mut self, address: Option<&str>, effects: &mut Effects) {
+        if self.subscription.as_ref().map(|subscription| subscription.address.as_str()) != address {
+            let next = address.map(|address| Subscription {
+                address: address.into(),
+                link: None,
+                renew_at: Instant(0),
+                unanswered_since: None,
+                is_bypassed: false,
+            });
+            let previous = std::mem::replace(&mut self.subscription, next);
+            if let Some(link) = previous.and_then(|previous| previous.link) {
+                effects.push(Output::Disconnect(link));
+                self.is_link_lost = true;
+            }
+        }
+    }
+
+    /// Makes the subscribers send their submissions again, since this node may have dropped some.
+    pub fn close_subscribers(&mut self, effects: &mut Effects) {
+        self.subscribers.drain(..).for_each(|subscriber| effects.push(Output::Disconnect(subscriber.link)));
+    }
+
+    pub fn handle_subscribe(&mut self, now: Instant, link: PeerLink, position: Position) {
+        match self.subscribers.iter_mut().find(|subscriber| subscriber.link == link) {
+            Some(subscriber) => subscriber.renewed_at = now,
+            None => self.subscribers.push(Subscriber { link, renewed_at: now, sent_position: position }),
+        }
+    }
+
+    pub fn handle_closed(&mut self, now: Instant, link: PeerLink) {
+        self.subscribers.retain(|subscriber| subscriber.link != link);
+        if let Some(subscription) = self.subscription.as_mut().filter(|subscription| subscription.link == Some(link)) {
+            (subscription.link, subscription.renew_at) = (None, now + RECONNECT_DELAY);
+            self.is_link_lost |= !std::mem::replace(&mut subscription.is_bypassed, true);
+        }
+    }
+
+    pub fn run_due_work(&mut self, now: Instant, replica: &Replica, effects: &mut Effects) {
+        let position = replica.state.get_position();
+        if let Some(subscription) = &mut self.subscription
+            && effects.is_due(now, subscription.renew_at)
+        {
+            subscription.renew_at = now + RENEWAL_INTERVAL;
+            if now - *subscription.unanswered_since.get_or_insert(now) >= ANSWER_TIMEOUT {
+                self.is_link_lost |= !std::mem::replace(&mut subscription.is_bypassed, true);
+            }
+            let link = *subscription.link.get_or_insert_with(|| effects.connect(subscription.address.clone()));
+            effects.send(link, PeerMessage::Subscribe { position });
+        }
+        for expired in self.subscribers.extract_if(.., |subscriber| now - subscriber.renewed_at >= SUBSCRIBER_TIMEOUT) {
+            effects.push(Output::Disconnect(expired.link));
+        }
+        for subscriber in self.subscribers.iter_mut().filter(|subscriber| subscriber.sent_position < position) {
+            for batch in replica.iter_backlog(std::mem::replace(&mut subscriber.sent_position, position)) {
+                let message = PeerMessage::Committed { batch: batch.clone(), cursor: None, next_slot: SlotNumber(0) };
+                effects.send(subscriber.link, message);
+            }
+        }
+    }
+}

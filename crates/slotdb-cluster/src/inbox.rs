@@ -1,0 +1,164 @@
+//! Inbox objects, and the writer that packs a node's submissions into them.
+//!
+//! Every attempt uses a new name, so an ambiguous PUT needs no read and no object is overwritten.
+//! A duplicate is folded as a no-op.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use slotdb_format::codec::{DecodeError, ObjectKind, decode_object, encode_object, get_format_version};
+use slotdb_format::ids::{IntentId, NodeId};
+use slotdb_format::model::{self, SizedSubmission};
+use slotdb_format::store::{InboxName, ObjectName, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::time::Instant;
+use slotdb_log::{Backoff, get_transfer_time};
+
+use super::effects::{Effects, Operation};
+
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
+const MAX_OBJECTS_IN_FLIGHT: usize = 32;
+/// An inbox object or a forwarded message ends before the submission that would exceed this size.
+const GROUP_BYTES: usize = 1 << 20;
+
+pub(super) type Submissions = Vec<SizedSubmission>;
+
+/// Omits the aborts of a format 1 object. Its writer took later formats for empty objects, so it may have missed
+/// an acknowledged insert. No abort is acknowledged before it is logged, so none is lost.
+pub(super) fn decode_inbox_object(bytes: &[u8]) -> Result<Submissions, DecodeError> {
+    let mut submissions: Submissions = decode_object(ObjectKind::Inbox, bytes)?;
+    if get_format_version(bytes)? == 1 {
+        submissions.retain(|submission| submission.intent.operation != model::Operation::Abort);
+    }
+    Ok(submissions)
+}
+
+/// Submissions in arrival order, taken in groups of bounded size.
+#[derive(Default)]
+pub(super) struct SubmissionQueue(std::collections::VecDeque<SizedSubmission>);
+
+impl SubmissionQueue {
+    pub fn push(&mut self, submission: SizedSubmission) {
+        self.0.push_back(submission);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn take_group(&mut self) -> Option<Submissions> {
+        let first = self.0.pop_front()?;
+        let mut group_bytes = first.get_byte_count();
+        let mut group = vec![first];
+        while let Some(submission) = self.0.pop_front_if(|next| group_bytes + next.get_byte_count() <= GROUP_BYTES) {
+            group_bytes += submission.get_byte_count();
+            group.push(submission);
+        }
+        Some(group)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct InboxTag {
+    /// The number in the name of the object's first attempt.
+    first_number: u64,
+    name: InboxName,
+}
+
+struct UnstoredObject {
+    submissions: Submissions,
+    bytes: Bytes,
+    retry: Backoff,
+}
+
+pub(super) struct InboxWriter {
+    node_id: NodeId,
+    pub queue: SubmissionQueue,
+    unstored: BTreeMap<u64, UnstoredObject>,
+    last_number: u64,
+    next_object_at: Instant,
+}
+
+impl InboxWriter {
+    pub fn new(node_id: NodeId) -> Self {
+        Self {
+            node_id,
+            queue: SubmissionQueue::default(),
+            unstored: BTreeMap::new(),
+            last_number: 0,
+            next_object_at: Instant(0),
+        }
+    }
+
+    /// `object_interval` is the shortest time between two objects.
+    pub fn run_due_work(&mut self, now: Instant, object_interval: Duration, effects: &mut Effects) {
+        if !self.queue.is_empty()
+            && self.unstored.len() < MAX_OBJECTS_IN_FLIGHT
+            && effects.is_due(now, self.next_object_at)
+            && let Some(submissions) = self.queue.take_group()
+        {
+            let bytes = encode_object(ObjectKind::Inbox, &submissions);
+            self.last_number += 1;
+            self.unstored.insert(self.last_number, UnstoredObject { submissions, bytes, retry: Backoff::default() });
+            self.next_object_at = now + object_interval;
+            effects.wake_at(self.next_object_at);
+        }
+        for (&first_number, object) in &mut self.unstored {
+            if effects.is_due(now, object.retry.due_at) {
+                object.retry.start_hedged_attempt(now, HEDGE_DELAY + get_transfer_time(object.bytes.len()));
+                self.last_number += 1;
+                let name = InboxName { node_id: self.node_id, number: self.last_number };
+                let (chunks, condition) = (vec![object.bytes.clone()], PutCondition::CreateOnly);
+                let request = StoreRequest::Put { name: ObjectName::Inbox(name), chunks, condition };
+                effects.start_store_request(Operation::WriteInbox(InboxTag { first_number, name }), request);
+            }
+        }
+    }
+
+    /// Returns the submissions that have just become durable, and the object that holds them.
+    pub fn handle_response(
+        &mut self,
+        now: Instant,
+        tag: InboxTag,
+        response: &StoreResponse,
+    ) -> Option<(InboxName, Submissions)> {
+        if *response == StoreResponse::Done {
+            return Some((tag.name, self.unstored.remove(&tag.first_number)?.submissions));
+        }
+        self.unstored.get_mut(&tag.first_number)?.retry.record_failure(now);
+        None
+    }
+
+    /// Stops working on submissions that nobody waits for, which bounds memory in an outage.
+    pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
+        self.queue.0.retain(|submission| is_pending(&submission.intent.id));
+        self.unstored.retain(|_, object| object.submissions.iter().any(|submission| is_pending(&submission.intent.id)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+    use slotdb_format::ids::{Sequence, WriterId};
+    use slotdb_format::model::{Insert, Intent, Submission};
+
+    #[test]
+    fn abort_in_a_format_1_object_is_omitted() {
+        let insert = model::Operation::Insert(Insert { table: "orders".into(), key: 1.into(), value: vec![1].into() });
+        let operations = [model::Operation::Abort, insert];
+        let submissions = operations.clone().map(|operation| {
+            let id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
+            Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } }
+        });
+        for (version, expected) in [(1, &operations[1..]), (2, &operations[..])] {
+            let mut bytes = encode_object(ObjectKind::Inbox, &submissions.to_vec()).to_vec();
+            bytes.truncate(bytes.len() - 8);
+            bytes[4] = version;
+            bytes.extend(xxh3_64(&bytes).to_le_bytes());
+            let decoded = decode_inbox_object(&bytes).unwrap();
+            assert!(decoded.iter().map(|submission| &submission.intent.operation).eq(expected), "format {version}");
+        }
+    }
+}

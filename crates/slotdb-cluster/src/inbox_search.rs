@@ -1,0 +1,140 @@
+//! One pass over the inbox: a listing, then a read of each listed object.
+//!
+//! A search that succeeds has returned every object that existed when it started, unless the object was
+//! deleted meanwhile, which happens only after its intents have committed. An object that cannot be
+//! decoded is never taken for an empty one: it is read again, and then fails the search.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use slotdb_format::store::{InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, StoreRequest, StoreResponse};
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_log::{Backoff, LogError};
+
+use super::effects::{Effects, Operation};
+use super::inbox::{Submissions, decode_inbox_object};
+
+/// A write is decided, and a direct insert is acknowledged, only after a search that started less than
+/// this long before it arrived. So an acknowledged insert can lose only to a write that is this close in time.
+pub(super) const MAX_SEARCH_AGE: Duration = Duration::from_secs(1);
+
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_READS: usize = 64;
+/// Tells a damaged object from a damaged response.
+const MAX_DECODE_ATTEMPTS: u32 = 3;
+
+#[derive(Clone, Copy)]
+pub(super) struct SearchTag {
+    search_number: u64,
+    /// `None` for the listing.
+    name: Option<InboxName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum SearchError {
+    #[error(transparent)]
+    Damaged(LogError),
+    #[error("the inbox has {MAX_LISTED_INBOX_OBJECTS} or more objects")]
+    TruncatedListing,
+}
+
+pub(super) struct FoundObject {
+    pub name: InboxName,
+    pub modified_at: Timestamp,
+    pub submissions: Submissions,
+}
+
+#[derive(Default)]
+struct UnreadObject {
+    retry: Backoff,
+    decode_attempt_count: u32,
+}
+
+pub(super) struct InboxSearch {
+    pub started_at: Instant,
+    search_number: u64,
+    /// `None` once the listing has arrived.
+    listing: Option<Backoff>,
+    unread: BTreeMap<InboxName, UnreadObject>,
+    error: Option<SearchError>,
+}
+
+impl InboxSearch {
+    /// `search_number` must differ from that of the caller's earlier searches.
+    pub fn new(now: Instant, search_number: u64) -> Self {
+        Self { started_at: now, search_number, listing: Some(Backoff::default()), unread: BTreeMap::new(), error: None }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.listing.is_none() && self.unread.is_empty()
+    }
+
+    /// Why the search has missed objects, if it has.
+    pub fn get_error(&self) -> Option<&SearchError> {
+        self.error.as_ref()
+    }
+
+    pub fn start_due_requests(
+        &mut self,
+        now: Instant,
+        to_operation: fn(SearchTag) -> Operation,
+        effects: &mut Effects,
+    ) {
+        let listing = self.listing.as_mut().map(|retry| (None, retry));
+        let reads = self.unread.iter_mut().map(|(&name, object)| (Some(name), &mut object.retry));
+        for (name, retry) in listing.into_iter().chain(reads.take(MAX_CONCURRENT_READS)) {
+            if effects.is_due(now, retry.due_at) {
+                retry.start_hedged_attempt(now, HEDGE_DELAY);
+                effects.wake_at(retry.due_at);
+                let request = name.map_or(StoreRequest::ListInbox, |name| StoreRequest::Get(ObjectName::Inbox(name)));
+                effects
+                    .start_store_request(to_operation(SearchTag { search_number: self.search_number, name }), request);
+            }
+        }
+    }
+
+    /// Returns each object once. Listed objects for which `is_known` holds are not read.
+    pub fn handle_response(
+        &mut self,
+        now: Instant,
+        tag: SearchTag,
+        response: StoreResponse,
+        is_known: impl Fn(&InboxName) -> bool,
+    ) -> Option<FoundObject> {
+        match (tag.name, response) {
+            _ if tag.search_number != self.search_number => {}
+            (Some(name), response) => return self.handle_object(now, name, response),
+            (None, StoreResponse::Listed(names)) => {
+                self.listing.take()?;
+                self.error = (names.len() >= MAX_LISTED_INBOX_OBJECTS).then_some(SearchError::TruncatedListing);
+                let unknown_names = names.into_iter().filter(|name| !is_known(name));
+                self.unread = unknown_names.map(|name| (name, UnreadObject::default())).collect();
+            }
+            (None, _) => self.listing.as_mut()?.record_failure(now),
+        }
+        None
+    }
+
+    fn handle_object(&mut self, now: Instant, name: InboxName, response: StoreResponse) -> Option<FoundObject> {
+        let unread = self.unread.get_mut(&name)?;
+        unread.retry.record_failure(now);
+        let found = match response {
+            StoreResponse::NotFound => None,
+            StoreResponse::Found(object) => match decode_inbox_object(&object.bytes) {
+                Ok(submissions) => Some(FoundObject { name, modified_at: object.modified_at, submissions }),
+                Err(source) => {
+                    unread.decode_attempt_count += 1;
+                    if unread.decode_attempt_count < MAX_DECODE_ATTEMPTS {
+                        return None;
+                    }
+                    self.error =
+                        Some(SearchError::Damaged(LogError::Damaged { name: ObjectName::Inbox(name), source }));
+                    None
+                }
+            },
+            _ => return None,
+        };
+        self.unread.remove(&name);
+        found
+    }
+}

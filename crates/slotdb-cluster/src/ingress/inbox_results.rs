@@ -1,0 +1,136 @@
+//! The two results that depend on the inbox and the abort list: the acknowledgement of a direct
+//! insert, and the release of an abort. No id gets both.
+
+use slotdb_format::ids::Position;
+use slotdb_format::log::DatabaseSeal;
+use slotdb_format::model::Route;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::store::StoreResponse;
+use slotdb_format::time::Instant;
+use slotdb_format::wire::{ClientResponse, Refusal};
+use slotdb_log::ReaderTag;
+use slotdb_txn::LoadedRecords;
+
+use super::{InboxState, Ingress, Pending};
+use crate::Output;
+use crate::effects::Effects;
+use crate::inbox::InboxTag;
+use crate::pacing::Pacing;
+use crate::replica::Replica;
+use crate::wire::{Barrier, PeerMessage};
+
+impl Ingress {
+    pub fn handle_inbox_response(&mut self, now: Instant, tag: InboxTag, response: &StoreResponse) {
+        let Some((name, submissions)) = self.inbox.handle_response(now, tag, response) else { return };
+        let mut is_storing = false;
+        for submission in &submissions {
+            if let Some(pending) = self.pending.get_mut(&submission.intent.id).filter(|pending| !pending.is_withheld) {
+                if !std::mem::replace(&mut pending.is_forwarded, true) {
+                    pending.flight.iter_mut().for_each(|flight| flight.started_at = now);
+                }
+                is_storing |= pending.inbox_state == InboxState::Storing;
+            }
+        }
+        if is_storing {
+            self.landed.push_back((self.abort_list.request_check(), submissions.clone()));
+        }
+        self.fold_requests.push_back(PeerMessage::Forward { submissions, inbox_name: Some(name) });
+    }
+
+    pub fn handle_barrier(&mut self, barrier: &Barrier) {
+        self.key_checks.handle_barrier(barrier, &mut self.pending);
+    }
+
+    /// The state holds everything that was committed at `current_at`, and is at `position`.
+    pub fn handle_current(&mut self, current_at: Instant, position: Position) {
+        self.handle_barrier(&Barrier { requested_at: current_at, committed_position: position, uncommitted: None });
+    }
+
+    pub fn handle_probe_response(&mut self, now: Instant, tag: ReaderTag, response: StoreResponse) {
+        self.key_checks.handle_probe_response(now, tag, response, &mut self.pending);
+    }
+
+    pub fn poll_barrier_request(&mut self, now: Instant, pacing: Pacing, effects: &mut Effects) -> Option<PeerMessage> {
+        self.key_checks.poll_barrier_request(now, pacing.inbox_interval, effects)
+    }
+
+    /// Acknowledges the landed inserts that no resolver can abort and whose keys are unused. The others wait
+    /// for their verdict.
+    pub(super) fn acknowledge_landed(&mut self, now: Instant, replica: &Replica, effects: &mut Effects) {
+        let is_unchecked = is_planted(PlantedBug::AcknowledgeWithoutAbortList);
+        while let Some((_, submissions)) = self.landed.pop_front_if(|(check, submissions)| {
+            let mut pending = submissions.iter().filter_map(|submission| self.pending.get(&submission.intent.id));
+            (self.abort_list.is_complete(*check) || is_unchecked)
+                && !pending.any(|pending| is_waiting_for_barrier(pending, replica.state.get_position()))
+        }) {
+            let list = self.abort_list.get_list();
+            for intent_id in submissions.iter().map(|submission| submission.intent.id) {
+                let pending = self.pending.get_mut(&intent_id);
+                let Some(pending) = pending.filter(|pending| pending.inbox_state == InboxState::Storing) else {
+                    continue;
+                };
+                // An id that has left the list was decided, and would no longer be pending here.
+                let is_safe = pending.is_checked
+                    && replica.state.get_position() >= list.position
+                    && !list.intent_ids.contains(&intent_id);
+                pending.inbox_state = InboxState::Queued;
+                if (is_safe || is_unchecked)
+                    && (self.key_checks.is_key_unused(pending, &replica.state)
+                        || is_planted(PlantedBug::AcknowledgeWithoutKeyCheck))
+                    && self.direct_path.may_acknowledge(pending.route, now - pending.received_at)
+                {
+                    pending.inbox_state = InboxState::Stored;
+                    effects.counters.direct_insert_count += 1;
+                    self.direct_path.record_acknowledgement(now, intent_id);
+                    self.key_checks.record_acknowledgement(&pending.submission.intent);
+                    pending.respond(ClientResponse::Stored { intent_id }, effects);
+                }
+            }
+        }
+    }
+
+    /// Ends every pending submission of a sealed database. One that may be in the inbox may be applied in a
+    /// restored copy, so its connections are closed instead, which leaves its outcome unknown.
+    pub fn refuse_pending(&mut self, seal: &DatabaseSeal, effects: &mut Effects) {
+        for (intent_id, pending) in std::mem::take(&mut self.pending) {
+            if pending.inbox_state == InboxState::Unused && (pending.is_checked || !pending.is_forwarded) {
+                let error = Refusal::Sealed(seal.clone()).into();
+                pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
+            } else {
+                for connection_id in pending.other_connections.into_iter().chain([pending.connection_id]) {
+                    effects.push(Output::DisconnectClient(connection_id));
+                }
+            }
+        }
+    }
+
+    pub(super) fn release_aborts(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
+        self.resolver.retain_pending(|intent_id| self.pending.contains_key(intent_id));
+        for (intent_id, result) in self.resolver.run_due_work(now, &mut self.abort_list, replica, effects) {
+            let Some(pending) = self.pending.get_mut(&intent_id).filter(|pending| pending.is_withheld) else {
+                result.into_iter().for_each(|submission| self.forward_queue.push(submission));
+                continue;
+            };
+            let submission = match result {
+                Ok(submission) => submission,
+                Err(error) => {
+                    let error = Refusal::Unavailable(format!("it cannot search the whole inbox: {error}")).into();
+                    if let Some(pending) = self.take_answered(intent_id) {
+                        pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
+                    }
+                    continue;
+                }
+            };
+            self.pending_bytes = self.pending_bytes - pending.submission.get_byte_count() + submission.get_byte_count();
+            pending.submission = submission;
+            (pending.route, pending.is_withheld) = (Route::Log, false);
+            self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
+        }
+    }
+}
+
+/// `position` is that of the node's state.
+fn is_waiting_for_barrier(pending: &Pending, position: Position) -> bool {
+    pending.inbox_state == InboxState::Storing
+        && pending.barrier.as_ref().is_none_or(|barrier| position < barrier.committed_position)
+}

@@ -1,0 +1,140 @@
+//! Starts each path that a pending submission should be on: to the leader, to the inbox, or to the resolver.
+
+use slotdb_format::ids::IntentId;
+use slotdb_format::log::StoredVerdict;
+use slotdb_format::model::{self, InvalidInput, Route};
+use slotdb_format::wire::{ClientResponse, RequestError};
+use slotdb_txn::{DirectAdmission, IntentStatus, LoadRequest, LoadedRecords};
+
+use super::pending::{InboxState, Pending};
+use super::{Ingress, LeaderHealth};
+use crate::effects::{Effects, Operation};
+use crate::replica::Replica;
+
+impl Ingress {
+    /// A failed load is tried again by the next sweep.
+    pub fn handle_loaded(
+        &mut self,
+        intent_id: IntentId,
+        loaded: Option<LoadedRecords>,
+        replica: &mut Replica,
+        effects: &mut Effects,
+    ) {
+        if let Some(pending) = self.pending.get_mut(&intent_id) {
+            pending.is_loading = false;
+        }
+        if let Some(loaded) = loaded {
+            self.advance_pending(intent_id, &loaded, replica, effects);
+        }
+    }
+
+    pub(super) fn advance_pending(
+        &mut self,
+        intent_id: IntentId,
+        loaded: &LoadedRecords,
+        replica: &mut Replica,
+        effects: &mut Effects,
+    ) {
+        match self.route_pending(intent_id, loaded, replica) {
+            Ok(None) => {}
+            Ok(Some(Ok(verdict))) => {
+                self.answer_with_verdict(intent_id, &verdict, || replica.state.get_snapshot(), effects)
+            }
+            Ok(Some(Err(error))) => {
+                if let Some(pending) = self.take_answered(intent_id) {
+                    let error = RequestError::Invalid(error);
+                    pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
+                }
+            }
+            Err(request) => {
+                if let Some(pending) = self.pending.get_mut(&intent_id) {
+                    pending.is_loading = true;
+                    effects.start_load(Operation::LoadForIngress(intent_id), request);
+                }
+            }
+        }
+    }
+
+    /// Returns the final answer, if there is one.
+    fn route_pending(
+        &mut self,
+        intent_id: IntentId,
+        loaded: &LoadedRecords,
+        replica: &mut Replica,
+    ) -> Result<Option<Result<StoredVerdict, InvalidInput>>, LoadRequest> {
+        let Some(pending) =
+            self.pending.get_mut(&intent_id).filter(|pending| pending.flight.is_some() && !pending.is_loading)
+        else {
+            return Ok(None);
+        };
+        let submission = pending.submission.clone();
+        let direct_insert = match (&submission.intent.operation, pending.route) {
+            (model::Operation::Insert(insert), Route::Direct) => Some(insert),
+            (model::Operation::Insert(insert), Route::Auto) if self.direct_path.is_open(Route::Auto) => Some(insert),
+            _ => None,
+        };
+        let is_direct_only = direct_insert.is_some() && pending.route == Route::Direct;
+        let mut forward_once = |pending: &mut Pending| {
+            if !std::mem::replace(&mut pending.is_forwarded, true) {
+                self.forward_queue.push(submission.clone());
+            }
+        };
+        // The leader ignores duplicates, so forwarding need not wait for the lookup.
+        if !is_direct_only && !pending.is_withheld {
+            forward_once(pending);
+        }
+        let fail = |error: InvalidInput| Ok(Some(Err(error)));
+        if !pending.is_checked {
+            match replica.state.get_intent_status(intent_id, loaded)? {
+                IntentStatus::NotApplied => pending.is_checked = true,
+                IntentStatus::Decided(verdict) => return Ok(Some(Ok(verdict))),
+                IntentStatus::Discarded => {
+                    return fail(InvalidInput::new(format!(
+                        "intent {intent_id} was decided, but its verdict is no longer retained; it may have committed"
+                    )));
+                }
+                IntentStatus::Settled => {
+                    return fail(InvalidInput::new(format!(
+                        "intent {intent_id} was already answered, and its verdict is no longer retained"
+                    )));
+                }
+            }
+        }
+        if pending.is_withheld {
+            self.resolver.add_id(intent_id);
+            return Ok(None);
+        }
+        if pending.inbox_state != InboxState::Unused {
+            return Ok(None);
+        }
+        match direct_insert.map(|insert| replica.state.admit_direct_insert(insert, loaded)).transpose()? {
+            Some(DirectAdmission::Allowed) if self.direct_path.is_open(pending.route) => {
+                (pending.inbox_state, pending.admitted_position) = (InboxState::Storing, replica.state.get_position());
+                self.key_checks.add_insert(pending.received_at, intent_id);
+            }
+            Some(DirectAdmission::Invalid(error)) if !pending.is_forwarded => return fail(error),
+            _ => {
+                forward_once(pending);
+                if self.health < LeaderHealth::Unreachable {
+                    return Ok(None);
+                }
+                pending.inbox_state = InboxState::Queued;
+            }
+        }
+        self.inbox.queue.push(submission);
+        Ok(None)
+    }
+
+    pub(super) fn advance_matching(
+        &mut self,
+        predicate: impl Fn(&Pending) -> bool,
+        replica: &mut Replica,
+        effects: &mut Effects,
+    ) {
+        let intent_ids: Vec<IntentId> =
+            self.pending.iter().filter(|(_, pending)| predicate(pending)).map(|(id, _)| *id).collect();
+        for intent_id in intent_ids {
+            self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Everything that enters and leaves a [`super::Node`].
+
+use std::sync::Arc;
+
+use slotdb_format::ids::{ConnectionId, RequestId};
+use slotdb_format::store::{StoreRequest, StoreResponse};
+use slotdb_format::wire::{ClientRequest, ClientResponse};
+use slotdb_log::LogError;
+use slotdb_lsm::LoadError;
+use slotdb_txn::{Checkpoint, LoadRequest, LoadedRecords, SealedLayer};
+
+use super::{ComputeJob, ComputeResult, ReadJob, ReadRetry, VerdictJob};
+use crate::wire::PeerMessage;
+
+/// Matches the completion of a store request, a load or a computation to its start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OperationId(pub u64);
+
+/// A connection between two nodes. Messages on one link arrive in order until it closes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum PeerLink {
+    /// Accepted by this node; the driver numbers it.
+    Inbound(ConnectionId),
+    /// Opened by [`Output::Connect`]; the node numbers it.
+    Outbound(ConnectionId),
+}
+
+pub enum Input {
+    /// The driver has validated the request and checked the connection's permissions. A later
+    /// connection has a greater id.
+    Client {
+        connection_id: ConnectionId,
+        request: ClientRequest,
+    },
+    ClientClosed(ConnectionId),
+    Peer {
+        link: PeerLink,
+        message: PeerMessage,
+    },
+    /// `is_refused` means that nothing listens at the address, or that a node of another database does.
+    PeerClosed {
+        link: PeerLink,
+        is_refused: bool,
+    },
+    Store {
+        operation_id: OperationId,
+        response: StoreResponse,
+    },
+    Loaded {
+        operation_id: OperationId,
+        result: Result<LoadedRecords, LoadError>,
+    },
+    Computed {
+        operation_id: OperationId,
+        result: ComputeResult,
+    },
+    RetryRead(Box<ReadRetry>),
+    /// A published checkpoint, opened. The node ignores one that is not newer than its own.
+    Checkpoint(Checkpoint),
+    /// Hands leadership over, then emits [`Output::Stopped`].
+    Shutdown,
+}
+
+pub enum Output {
+    Respond {
+        connection_id: ConnectionId,
+        response: ClientResponse,
+    },
+    /// Closes a client's connection; unsent responses may be lost. No [`Input::ClientClosed`] is needed.
+    DisconnectClient(ConnectionId),
+    /// Messages may be sent on the link at once; the driver queues them until it is open.
+    Connect {
+        link: PeerLink,
+        address: String,
+    },
+    /// If the link's queue is full, the driver closes the link and reports [`Input::PeerClosed`].
+    Send {
+        link: PeerLink,
+        message: PeerMessage,
+    },
+    /// Closes the link after its queued messages. No [`Input::PeerClosed`] is needed.
+    Disconnect(PeerLink),
+    Store {
+        operation_id: OperationId,
+        request: StoreRequest,
+    },
+    Load {
+        operation_id: OperationId,
+        request: LoadRequest,
+    },
+    /// Run [`ComputeJob::execute`] off the node's thread, without delay: commits wait for it.
+    Compute {
+        operation_id: OperationId,
+        job: ComputeJob,
+    },
+    /// Run [`ReadJob::execute`] off the node's thread and act on its [`super::ReadOutcome`].
+    ExecuteRead(Box<ReadJob>),
+    /// Once the connection has room for a row, run [`VerdictJob::execute`] off the node's thread and send its result.
+    CompleteVerdict(Box<VerdictJob>),
+    /// The read needs history that is no longer in memory: `AtPosition`, `AtTime` or `Changes`.
+    /// The driver answers it from the bucket.
+    ReadHistory {
+        connection_id: ConnectionId,
+        request_id: RequestId,
+        request: slotdb_format::model::ReadRequest,
+    },
+    /// This node has checkpoint duty, and these are all its sealed layers over `base`. Emitted on
+    /// each seal, and again each second while layers remain. Several nodes may have the duty at once.
+    WriteCheckpoint {
+        base: Checkpoint,
+        layers: Vec<Arc<SealedLayer>>,
+    },
+    /// The floor has passed this node, or a load has failed. Open the newest checkpoint and give it as
+    /// [`Input::Checkpoint`]. Repeated until that happens.
+    ReloadCheckpoint,
+    /// Memory to drop off the node's thread.
+    Release(Box<dyn Send>),
+    /// The node has stopped, after [`Input::Shutdown`] or because the bucket is damaged.
+    Stopped(Result<(), LogError>),
+}

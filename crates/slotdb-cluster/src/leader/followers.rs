@@ -1,0 +1,288 @@
+//! A leader's followers: heartbeats, succession ranks, checkpoint duty and the stream of batches.
+
+use std::time::Duration;
+
+use slotdb_format::collections::HashSet;
+use slotdb_format::ids::{Position, SlotNumber};
+use slotdb_format::log::LogCursor;
+use slotdb_format::time::Instant;
+
+use super::link_delay::{CommitTimes, LinkDelay};
+use super::relays::{Delivery, RelayCandidate, get_direct_count};
+use crate::effects::Effects;
+use crate::replica::Replica;
+use crate::wire::{ClusterView, Heartbeat, PeerMessage};
+use crate::{Output, PeerLink};
+
+/// A follower that has not pinged for this long may be checking the log for signs of this leader.
+const SILENCE_THRESHOLD: Duration = Duration::from_millis(70);
+/// It loses its rank after this long.
+const RANK_TIMEOUT: Duration = Duration::from_millis(250);
+/// It relays for no other follower after this long.
+const RELAY_PING_TIMEOUT: Duration = Duration::from_millis(150);
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the leader shows itself in the log after it loses a follower.
+const PRESENCE_DURATION: Duration = Duration::from_millis(900);
+/// Checkpoint duty moves on if it produces nothing for this long.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct FollowerLink {
+    link: PeerLink,
+    address: String,
+    pinged_at: Instant,
+    sent_position: Position,
+    /// It decodes `ExtendedHeartbeat` and the later messages.
+    is_extended: bool,
+    delivery: Delivery,
+    link_delay: LinkDelay,
+}
+
+/// What a heartbeat reports of the leader's writer.
+#[derive(Clone, Copy)]
+pub(super) struct Progress {
+    pub cursor: Option<LogCursor>,
+    pub current_at: Option<Instant>,
+    pub stall: Duration,
+    pub next_slot: SlotNumber,
+    pub store_silence: Duration,
+}
+
+pub(super) struct Followers {
+    /// In order of arrival.
+    links: Vec<FollowerLink>,
+    /// Links that have announced the extended messages since their last ping.
+    announced_links: HashSet<PeerLink>,
+    min_direct_count: usize,
+    commit_times: CommitTimes,
+    /// The latest ping of any follower.
+    pub seen_at: Instant,
+    /// Added to the timeouts for pings.
+    margin: Duration,
+    /// The address of the latest standby whose link has closed, and when.
+    lost_standby: Option<(String, Instant)>,
+    lost_at: Option<Instant>,
+    /// `None` gives the duty to the leader.
+    checkpointer: Option<PeerLink>,
+    /// Every follower has had the duty and produced nothing, so the leader keeps it.
+    has_leader_taken_duty: bool,
+    checkpoint_progress: (Position, Instant),
+}
+
+impl Followers {
+    pub fn new(now: Instant, min_direct_count: usize) -> Self {
+        Self {
+            links: Vec::new(),
+            announced_links: HashSet::default(),
+            min_direct_count,
+            commit_times: CommitTimes::default(),
+            seen_at: now,
+            margin: Duration::ZERO,
+            lost_standby: None,
+            lost_at: None,
+            checkpointer: None,
+            has_leader_taken_duty: false,
+            checkpoint_progress: (Position(0), now),
+        }
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.links.len()
+    }
+
+    /// The queueing delay that all followers share.
+    pub fn get_link_delay(&self, now: Instant) -> Duration {
+        self.iter_ranked(now).map(|follower| follower.link_delay.get_delay()).min().unwrap_or_default()
+    }
+
+    pub fn record_commit(&mut self, now: Instant, position: Position) {
+        self.commit_times.record_commit(now, position);
+    }
+
+    pub fn is_leader_checkpointing(&self) -> bool {
+        self.checkpointer.is_none()
+    }
+
+    pub fn record_extension(&mut self, link: PeerLink) {
+        self.announced_links.insert(link);
+    }
+
+    /// `position` is the follower's, and `committed` the leader's.
+    pub fn record_ping(
+        &mut self,
+        now: Instant,
+        link: PeerLink,
+        address: String,
+        position: Position,
+        committed: Position,
+    ) {
+        self.seen_at = now;
+        let index = self.links.iter().position(|follower| follower.link == link).unwrap_or_else(|| {
+            let delivery = Delivery::default();
+            let follower = FollowerLink {
+                link,
+                address,
+                pinged_at: now,
+                sent_position: position,
+                is_extended: false,
+                delivery,
+                link_delay: LinkDelay::default(),
+            };
+            self.links.push(follower);
+            self.links.len() - 1
+        });
+        self.links[index].pinged_at = now;
+        self.links[index].is_extended |= self.announced_links.remove(&link);
+        let candidates = self.list_relay_candidates(now, &self.links[index]);
+        let follower = &mut self.links[index];
+        if follower.delivery.relay.is_some() {
+            follower.sent_position = position;
+        }
+        follower.link_delay.record_position(now, position, &self.commit_times);
+        follower.delivery.record_position(now, position, committed);
+        follower.delivery.select_relay(now, &candidates);
+    }
+
+    fn iter_ranked(&self, now: Instant) -> impl Iterator<Item = &FollowerLink> + Clone {
+        self.links.iter().filter(move |follower| now - follower.pinged_at < RANK_TIMEOUT + self.margin)
+    }
+
+    /// Empty if the leader should stream to `receiver` itself.
+    fn list_relay_candidates(&self, now: Instant, receiver: &FollowerLink) -> Vec<RelayCandidate> {
+        let direct = self.iter_ranked(now).take(get_direct_count(self.links.len(), self.min_direct_count));
+        if !receiver.is_extended || direct.clone().any(|follower| follower.link == receiver.link) {
+            return Vec::new();
+        }
+        let relays = direct.filter(|follower| follower.is_extended && follower.delivery.relay.is_none());
+        let is_live = |relay: &FollowerLink| now - relay.pinged_at < RELAY_PING_TIMEOUT + self.margin;
+        let has_live_relay = relays.clone().any(is_live);
+        // If every ping is late, the leader is the slow one, and streaming to all would slow it further.
+        let live_relays = relays.filter(|relay| is_live(relay) || !has_live_relay);
+        let create_candidate = |relay: &FollowerLink| RelayCandidate {
+            link: relay.link,
+            receiver_count: self.links.iter().filter(|follower| follower.delivery.relay == Some(relay.link)).count(),
+            is_busy: relay.delivery.is_lagging(now) || self.checkpointer == Some(relay.link),
+        };
+        live_relays.map(create_candidate).collect()
+    }
+
+    /// Answers the ping that `link` sent at `ping_sent_at` on its own clock.
+    pub fn send_heartbeat(
+        &self,
+        now: Instant,
+        link: PeerLink,
+        ping_sent_at: Instant,
+        progress: Progress,
+        effects: &mut Effects,
+    ) {
+        let ranked = self.iter_ranked(now);
+        let heartbeat = Heartbeat {
+            sent_at: now,
+            cursor: progress.cursor,
+            current_at: progress
+                .current_at
+                .and_then(|current_at| ping_sent_at.0.checked_sub(now.0.saturating_sub(current_at.0)).map(Instant)),
+            stall: progress.stall,
+            next_slot: progress.next_slot,
+            rank: ranked.clone().take_while(|follower| follower.link != link).count() as u32,
+            standby_address: ranked.clone().next().map(|follower| follower.address.clone()),
+            has_checkpoint_duty: self.checkpointer == Some(link) && progress.cursor.is_some(),
+        };
+        let find_follower = |link| self.links.iter().find(|follower| follower.link == link);
+        let Some(follower) = find_follower(link).filter(|follower| follower.is_extended) else {
+            return effects.send(link, PeerMessage::Heartbeat(heartbeat));
+        };
+        let get_address = |follower: &FollowerLink| follower.address.clone();
+        let view = ClusterView {
+            follower_count: self.links.len() as u32,
+            store_silence: progress.store_silence,
+            relay_address: follower.delivery.relay.and_then(find_follower).map(get_address),
+            second_standby_address: ranked.clone().nth(1).filter(|_| heartbeat.rank > 1).map(get_address),
+        };
+        effects.send(link, PeerMessage::ExtendedHeartbeat(heartbeat, view));
+    }
+
+    /// Sends each follower the committed batches in memory that it lacks. It reads older ones from the bucket.
+    pub fn stream_batches(&mut self, replica: &Replica, progress: Progress, effects: &mut Effects) {
+        let position = replica.state.get_position();
+        let is_due =
+            |follower: &&mut FollowerLink| follower.delivery.relay.is_none() && follower.sent_position < position;
+        for follower in self.links.iter_mut().filter(is_due) {
+            for batch in replica.iter_backlog(std::mem::replace(&mut follower.sent_position, position)) {
+                let message = PeerMessage::Committed {
+                    batch: batch.clone(),
+                    cursor: progress.cursor,
+                    next_slot: progress.next_slot,
+                };
+                effects.send(follower.link, message);
+            }
+        }
+    }
+
+    pub fn handle_closed(&mut self, now: Instant, link: PeerLink) {
+        self.announced_links.remove(&link);
+        if let Some(index) = self.links.iter().position(|follower| follower.link == link) {
+            self.lost_at = Some(now);
+            let address = self.links.remove(index).address;
+            if index == 0 {
+                self.lost_standby = Some((address, now));
+            }
+        }
+    }
+
+    pub fn get_address(&self, link: PeerLink) -> Option<&str> {
+        self.links.iter().find(|follower| follower.link == link).map(|follower| follower.address.as_str())
+    }
+
+    /// The address of a standby that left after `time`, if every other follower has left too.
+    pub fn find_departed_standby(&self, time: Instant) -> Option<&str> {
+        let (address, lost_at) = self.lost_standby.as_ref()?;
+        (*lost_at > time && self.links.is_empty()).then_some(address)
+    }
+
+    /// Whether a follower may be cut off, and would depose a leader that writes nothing.
+    pub fn needs_presence(&self, now: Instant) -> bool {
+        let is_recent = |silent_since: Instant| now - silent_since < PRESENCE_DURATION;
+        let mut standbys = self.links.iter().take(2);
+        self.lost_at.is_some_and(is_recent)
+            || standbys.any(|follower| now - follower.pinged_at >= SILENCE_THRESHOLD && is_recent(follower.pinged_at))
+    }
+
+    /// Time in which the leader itself did not run is not its followers' silence. Without this, the
+    /// first pings after a stall would each get rank 0.
+    pub fn discount_own_stall(&mut self, stall: Duration) {
+        // After a longer stall the followers have left.
+        if stall < FOLLOWER_TIMEOUT {
+            self.links.iter_mut().for_each(|follower| follower.pinged_at = follower.pinged_at + stall);
+        }
+    }
+
+    pub fn run_due_work(&mut self, now: Instant, margin: Duration, replica: &Replica, effects: &mut Effects) {
+        self.margin = margin;
+        for follower in self.links.extract_if(.., |follower| now - follower.pinged_at >= FOLLOWER_TIMEOUT + margin) {
+            effects.push(Output::Disconnect(follower.link));
+        }
+        let checkpoint_position = replica.state.get_checkpoint().cursor.head.position;
+        if !replica.needs_checkpoint() || checkpoint_position != self.checkpoint_progress.0 {
+            self.checkpoint_progress = (checkpoint_position, now);
+        }
+        let index = self.links.iter().position(|follower| Some(follower.link) == self.checkpointer);
+        let is_overdue = now - self.checkpoint_progress.1 >= CHECKPOINT_TIMEOUT;
+        if (index.is_none() && !self.has_leader_taken_duty) || is_overdue {
+            // The standby has the duty after the other followers, so that it stays ready.
+            let next_index = index.map_or(1, |index| index + 1);
+            self.has_leader_taken_duty = index == Some(0);
+            let next_follower = self.links.get(next_index).or(self.links.first());
+            self.checkpointer = next_follower.filter(|_| !self.has_leader_taken_duty).map(|follower| follower.link);
+            self.checkpoint_progress.1 = now;
+        }
+    }
+
+    pub fn resign(&self, is_deposed: bool, effects: &mut Effects) {
+        for follower in &self.links {
+            if is_deposed && follower.is_extended {
+                effects.send(follower.link, PeerMessage::Deposed);
+            }
+            effects.send(follower.link, PeerMessage::NotLeader);
+        }
+    }
+}

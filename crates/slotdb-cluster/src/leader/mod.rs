@@ -1,0 +1,464 @@
+//! A node that leads, from the first fence of its takeover until it is deposed.
+
+mod barriers;
+mod compute;
+mod fold;
+mod followers;
+mod link_delay;
+mod queue;
+mod relays;
+mod store_watch;
+
+use std::time::Duration;
+
+use slotdb_format::ids::{EpochId, SlotNumber};
+use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::time::{Instant, Now, Timestamp};
+use slotdb_log::{LogError, LogWriter, Takeover, TakeoverEvent, TakeoverTag, WriterEvent, WriterTag};
+use slotdb_txn::{LoadedRecords, Sequencer};
+
+use self::barriers::Barriers;
+use self::compute::Computed;
+pub use self::compute::{ComputeJob, ComputeResult};
+use self::fold::{FoldTag, FoldTask};
+use self::followers::{Followers, Progress};
+use self::link_delay::MAX_LINK_DELAY;
+pub(super) use self::queue::Work;
+use self::queue::{MAX_STEP_SUBMISSIONS, WorkQueue};
+use self::store_watch::StoreWatch;
+use super::clock::{ClockReading, LogClock};
+use super::effects::{Effects, Operation};
+use super::follower::{COMMIT_ALLOWANCE, MAX_LEADER_STALL, MAX_STORE_SILENCE, SLOW_LEADER_STALL, TakeoverPlan};
+use super::ingress::LeaderHealth;
+use super::lease::{Lease, RENEWAL_INTERVAL};
+use super::replica::Replica;
+use super::timeouts::Timeouts;
+use super::{NodeConfig, PeerLink};
+use crate::wire::{Barrier, BarrierKeys, PeerMessage};
+
+/// No slot starts while this much is written and not committed.
+const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
+/// While a follower may be cut off, a slot is written at least this often.
+const PRESENCE_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy)]
+pub(super) enum LeaderTag {
+    Takeover(TakeoverTag),
+    Writer(WriterTag),
+    Fold(FoldTag),
+    ProbeStore,
+    RenewLease {
+        sent_at: Instant,
+    },
+    /// Reads the modification time of the lease that was sent at `sent_at`.
+    SampleClock {
+        sent_at: Instant,
+    },
+}
+
+pub(super) struct LeaderContext<'a> {
+    pub now: Now,
+    pub replica: &'a mut Replica,
+    pub clock: &'a mut LogClock,
+    pub timeouts: &'a mut Timeouts,
+    pub effects: &'a mut Effects,
+}
+
+enum Phase {
+    Fencing { takeover: Takeover, started_below: SlotNumber },
+    Writing { writer: Box<LogWriter>, sequencer: Box<Sequencer> },
+}
+
+pub(super) struct Leader {
+    config: NodeConfig,
+    started_at: Instant,
+    /// When the store last completed a step of the takeover.
+    takeover_progress_at: Instant,
+    phase: Phase,
+    queue: WorkQueue,
+    fold: FoldTask,
+    followers: Followers,
+    barriers: Barriers,
+    store_watch: StoreWatch,
+    log_time: Timestamp,
+    slot_started_at: Instant,
+    /// A closed batch is being compressed on another thread. The next slot is reserved for it.
+    is_compressing: bool,
+    /// `Instant::NEVER` while a renewal is in flight.
+    renew_lease_at: Instant,
+    committed_at: Instant,
+}
+
+impl Leader {
+    pub fn new(now: Instant, config: &NodeConfig, plan: TakeoverPlan, replica: &mut Replica) -> Self {
+        replica.reader.cancel_round();
+        let (tail, started_below) = (&replica.reader.tail, plan.started_below);
+        // A dead leader started few slots after its last message; a live one can start a window more.
+        let window = u64::from(tail.get_cursor().window);
+        let margin = if plan.is_leader_alive { window } else { window / 4 };
+        Self {
+            config: config.clone(),
+            started_at: now,
+            takeover_progress_at: now,
+            phase: Phase::Fencing { takeover: Takeover::new(tail, started_below, margin), started_below },
+            queue: WorkQueue::new(&config.tuning),
+            fold: FoldTask::default(),
+            followers: Followers::new(now, config.tuning.min_direct_followers),
+            store_watch: StoreWatch::default(),
+            barriers: Barriers::default(),
+            log_time: Timestamp(0),
+            slot_started_at: now,
+            is_compressing: false,
+            renew_lease_at: now + RENEWAL_INTERVAL,
+            committed_at: Instant(0),
+        }
+    }
+
+    fn get_writer(&self) -> Option<&LogWriter> {
+        match &self.phase {
+            Phase::Fencing { .. } => None,
+            Phase::Writing { writer, .. } => Some(writer),
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.get_writer().is_some_and(LogWriter::is_active)
+    }
+
+    pub fn get_follower_count(&self) -> usize {
+        self.followers.get_count()
+    }
+
+    pub fn has_checkpoint_duty(&self) -> bool {
+        self.is_active() && self.followers.is_leader_checkpointing()
+    }
+
+    /// How long a verdict takes now if nothing queues between this node and the store.
+    pub fn get_base_latency(&self, now: Instant) -> Duration {
+        // This node's own clients do not wait for the stream, and would otherwise take its bandwidth.
+        self.get_store_wait(now).saturating_sub(self.followers.get_link_delay(now))
+    }
+
+    /// Whether fewer clients on this node would help. `is_throttled` says that their submissions wait.
+    pub fn is_saturated(&self, now: Instant, is_throttled: bool) -> bool {
+        if self.followers.get_link_delay(now) <= MAX_LINK_DELAY {
+            return is_throttled;
+        }
+        // Saturated followers lag too, but only a queue on this node's link delays its PUTs as well.
+        self.get_writer().is_some_and(|writer| writer.get_put_delay() > MAX_LINK_DELAY)
+    }
+
+    fn get_store_wait(&self, now: Instant) -> Duration {
+        self.get_progress(now).stall
+    }
+
+    pub fn get_health(&self, now: Instant) -> LeaderHealth {
+        let is_responsive = self.is_active()
+            && self.get_store_wait(now) < SLOW_LEADER_STALL
+            && self.store_watch.get_silence(now) < MAX_STORE_SILENCE;
+        if is_responsive { LeaderHealth::Responsive } else { LeaderHealth::Unresponsive }
+    }
+
+    fn get_progress(&self, now: Instant) -> Progress {
+        match &self.phase {
+            Phase::Fencing { started_below, .. } => Progress {
+                cursor: None,
+                current_at: None,
+                stall: now - self.takeover_progress_at,
+                next_slot: *started_below,
+                store_silence: Duration::ZERO,
+            },
+            Phase::Writing { writer, .. } => {
+                let current_at = writer.get_complete_at();
+                Progress {
+                    cursor: writer.get_cursor(),
+                    current_at,
+                    stall: now - current_at.unwrap_or(self.takeover_progress_at),
+                    next_slot: writer.get_next_slot(),
+                    store_silence: self.store_watch.get_silence(now),
+                }
+            }
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        link: PeerLink,
+        message: PeerMessage,
+        replica: &Replica,
+        effects: &mut Effects,
+    ) {
+        let (address, position, sent_at) = match message {
+            PeerMessage::Ping { address, position, sent_at } => (address, position, sent_at),
+            PeerMessage::NotLeader => return self.followers.record_extension(link),
+            request => return self.handle_request(now, Some(link), request, replica),
+        };
+        let progress = self.get_progress(now);
+        self.followers.record_ping(now, link, address, position, replica.state.get_position());
+        self.followers.stream_batches(replica, progress, effects);
+        self.followers.send_heartbeat(now, link, sent_at, progress, effects);
+    }
+
+    /// Takes submissions or a barrier request from a follower, or from this node if `link` is `None`.
+    pub fn handle_request(&mut self, now: Instant, link: Option<PeerLink>, message: PeerMessage, replica: &Replica) {
+        match (message, &self.phase) {
+            (PeerMessage::Forward { submissions, inbox_name }, _) => {
+                self.fold.handle_forward(now, submissions, inbox_name, replica.state.get_catalog(), &mut self.queue)
+            }
+            (message, Phase::Writing { writer, .. }) => self.barriers.add_request(now, link, message, Some(writer)),
+            (message, Phase::Fencing { .. }) => self.barriers.add_request(now, link, message, None),
+        }
+    }
+
+    /// Returns the address of the follower on `link`, which is taking over, if this node should step down.
+    /// A leader that is cut off from the store sees no fence.
+    pub fn handle_takeover_notice(&self, now: Instant, link: PeerLink) -> Option<String> {
+        let is_stalled =
+            self.get_store_wait(now) >= MAX_LEADER_STALL || self.store_watch.get_silence(now) >= MAX_STORE_SILENCE;
+        self.followers.get_address(link).filter(|_| is_stalled).map(str::to_owned)
+    }
+
+    /// The same if that notice was lost, or the successor is of a release that sends none.
+    pub fn find_unannounced_successor(&self, now: Instant, margin: Duration) -> Option<String> {
+        let stall = Some(self.get_store_wait(now)).filter(|stall| *stall >= MAX_LEADER_STALL + margin)?;
+        self.followers.find_departed_standby(now - stall).map(str::to_owned)
+    }
+
+    pub fn handle_closed(&mut self, now: Instant, link: PeerLink) {
+        self.followers.handle_closed(now, link);
+    }
+
+    pub fn discount_own_stall(&mut self, stall: Duration) {
+        self.followers.discount_own_stall(stall);
+    }
+
+    pub fn handle_loaded(&mut self, now: Instant, work: Option<Work>, loaded: Option<LoadedRecords>) {
+        self.queue.handle_loaded(now, work, loaded);
+    }
+
+    pub fn handle_computed(&mut self, ComputeResult(computed): ComputeResult) {
+        match (computed, &mut self.phase) {
+            (Computed::Probed { job_number, group }, _) => self.queue.handle_probed(job_number, group),
+            (Computed::Compressed { closed_at, time, entries }, Phase::Writing { writer, .. }) => {
+                self.is_compressing = false;
+                // The writer needs only a lower bound of the time at which a slot is sent.
+                writer.start_slot(closed_at, time, entries);
+            }
+            (Computed::Compressed { .. }, Phase::Fencing { .. }) => {
+                unreachable!("only a writing leader closes batches")
+            }
+        }
+    }
+
+    /// Returns an event if this node must step down.
+    pub fn handle_store_response(
+        &mut self,
+        tag: LeaderTag,
+        response: StoreResponse,
+        context: LeaderContext<'_>,
+    ) -> Result<Option<WriterEvent>, LogError> {
+        let now = context.now.instant;
+        if self.store_watch.record_response(now, &response) >= MAX_LEADER_STALL
+            && let Phase::Writing { writer, .. } = &mut self.phase
+        {
+            writer.cancel_backoff();
+        }
+        if matches!(tag, LeaderTag::Takeover(_) | LeaderTag::Writer(_))
+            && matches!(response, StoreResponse::Done | StoreResponse::Found(_))
+        {
+            let wait = now - std::mem::replace(&mut self.takeover_progress_at, now);
+            if let Phase::Fencing { takeover, .. } = &mut self.phase
+                && wait >= MAX_LEADER_STALL + context.timeouts.get_margin()
+            {
+                takeover.cancel_backoff();
+            }
+        }
+        match (tag, &mut self.phase) {
+            (LeaderTag::Takeover(tag), Phase::Fencing { takeover, .. }) => {
+                match takeover.handle_response(now, &mut context.replica.reader.tail, tag, response)? {
+                    Some(TakeoverEvent::Fenced { claim_slot }) => self.start_epoch(claim_slot, context)?,
+                    Some(TakeoverEvent::BelowFloor) => return Ok(Some(WriterEvent::BelowFloor)),
+                    None => {}
+                }
+            }
+            (LeaderTag::Writer(tag), Phase::Writing { writer, .. }) => {
+                let was_active = writer.is_active();
+                let event = writer.handle_response(now, tag, response)?;
+                if writer.is_active() && !was_active {
+                    tracing::info!(claim_slot = %writer.get_epoch_id().claim_slot, takeover = ?(now - self.started_at), "leading");
+                    context.effects.counters.epoch_count += 1;
+                }
+                self.apply_committed(context);
+                return Ok(event);
+            }
+            (LeaderTag::Fold(tag), _) => self.fold.handle_response(now, tag, response, &mut self.queue),
+            (LeaderTag::RenewLease { sent_at }, _) => {
+                self.renew_lease_at = now + RENEWAL_INTERVAL;
+                if response == StoreResponse::Done && context.clock.needs_sample(context.now) {
+                    context.effects.start_store_request(
+                        Operation::Lead(LeaderTag::SampleClock { sent_at }),
+                        StoreRequest::Get(ObjectName::Lease),
+                    );
+                }
+            }
+            (LeaderTag::SampleClock { sent_at }, _) => {
+                if let StoreResponse::Found(object) = response {
+                    context.clock.record_sample(context.now, sent_at, object.modified_at);
+                }
+            }
+            (LeaderTag::Takeover(_) | LeaderTag::Writer(_) | LeaderTag::ProbeStore, _) => {}
+        }
+        Ok(None)
+    }
+
+    /// Writes the claim, with everything that queued up during the takeover as its first batch.
+    fn start_epoch(&mut self, claim_slot: SlotNumber, context: LeaderContext<'_>) -> Result<(), LogError> {
+        let LeaderContext { now, replica, clock, effects, .. } = context;
+        replica.apply_from_tail()?;
+        let start = replica.get_cursor().head;
+        self.log_time = clock.get_time(now.instant).max(start.time);
+        let mut sequencer = Box::new(Sequencer::new(&replica.state));
+        // The claim is the only slot for the length of a PUT, so it takes the whole queue.
+        self.queue.fill_batch(
+            (now.instant, self.log_time),
+            usize::MAX,
+            &mut sequencer,
+            &mut replica.state,
+            &mut self.fold,
+            effects,
+        );
+        let epoch_id = EpochId { claim_slot, node_id: self.config.node_id };
+        let (policy, address) = (self.config.tuning.slot_policy, self.config.address.clone());
+        let writer = Box::new(LogWriter::new(now.instant, epoch_id, policy, start, address, sequencer.take_batch()));
+        self.phase = Phase::Writing { writer, sequencer };
+        Ok(())
+    }
+
+    fn apply_committed(&mut self, context: LeaderContext<'_>) {
+        let LeaderContext { now: Now { instant: now, .. }, replica, timeouts, effects, .. } = context;
+        let Phase::Writing { writer, sequencer } = &mut self.phase else { return };
+        let position = replica.state.get_position();
+        while let Some(sealed) = writer.poll_committed() {
+            let batch = sealed.batch.clone();
+            replica.accept_committed(sealed);
+            sequencer.handle_committed(&batch);
+        }
+        if let Some(cursor) = writer.get_cursor() {
+            assert_eq!(cursor.head, replica.get_cursor().head, "the leader has applied exactly its committed batches");
+            replica.reader.tail.adopt_resume_slot(&cursor);
+        }
+        if let Some(complete_at) = writer.get_complete_at() {
+            replica.mark_current(complete_at);
+        }
+        if replica.state.get_position() > position {
+            self.followers.record_commit(now, replica.state.get_position());
+            let progress = self.get_progress(now);
+            self.committed_at = now;
+            timeouts.record_delay(now, progress.stall.saturating_sub(COMMIT_ALLOWANCE));
+            self.followers.stream_batches(replica, progress, effects);
+        }
+    }
+
+    /// Returns the barriers for this node's own reads.
+    pub fn run_due_work(&mut self, context: LeaderContext<'_>) -> Vec<(Barrier, BarrierKeys)> {
+        let LeaderContext { now: clocks, replica, clock, timeouts, effects } = context;
+        let now = clocks.instant;
+        self.followers.run_due_work(now, timeouts.get_margin(), replica, effects);
+        self.renew_lease(now, replica.get_cursor().resume_slot, clock.get_reading(), effects);
+        self.log_time = self.log_time.max(clock.get_time(now));
+        self.write_slot(now, replica, effects);
+        self.fold.run_due_work(now, replica.state.get_position(), self.queue.has_capacity(), effects);
+        match &mut self.phase {
+            Phase::Fencing { takeover, .. } => {
+                while let Some((tag, request)) = takeover.poll_request(now, &mut replica.reader.tail) {
+                    effects.start_store_request(Operation::Lead(LeaderTag::Takeover(tag)), request);
+                }
+                effects.wake_at(takeover.get_deadline());
+                Vec::new()
+            }
+            Phase::Writing { writer, .. } => {
+                let barriers = self.barriers.run_due_work(now, writer, &replica.state, effects);
+                while let Some((tag, request)) = writer.poll_request(now) {
+                    if writer.is_active() {
+                        self.store_watch.record_request(now);
+                    }
+                    effects.start_store_request(Operation::Lead(LeaderTag::Writer(tag)), request);
+                }
+                self.store_watch.run_due_work(now, effects);
+                effects.wake_at(writer.get_deadline());
+                barriers
+            }
+        }
+    }
+
+    fn write_slot(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
+        let Phase::Writing { writer, sequencer } = &mut self.phase else { return };
+        self.queue.fill_batch(
+            (now, self.log_time),
+            MAX_STEP_SUBMISSIONS,
+            sequencer,
+            &mut replica.state,
+            &mut self.fold,
+            effects,
+        );
+        if sequencer.get_open_bytes() == 0
+            && now - self.slot_started_at >= PRESENCE_INTERVAL
+            && self.followers.needs_presence(now)
+        {
+            sequencer.append_tick(self.log_time);
+        }
+        sequencer.advance_time(self.barriers.take_awaited_time(), self.log_time);
+        let get_uncommitted_bytes = |writer: &LogWriter| -> usize {
+            writer.iter_uncommitted().map(|batch| batch.encoded.header.uncompressed_bytes as usize).sum()
+        };
+        let open_bytes = sequencer.get_open_bytes();
+        if open_bytes > 0
+            && !self.is_compressing
+            && effects.is_due(now, writer.get_next_slot_time())
+            && get_uncommitted_bytes(writer) < MAX_UNCOMMITTED_BYTES
+            && let Some((time, entries)) = sequencer.take_batch()
+        {
+            writer.set_link_queueing(self.followers.get_link_delay(now) > MAX_LINK_DELAY);
+            writer.follower_seen_at = self.followers.seen_at;
+            self.slot_started_at = now;
+            self.is_compressing = open_bytes >= self.config.tuning.min_offloaded_batch_bytes;
+            if self.is_compressing {
+                let compress = move || Computed::Compressed { closed_at: now, time, entries: entries.into() };
+                effects.start_computation(ComputeJob::new(compress));
+            } else {
+                writer.start_slot(now, time, entries.into());
+            }
+        }
+        if self.queue.can_fill_batch(sequencer) {
+            effects.wake_at(now + Duration::from_micros(1));
+        }
+        self.fold.record_position(sequencer.get_last_position());
+    }
+
+    /// The first renewal waits a full interval, since the previous holder may just have written.
+    fn renew_lease(&mut self, now: Instant, resume_slot: SlotNumber, reading: ClockReading, effects: &mut Effects) {
+        if now >= self.renew_lease_at
+            && (now - self.committed_at < SLOW_LEADER_STALL || self.get_health(now) == LeaderHealth::Responsive)
+        {
+            self.renew_lease_at = Instant::NEVER;
+            let has_followers = self.followers.get_count() > 0;
+            let lease = Lease {
+                node_id: self.config.node_id,
+                address: self.config.address.clone(),
+                renewed_at: now,
+                has_followers,
+                resume_slot,
+            };
+            effects.start_store_request(
+                Operation::Lead(LeaderTag::RenewLease { sent_at: now }),
+                lease.to_request(PutCondition::Overwrite, Some(reading)),
+            );
+        }
+    }
+
+    /// Tells the followers, so that the standby takes over at once, unless another node has.
+    pub fn resign(&self, is_deposed: bool, effects: &mut Effects) {
+        self.followers.resign(is_deposed, effects);
+    }
+}

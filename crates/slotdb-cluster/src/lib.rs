@@ -1,0 +1,460 @@
+//! One node: a replica of the state, its clients' requests, and its role as leader or follower.
+//!
+//! The node that receives a request keeps it until the verdict appears in the log that it applies.
+//! That one path serves forwarded, queued and retried intents alike, so leaders never reply to
+//! submissions, and a change of leader only means sending them again.
+
+mod abort_list;
+mod clock;
+mod config;
+mod direct_path;
+mod effects;
+mod follower;
+mod inbox;
+mod inbox_search;
+mod ingress;
+mod io;
+mod leader;
+mod lease;
+mod pacing;
+mod read_job;
+mod reads;
+mod redirects;
+mod replica;
+mod resolver;
+mod sealed;
+mod status;
+mod store_silence;
+mod timeouts;
+mod verdict_job;
+mod watch_filter;
+pub mod wire;
+
+use std::time::Duration;
+
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::log::LogHead;
+use slotdb_format::store::StoreResponse;
+use slotdb_format::time::{Instant, Now};
+use slotdb_format::wire::{ClientRequest, ClientResponse};
+use slotdb_log::{LogError, ReaderEvent, WriterEvent};
+use slotdb_lsm::LoadError;
+use slotdb_txn::{Checkpoint, LoadedRecords};
+
+pub use abort_list::create_closing_request;
+pub use config::{NodeConfig, NodeTuning};
+pub use io::{Input, OperationId, Output, PeerLink};
+pub use leader::{ComputeJob, ComputeResult};
+pub use lease::{decode_complete_below, encode_vacant_lease};
+pub use read_job::{ReadJob, ReadOutcome, ReadRetry};
+pub use reads::{LocalSnapshot, ReadView};
+pub use verdict_job::VerdictJob;
+
+use self::clock::LogClock;
+use self::effects::{Effects, Operation};
+use self::follower::{Demand, Follower, FollowerEvent};
+use self::ingress::{Ingress, LeaderHealth};
+use self::leader::{Leader, LeaderContext};
+use self::pacing::Pacing;
+use self::reads::Reads;
+use self::replica::Replica;
+use self::timeouts::Timeouts;
+use crate::wire::PeerMessage;
+
+/// `handle_timeout` runs at least this often, so coarse timers need no deadline of their own.
+const TICK_INTERVAL: Duration = Duration::from_millis(25);
+
+enum Role {
+    Follower(Box<Follower>),
+    /// Includes a candidate that is still taking over.
+    Leader(Box<Leader>),
+    Stopped,
+}
+
+pub struct Node {
+    config: NodeConfig,
+    started_at: Instant,
+    /// The latest input or timeout.
+    ran_at: Instant,
+    role: Role,
+    replica: Replica,
+    ingress: Ingress,
+    reads: Reads,
+    clock: LogClock,
+    timeouts: Timeouts,
+    effects: Effects,
+}
+
+impl Node {
+    pub fn new(now: Now, config: NodeConfig, checkpoint: Checkpoint) -> Self {
+        Self {
+            started_at: now.instant,
+            ran_at: now.instant,
+            role: Role::Follower(Box::new(Follower::new(now.instant, &config, false))),
+            clock: LogClock::new(now, config.store_clock, checkpoint.cursor.head.time),
+            replica: Replica::new(now.instant, config.tuning.clone(), checkpoint),
+            ingress: Ingress::new(&config),
+            reads: Reads::default(),
+            timeouts: Timeouts::default(),
+            effects: Effects::default(),
+            config,
+        }
+    }
+
+    /// Makes a missing slot below `slot_number` stop the node before it answers anything. The
+    /// driver calls this at start-up with [`decode_complete_below`] of the lease.
+    pub fn expect_slots_below(&mut self, slot_number: SlotNumber) {
+        self.replica.reader.tail.expect_slots_below(slot_number);
+    }
+
+    pub fn handle_input(&mut self, now: Now, input: Input) {
+        if let Some(seal) = self.get_seal().cloned() {
+            self.refuse_input(now, input, &seal);
+        } else if !matches!(self.role, Role::Stopped)
+            && let Err(error) = self.dispatch_input(now, input)
+        {
+            self.stop(Err(error));
+        }
+    }
+
+    /// Does the work that is due and returns the next deadline. Call it after each run of inputs,
+    /// and at the deadline; then drain `poll_output`.
+    pub fn handle_timeout(&mut self, now: Now) -> Instant {
+        if matches!(self.role, Role::Stopped) {
+            return Instant::NEVER;
+        }
+        self.effects.deadline = now.instant + TICK_INTERVAL;
+        if let Err(error) = self.run_due_work(now) {
+            self.stop(Err(error));
+        }
+        self.effects.deadline
+    }
+
+    /// The state for `local` reads on other threads. `None` if the node has never been current, or has stopped.
+    pub fn get_read_view(&self) -> Option<ReadView> {
+        ReadView::new(&self.replica, self.clock).filter(|_| !matches!(self.role, Role::Stopped))
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.effects.outputs.pop_front()
+    }
+
+    /// How many more submissions the node accepts now. A driver may refuse the excess itself.
+    pub fn get_free_capacity(&self) -> usize {
+        self.ingress.get_free_capacity()
+    }
+
+    /// Whether this node could be asked to take over at short notice. Most nodes of a large cluster cannot.
+    pub fn is_potential_standby(&self) -> bool {
+        !matches!(&self.role, Role::Follower(follower) if !follower.is_potential_standby())
+    }
+
+    /// The end of the log that this node has applied.
+    pub fn get_log_head(&self) -> LogHead {
+        self.replica.get_cursor().head
+    }
+
+    fn dispatch_input(&mut self, now: Now, input: Input) -> Result<(), LogError> {
+        let instant = now.instant;
+        self.discount_own_stall(instant);
+        match input {
+            Input::Client { connection_id, request } => {
+                let (replica, effects) = (&mut self.replica, &mut self.effects);
+                match request {
+                    ClientRequest::Submit { submission, route } => {
+                        self.ingress.handle_submit(instant, connection_id, submission, route, replica, effects);
+                    }
+                    ClientRequest::Read { request_id, request } => {
+                        let arrival = (instant, &self.clock);
+                        self.reads.handle_read(arrival, connection_id, request_id, request, replica, effects);
+                    }
+                    ClientRequest::Status { request_id } => {
+                        let status = Box::new(self.get_status(now));
+                        self.effects.respond(connection_id, ClientResponse::Status { request_id, status });
+                    }
+                    ClientRequest::Ping => effects.respond(connection_id, ClientResponse::Pong),
+                }
+            }
+            Input::ClientClosed(connection_id) => self.ingress.handle_closed(connection_id),
+            Input::Peer { link, message: PeerMessage::RequestLogTime { requested_at } } => {
+                if let Role::Leader(_) = self.role {
+                    self.effects.send(link, PeerMessage::LogTime { requested_at, time: self.clock.get_time(instant) });
+                }
+            }
+            Input::Peer { message: PeerMessage::LogTime { requested_at, time }, .. } => {
+                if let Role::Follower(_) = self.role {
+                    self.clock.record_leader_time(now, requested_at, time);
+                }
+            }
+            Input::Peer { link, message } => self.handle_peer_message(instant, link, message),
+            Input::PeerClosed { link, is_refused } => match &mut self.role {
+                Role::Leader(leader) => leader.handle_closed(instant, link),
+                Role::Follower(follower) => follower.handle_closed(instant, link, is_refused),
+                Role::Stopped => {}
+            },
+            Input::Store { operation_id, response } => self.handle_store_response(now, operation_id, response)?,
+            Input::Loaded { operation_id, result } => self.handle_loaded(now, operation_id, result),
+            Input::Computed { operation_id, result } => {
+                if let (Some(_), Role::Leader(leader)) = (self.effects.finish_operation(operation_id), &mut self.role) {
+                    leader.handle_computed(result);
+                }
+            }
+            Input::RetryRead(retry) => {
+                self.reads.handle_retry((instant, &self.clock), *retry, &self.replica, &mut self.effects)
+            }
+            Input::Checkpoint(checkpoint) => self.replica.offer_checkpoint(checkpoint),
+            Input::Shutdown => self.stop(Ok(())),
+        }
+        self.answer_committed();
+        Ok(())
+    }
+
+    /// Time in which this node did not run says nothing about the other nodes.
+    fn discount_own_stall(&mut self, now: Instant) {
+        let gap = now - std::mem::replace(&mut self.ran_at, now);
+        if gap > TICK_INTERVAL * 2 {
+            self.timeouts.record_delay(now, gap);
+            match &mut self.role {
+                Role::Leader(leader) => leader.discount_own_stall(gap - TICK_INTERVAL * 2),
+                Role::Follower(follower) => follower.discount_own_stall(now, gap),
+                Role::Stopped => {}
+            }
+        }
+    }
+
+    fn handle_peer_message(&mut self, now: Instant, link: PeerLink, message: PeerMessage) {
+        let (replica, effects) = (&mut self.replica, &mut self.effects);
+        match (&mut self.role, link) {
+            (Role::Leader(leader), PeerLink::Inbound(_)) if matches!(message, PeerMessage::Deposed) => {
+                if let Some(successor_address) = leader.handle_takeover_notice(now, link) {
+                    self.step_down(now, WriterEvent::Deposed, Some(&successor_address));
+                }
+            }
+            (Role::Leader(leader), PeerLink::Inbound(_)) => leader.handle_message(now, link, message, replica, effects),
+            (Role::Follower(follower), _) => {
+                match follower.handle_message(now, (link, message), &mut self.timeouts, replica, effects) {
+                    Some(FollowerEvent::LeaderChanged) => self.handle_leader_change(now),
+                    Some(FollowerEvent::Barrier(barrier, keys)) => {
+                        self.ingress.handle_barrier(&barrier);
+                        self.reads.handle_barrier(&barrier, &keys, &replica.state)
+                    }
+                    Some(FollowerEvent::Forward(submissions)) => self.ingress.relay_submissions(submissions),
+                    None => {}
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_store_response(
+        &mut self,
+        now: Now,
+        operation_id: OperationId,
+        response: StoreResponse,
+    ) -> Result<(), LogError> {
+        let Some(operation) = self.effects.finish_operation(operation_id) else { return Ok(()) };
+        let instant = now.instant;
+        if let Operation::Lease(_) = operation {
+            self.clock.record_lease_response(now, &response);
+        }
+        match (operation, &mut self.role) {
+            (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,
+            (Operation::WriteInbox(tag), _) => self.ingress.handle_inbox_response(instant, tag, &response),
+            (Operation::ReadAbortList(tag), _) => self.ingress.abort_list.handle_response(instant, tag, response)?,
+            (Operation::CheckKeys(tag), _) => self.ingress.key_checks.handle_search_response(instant, tag, response),
+            (Operation::ProbeLog(tag), _) => self.ingress.handle_probe_response(instant, tag, response),
+            (Operation::Resolve(tag), _) => {
+                self.ingress.resolver.handle_response(instant, tag, response, &mut self.ingress.abort_list)
+            }
+            (Operation::Lease(tag), Role::Follower(follower)) => follower.handle_lease_response(
+                instant,
+                (tag, response),
+                &self.clock,
+                &mut self.timeouts,
+                &mut self.replica,
+            ),
+            (Operation::Lead(tag), Role::Leader(leader)) => {
+                let context = LeaderContext {
+                    now,
+                    replica: &mut self.replica,
+                    clock: &mut self.clock,
+                    timeouts: &mut self.timeouts,
+                    effects: &mut self.effects,
+                };
+                if let Some(event) = leader.handle_store_response(tag, response, context)? {
+                    self.step_down(instant, event, None);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_loaded(&mut self, now: Now, operation_id: OperationId, result: Result<LoadedRecords, LoadError>) {
+        let loaded = result.inspect_err(|error| tracing::warn!(%error, "a load failed and will be retried")).ok();
+        let (replica, effects) = (&mut self.replica, &mut self.effects);
+        if loaded.is_none() {
+            replica.handle_failed_load(now.instant, effects);
+        }
+        match (effects.finish_operation(operation_id), &mut self.role) {
+            (Some(Operation::LoadForIngress(intent_id)), _) => {
+                self.ingress.handle_loaded(intent_id, loaded, replica, effects)
+            }
+            (Some(Operation::LoadWriterRecords), _) => replica.warm_writer_records(now.instant, loaded, effects),
+            (Some(Operation::LoadForLeader(work)), Role::Leader(leader)) => {
+                leader.handle_loaded(now.instant, work, loaded)
+            }
+            _ => {}
+        }
+    }
+
+    fn run_due_work(&mut self, now: Now) -> Result<(), LogError> {
+        let instant = now.instant;
+        self.discount_own_stall(instant);
+        let has_active_leader = match &self.role {
+            Role::Leader(leader) => leader.is_active(),
+            Role::Follower(follower) => follower.has_active_leader(instant),
+            Role::Stopped => false,
+        };
+        self.timeouts.update_margin(instant, has_active_leader);
+        self.replica.apply_from_tail()?;
+        self.answer_committed();
+        self.handle_reader_events(instant);
+        self.clock.record_head(now, self.get_log_head().time);
+        if self.replica.install_offered_checkpoint(!matches!(self.role, Role::Leader(_)), &mut self.effects) {
+            self.ingress.recheck_pending(&mut self.replica, &mut self.effects);
+        }
+        if let Role::Leader(leader) = &self.role
+            && let Some(successor_address) = leader.find_unannounced_successor(instant, self.timeouts.get_margin())
+        {
+            self.step_down(instant, WriterEvent::Deposed, Some(&successor_address));
+        }
+        if let Role::Follower(follower) = &mut self.role {
+            let demand = Demand {
+                barrier_wait: self.reads.get_oldest_barrier_wait(instant),
+                has_pending_writes: self.ingress.get_pending_count() > 0,
+            };
+            if let Some(plan) =
+                follower.run_due_work(instant, demand, &self.timeouts, &mut self.replica, &mut self.effects)
+            {
+                tracing::info!(reason = plan.reason, margin = ?self.timeouts.get_margin(), "taking over the log");
+                self.effects.cancel_role_operations();
+                self.role = Role::Leader(Box::new(Leader::new(instant, &self.config, plan, &mut self.replica)));
+                self.handle_leader_change(instant);
+            } else if follower.take_relay_loss() {
+                self.ingress.forward_pending();
+            }
+        }
+        self.run_role(now);
+        self.reads.run_due_work((instant, &self.clock), &self.replica, &mut self.effects);
+        let has_checkpoint_duty = match &self.role {
+            Role::Leader(leader) => leader.has_checkpoint_duty(),
+            Role::Follower(follower) => follower.has_checkpoint_duty(instant),
+            Role::Stopped => false,
+        };
+        self.replica.run_due_work(instant, has_checkpoint_duty, &mut self.effects);
+        Ok(())
+    }
+
+    /// Passes this node's submissions and barrier requests to the leader, which may be itself.
+    fn run_role(&mut self, now: Now) {
+        let is_standby = self.is_potential_standby();
+        let (instant, replica, effects) = (now.instant, &mut self.replica, &mut self.effects);
+        let (health, base_latency, follower_count) = match &self.role {
+            Role::Leader(leader) => {
+                (leader.get_health(instant), leader.get_base_latency(instant), leader.get_follower_count())
+            }
+            Role::Follower(follower) => {
+                (follower.get_leader_health(instant), follower.get_base_latency(), follower.get_follower_count())
+            }
+            Role::Stopped => (LeaderHealth::Unreachable, Duration::ZERO, 0),
+        };
+        let is_cut_off = matches!(&self.role, Role::Follower(follower) if follower.is_cut_off());
+        self.ingress.redirects.set_cut_off(instant, is_cut_off);
+        self.ingress.shedding.is_leader_saturated = matches!(&self.role, Role::Leader(leader)
+            if follower_count >= 2 && leader.is_saturated(instant, self.ingress.flow.is_throttled(instant)));
+        let pending_count = self.ingress.get_pending_count();
+        let pacing = Pacing::new(follower_count, matches!(self.role, Role::Leader(_)), pending_count);
+        self.ingress.set_timeout_margin(self.timeouts.get_margin());
+        self.ingress.flow.update_limits(instant, health, base_latency, follower_count + 1, pending_count);
+        self.ingress.key_checks.update_source(health, is_standby, is_cut_off);
+        self.ingress.run_due_work(instant, health, pacing, replica, effects);
+        let insert_barrier_request = self.ingress.poll_barrier_request(instant, pacing, effects);
+        let barrier_request = self.reads.poll_barrier_request(instant, &replica.state, effects);
+        let advance_request = self.reads.poll_advance_request(instant, effects);
+        let requests = [barrier_request, advance_request, insert_barrier_request].into_iter().flatten();
+        let messages = std::iter::from_fn(|| self.ingress.poll_forward()).chain(requests);
+        match &mut self.role {
+            Role::Leader(leader) => {
+                messages.for_each(|message| leader.handle_request(instant, None, message, replica));
+                let context =
+                    LeaderContext { now, replica, clock: &mut self.clock, timeouts: &mut self.timeouts, effects };
+                for (barrier, keys) in leader.run_due_work(context) {
+                    self.ingress.handle_barrier(&barrier);
+                    effects.wake_at(instant);
+                    self.reads.handle_barrier(&barrier, &keys, &replica.state);
+                }
+            }
+            Role::Follower(follower) => messages
+                .chain(self.clock.poll_request(instant))
+                .for_each(|message| follower.send_to_leader(message, effects)),
+            Role::Stopped => {}
+        }
+        self.answer_committed();
+    }
+
+    fn handle_reader_events(&mut self, now: Instant) {
+        while let Some(event) = self.replica.reader.poll_event() {
+            match &event {
+                ReaderEvent::Current { started_at } => {
+                    self.replica.mark_current(*started_at);
+                    self.ingress.handle_current(*started_at, self.replica.state.get_position());
+                    self.reads.handle_current(*started_at);
+                }
+                ReaderEvent::BelowFloor => self.effects.push(Output::ReloadCheckpoint),
+                ReaderEvent::SlotFound(_) | ReaderEvent::ReachedEnd { .. } => {}
+            }
+            if let Role::Follower(follower) = &mut self.role {
+                follower.handle_reader_event(now, &event);
+            }
+        }
+    }
+
+    fn answer_committed(&mut self) {
+        while let Some(batch) = self.replica.poll_applied() {
+            self.ingress.answer_batch(&batch, &self.replica.state, &mut self.effects);
+        }
+    }
+
+    fn handle_leader_change(&mut self, now: Instant) {
+        self.timeouts.record_leader_change(now);
+        self.ingress.handle_leader_change(now);
+        self.reads.request_barrier_again();
+        self.clock.request_again(now);
+    }
+
+    fn step_down(&mut self, now: Instant, event: WriterEvent, successor_address: Option<&str>) {
+        tracing::warn!(reason = ?event, "no longer leading");
+        if event == WriterEvent::BelowFloor {
+            self.effects.push(Output::ReloadCheckpoint);
+        }
+        let mut follower = Follower::new(now, &self.config, true);
+        successor_address.into_iter().for_each(|address| follower.add_contact(address));
+        self.leave_role(Role::Follower(Box::new(follower)));
+    }
+
+    fn stop(&mut self, result: Result<(), LogError>) {
+        if let Err(LogError::Sealed(seal)) = &result {
+            return self.handle_seal(seal);
+        }
+        self.leave_role(Role::Stopped);
+        self.effects.push(Output::Stopped(result));
+    }
+
+    fn leave_role(&mut self, next_role: Role) {
+        self.effects.cancel_role_operations();
+        if let Role::Leader(leader) = std::mem::replace(&mut self.role, next_role) {
+            leader.resign(!matches!(self.role, Role::Stopped), &mut self.effects);
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! The part of a read that runs off the node's thread, on a snapshot.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use slotdb_format::ids::{ConnectionId, RequestId};
+use slotdb_format::log::{Batch, LogHead};
+use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::{ClientResponse, EncodedPage, EncodedResponse, RequestError};
+use slotdb_txn::{Snapshot, WrittenKeys};
+
+use super::LocalSnapshot;
+
+/// A read waits for the log rather than return a row this long after its expiry. It exceeds the
+/// staleness of a local read plus a usual commit, so reads wait only if the leader is late.
+const MAX_EXPIRY_DELAY: Duration = Duration::from_millis(500);
+
+/// A read that the node has accepted and not yet answered.
+pub struct ReadRetry {
+    pub(super) connection_id: ConnectionId,
+    pub(super) request_id: RequestId,
+    pub(super) request: ReadRequest,
+    pub(super) received_at: Instant,
+    /// The node's estimate of log time at `received_at`.
+    pub(super) received_log_time: Timestamp,
+    /// The read needs a state with at least this log time.
+    pub(super) min_time: Timestamp,
+    pub(super) needs_barrier: bool,
+    /// The end of batches that others may already have seen. Except for `skipped_keys`, they write
+    /// nothing that this read covers, but their log time could expire a row that it returns.
+    pub(super) skipped_head: Option<LogHead>,
+    pub(super) skipped_keys: Option<Arc<WrittenKeys>>,
+}
+
+impl ReadRetry {
+    /// A read that needs no barrier.
+    pub(super) fn new(
+        connection_id: ConnectionId,
+        request_id: RequestId,
+        request: ReadRequest,
+        (received_at, received_log_time): (Instant, Timestamp),
+    ) -> Self {
+        let min_time = match request.consistency {
+            _ if matches!(request.query, Query::Changes { .. }) => Timestamp(0),
+            // Until the log has passed that time, another batch can get it.
+            Consistency::AtTime(time) => time + Duration::from_millis(1),
+            _ => Timestamp(0),
+        };
+        Self {
+            connection_id,
+            request_id,
+            request,
+            received_at,
+            received_log_time,
+            min_time,
+            needs_barrier: false,
+            skipped_head: None,
+            skipped_keys: None,
+        }
+    }
+
+    /// Whether a row that expires at `expires_at` is too old for this read to return.
+    fn is_overdue(&self, expires_at: Timestamp) -> bool {
+        let is_as_of = matches!(self.request.consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
+        !is_as_of && expires_at + MAX_EXPIRY_DELAY <= self.received_log_time
+    }
+
+    pub(super) fn to_response(&self, result: Result<ReadResponse, RequestError>) -> ClientResponse {
+        ClientResponse::Read { request_id: self.request_id, result }
+    }
+}
+
+pub struct ReadJob {
+    pub(super) read: ReadRetry,
+    pub(super) snapshot: Snapshot,
+    /// The batches that a `Changes` query examines.
+    pub(super) batches: Vec<Arc<Batch>>,
+    /// Whether an empty `Changes` result keeps waiting.
+    pub(super) may_wait: bool,
+}
+
+pub enum ReadOutcome {
+    Respond {
+        connection_id: ConnectionId,
+        response: EncodedResponse,
+    },
+    /// Give it back to the node as [`super::Input::RetryRead`].
+    Retry(Box<ReadRetry>),
+}
+
+impl ReadJob {
+    /// `snapshot` is the result of [`super::ReadView::find_snapshot`] for `request`.
+    pub fn from_view(
+        connection_id: ConnectionId,
+        request_id: RequestId,
+        request: ReadRequest,
+        snapshot: LocalSnapshot,
+    ) -> Self {
+        let read = ReadRetry::new(connection_id, request_id, request, (snapshot.found_at, snapshot.log_time));
+        Self { read, snapshot: snapshot.snapshot, batches: Vec::new(), may_wait: false }
+    }
+
+    pub fn get_connection_id(&self) -> ConnectionId {
+        self.read.connection_id
+    }
+
+    pub fn get_request_id(&self) -> RequestId {
+        self.read.request_id
+    }
+
+    /// What was left of the caller's timeout when it sent the read.
+    pub fn get_timeout(&self) -> std::time::Duration {
+        self.read.request.timeouts.total
+    }
+
+    /// Yields at intervals, so the first poll takes a bounded time.
+    pub async fn execute(self) -> ReadOutcome {
+        let Self { mut read, snapshot, batches, may_wait } = self;
+        let mut covers_skipped_key = false;
+        let (request_id, unfolded) = (read.request_id, &read.request.unfolded);
+        let encode_response =
+            |response: ReadResponse| (get_visible_until(&response), EncodedResponse::new(request_id, Ok(response)));
+        let result = match &mut read.request.query {
+            query @ Query::Changes { .. } => {
+                let result = snapshot.collect_change_sets(query, &batches);
+                if let (Query::Changes { after, .. }, Ok(response)) = (query, &result)
+                    && matches!(&response.result, QueryResult::Changes(change_sets) if change_sets.is_empty())
+                    && may_wait
+                {
+                    *after = response.position.max(*after);
+                    return ReadOutcome::Retry(Box::new(read));
+                }
+                result.map(encode_response)
+            }
+            query @ Query::Scan { .. } => snapshot.execute_scan(query, unfolded).await.map(|page| {
+                covers_skipped_key =
+                    read.skipped_keys.as_ref().is_some_and(|keys| covers_written_key(query, &page, keys));
+                (page.visible_until, page.into_response(request_id, snapshot.get_position(), snapshot.get_time()))
+            }),
+            query => snapshot.execute_query(query, unfolded).await.map(encode_response),
+        };
+        let response = match result {
+            Ok((visible_until, response)) => {
+                let is_outdated_by = |head: &mut LogHead| {
+                    head.position > snapshot.get_position() && (covers_skipped_key || head.time >= visible_until)
+                };
+                if let Some(head) = read.skipped_head.take_if(is_outdated_by) {
+                    read.request.min_position = head.position;
+                    return ReadOutcome::Retry(Box::new(read));
+                }
+                if read.is_overdue(visible_until) {
+                    read.min_time = visible_until;
+                    return ReadOutcome::Retry(Box::new(read));
+                }
+                response
+            }
+            Err(error) => EncodedResponse::new(request_id, Err(error)),
+        };
+        ReadOutcome::Respond { connection_id: read.connection_id, response }
+    }
+}
+
+/// A page with fewer rows than its limit may be continued at its position, so it covers the whole range.
+fn covers_written_key(query: &Query, page: &EncodedPage, keys: &WrittenKeys) -> bool {
+    let Query::Scan { range, limit, .. } = query else { return true };
+    let unread_range = page.remaining.as_ref().filter(|_| page.get_row_count() == *limit as usize);
+    keys.has_key_in(range, unread_range) && !is_planted(PlantedBug::StrongPageIgnoresWrites)
+}
+
+/// The log time at which the first row of a get expires.
+fn get_visible_until(response: &ReadResponse) -> Timestamp {
+    let rows = if let QueryResult::Rows(rows) = &response.result { &rows[..] } else { &[] };
+    rows.iter().flatten().filter_map(|row| row.expires_at).min().unwrap_or(Timestamp(u64::MAX))
+}

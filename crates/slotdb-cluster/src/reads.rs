@@ -1,0 +1,322 @@
+//! Decides when each read may run, and on which snapshot.
+//!
+//! A strong read waits for a barrier that was requested after it arrived: from the leader, or from
+//! a round of reading the bucket. It waits for the leader's uncommitted batches only if they write
+//! something that it covers. What a `StrongPage` scan covers is known only once it has run, so it
+//! runs first, and again after those batches if they write one of its keys.
+//!
+//! Log time advances only with commits. A read as of a time that the log has not passed, or one that
+//! has found a row overdue for expiry, therefore asks the leader for a commit and waits for it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use slotdb_format::ids::{ConnectionId, KeyspaceId, Position, RequestId};
+use slotdb_format::model::{Consistency, InvalidInput, Query, ReadRequest};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::Refusal;
+use slotdb_txn::{Snapshot, State};
+
+use super::clock::LogClock;
+use super::effects::Effects;
+use super::replica::Replica;
+use super::watch_filter::WatchFilter;
+use super::{Output, ReadJob, ReadRetry};
+use crate::wire::{Barrier, BarrierKeys, PeerMessage};
+
+/// A watch without changes returns empty after this long.
+const MAX_WATCH_WAIT: Duration = Duration::from_secs(1);
+/// A read as of a time further ahead of log time than this is invalid. It covers the skew of a client's clock.
+const MAX_TIME_LEAD: Duration = Duration::from_secs(5);
+const BARRIER_INTERVAL: Duration = Duration::from_millis(3);
+const BARRIER_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const SCAN_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_WAITING_READS: usize = 65_536;
+
+/// A snapshot that `local` reads may use until `fresh_until`, however far the node has moved on.
+#[derive(PartialEq, Eq)]
+pub struct ReadView {
+    snapshot: Snapshot,
+    fresh_until: Instant,
+    clock: LogClock,
+}
+
+/// A view's snapshot for one read.
+pub struct LocalSnapshot {
+    pub(super) snapshot: Snapshot,
+    pub(super) found_at: Instant,
+    /// The node's estimate of log time at `found_at`.
+    pub(super) log_time: Timestamp,
+}
+
+impl ReadView {
+    pub(super) fn new(replica: &Replica, clock: LogClock) -> Option<Self> {
+        let fresh_until = replica.get_fresh_until().filter(|_| !clock.is_provisional())?;
+        Some(Self { fresh_until, snapshot: replica.state.get_snapshot(), clock })
+    }
+
+    /// The snapshot that answers `request`, or `None` if the request must be given to the node.
+    pub fn find_snapshot(&self, now: Instant, request: &ReadRequest) -> Option<LocalSnapshot> {
+        let is_local = request.consistency == Consistency::Local && !matches!(request.query, Query::Changes { .. });
+        let is_usable = now <= self.fresh_until && self.snapshot.get_position() >= request.min_position;
+        (is_local && is_usable).then(|| LocalSnapshot {
+            snapshot: self.snapshot.clone(),
+            found_at: now,
+            log_time: self.clock.get_time(now),
+        })
+    }
+}
+
+enum Plan {
+    Wait(&'static str),
+    Execute(Snapshot),
+    ReadHistory,
+    Reject(InvalidInput),
+}
+
+#[derive(Default)]
+pub(super) struct Reads {
+    waiting: Vec<ReadRetry>,
+    /// The arrival of the first read that no barrier request covers.
+    unrequested_since: Option<Instant>,
+    requested_at: Instant,
+    oldest_barrier_read_at: Option<Instant>,
+    /// When `waiting` was last examined, and the position then. `None` forces a scan.
+    last_scan: Option<(Instant, Position)>,
+    /// The waiting watches have seen the log up to here.
+    watched_position: Position,
+    /// The latest log time that is due and that a read waits for, until the leader is told.
+    awaited_time: Option<Timestamp>,
+    advance_requested_at: Instant,
+}
+
+impl Reads {
+    pub fn handle_read(
+        &mut self,
+        (now, clock): (Instant, &LogClock),
+        connection_id: ConnectionId,
+        request_id: RequestId,
+        request: ReadRequest,
+        replica: &Replica,
+        effects: &mut Effects,
+    ) {
+        effects.counters.read_count += 1;
+        let needs_barrier = match request.consistency {
+            _ if matches!(request.query, Query::Changes { .. }) => false,
+            Consistency::Strong | Consistency::StrongSnapshot | Consistency::StrongPage => {
+                !(is_planted(PlantedBug::StrongReadTrustsLease) && replica.get_staleness(now).is_some())
+            }
+            Consistency::Local | Consistency::AtPosition(_) | Consistency::AtTime(_) => false,
+        };
+        let read = ReadRetry {
+            needs_barrier,
+            ..ReadRetry::new(connection_id, request_id, request, (now, clock.get_time(now)))
+        };
+        if needs_barrier {
+            self.unrequested_since.get_or_insert(now);
+            self.oldest_barrier_read_at.get_or_insert(now);
+        }
+        self.handle_retry((now, clock), read, replica, effects);
+    }
+
+    /// Runs, refuses or queues the read.
+    pub fn handle_retry(
+        &mut self,
+        (now, clock): (Instant, &LogClock),
+        mut read: ReadRetry,
+        replica: &Replica,
+        effects: &mut Effects,
+    ) {
+        let (log_time, wait) = (clock.get_time(now), now - read.received_at);
+        // The estimate may have been corrected since the read arrived.
+        read.received_log_time = log_time.add_offset_ms(-(wait.as_millis() as i64));
+        let may_wait = wait < get_max_wait(&read);
+        match plan_read((now, clock), &read, may_wait, replica) {
+            Plan::Reject(error) => effects.respond(read.connection_id, read.to_response(Err(error.into()))),
+            Plan::Wait(_) if self.waiting.len() >= MAX_WAITING_READS => {
+                effects.counters.refusal_count += 1;
+                effects.respond(read.connection_id, read.to_response(Err(Refusal::Overloaded.into())));
+            }
+            Plan::Wait(_) if may_wait => {
+                if read.min_time > replica.get_cursor().head.time && read.min_time <= log_time {
+                    self.awaited_time = self.awaited_time.max(Some(read.min_time));
+                    effects.wake_at(now + BARRIER_INTERVAL);
+                }
+                self.waiting.push(read);
+            }
+            Plan::Wait(reason) => {
+                effects.counters.refusal_count += 1;
+                effects
+                    .respond(read.connection_id, read.to_response(Err(Refusal::Unavailable(reason.to_owned()).into())));
+            }
+            Plan::Execute(snapshot) => {
+                let batches = match read.request.query {
+                    Query::Changes { after, .. } => {
+                        replica.iter_backlog(after).map(|sealed| sealed.batch.clone()).collect()
+                    }
+                    _ => Vec::new(),
+                };
+                effects.push(Output::ExecuteRead(Box::new(ReadJob { read, snapshot, batches, may_wait })));
+            }
+            Plan::ReadHistory => {
+                effects.push(Output::ReadHistory {
+                    connection_id: read.connection_id,
+                    request_id: read.request_id,
+                    request: read.request,
+                });
+            }
+        }
+    }
+
+    /// How long the oldest read has waited for a barrier.
+    pub fn get_oldest_barrier_wait(&self, now: Instant) -> Duration {
+        now - self.oldest_barrier_read_at.unwrap_or(now)
+    }
+
+    pub fn take_waiting(&mut self) -> Vec<ReadRetry> {
+        std::mem::take(&mut self.waiting)
+    }
+
+    pub fn request_barrier_again(&mut self) {
+        self.unrequested_since = self.oldest_barrier_read_at;
+    }
+
+    pub fn poll_barrier_request(&mut self, now: Instant, state: &State, effects: &mut Effects) -> Option<PeerMessage> {
+        self.oldest_barrier_read_at?;
+        let due_at = match self.unrequested_since {
+            Some(arrived_at) => (self.requested_at + BARRIER_INTERVAL).max(arrived_at + Duration::from_micros(1)),
+            None => self.requested_at + BARRIER_RETRY_INTERVAL,
+        };
+        effects.is_due(now, due_at).then(|| {
+            // A barrier covers only reads that arrived strictly before it was requested.
+            self.unrequested_since = self.waiting.last().filter(|read| read.received_at == now).map(|_| now);
+            self.requested_at = now;
+            effects.wake_at(now + BARRIER_INTERVAL);
+            let reads = self.waiting.iter().filter(|read| read.needs_barrier);
+            let keyspaces: BTreeSet<_> = reads.filter_map(|read| find_page_keyspace(&read.request, state)).collect();
+            match keyspaces.is_empty() {
+                true => PeerMessage::RequestBarrier { requested_at: now },
+                false => PeerMessage::RequestKeyBarrier { requested_at: now, keyspaces: Vec::from_iter(keyspaces) },
+            }
+        })
+    }
+
+    /// Each scan of the waiting reads makes the request due again, so a lost one is repeated.
+    pub fn poll_advance_request(&mut self, now: Instant, effects: &mut Effects) -> Option<PeerMessage> {
+        let min_time = self.awaited_time?;
+        effects.is_due(now, self.advance_requested_at + BARRIER_INTERVAL).then(|| {
+            (self.awaited_time, self.advance_requested_at) = (None, now);
+            PeerMessage::AdvanceLog { min_time }
+        })
+    }
+
+    pub fn handle_barrier(&mut self, barrier: &Barrier, keys: &BarrierKeys, state: &State) {
+        for read in self.waiting.iter_mut().filter(|read| read.needs_barrier && read.received_at < barrier.requested_at)
+        {
+            read.needs_barrier = false;
+            let request = &mut read.request;
+            request.min_position = request.min_position.max(barrier.committed_position);
+            if let Some((head, summary)) = &barrier.uncommitted {
+                // A state that lacks committed entries may also lack the table that the summary names.
+                let may_skip = matches!(request.consistency, Consistency::Strong | Consistency::StrongPage)
+                    && state.get_position() >= barrier.committed_position;
+                read.skipped_keys =
+                    find_page_keyspace(request, state).and_then(|keyspace| keys.get(&keyspace)).cloned();
+                if may_skip && (read.skipped_keys.is_some() || !summary.affects_query(state, &request.query)) {
+                    read.skipped_head = Some(*head);
+                } else {
+                    request.min_position = request.min_position.max(head.position);
+                }
+            }
+        }
+        self.last_scan = None;
+    }
+
+    /// The state holds everything that was committed at `current_at`.
+    pub fn handle_current(&mut self, current_at: Instant) {
+        self.waiting
+            .iter_mut()
+            .filter(|read| read.received_at < current_at)
+            .for_each(|read| read.needs_barrier = false);
+        self.last_scan = None;
+    }
+
+    pub fn run_due_work(&mut self, (now, clock): (Instant, &LogClock), replica: &Replica, effects: &mut Effects) {
+        let position = replica.state.get_position();
+        if self.last_scan.is_some_and(|(scanned_at, scanned)| scanned == position && now - scanned_at < SCAN_INTERVAL) {
+            return;
+        }
+        self.last_scan = Some((now, position));
+        let mut watch_filter = WatchFilter::new(replica, std::mem::replace(&mut self.watched_position, position));
+        let capacity = self.waiting.len();
+        for mut read in std::mem::replace(&mut self.waiting, Vec::with_capacity(capacity)) {
+            watch_filter.advance_watch(&mut read.request.query);
+            self.handle_retry((now, clock), read, replica, effects);
+        }
+        self.oldest_barrier_read_at =
+            self.waiting.iter().filter(|read| read.needs_barrier).map(|read| read.received_at).min();
+    }
+}
+
+fn get_max_wait(read: &ReadRetry) -> Duration {
+    match read.request.query {
+        Query::Changes { .. } => MAX_WATCH_WAIT,
+        _ => read.request.timeouts.catch_up.saturating_add(get_time_lead(read)),
+    }
+}
+
+/// How far the log time that `read` needs was in the future when it arrived.
+fn get_time_lead(read: &ReadRetry) -> Duration {
+    Duration::from_millis(read.min_time.0.saturating_sub((read.received_log_time + Duration::from_millis(1)).0))
+}
+
+/// The keyspace of a `StrongPage` scan.
+fn find_page_keyspace(request: &ReadRequest, state: &State) -> Option<KeyspaceId> {
+    match (&request.query, request.consistency) {
+        (Query::Scan { table, index, .. }, Consistency::StrongPage) => {
+            state.get_catalog().find_keyspace(table, index.as_ref())
+        }
+        _ => None,
+    }
+}
+
+fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: bool, replica: &Replica) -> Plan {
+    const BEHIND: &str = "it has not reached the requested position";
+    const STALE: &str = "it cannot confirm that its state is current";
+    let (state, request) = (&replica.state, &read.request);
+    let is_fresh = replica.get_fresh_until().is_some_and(|fresh_until| now <= fresh_until);
+    let plan_at = |position: Option<Position>| {
+        position.and_then(|position| state.get_snapshot_at(position)).map_or(Plan::ReadHistory, Plan::Execute)
+    };
+    if let Query::Changes { after, .. } = request.query {
+        return match replica.iter_backlog(after).next() {
+            _ if state.get_position() < request.min_position.max(after) => Plan::Wait(BEHIND),
+            Some(first) if first.batch.first_position <= after.next() => Plan::Execute(state.get_snapshot()),
+            _ if after < state.get_position() => Plan::ReadHistory,
+            _ if may_wait || !is_fresh => Plan::Wait(STALE),
+            _ => Plan::Execute(state.get_snapshot()),
+        };
+    }
+    match request.consistency {
+        _ if read.needs_barrier => Plan::Wait(STALE),
+        Consistency::AtPosition(position) if position <= state.get_position() => plan_at(Some(position)),
+        Consistency::AtPosition(_) => Plan::Wait(BEHIND),
+        _ if state.get_position() < request.min_position => Plan::Wait(BEHIND),
+        _ if clock.is_provisional() => Plan::Wait("it does not know the present log time yet"),
+        Consistency::AtTime(time) if get_time_lead(read) > MAX_TIME_LEAD => Plan::Reject(InvalidInput(format!(
+            "time {} is more than {} ms after the present log time, {}; both are in ms since the Unix epoch",
+            time.0,
+            MAX_TIME_LEAD.as_millis(),
+            clock.get_time(now).0
+        ))),
+        _ if replica.get_cursor().head.time < read.min_time => {
+            Plan::Wait("no leader has advanced the log to the time that the read needs")
+        }
+        Consistency::AtTime(time) => plan_at(state.find_position_at(time)),
+        Consistency::Local if !is_fresh => Plan::Wait(STALE),
+        Consistency::Strong | Consistency::StrongSnapshot | Consistency::StrongPage | Consistency::Local => {
+            Plan::Execute(state.get_snapshot())
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! The node's copy of the committed state, fed by the bucket, a leader's stream or its own writer.
+//!
+//! Invariant: the state's position is that of the log tail's head.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use slotdb_format::ids::Position;
+use slotdb_format::log::{Batch, LogCursor, SealedBatch};
+use slotdb_format::time::Instant;
+use slotdb_log::{LogError, LogReader};
+use slotdb_txn::{Checkpoint, LoadedRecords, State};
+
+use super::effects::{Effects, Operation};
+use super::{NodeTuning, Output};
+
+const MAX_QUEUED_BATCHES: usize = 1024;
+const WARMING_INTERVAL: Duration = Duration::from_secs(1);
+const RELOAD_INTERVAL: Duration = Duration::from_millis(100);
+const CHECKPOINT_REMINDER_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Consecutive batches, of which the oldest are dropped past a size limit.
+#[derive(Default)]
+struct BatchQueue {
+    batches: VecDeque<SealedBatch>,
+    byte_count: usize,
+}
+
+impl BatchQueue {
+    fn push(&mut self, batch: SealedBatch, max_bytes: usize) {
+        self.byte_count += batch.encoded.header.uncompressed_bytes as usize;
+        self.batches.push_back(batch);
+        while self.batches.len() > 1 && (self.byte_count > max_bytes || self.batches.len() > MAX_QUEUED_BATCHES) {
+            self.pop();
+        }
+    }
+
+    fn pop(&mut self) -> Option<SealedBatch> {
+        self.batches.pop_front().inspect(|batch| self.byte_count -= batch.encoded.header.uncompressed_bytes as usize)
+    }
+}
+
+pub(super) struct Replica {
+    pub state: State,
+    pub reader: LogReader,
+    tuning: NodeTuning,
+    /// The most recently applied batches.
+    backlog: BatchQueue,
+    /// Streamed batches that wait for a gap to be read from the bucket.
+    ahead: BatchQueue,
+    /// Applied batches whose verdicts have not been sent yet.
+    unanswered: VecDeque<Arc<Batch>>,
+    offered_checkpoint: Option<Checkpoint>,
+    current_at: Option<Instant>,
+    layer_started_at: Instant,
+    sealed_position: Position,
+    checkpoint_requested_at: Instant,
+    next_reload_at: Instant,
+    /// `Instant::NEVER` while writer records are loading.
+    warm_at: Instant,
+}
+
+impl Replica {
+    pub fn new(now: Instant, tuning: NodeTuning, checkpoint: Checkpoint) -> Self {
+        Self {
+            reader: LogReader::new(checkpoint.cursor),
+            sealed_position: checkpoint.cursor.head.position,
+            state: State::new(checkpoint),
+            tuning,
+            backlog: BatchQueue::default(),
+            ahead: BatchQueue::default(),
+            unanswered: VecDeque::new(),
+            offered_checkpoint: None,
+            current_at: None,
+            layer_started_at: now,
+            checkpoint_requested_at: now,
+            next_reload_at: now,
+            warm_at: now,
+        }
+    }
+
+    pub fn get_cursor(&self) -> LogCursor {
+        self.reader.tail.get_cursor()
+    }
+
+    /// Takes a batch that a leader, possibly this node, knows to be committed.
+    pub fn accept_committed(&mut self, batch: SealedBatch) {
+        self.ahead.push(batch, self.tuning.backlog_bytes);
+        self.apply_streamed();
+    }
+
+    fn apply_streamed(&mut self) {
+        while self
+            .ahead
+            .batches
+            .front()
+            .is_some_and(|batch| batch.encoded.header.previous_position <= self.state.get_position())
+        {
+            if let Some(batch) = self.ahead.pop().filter(|batch| self.reader.tail.accept_committed(batch)) {
+                self.apply_batch(batch);
+            }
+        }
+    }
+
+    /// Applies what the slots read from the bucket commit. Fails at a seal, so that no epoch starts after it.
+    pub fn apply_from_tail(&mut self) -> Result<(), LogError> {
+        while let Some(batch) = self.reader.tail.poll_committed()? {
+            self.apply_batch(batch);
+        }
+        self.apply_streamed();
+        self.reader.tail.get_seal().map_or(Ok(()), |(_, seal)| Err(LogError::Sealed(seal.clone())))
+    }
+
+    fn apply_batch(&mut self, batch: SealedBatch) {
+        assert_eq!(batch.batch.first_position, self.state.get_position().next(), "batches are applied without gaps");
+        self.state.apply_batch(&batch.batch);
+        self.unanswered.push_back(batch.batch.clone());
+        self.backlog.push(batch, self.tuning.backlog_bytes);
+    }
+
+    pub fn poll_applied(&mut self) -> Option<Arc<Batch>> {
+        self.unanswered.pop_front()
+    }
+
+    /// The batches in memory that hold a position after `position`. The first may start later.
+    pub fn iter_backlog(&self, position: Position) -> impl Iterator<Item = &SealedBatch> {
+        let batches = &self.backlog.batches;
+        batches.range(batches.partition_point(|batch| batch.get_head().position <= position)..)
+    }
+
+    pub fn mark_current(&mut self, current_at: Instant) {
+        self.current_at = self.current_at.max(Some(current_at));
+    }
+
+    /// How long ago the state was known to be current.
+    pub fn get_staleness(&self, now: Instant) -> Option<Duration> {
+        self.current_at.map(|current_at| now - current_at)
+    }
+
+    /// Local reads may use the state until then.
+    pub fn get_fresh_until(&self) -> Option<Instant> {
+        Some(self.current_at? + self.tuning.max_staleness)
+    }
+
+    /// A layer that was sealed after its checkpoint arrived is released only by the next one, which needs a write.
+    pub fn is_memory_full(&self) -> bool {
+        self.state.get_memory_bytes() > self.tuning.max_memory_state_bytes
+            && self.state.get_position() > self.state.get_checkpoint().cursor.head.position
+    }
+
+    /// Garbage collection may have deleted the checkpoint, and then no retry succeeds before a newer one is open.
+    pub fn handle_failed_load(&mut self, now: Instant, effects: &mut Effects) {
+        if now >= self.next_reload_at {
+            self.next_reload_at = now + RELOAD_INTERVAL;
+            effects.push(Output::ReloadCheckpoint);
+        }
+    }
+
+    pub fn offer_checkpoint(&mut self, checkpoint: Checkpoint) {
+        let get_order = |checkpoint: &Checkpoint| (checkpoint.cursor.head.position, checkpoint.cursor.resume_slot);
+        if self.offered_checkpoint.as_ref().is_none_or(|offered| get_order(offered) < get_order(&checkpoint)) {
+            self.offered_checkpoint = Some(checkpoint);
+        }
+    }
+
+    /// Installs the offered checkpoint. One that is ahead of the state replaces it if `may_skip`,
+    /// and otherwise waits. Returns whether log entries were skipped.
+    pub fn install_offered_checkpoint(&mut self, may_skip: bool, effects: &mut Effects) -> bool {
+        let position = self.state.get_position();
+        let Some(checkpoint) =
+            self.offered_checkpoint.take_if(|offered| may_skip || offered.cursor.head.position <= position)
+        else {
+            return false;
+        };
+        let cursor = checkpoint.cursor;
+        if cursor.head.position > position {
+            self.reader.reset(cursor);
+            self.sealed_position = cursor.head.position;
+            let replaced =
+                (std::mem::replace(&mut self.state, State::new(checkpoint)), std::mem::take(&mut self.backlog));
+            effects.push(Output::Release(Box::new(replaced)));
+            return true;
+        }
+        // A takeover must account for every slot from the resume slot at which it started.
+        if may_skip {
+            self.reader.tail.adopt_resume_slot(&cursor);
+        }
+        if cursor.head.position > self.state.get_checkpoint().cursor.head.position {
+            effects.push(Output::Release(self.state.install_checkpoint(checkpoint)));
+        }
+        false
+    }
+
+    /// Whether sealed layers are waiting for a checkpoint.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.sealed_position > self.state.get_checkpoint().cursor.head.position
+    }
+
+    /// Keeps the records of active writers in memory, so that a takeover waits for no load.
+    /// `loaded` is `None` after a failed load.
+    pub fn warm_writer_records(&mut self, now: Instant, loaded: Option<LoadedRecords>, effects: &mut Effects) {
+        self.warm_at = now + WARMING_INTERVAL;
+        if let Some(Err(request)) = loaded.map(|loaded| self.state.warm_writer_records(&loaded)) {
+            self.warm_at = Instant::NEVER;
+            effects.start_load(Operation::LoadWriterRecords, request);
+        }
+    }
+
+    pub fn run_due_work(&mut self, now: Instant, has_checkpoint_duty: bool, effects: &mut Effects) {
+        if now >= self.warm_at {
+            self.warm_writer_records(now, Some(LoadedRecords::default()), effects);
+        }
+        while let Some((tag, request)) = self.reader.poll_request(now) {
+            effects.start_store_request(Operation::ReadLog(tag), request);
+        }
+        effects.wake_at(if self.reader.has_events() { now } else { self.reader.get_deadline() });
+
+        let is_sealing = self.state.get_position() > self.sealed_position
+            && (self.state.get_unsealed_bytes() >= self.tuning.layer_bytes
+                || now - self.layer_started_at >= self.tuning.layer_age);
+        if is_sealing {
+            self.state.seal_layer(self.get_cursor());
+            self.sealed_position = self.state.get_position();
+        }
+        if self.state.get_position() == self.sealed_position {
+            self.layer_started_at = now;
+        }
+        let is_reminding = now - self.checkpoint_requested_at >= CHECKPOINT_REMINDER_INTERVAL;
+        if has_checkpoint_duty && self.needs_checkpoint() && (is_sealing || is_reminding) {
+            self.checkpoint_requested_at = now;
+            effects.push(Output::WriteCheckpoint {
+                base: self.state.get_checkpoint().clone(),
+                layers: self.state.get_sealed_layers(),
+            });
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! What a node reports about itself.
+
+use slotdb_format::time::{Instant, Now};
+use slotdb_format::wire::{NodeRole, NodeStatus};
+
+use super::{Node, Role};
+
+impl Node {
+    /// The role, and the leader's address if one is known.
+    pub fn get_role(&self, now: Instant) -> (NodeRole, Option<&str>) {
+        match &self.role {
+            Role::Leader(leader) if leader.is_active() => (NodeRole::Leader, Some(&self.config.address)),
+            Role::Leader(_) => (NodeRole::Candidate, None),
+            Role::Follower(follower) => match follower.get_leader_address(now) {
+                Some(address) => (NodeRole::Follower, Some(address)),
+                None => (NodeRole::Detached, None),
+            },
+            Role::Stopped => (NodeRole::Detached, None),
+        }
+    }
+
+    /// The store counters are left at 0 for the driver to fill in.
+    pub fn get_status(&self, now: Now) -> NodeStatus {
+        let (role, leader_address) = self.get_role(now.instant);
+        let follower_count = if let Role::Leader(leader) = &self.role { leader.get_follower_count() } else { 0 };
+        let state = &self.replica.state;
+        NodeStatus {
+            address: self.config.address.clone(),
+            role,
+            leader_address: leader_address.map(str::to_owned),
+            uptime_ms: (now.instant - self.started_at).as_millis() as u64,
+            position: state.get_position(),
+            checkpoint_position: state.get_checkpoint().cursor.head.position,
+            staleness_ms: self.replica.get_staleness(now.instant).map(|staleness| staleness.as_millis() as u64),
+            follower_count: follower_count as u64,
+            pending_intent_count: self.ingress.get_pending_count() as u64,
+            memory_state_bytes: state.get_memory_bytes() as u64,
+            conflict_count: state.get_conflict_count(),
+            ..self.effects.counters.clone()
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Moves waiting watches past new batches that write nothing in their ranges.
+//!
+//! Without it, each watch would be executed for each batch. The batches' keys are sorted once for all watches.
+
+use std::collections::BTreeMap;
+
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::model::Query;
+use slotdb_txn::{BatchWrites, WrittenKeys, iter_written_keys};
+
+use super::replica::Replica;
+
+/// These bound the work on the node's thread. Past either, the watches are executed.
+const MAX_POSITIONS: u64 = 16_384;
+const MAX_KEY_BYTES: usize = 512 << 10;
+
+pub(super) struct WatchFilter<'a> {
+    replica: &'a Replica,
+    /// The filter covers the committed batches after this position.
+    start: Position,
+    /// Built for the first watch. Empty if the batches are too many or are not all in memory.
+    batches: Option<Vec<BatchWrites>>,
+    keys: BTreeMap<KeyspaceId, Option<WrittenKeys>>,
+}
+
+impl<'a> WatchFilter<'a> {
+    pub fn new(replica: &'a Replica, start: Position) -> Self {
+        Self { replica, start, batches: None, keys: BTreeMap::new() }
+    }
+
+    /// Leaves every other query unchanged.
+    pub fn advance_watch(&mut self, query: &mut Query) {
+        let Query::Changes { table, range, after } = query else { return };
+        let (replica, start) = (self.replica, self.start);
+        let Some(keyspace) = replica.state.get_catalog().find_keyspace(table, None).filter(|_| *after >= start) else {
+            return;
+        };
+        let batches = self.batches.get_or_insert_with(|| collect_batches(replica, start));
+        // A watch of a whole table usually matches the first key, and then nothing needs sorting.
+        let is_first_key_watched =
+            iter_written_keys(batches, keyspace).next().is_some_and(|key| range.contains_encoded(key));
+        if let Some(last_batch) = batches.last().filter(|_| !is_first_key_watched)
+            && let Some(keys) =
+                self.keys.entry(keyspace).or_insert_with(|| WrittenKeys::new(batches, keyspace, MAX_KEY_BYTES))
+            && !keys.has_key_in(range, None)
+        {
+            *after = last_batch.get_batch().get_last_position().max(*after);
+        }
+    }
+}
+
+fn collect_batches(replica: &Replica, start: Position) -> Vec<BatchWrites> {
+    let has_no_gap = replica.iter_backlog(start).next().is_some_and(|first| first.batch.first_position <= start.next());
+    let is_usable = has_no_gap && replica.state.get_position() <= start + MAX_POSITIONS;
+    replica.iter_backlog(start).take_while(|_| is_usable).map(|sealed| BatchWrites::new(sealed.batch.clone())).collect()
+}

@@ -1,0 +1,114 @@
+//! Messages between nodes. A node opens a link to each node that may be the leader and pings it.
+//! None of them decides what commits; losing one only costs time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use slotdb_format::ids::{KeyspaceId, Position, SlotNumber};
+use slotdb_format::log::{LogCursor, LogHead, SealedBatch};
+use slotdb_format::model::SizedSubmission;
+use slotdb_format::store::InboxName;
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_txn::{WriteSummary, WrittenKeys};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Subscribes to committed batches after `position`. Answered by `Heartbeat` or `NotLeader`.
+    Ping {
+        address: String,
+        position: Position,
+        sent_at: Instant,
+    },
+    /// Not answered: the sender learns the verdicts from the log. `inbox_name` is the landed inbox
+    /// object that holds exactly these submissions.
+    Forward {
+        submissions: Vec<SizedSubmission>,
+        inbox_name: Option<InboxName>,
+    },
+    RequestBarrier {
+        requested_at: Instant,
+    },
+    Heartbeat(Heartbeat),
+    /// From the side that opened the link, it says instead that the sender decodes the messages after
+    /// `Barrier`. A node that does not know them ignores it in that direction.
+    NotLeader,
+    Committed {
+        batch: SealedBatch,
+        cursor: Option<LogCursor>,
+        next_slot: SlotNumber,
+    },
+    Barrier(Barrier),
+    ExtendedHeartbeat(Heartbeat, ClusterView),
+    /// Asks a follower to relay the committed batches after `position`. Repeated to keep the subscription.
+    Subscribe {
+        position: Position,
+    },
+    /// As `RequestBarrier`, and asks for the uncommitted keys of `keyspaces`. Answered by `KeyBarrier` or `Barrier`.
+    RequestKeyBarrier {
+        requested_at: Instant,
+        keyspaces: Vec<KeyspaceId>,
+    },
+    KeyBarrier(Barrier, BarrierKeys),
+    /// Precedes the `NotLeader` of a leader that another node has replaced, so that its standby does not take over.
+    /// From the side that opened the link, it says that the sender is taking over.
+    Deposed,
+    /// A follower's answer to a node that looks for the leader.
+    LeaderHint {
+        address: String,
+    },
+    /// Asks the leader for its estimate of the present log time. Answered by `LogTime`.
+    RequestLogTime {
+        requested_at: Instant,
+    },
+    LogTime {
+        requested_at: Instant,
+        time: Timestamp,
+    },
+    /// A read waits for a batch with a log time of at least `min_time`. Not answered.
+    AdvanceLog {
+        min_time: Timestamp,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The leader's monotonic clock, for comparison with its other readings only.
+    pub sent_at: Instant,
+    /// `None` while the sender is still taking over.
+    pub cursor: Option<LogCursor>,
+    /// When the log up to `cursor` was current, on the clock of the node that sent the ping.
+    pub current_at: Option<Instant>,
+    /// How long the leader has been waiting for the store.
+    pub stall: Duration,
+    pub next_slot: SlotNumber,
+    /// The receiver's turn to take over. Rank 0 is the standby.
+    pub rank: u32,
+    pub standby_address: Option<String>,
+    pub has_checkpoint_duty: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterView {
+    pub follower_count: u32,
+    /// How long the store has answered none of the leader's requests.
+    pub store_silence: Duration,
+    /// The follower from which the receiver gets committed batches, unless the leader sends them.
+    pub relay_address: Option<String>,
+    /// The follower of rank 1, for receivers of a higher rank.
+    pub second_standby_address: Option<String>,
+}
+
+/// The keys that a barrier's uncommitted batches write. A keyspace with too many is omitted.
+pub type BarrierKeys = BTreeMap<KeyspaceId, Arc<WrittenKeys>>;
+
+/// Shows what a strong read that arrived before `requested_at` must include.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Barrier {
+    pub requested_at: Instant,
+    pub committed_position: Position,
+    /// Batches that may have landed unseen by the leader, and so may have been read from the bucket:
+    /// their end and what they write.
+    pub uncommitted: Option<(LogHead, Arc<WriteSummary>)>,
+}

@@ -1,0 +1,18 @@
+//! What slotdb stores and sends: ids, keys, the data model, row blocks, log objects and client messages.
+//!
+//! This crate, and the state machines built on it, perform no I/O, read no clock and draw no ambient
+//! randomness. A state machine takes input through `handle_*` methods, with the time as an argument, and
+//! returns effects as data, so the production driver and the deterministic simulation run the same code.
+
+pub mod block;
+pub mod codec;
+pub mod collections;
+pub mod ids;
+pub mod key_prefix;
+pub mod limits;
+pub mod log;
+pub mod model;
+pub mod planted_bugs;
+pub mod store;
+pub mod time;
+pub mod wire;

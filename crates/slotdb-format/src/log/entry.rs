@@ -1,0 +1,99 @@
+//! Log entries. An entry holds a verdict and its effects; replay evaluates nothing.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{StoredOutcome, StoredVerdict};
+use crate::ids::{IntentId, KeyspaceId, Position, Sequence};
+use crate::model::{Value, Verdict};
+use crate::time::Timestamp;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// `None` for an entry that the leader made itself: a tick, expiry or an index build step.
+    pub origin: Option<Origin>,
+    pub effects: Vec<Effect>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub intent_id: IntentId,
+    pub settled_below: Sequence,
+    pub outcome: StoredOutcome,
+    /// Set when the outcome repeats the first verdict of an idempotency key, logged at this position.
+    pub first_position: Option<Position>,
+}
+
+impl Origin {
+    /// The verdict of the entry at `position`.
+    pub fn to_stored_verdict(&self, position: Position) -> StoredVerdict {
+        StoredVerdict { position: self.first_position.unwrap_or(position), outcome: self.outcome.clone() }
+    }
+
+    /// The verdict of the entry at `position`, without the row of a rejection.
+    pub fn to_verdict(&self, position: Position) -> Verdict {
+        self.to_stored_verdict(position).to_verdict(None)
+    }
+}
+
+/// A key of the replicated state. For a table, `key` is the row's encoded key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StateKey {
+    pub keyspace: KeyspaceId,
+    pub key: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Effect {
+    pub key: StateKey,
+    /// `None` removes the key.
+    pub value: Option<StoredValue>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoredValue {
+    Live {
+        value: Value,
+        expires_at: Option<Timestamp>,
+    },
+    /// A deleted row of a direct table. It is absent to reads and checks, but not to inserts.
+    Tombstone,
+}
+
+impl StoredValue {
+    /// The value, unless this is a tombstone or has expired at log time `time`.
+    pub fn get_live_value(&self, time: Timestamp) -> Option<&Value> {
+        match self {
+            Self::Live { value, expires_at } if expires_at.is_none_or(|expires_at| time < expires_at) => Some(value),
+            _ => None,
+        }
+    }
+
+    pub fn get_expiry(&self) -> Option<Timestamp> {
+        match self {
+            Self::Live { expires_at, .. } => *expires_at,
+            Self::Tombstone => None,
+        }
+    }
+
+    pub fn get_value_bytes(&self) -> usize {
+        match self {
+            Self::Live { value, .. } => value.as_bytes().len(),
+            Self::Tombstone => 0,
+        }
+    }
+}
+
+impl Entry {
+    /// Encoded size of an outcome other than `Committed`.
+    pub fn get_outcome_bytes(&self) -> usize {
+        self.origin.as_ref().map_or(0, |origin| origin.outcome.get_failure_bytes())
+    }
+}
+
+impl Effect {
+    /// Size of the key and the value, without framing.
+    pub fn get_payload_bytes(&self) -> usize {
+        self.key.key.len() + self.value.as_ref().map_or(0, StoredValue::get_value_bytes)
+    }
+}

@@ -1,0 +1,29 @@
+//! The data model that applications see: keys, values, transactions, verdicts and queries.
+
+mod decimal;
+mod index_key;
+mod intent;
+pub mod json;
+mod key;
+mod query;
+mod transaction;
+mod validation;
+mod value;
+mod verdict;
+
+pub use decimal::Decimal;
+pub use index_key::encode_entry_key;
+pub use intent::{Insert, Intent, Operation, Route, SizedSubmission, Submission, TableOptions};
+pub use key::split_parts;
+pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
+pub use query::{
+    Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexInfo, Query, QueryResult, ReadRequest, ReadResponse,
+    ReadTimeouts, TableInfo,
+};
+pub use transaction::{Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, Transaction};
+pub use validation::InvalidInput;
+pub use value::{Row, Value};
+pub use verdict::{FailedCheck, FailureReason, Outcome, Verdict};
+
+/// The name of a table or an index.
+pub type Name = std::sync::Arc<str>;

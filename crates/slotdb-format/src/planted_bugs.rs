@@ -1,0 +1,46 @@
+//! Deliberate protocol defects that prove that the checkers can fail.
+//!
+//! Without the `planted-bugs` feature, or without debug assertions, [`is_planted`] is the constant
+//! `false` and the defects are compiled out.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedBug {
+    AcknowledgeBeforePut,
+    OneFenceTooFew,
+    UnfilledHole,
+    DeduplicateByWatermark,
+    ForgetRejection,
+    DeleteInboxBeforeCommit,
+    StrongReadTrustsLease,
+    /// A `StrongPage` scan does not wait for uncommitted writes of its own keys.
+    StrongPageIgnoresWrites,
+    DeleteFences,
+    SkipFloorCheckOnClaimRead,
+    SkipFloorCheckAfterFencing,
+    SkipFloorCheckAfterClaim,
+    AbortWithoutInboxSearch,
+    AcknowledgeWithoutAbortList,
+    AcknowledgeWithoutKeyCheck,
+    DecideBeforeInboxSearch,
+}
+
+#[cfg(all(feature = "planted-bugs", debug_assertions))]
+thread_local! {
+    static PLANTED_BUG: std::cell::Cell<Option<PlantedBug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Selects the defect that is active on the calling thread.
+#[cfg(all(feature = "planted-bugs", debug_assertions))]
+pub fn set_planted_bug(bug: Option<PlantedBug>) {
+    PLANTED_BUG.set(bug);
+}
+
+#[cfg(all(feature = "planted-bugs", debug_assertions))]
+pub fn is_planted(bug: PlantedBug) -> bool {
+    PLANTED_BUG.get() == Some(bug)
+}
+
+#[cfg(not(all(feature = "planted-bugs", debug_assertions)))]
+pub const fn is_planted(_bug: PlantedBug) -> bool {
+    false
+}

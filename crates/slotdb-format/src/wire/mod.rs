@@ -1,0 +1,47 @@
+//! Messages between clients and nodes, and between nodes.
+//!
+//! A connection carries length-prefixed postcard frames. The connecting side sends [`Hello`] and
+//! the node answers with [`HelloResponse`]. The hello's role selects the messages that follow.
+
+mod client;
+mod page;
+
+use serde::{Deserialize, Serialize};
+
+pub use client::{ClientRequest, ClientResponse, NodeRole, NodeStatus, Refusal, RequestError};
+
+pub use page::EncodedPage;
+pub use page::{EncodedResponse, decode_client_response};
+
+use crate::ids::DatabaseId;
+use crate::log::DatabaseSeal;
+
+/// Both sides of a connection must have the same version.
+pub const PROTOCOL_VERSION: u32 = 3;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub protocol_version: u32,
+    /// Whether the connecting side is a node.
+    pub is_peer: bool,
+    /// The database that the connecting side expects, once it knows one. A node sets it only for an
+    /// address at which it has seen a node of that database.
+    pub database_id: Option<DatabaseId>,
+    pub token: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HelloResponse {
+    Accepted {
+        database_id: DatabaseId,
+    },
+    /// A wrong version or token. Retrying this node cannot help.
+    Denied {
+        reason: String,
+    },
+    /// The node's database is not the expected one, or another database's cluster expects its address.
+    WrongDatabase {
+        reason: String,
+    },
+    Sealed(DatabaseSeal),
+}

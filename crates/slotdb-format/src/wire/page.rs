@@ -1,0 +1,173 @@
+//! Read responses in encoded form. The bytes are those of the derived [`ClientResponse`] codec, but
+//! the rows of a page are copied from row blocks when it is encoded and share one buffer when it is decoded.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{ClientResponse, RequestError};
+use crate::block::{Record, RecordRef};
+use crate::codec::{BorrowedBytes, DecodeError, append_value, decode_value, encode_value, take_value};
+use crate::ids::{Position, RequestId};
+use crate::log::StoredValue;
+use crate::model::{Key, KeyRange, QueryResult, ReadResponse, Row};
+use crate::time::Timestamp;
+
+/// The variant indexes of `ClientResponse::Read`, `Result::Ok` and `QueryResult::Page`.
+const PAGE_VARIANTS: [u32; 3] = [3, 0, 1];
+/// An empty key, a value tag, an empty value, a version and no expiry.
+const MIN_ROW_BYTES: usize = 5;
+
+/// The body of a frame that holds a [`ClientResponse::Read`].
+pub struct EncodedResponse {
+    pub request_id: RequestId,
+    pub bytes: Vec<u8>,
+}
+
+/// The result of a scan.
+pub struct EncodedPage {
+    rows: Vec<u8>,
+    row_count: usize,
+    /// All rows are visible before this log time.
+    pub visible_until: Timestamp,
+    pub remaining: Option<KeyRange>,
+}
+
+/// What precedes the rows in a response that holds a page.
+#[derive(Serialize, Deserialize)]
+struct PageHeader {
+    response_variant: u32,
+    request_id: RequestId,
+    result_variant: u32,
+    position: Position,
+    time: Timestamp,
+    query_variant: u32,
+    row_count: usize,
+}
+
+/// Decodes the body of a frame from a node.
+pub fn decode_client_response(bytes: &[u8]) -> Result<ClientResponse, DecodeError> {
+    match postcard::take_from_bytes::<PageHeader>(bytes) {
+        Ok((header, body))
+            if [header.response_variant, header.result_variant, header.query_variant] == PAGE_VARIANTS =>
+        {
+            let body = Bytes::copy_from_slice(body);
+            let (rows, tail) = decode_rows(&body, header.row_count)?;
+            let result = QueryResult::Page { rows, remaining: decode_value(tail)? };
+            let response = ReadResponse { position: header.position, time: header.time, result };
+            Ok(ClientResponse::Read { request_id: header.request_id, result: Ok(response) })
+        }
+        _ => decode_value(bytes),
+    }
+}
+
+impl EncodedResponse {
+    pub fn new(request_id: RequestId, result: Result<ReadResponse, RequestError>) -> Self {
+        Self { request_id, bytes: encode_value(&ClientResponse::Read { request_id, result }) }
+    }
+}
+
+impl EncodedPage {
+    pub fn with_capacity(size_bytes: usize) -> Self {
+        Self { rows: Vec::with_capacity(size_bytes), row_count: 0, visible_until: Timestamp(u64::MAX), remaining: None }
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.rows.len()
+    }
+
+    #[inline]
+    pub fn append_encoded_row(&mut self, encoded: &[u8], visible_until: Timestamp) {
+        self.rows.extend_from_slice(encoded);
+        self.row_count += 1;
+        self.visible_until = self.visible_until.min(visible_until);
+    }
+
+    pub fn append_row(&mut self, row: &Row) {
+        self.rows = append_value(row, std::mem::take(&mut self.rows));
+        self.append_encoded_row(&[], row.expires_at.unwrap_or(Timestamp(u64::MAX)));
+    }
+
+    pub fn into_response(mut self, request_id: RequestId, position: Position, time: Timestamp) -> EncodedResponse {
+        let ([response_variant, result_variant, query_variant], row_count) = (PAGE_VARIANTS, self.row_count);
+        let header =
+            PageHeader { response_variant, request_id, result_variant, position, time, query_variant, row_count };
+        // Moving the rows within their buffer is cheaper than faulting in another of up to 5 MiB.
+        self.rows.splice(..0, encode_value(&header));
+        EncodedResponse { request_id, bytes: append_value(&self.remaining, self.rows) }
+    }
+
+    pub fn into_rows(self) -> (Vec<Row>, Option<KeyRange>) {
+        (decode_rows(&self.rows.into(), self.row_count).expect("the page holds encoded rows").0, self.remaining)
+    }
+}
+
+/// Returns the rows at the start of `buffer`, which they share, and the bytes after them.
+fn decode_rows(buffer: &Bytes, row_count: usize) -> Result<(Vec<Row>, &[u8]), DecodeError> {
+    let mut rows = Vec::with_capacity(row_count.min(buffer.len() / MIN_ROW_BYTES));
+    let mut tail = &buffer[..];
+    for _ in 0..row_count {
+        let ((key, record), rest) = take_value::<(BorrowedBytes<'_>, RecordRef<'_>)>(tail)?;
+        let Some(Record { version, value: StoredValue::Live { value, expires_at } }) = record.to_record(buffer) else {
+            return Err(DecodeError::Malformed("a row has an unknown value tag".to_owned()));
+        };
+        rows.push(Row { key: Key::from_encoded(buffer.slice_ref(key.0)), value, version, expires_at });
+        tail = rest;
+    }
+    Ok((rows, tail))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::block::RowBlock;
+    use crate::ids::KeyspaceId;
+    use crate::model::Value;
+
+    fn generate_row() -> impl Strategy<Value = Row> {
+        let parts = (vec(any::<u8>(), 0..300), vec(any::<u8>(), 0..300), any::<(bool, u64, Option<u64>)>());
+        parts.prop_map(|(key, value, (is_json, version, expires_at))| Row {
+            key: Key::from_encoded(key.into()),
+            value: if is_json { Value::Json(value.into()) } else { Value::Bytes(value.into()) },
+            version: Position(version),
+            expires_at: expires_at.map(Timestamp),
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn a_page_has_the_bytes_of_the_derived_codec(rows in vec(generate_row(), 0..5), is_complete: bool, number: u64) {
+            let mut page = EncodedPage::with_capacity(0);
+            for Row { key, value, version, expires_at } in rows.clone() {
+                let record = Record { version, value: StoredValue::Live { value, expires_at } };
+                let block = RowBlock::from_records(KeyspaceId(16), [(key.as_bytes(), &record)].into_iter());
+                prop_assert_eq!(block.find_record(KeyspaceId(16), key.as_bytes()), Some(Some(record)));
+                page.append_encoded_row(block.get_encoded_entry(0), Timestamp(0));
+            }
+            page.remaining = (!is_complete).then(KeyRange::all);
+            let (request_id, position, time) = (RequestId(number), Position(number / 3), Timestamp(number / 999));
+            let result = QueryResult::Page { rows, remaining: page.remaining.clone() };
+            let expected = ClientResponse::Read { request_id, result: Ok(ReadResponse { position, time, result }) };
+            let bytes = page.into_response(request_id, position, time).bytes;
+            prop_assert_eq!(&bytes, &encode_value(&expected));
+            prop_assert_eq!(decode_client_response(&bytes), Ok(expected));
+        }
+
+        #[test]
+        fn a_damaged_page_decodes_as_with_the_derived_codec(rows in vec(generate_row(), 0..3), index: usize, byte: u8) {
+            let result = QueryResult::Page { rows, remaining: None };
+            let response = ReadResponse { position: Position(1), time: Timestamp(1), result };
+            let mut bytes = EncodedResponse::new(RequestId(1), Ok(response)).bytes;
+            let index = index % bytes.len();
+            prop_assert!(decode_client_response(&bytes[..index]).is_err());
+            bytes[index] = byte;
+            prop_assert_eq!(decode_client_response(&bytes).ok(), decode_value(&bytes).ok());
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The retry schedule of a store request that must eventually succeed.
+
+use std::time::Duration;
+
+use slotdb_format::time::Instant;
+
+const FIRST_DELAY: Duration = Duration::from_millis(5);
+const MAX_DELAY: Duration = Duration::from_millis(500);
+/// An unanswered request is sent again after a delay that doubles up to this many times.
+const MAX_HEDGE_DOUBLINGS: u32 = 4;
+
+/// The default is due at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Backoff {
+    pub due_at: Instant,
+    attempt_count: u32,
+}
+
+impl Backoff {
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.due_at <= now
+    }
+
+    /// Records an attempt. The next one is due if there is no answer within about `hedge_delay`.
+    pub fn start_hedged_attempt(&mut self, now: Instant, hedge_delay: Duration) {
+        self.due_at = now + hedge_delay * (1 << self.attempt_count.min(MAX_HEDGE_DOUBLINGS));
+        self.attempt_count = self.attempt_count.saturating_add(1);
+    }
+
+    pub fn record_failure(&mut self, now: Instant) {
+        let delay = FIRST_DELAY * (1 << self.attempt_count.saturating_sub(1).min(10));
+        self.due_at = now + delay.min(MAX_DELAY);
+    }
+}
+
+/// A generous time to upload `byte_count` bytes, at 20 MB/s, so that a large object is not hedged in mid-transfer.
+pub fn get_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_micros(byte_count as u64 / 20)
+}

@@ -1,0 +1,20 @@
+//! The state machines that read, write and take over the create-only log.
+//!
+//! Each state machine returns store requests from `poll_request`, with a tag that the caller passes
+//! back to `handle_response`. `docs/protocol.md` states the rules that they follow.
+
+mod backoff;
+mod error;
+mod policy;
+mod reader;
+mod tail;
+mod takeover;
+mod writer;
+
+pub use backoff::{Backoff, get_transfer_time};
+pub use error::LogError;
+pub use policy::SlotPolicy;
+pub use reader::{LogReader, ReaderEvent, ReaderTag};
+pub use tail::LogTail;
+pub use takeover::{Takeover, TakeoverEvent, TakeoverTag};
+pub use writer::{LogWriter, WriterEvent, WriterTag};

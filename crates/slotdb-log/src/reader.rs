@@ -1,0 +1,276 @@
+//! Reads the log from the bucket in rounds.
+//!
+//! A round reads every unknown slot from the resume slot on, until at least a window of slots after
+//! the highest one is missing, and then checks the floor. A completed round has seen every batch
+//! that was committed when the round started.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::log::{LogCursor, Slot};
+use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
+use slotdb_format::time::Instant;
+
+use super::tail::{FloorCheck, parse_floor};
+use super::{Backoff, LogError, LogTail};
+
+const MAX_CONCURRENT_READS: usize = 128;
+/// After this many slots the floor is checked, which lets the tail release them.
+const MAX_UNVERIFIED_SLOTS: u64 = 512;
+/// The same limit in bytes. It includes the reads in flight, at the mean size of the slots found.
+const MAX_UNVERIFIED_BYTES: u64 = 256 << 20;
+const HEDGE_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ReaderTag {
+    pass_number: u64,
+    target: Target,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Target {
+    /// `was_expected` says that a later slot had shown this one to exist before the GET started.
+    Slot {
+        slot_number: SlotNumber,
+        was_expected: bool,
+    },
+    Floor(FloorCheck),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum ReaderEvent {
+    /// A slot was read for the first time. It is not yet verified.
+    SlotFound(Arc<Slot>),
+    /// The round has found the end of the log, but has not yet checked the floor.
+    ReachedEnd { started_at: Instant },
+    /// The round is complete. Once `poll_committed` is drained, the tail was current at `started_at`.
+    Current { started_at: Instant },
+    /// The floor has passed the tail. Reload from a checkpoint.
+    BelowFloor,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Round {
+    started_at: Instant,
+    /// Every lower slot has been requested in this pass, or is known.
+    next_slot: SlotNumber,
+    reads: BTreeMap<SlotNumber, Backoff>,
+    /// For each missing slot, whether it was expected.
+    missing: BTreeMap<SlotNumber, bool>,
+    found_count: u64,
+    found_bytes: u64,
+    floor_read: Option<Backoff>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct LogReader {
+    pub tail: LogTail,
+    round: Option<Round>,
+    /// A round takes several passes if it finds many slots.
+    pass_number: u64,
+    events: VecDeque<ReaderEvent>,
+}
+
+impl LogReader {
+    pub fn new(cursor: LogCursor) -> Self {
+        Self { tail: LogTail::new(cursor), round: None, pass_number: 0, events: VecDeque::new() }
+    }
+
+    /// Discards everything and continues from `cursor`. Responses to earlier requests are ignored.
+    pub fn reset(&mut self, cursor: LogCursor) {
+        *self = Self { pass_number: self.pass_number, ..Self::new(cursor) };
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.round.is_some()
+    }
+
+    /// Starts a round, abandoning the one in progress.
+    pub fn start_round(&mut self, now: Instant) {
+        self.pass_number += 1;
+        self.round = Some(Round {
+            started_at: now,
+            next_slot: self.tail.get_cursor().resume_slot,
+            reads: BTreeMap::new(),
+            missing: BTreeMap::new(),
+            found_count: 0,
+            found_bytes: 0,
+            floor_read: None,
+        });
+    }
+
+    pub fn cancel_round(&mut self) {
+        self.round = None;
+        self.events.clear();
+    }
+
+    /// Makes every unanswered read due at once.
+    pub fn cancel_backoff(&mut self) {
+        let retries = self.round.iter_mut().flat_map(|round| round.reads.values_mut().chain(&mut round.floor_read));
+        retries.for_each(|retry| *retry = Backoff::default());
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    pub fn poll_event(&mut self) -> Option<ReaderEvent> {
+        self.events.pop_front()
+    }
+
+    /// When `poll_request` next has a retry to return.
+    pub fn get_deadline(&self) -> Instant {
+        let retries = self.round.iter().flat_map(|round| round.reads.values().chain(&round.floor_read));
+        retries.map(|retry| retry.due_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub fn poll_request(&mut self, now: Instant) -> Option<(ReaderTag, StoreRequest)> {
+        let (round, tail) = (self.round.as_mut()?, &mut self.tail);
+        if round.floor_read.is_none() {
+            round.schedule_reads(tail);
+            if round.reads.is_empty() {
+                round.floor_read = Some(Backoff::default());
+                if !round.is_truncated() {
+                    self.events.push_back(ReaderEvent::ReachedEnd { started_at: round.started_at });
+                }
+            }
+        }
+        let (target, name) = if let Some(retry) = &mut round.floor_read {
+            retry.is_due(now).then(|| retry.start_hedged_attempt(now, HEDGE_DELAY))?;
+            (Target::Floor(tail.start_floor_check()), ObjectName::Floor)
+        } else {
+            let (&slot_number, retry) = round.reads.iter_mut().find(|(_, retry)| retry.is_due(now))?;
+            retry.start_hedged_attempt(now, HEDGE_DELAY);
+            let was_expected = slot_number < tail.get_complete_below();
+            (Target::Slot { slot_number, was_expected }, ObjectName::Slot(slot_number))
+        };
+        Some((ReaderTag { pass_number: self.pass_number, target }, StoreRequest::Get(name)))
+    }
+
+    pub fn handle_response(&mut self, now: Instant, tag: ReaderTag, response: StoreResponse) -> Result<(), LogError> {
+        let Some(round) = self.round.as_mut().filter(|_| tag.pass_number == self.pass_number) else { return Ok(()) };
+        match tag.target {
+            Target::Slot { slot_number, was_expected } => {
+                let Some(retry) = round.reads.get_mut(&slot_number) else { return Ok(()) };
+                match response {
+                    StoreResponse::Found(object) => {
+                        self.events.push_back(ReaderEvent::SlotFound(self.tail.insert_object(slot_number, &object)?));
+                        round.found_count += 1;
+                        round.found_bytes += object.bytes.len() as u64;
+                    }
+                    StoreResponse::NotFound => drop(round.missing.insert(slot_number, was_expected)),
+                    _ => {
+                        retry.record_failure(now);
+                        return Ok(());
+                    }
+                }
+                round.reads.remove(&slot_number);
+            }
+            Target::Floor(check) => {
+                let Some(floor) = parse_floor(&response)? else {
+                    round.floor_read.iter_mut().for_each(|retry| retry.record_failure(now));
+                    return Ok(());
+                };
+                let round = self.round.take().expect("the round was borrowed above");
+                if self.tail.finish_floor_check(check, floor)? {
+                    return self.finish_pass(&round, floor.slot);
+                }
+                self.events.push_back(ReaderEvent::BelowFloor);
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_pass(&mut self, round: &Round, floor_slot: SlotNumber) -> Result<(), LogError> {
+        if let Some((&slot_number, _)) =
+            round.missing.iter().find(|&(&slot_number, &was_expected)| was_expected && !self.tail.is_known(slot_number))
+        {
+            return Err(LogError::Missing { name: ObjectName::Slot(slot_number) });
+        }
+        // A checkpoint or a leader's cursor may have moved the resume slot past the floor during the
+        // round. A slot below the floor may have been deleted, so its absence is not the end of the log.
+        let has_read_below_floor = round.missing.first_key_value().is_some_and(|(first, _)| *first < floor_slot);
+        if round.is_truncated() || has_read_below_floor {
+            self.start_round(round.started_at);
+        } else {
+            self.events.push_back(ReaderEvent::Current { started_at: round.started_at });
+        }
+        Ok(())
+    }
+}
+
+impl Round {
+    fn is_truncated(&self) -> bool {
+        self.found_count >= MAX_UNVERIFIED_SLOTS || self.found_bytes >= MAX_UNVERIFIED_BYTES
+    }
+
+    /// Always true for a pass that is not truncated and has no read in flight.
+    fn may_add_read(&self) -> bool {
+        let in_flight_bytes = self.reads.len() as u64 * self.found_bytes / self.found_count.max(1);
+        !self.is_truncated()
+            && self.reads.len() < MAX_CONCURRENT_READS
+            && self.found_bytes + in_flight_bytes < MAX_UNVERIFIED_BYTES
+    }
+
+    fn schedule_reads(&mut self, tail: &LogTail) {
+        // A slot that landed after it was read would otherwise be taken for a deleted one.
+        let outdated = self.missing.extract_if(..tail.get_complete_below(), |_, was_expected| !*was_expected);
+        self.reads.extend(outdated.map(|(slot_number, _)| (slot_number, Backoff::default())));
+
+        // One window is enough for safety. Two let a round end while a leader keeps writing, and
+        // the lookahead grows with the number of slots found, to catch up quickly. Before the first
+        // epoch, reading past slot 0 tells an empty log from one whose first slot was lost.
+        let (_, window) = tail.get_epoch_end();
+        let end_slot = tail.get_end_slot() + (2 * u64::from(window.max(1))).max(self.found_count);
+        self.next_slot = self.next_slot.max(tail.get_cursor().resume_slot);
+        while self.next_slot < end_slot && self.may_add_read() {
+            if !tail.is_known(self.next_slot) {
+                self.reads.insert(self.next_slot, Backoff::default());
+            }
+            self.next_slot = self.next_slot.next();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotdb_format::codec::{ObjectKind, encode_object};
+    use slotdb_format::log::Floor;
+    use slotdb_format::store::StoredObject;
+    use slotdb_format::time::Timestamp;
+
+    #[test]
+    fn large_slots_limit_the_reads_in_flight_and_end_a_pass() {
+        let mut reader = LogReader::new(LogCursor::default());
+        reader.start_round(Instant(1));
+        let round = reader.round.as_mut().unwrap();
+        (round.found_count, round.found_bytes) = (100, 200 << 20);
+        round.schedule_reads(&reader.tail);
+        assert_eq!(round.reads.len(), 28);
+        round.found_bytes = MAX_UNVERIFIED_BYTES;
+        assert!(round.is_truncated());
+    }
+
+    #[test]
+    fn deleted_slots_are_not_taken_for_the_end_of_the_log_when_the_resume_slot_moves() {
+        let (now, cursor) = (Instant(1), LogCursor::default());
+        let mut reader = LogReader::new(cursor);
+        reader.start_round(now);
+        let floor_tag = loop {
+            match reader.poll_request(now).expect("the round has a request") {
+                (tag, StoreRequest::Get(ObjectName::Floor)) => break tag,
+                (tag, _) => reader.handle_response(now, tag, StoreResponse::NotFound).unwrap(),
+            }
+        };
+        let floor = Floor { slot: SlotNumber(100), ..Floor::default() };
+        reader.tail.adopt_resume_slot(&LogCursor { resume_slot: floor.slot, ..cursor });
+        let bytes = encode_object(ObjectKind::Floor, &floor);
+        let object = StoredObject { bytes, version: Default::default(), modified_at: Timestamp(0) };
+        reader.handle_response(now, floor_tag, StoreResponse::Found(object)).unwrap();
+        assert!(std::iter::from_fn(|| reader.poll_event()).all(|event| !matches!(event, ReaderEvent::Current { .. })));
+        assert_eq!(reader.poll_request(now).unwrap().1, StoreRequest::Get(ObjectName::Slot(floor.slot)));
+    }
+}

@@ -1,0 +1,75 @@
+//! The interface to checkpointed state, which a storage engine implements.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use slotdb_format::block::{BlockSlice, Record};
+use slotdb_format::ids::KeyspaceId;
+use slotdb_format::log::StateKey;
+use slotdb_format::model::KeyRange;
+use slotdb_format::wire::{Refusal, RequestError};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ScanRequest {
+    pub keyspace: KeyspaceId,
+    pub range: KeyRange,
+    pub is_reverse: bool,
+    pub limit: usize,
+}
+
+/// The first records of a scan, in its order. A page that is not complete has at least one record,
+/// and may have fewer than the limit if they are large.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ScanPage {
+    pub records: Vec<(Bytes, Record)>,
+    /// No record follows in the range.
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot read the checkpoint: {0}")]
+pub struct LoadError(pub String);
+
+/// The immutable state at one checkpoint. A read returns that state or an error, never other data.
+pub trait BaseReader: Send + Sync {
+    /// Answers from memory without blocking, or returns `None` if the answer needs I/O. The
+    /// sequencer calls this for every row, and most keys are absent.
+    fn get_cached(&self, key: &StateKey) -> Option<Option<Record>>;
+
+    /// For each of `keys`, `false` only if it is absent. Never blocks.
+    fn probe_keys(&self, keys: &[(KeyspaceId, &[u8])]) -> Vec<bool> {
+        let to_state_key = |(keyspace, key)| StateKey { keyspace, key: Bytes::copy_from_slice(key) };
+        keys.iter().map(|key| self.get_cached(&to_state_key(*key)) != Some(None)).collect()
+    }
+
+    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>>;
+
+    /// The number of sorted runs. Run 0 is the newest, and its entries hide those of later runs.
+    fn get_run_count(&self) -> usize;
+
+    /// The first entries of one run in `request.range`, in scan order, or `None` if it has none. The
+    /// range is not empty. `is_sequential` means that the scan has crossed several of the run's blocks.
+    fn read_block<'a>(
+        &'a self,
+        run_index: usize,
+        request: &'a ScanRequest,
+        is_sequential: bool,
+    ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>>;
+
+    /// The most records that one load of a range holds for the sequencer.
+    fn get_load_page_limit(&self) -> usize {
+        4096
+    }
+
+    /// Reports the keys that a scan covered, so that the engine can keep them cached.
+    fn record_scan(&self, _keyspace: KeyspaceId, _first_key: &[u8], _last_key: &[u8]) {}
+}
+
+pub type SharedBase = Arc<dyn BaseReader>;
+
+impl From<LoadError> for RequestError {
+    fn from(error: LoadError) -> Self {
+        Refusal::Unavailable(error.to_string()).into()
+    }
+}

@@ -1,0 +1,19 @@
+//! The storage engine: multi-version memory layers over the sorted runs of a checkpoint, and scans that merge them.
+//!
+//! It knows keyspaces, keys and records, and nothing of tables or transactions.
+
+mod base;
+mod filter;
+mod layer;
+mod order;
+mod prefetch;
+mod run;
+mod scanner;
+
+pub use base::{BaseReader, LoadError, ScanPage, ScanRequest, SharedBase};
+pub use filter::{KeyFilter, KeyHash};
+pub use layer::Layer;
+pub use order::TreeKey;
+pub use prefetch::prefetch_bytes;
+pub use run::{Run, get_successor};
+pub use scanner::{Scanner, break_if, scan_records, yield_once};

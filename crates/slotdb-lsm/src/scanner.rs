@@ -1,0 +1,239 @@
+//! Scans: a merge of one cursor for each source, in which the newest source of a key wins.
+//!
+//! A cursor holds one block at a time, so locks, reference counts and allocations are paid for each
+//! block, not for each row. The next block of a source is read only if the scan reaches it.
+
+use std::cmp::Ordering;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use futures::future::{poll_fn, try_join_all};
+use slotdb_format::block::{BlockSlice, RowBlock};
+use slotdb_format::ids::Position;
+use slotdb_format::key_prefix::KeyPrefix;
+use slotdb_format::limits::MAX_PAGE_BYTES;
+use slotdb_format::model::KeyRange;
+
+use super::layer::{Layer, Unsorted};
+use super::run::{get_remaining_range, get_successor};
+use super::{BaseReader, LoadError, ScanPage, ScanRequest};
+
+/// A source is read sequentially once the scan has crossed this many of its blocks.
+const SEQUENTIAL_BLOCK_COUNT: usize = 4;
+/// A scan yields to its executor each time it has crossed blocks of this total size.
+const YIELD_INTERVAL_BYTES: usize = 128 << 10;
+
+pub struct Scanner<'a> {
+    /// Newest first. These are the first sources, and the runs of `reader` follow.
+    layers: &'a [Arc<Layer>],
+    position: Position,
+    reader: &'a dyn BaseReader,
+    request: &'a ScanRequest,
+    /// In scan order of their keys; for equal keys, newest first.
+    cursors: Vec<Cursor>,
+    /// The sources whose next block must be read before the merge continues.
+    seeks: Vec<Seek>,
+    bytes_since_yield: usize,
+}
+
+struct Seek {
+    source_index: usize,
+    crossed_block_count: usize,
+    /// What the source has not given yet.
+    request: ScanRequest,
+}
+
+struct Cursor {
+    source_index: usize,
+    crossed_block_count: usize,
+    slice: BlockSlice,
+    index: usize,
+    key_prefix: KeyPrefix,
+}
+
+/// The first records of a checkpoint in a range. A page has at least one unless it is complete.
+pub async fn scan_records(reader: &dyn BaseReader, request: &ScanRequest) -> Result<ScanPage, LoadError> {
+    let (mut records, mut page_bytes) = (Vec::new(), 0);
+    let mut scanner = Scanner::new(&[], Position(0), reader, request);
+    let visit = |block: &RowBlock, index| {
+        let Some(record) = block.get_record(index) else { return ControlFlow::Continue(()) };
+        records.push((block.share_key(index), record));
+        page_bytes += block.get_encoded_entry(index).len();
+        break_if(records.len() >= request.limit || page_bytes >= MAX_PAGE_BYTES)
+    };
+    let last_key = scanner.visit_entries(visit).await?;
+    scanner.finish(last_key.as_ref());
+    Ok(ScanPage { records, is_complete: last_key.is_none() })
+}
+
+impl<'a> Scanner<'a> {
+    pub fn new(
+        layers: &'a [Arc<Layer>],
+        position: Position,
+        reader: &'a dyn BaseReader,
+        request: &'a ScanRequest,
+    ) -> Self {
+        let source_count = if request.range.is_empty() { 0 } else { layers.len() + reader.get_run_count() };
+        let create_seek = |source_index| Seek { source_index, crossed_block_count: 0, request: request.clone() };
+        let seeks = (0..source_count).map(create_seek).collect();
+        let cursors = Vec::with_capacity(source_count);
+        Self { layers, position, reader, request, cursors, seeks, bytes_since_yield: 0 }
+    }
+
+    /// Adds a source that is older than all others.
+    pub fn add_oldest_block(&mut self, block: RowBlock) {
+        if let Some(slice) = BlockSlice::new(Arc::new(block), self.request.keyspace, &self.request.range, true) {
+            self.add_cursor(usize::MAX, 0, slice);
+        }
+    }
+
+    /// Calls `visit` with the newest entry of each further key until it breaks. Returns the key at
+    /// which it did, unless no entry can follow.
+    pub async fn visit_entries(
+        &mut self,
+        mut visit: impl FnMut(&RowBlock, usize) -> ControlFlow<()>,
+    ) -> Result<Option<Bytes>, LoadError> {
+        while !self.is_finished() {
+            self.read_blocks().await?;
+            if let ControlFlow::Break(last_key) = self.merge_blocks(&mut visit) {
+                return Ok((!self.is_finished()).then_some(last_key));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Ends a scan that has covered its range up to `last_key`, or all of it. Returns the remainder.
+    pub fn finish(self, last_key: Option<&Bytes>) -> Option<KeyRange> {
+        let ScanRequest { keyspace, range, is_reverse, .. } = self.request;
+        match last_key {
+            Some(last_key) if *is_reverse => self.reader.record_scan(*keyspace, last_key, &range.end),
+            _ => self.reader.record_scan(*keyspace, &range.start, last_key.unwrap_or(&range.end)),
+        }
+        get_remaining_range(range, last_key?, *is_reverse)
+    }
+
+    fn is_finished(&self) -> bool {
+        self.cursors.is_empty() && self.seeks.is_empty()
+    }
+
+    async fn read_blocks(&mut self) -> Result<(), LoadError> {
+        if self.bytes_since_yield >= YIELD_INTERVAL_BYTES {
+            self.bytes_since_yield = 0;
+            yield_once().await;
+        }
+        let (layers, reader) = (self.layers, self.reader);
+        let mut seeks = std::mem::take(&mut self.seeks);
+        for seek in seeks.extract_if(.., |seek| seek.source_index < layers.len()) {
+            loop {
+                match layers[seek.source_index].read_block(&seek.request, self.position) {
+                    Ok(Some(slice)) => break self.add_cursor(seek.source_index, seek.crossed_block_count, slice),
+                    Ok(None) => break,
+                    Err(Unsorted) => yield_once().await,
+                }
+            }
+        }
+        let reads = seeks.iter().map(|seek| {
+            let is_sequential = seek.crossed_block_count >= SEQUENTIAL_BLOCK_COUNT;
+            reader.read_block(seek.source_index - layers.len(), &seek.request, is_sequential)
+        });
+        let slices = try_join_all(reads).await?;
+        for (seek, slice) in seeks.drain(..).zip(slices) {
+            slice.into_iter().for_each(|slice| self.add_cursor(seek.source_index, seek.crossed_block_count, slice));
+        }
+        self.seeks = seeks;
+        Ok(())
+    }
+
+    /// Continues when a source needs its next block, or when all have ended.
+    fn merge_blocks(&mut self, visit: &mut impl FnMut(&RowBlock, usize) -> ControlFlow<()>) -> ControlFlow<Bytes> {
+        while self.seeks.is_empty()
+            && let [first, others @ ..] = &self.cursors[..]
+        {
+            let flow = visit(&first.slice.block, first.index).map_break(|()| Bytes::copy_from_slice(first.get_key()));
+            let hidden_count = others.iter().take_while(|other| first.compare_key(other).is_eq()).count();
+            (0..hidden_count + 1).rev().for_each(|index| self.advance_cursor(index));
+            flow?;
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// The cursors after `index` are in order, and those before it do not follow it.
+    #[inline]
+    fn advance_cursor(&mut self, index: usize) {
+        let cursor = &mut self.cursors[index];
+        let next_index = if self.request.is_reverse { cursor.index.wrapping_sub(1) } else { cursor.index + 1 };
+        if !cursor.slice.indexes.contains(&next_index) {
+            return self.remove_cursor(index);
+        }
+        (cursor.index, cursor.key_prefix) = (next_index, cursor.slice.block.get_key_prefix(next_index));
+        self.reorder_cursor(index);
+    }
+
+    fn remove_cursor(&mut self, index: usize) {
+        let cursor = self.cursors.remove(index);
+        if !cursor.slice.is_last {
+            let mut request = self.request.clone();
+            match request.is_reverse {
+                true => request.range.end = Bytes::copy_from_slice(cursor.get_key()),
+                false => request.range.start = get_successor(cursor.get_key()),
+            }
+            self.bytes_since_yield += cursor.slice.block.get_memory_bytes();
+            let (source_index, crossed_block_count) = (cursor.source_index, cursor.crossed_block_count + 1);
+            self.seeks.extend((!request.range.is_empty()).then_some(Seek {
+                source_index,
+                crossed_block_count,
+                request,
+            }));
+        }
+    }
+
+    fn add_cursor(&mut self, source_index: usize, crossed_block_count: usize, slice: BlockSlice) {
+        let index = if self.request.is_reverse { slice.indexes.end - 1 } else { slice.indexes.start };
+        let key_prefix = slice.block.get_key_prefix(index);
+        self.cursors.insert(0, Cursor { source_index, crossed_block_count, slice, index, key_prefix });
+        self.reorder_cursor(0);
+    }
+
+    /// Moves one cursor past those that precede it. It usually stays, because neighbouring keys tend to share a source.
+    #[inline]
+    fn reorder_cursor(&mut self, mut index: usize) {
+        while let [cursor, next, ..] = &mut self.cursors[index..] {
+            let ordering = if self.request.is_reverse { next.compare_key(cursor) } else { cursor.compare_key(next) };
+            if ordering.then(cursor.source_index.cmp(&next.source_index)).is_lt() {
+                return;
+            }
+            std::mem::swap(cursor, next);
+            index += 1;
+        }
+    }
+}
+
+impl Cursor {
+    fn get_key(&self) -> &[u8] {
+        self.slice.block.get_key(self.index)
+    }
+
+    #[inline]
+    fn compare_key(&self, other: &Self) -> Ordering {
+        self.key_prefix.compare(other.key_prefix, || self.get_key().cmp(other.get_key()))
+    }
+}
+
+pub fn break_if(condition: bool) -> ControlFlow<()> {
+    if condition { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+}
+
+/// Lets the executor run other tasks, or move this one to another thread.
+pub async fn yield_once() {
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}

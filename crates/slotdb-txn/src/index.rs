@@ -1,0 +1,75 @@
+//! Secondary indexes and the encoding of their entries.
+//!
+//! An entry's key is the tuple of the indexed values, followed by the row key unless the index is
+//! unique. Its value is the row key, and it has the row's expiry. Every write of a row rewrites its
+//! entries, so an entry's version is never older than its row's.
+//!
+//! Only a row with a missing or `null` field is omitted. A field without an order, such as an array,
+//! is the empty byte string in an ordinary index, and is invalid under a unique one.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use slotdb_format::ids::KeyspaceId;
+use slotdb_format::log::{StateKey, StoredValue};
+use slotdb_format::model::{IndexInfo, InvalidInput, Name, Value, encode_entry_key};
+use slotdb_format::time::Timestamp;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Index {
+    pub name: Name,
+    pub keyspace: KeyspaceId,
+    pub paths: Vec<String>,
+    pub is_unique: bool,
+    pub status: IndexStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum IndexStatus {
+    /// Format 1 had entries only for strings, booleans and 64-bit integers. Those are still valid.
+    Format1Building {
+        next_key: Bytes,
+    },
+    Format1Ready,
+    Failed(String),
+    /// Rows below `next_key`, and rows written since the build started, have their entries.
+    Building {
+        next_key: Bytes,
+    },
+    Ready,
+}
+
+impl Index {
+    /// Whether every row has its entry. A unique index of format 1 refused the rows that an ordinary one omitted.
+    pub fn is_ready(&self) -> bool {
+        self.status == IndexStatus::Ready || (self.status == IndexStatus::Format1Ready && self.is_unique)
+    }
+
+    /// The row key at which the next build step starts. `None` if the index is ready or its build has failed.
+    pub fn get_next_build_key(&self) -> Option<Bytes> {
+        match &self.status {
+            IndexStatus::Building { next_key } => Some(next_key.clone()),
+            IndexStatus::Format1Building { .. } | IndexStatus::Format1Ready if !self.is_ready() => Some(Bytes::new()),
+            _ => None,
+        }
+    }
+
+    pub fn to_info(&self) -> IndexInfo {
+        IndexInfo {
+            name: self.name.clone(),
+            paths: self.paths.clone(),
+            is_unique: self.is_unique,
+            is_ready: self.is_ready(),
+            build_error: if let IndexStatus::Failed(error) = &self.status { Some(error.clone()) } else { None },
+        }
+    }
+
+    /// The key of a row's entry, or `None` if the index omits the row.
+    pub fn create_entry_key(&self, row_key: &Bytes, value: &Value) -> Result<Option<StateKey>, InvalidInput> {
+        let key = encode_entry_key(&self.name, &self.paths, self.is_unique, row_key, value)?;
+        Ok(key.map(|key| StateKey { keyspace: self.keyspace, key }))
+    }
+}
+
+pub(super) fn create_entry_value(row_key: &Bytes, expires_at: Option<Timestamp>) -> StoredValue {
+    StoredValue::Live { value: Value::Bytes(row_key.clone()), expires_at }
+}

@@ -1,0 +1,72 @@
+//! The reserved keyspaces and the encodings of their keys and values. Part of the stored format.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use slotdb_format::codec::{decode_value, encode_value};
+use slotdb_format::ids::{KeyspaceId, Position, WriterId};
+use slotdb_format::log::{Effect, StateKey, StoredValue};
+use slotdb_format::model::Value;
+use slotdb_format::time::Timestamp;
+
+/// Table name to table definition. The empty key holds the retention settings.
+pub const CATALOG: KeyspaceId = KeyspaceId(0);
+/// Writer id to writer record. Derived from the entries' origins, so it has no logged effects.
+/// The empty key holds the progress of the sweep.
+pub const WRITERS: KeyspaceId = KeyspaceId(1);
+/// Idempotency key to payload hash and outcome.
+pub const IDEMPOTENCY_KEYS: KeyspaceId = KeyspaceId(2);
+/// Log time of first use, then idempotency key. Values are empty.
+pub const IDEMPOTENCY_KEY_TIMES: KeyspaceId = KeyspaceId(3);
+/// Position to the direct insert that was not applied there.
+pub const CONFLICTS: KeyspaceId = KeyspaceId(4);
+/// Expiry time, table keyspace, then row key, for exactly the stored rows with an expiry. Values are empty.
+pub const EXPIRIES: KeyspaceId = KeyspaceId(5);
+/// Lower keyspaces are reserved.
+pub const FIRST_USER_KEYSPACE: KeyspaceId = KeyspaceId(16);
+
+/// The keyspace of the table or index that the entry at `position` creates.
+pub(super) fn allocate_keyspace(position: Position) -> KeyspaceId {
+    FIRST_USER_KEYSPACE + position.0
+}
+
+pub(super) fn create_writer_key(writer_id: WriterId) -> StateKey {
+    StateKey { keyspace: WRITERS, key: Bytes::copy_from_slice(&writer_id.0.to_be_bytes()) }
+}
+
+pub(super) fn create_expiry_key(expires_at: Timestamp, row_key: &StateKey) -> StateKey {
+    let key = [&expires_at.0.to_be_bytes()[..], &row_key.keyspace.0.to_be_bytes(), &row_key.key].concat();
+    StateKey { keyspace: EXPIRIES, key: key.into() }
+}
+
+/// The inverse of [`create_expiry_key`].
+pub(super) fn parse_expiry_key(key: &Bytes) -> (Timestamp, StateKey) {
+    let (expires_at, suffix) = split_ordered_key(key);
+    let (keyspace, key) = split_ordered_key(&suffix);
+    (Timestamp(expires_at), StateKey { keyspace: KeyspaceId(keyspace), key })
+}
+
+/// A key that sorts by `number`, then by `suffix`.
+pub(super) fn create_ordered_key(number: u64, suffix: &[u8]) -> Bytes {
+    [&number.to_be_bytes(), suffix].concat().into()
+}
+
+/// The inverse of [`create_ordered_key`].
+pub(super) fn split_ordered_key(key: &Bytes) -> (u64, Bytes) {
+    (u64::from_be_bytes(*key.first_chunk().expect("an ordered key starts with 8 bytes")), key.slice(8..))
+}
+
+/// The effect that stores `value` in a reserved keyspace.
+pub(super) fn create_effect<T: Serialize>(key: StateKey, value: &T) -> Effect {
+    Effect { key, value: Some(encode_stored_value(value)) }
+}
+
+pub(super) fn encode_stored_value<T: Serialize>(value: &T) -> StoredValue {
+    StoredValue::Live { value: Value::Bytes(encode_value(value).into()), expires_at: None }
+}
+
+/// Panics on a value that [`encode_stored_value`] did not produce; stored data is checksummed and versioned.
+pub(super) fn decode_stored_value<T: DeserializeOwned>(stored: &StoredValue) -> T {
+    let StoredValue::Live { value, .. } = stored else { panic!("a reserved keyspace holds a tombstone") };
+    decode_value(value.as_bytes()).expect("a value in a reserved keyspace has that keyspace's type")
+}

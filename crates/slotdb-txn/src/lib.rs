@@ -1,0 +1,32 @@
+//! Replicated state: a checkpoint plus the committed entries after it, and evaluation against it.
+//!
+//! All state is keys in [`keyspace`]s. A read consults, in order, the [`Sequencer`]'s uncommitted
+//! writes (on the leader only), the multi-version memory layers from newest to oldest, and the
+//! checkpoint. Only [`Snapshot`] queries and [`LoadRequest`]s wait for I/O.
+
+mod catalog;
+mod changes;
+mod checkpoint;
+mod committed;
+mod index;
+pub mod keyspace;
+mod load;
+mod query;
+mod rejected_row;
+mod sequencer;
+mod snapshot;
+mod summary;
+mod sweep;
+mod writer_record;
+mod writers;
+mod written_keys;
+
+pub use catalog::Catalog;
+pub use checkpoint::{Checkpoint, SealedLayer, collect_changes};
+pub use committed::{DirectAdmission, State};
+pub use load::{LoadRequest, LoadedRecords};
+pub use sequencer::{Probe, Prober, Sequencer};
+pub use snapshot::Snapshot;
+pub use summary::WriteSummary;
+pub use writers::IntentStatus;
+pub use written_keys::{BatchWrites, WrittenKeys, iter_written_keys};

@@ -1,0 +1,155 @@
+//! Checkpoint reads for code that must not wait.
+//!
+//! An operation reads through a [`Loader`]. If a record is not in memory, the operation has no
+//! effect and returns a [`LoadRequest`]; the caller executes it elsewhere and retries with the result.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
+use slotdb_format::block::Record;
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::log::StateKey;
+use slotdb_format::model::KeyRange;
+use slotdb_lsm::{BaseReader, LoadError, Run, ScanPage, ScanRequest, scan_records};
+
+use super::Checkpoint;
+
+/// Reads of the checkpoint that one operation has in flight.
+pub(super) const MAX_CONCURRENT_READS: usize = 128;
+
+/// Reads of a checkpoint that an operation needs before it can be retried.
+pub struct LoadRequest(Box<PendingReads>);
+
+struct PendingReads {
+    checkpoint: Checkpoint,
+    previous: LoadedRecords,
+    keys: Vec<StateKey>,
+    scans: Vec<ScanRequest>,
+}
+
+/// Results of a `LoadRequest`. Ignored if the state has moved to a checkpoint that outdates them.
+#[derive(Clone, Default)]
+pub struct LoadedRecords(Option<Arc<LoadedData>>);
+
+#[derive(Clone, Default)]
+struct LoadedData {
+    checkpoint_position: Position,
+    records: HashMap<StateKey, Option<Record>>,
+    /// Each page runs forward from its start key toward the end of its keyspace.
+    pages: Vec<(ScanRequest, Arc<ScanPage>)>,
+}
+
+/// A read needs I/O. The [`Loader`] has recorded it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Missing;
+
+pub(super) struct Loader<'a> {
+    loaded: &'a LoadedRecords,
+    missing_keys: Vec<StateKey>,
+    missing_scans: Vec<ScanRequest>,
+}
+
+impl<'a> Loader<'a> {
+    pub fn new(loaded: &'a LoadedRecords) -> Self {
+        Self { loaded, missing_keys: Vec::new(), missing_scans: Vec::new() }
+    }
+
+    pub fn get(&mut self, checkpoint: &Checkpoint, key: &StateKey) -> Result<Option<Record>, Missing> {
+        let loaded = self.loaded.get_data(checkpoint).and_then(|data| data.records.get(key).cloned());
+        loaded.or_else(|| checkpoint.reader.get_cached(key)).ok_or_else(|| {
+            self.missing_keys.push(key.clone());
+            Missing
+        })
+    }
+
+    /// Up to `limit` records from `start` on. `shared` is a second source of pages.
+    pub fn scan(
+        &mut self,
+        checkpoint: &Checkpoint,
+        shared: &LoadedRecords,
+        keyspace: KeyspaceId,
+        start: &Bytes,
+        limit: usize,
+    ) -> Result<Run, Missing> {
+        if checkpoint.is_empty() {
+            return Ok(Run::default());
+        }
+        let sources = [self.loaded, shared].into_iter().filter_map(|loaded| loaded.get_data(checkpoint));
+        for (request, page) in sources.flat_map(|data| &data.pages) {
+            if request.keyspace != keyspace || request.range.start > *start {
+                continue;
+            }
+            let records = &page.records[page.records.partition_point(|(key, _)| key < start)..];
+            if page.is_complete || !records.is_empty() {
+                let is_complete = page.is_complete && records.len() <= limit;
+                return Ok(ScanPage { records: records[..records.len().min(limit)].to_vec(), is_complete }.into());
+            }
+        }
+        let range = KeyRange { start: start.clone(), ..KeyRange::all() };
+        let limit = checkpoint.reader.get_load_page_limit();
+        self.missing_scans.push(ScanRequest { keyspace, range, is_reverse: false, limit });
+        Err(Missing)
+    }
+
+    pub fn into_request(mut self, checkpoint: &Checkpoint) -> LoadRequest {
+        self.missing_keys.sort_unstable();
+        self.missing_keys.dedup();
+        LoadRequest(Box::new(PendingReads {
+            checkpoint: checkpoint.clone(),
+            previous: self.loaded.clone(),
+            keys: self.missing_keys,
+            scans: self.missing_scans,
+        }))
+    }
+}
+
+impl LoadRequest {
+    /// Performs the reads concurrently. The result includes the records loaded for earlier attempts.
+    pub async fn execute(self) -> Result<LoadedRecords, LoadError> {
+        let PendingReads { checkpoint, previous, keys, scans } = *self.0;
+        let reader = &*checkpoint.reader;
+        let pages = futures::future::try_join_all(scans.iter().map(|request| scan_records(reader, request)));
+        let (records, pages) = try_join(load_records(reader, &keys), pages).await?;
+        let mut data = previous.get_data(&checkpoint).cloned().unwrap_or_default();
+        data.checkpoint_position = checkpoint.get_position();
+        data.records.extend(keys.into_iter().zip(records));
+        data.pages.extend(scans.into_iter().zip(pages.into_iter().map(Arc::new)));
+        Ok(LoadedRecords(Some(Arc::new(data))))
+    }
+
+    /// Bounds the result of a long chain of requests that only moves forward: a new page replaces
+    /// the earlier pages of its keyspace and all earlier records.
+    pub(super) fn discard_consumed_results(mut self) -> Self {
+        let PendingReads { previous, scans, .. } = &mut *self.0;
+        if let (Some(data), false) = (&previous.0, scans.is_empty()) {
+            let is_kept = |page: &ScanRequest| scans.iter().all(|scan| scan.keyspace != page.keyspace);
+            let pages = data.pages.iter().filter(|(request, _)| is_kept(request)).cloned().collect();
+            previous.0 = Some(Arc::new(LoadedData { pages, records: HashMap::default(), ..**data }));
+        }
+        self
+    }
+}
+
+impl std::fmt::Debug for LoadRequest {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("LoadRequest").field("keys", &self.0.keys).field("scans", &self.0.scans).finish()
+    }
+}
+
+impl LoadedRecords {
+    pub(super) fn is_current(&self, checkpoint: &Checkpoint) -> bool {
+        self.get_data(checkpoint).is_some()
+    }
+
+    fn get_data(&self, checkpoint: &Checkpoint) -> Option<&LoadedData> {
+        self.0.as_deref().filter(|data| data.checkpoint_position == checkpoint.get_position())
+    }
+}
+
+/// One result for each of `keys`, in order.
+pub(super) async fn load_records(reader: &dyn BaseReader, keys: &[StateKey]) -> Result<Vec<Option<Record>>, LoadError> {
+    stream::iter(0..keys.len()).map(|index| reader.get(&keys[index])).buffered(MAX_CONCURRENT_READS).try_collect().await
+}

@@ -1,0 +1,67 @@
+//! Inserts: the first row with a key wins.
+//!
+//! An insert into a direct table may have been acknowledged before it is evaluated, so one that is
+//! not applied is kept in the conflicts keyspace.
+
+use slotdb_format::ids::IntentId;
+use slotdb_format::log::{Effect, Entry, StateKey, StoredValue};
+use slotdb_format::model::{Conflict, FailureReason, Insert, Intent, Operation, Outcome};
+
+use super::Decision;
+use super::rows::{RowWrite, create_effects};
+use super::view::{Stop, View};
+use crate::catalog::{Catalog, Table};
+use crate::keyspace::{CONFLICTS, create_effect, create_ordered_key};
+use crate::load::Missing;
+
+impl Catalog {
+    /// Whether the table `name` may have acknowledged inserts in the inbox. An unknown table may exist later in the log.
+    pub fn may_be_direct(&self, name: &str) -> bool {
+        self.get_table(name).map_or(true, |table| table.options.direct)
+    }
+}
+
+pub(super) fn evaluate_insert(
+    view: &mut View<'_, '_>,
+    intent_id: IntentId,
+    insert: &Insert,
+) -> Result<Decision, Missing> {
+    let table = match view.catalog.get_table(&insert.table) {
+        Ok(table) => table,
+        Err(error) => return Ok(Outcome::Invalid(error).into()),
+    };
+    let mut decision = Decision::from_result(create_row(view, table, insert))?;
+    if table.options.direct && !matches!(decision.outcome, Outcome::Committed) {
+        let key = StateKey { keyspace: CONFLICTS, key: create_ordered_key(view.position.0, &[]) };
+        let conflict = Conflict { position: view.position, intent_id, insert: insert.clone() };
+        decision.effects.push(create_effect(key, &conflict));
+    }
+    Ok(decision)
+}
+
+/// The entry that `intent` gets if it is an insert and its row is absent. `None` if that also depends on an index.
+pub(super) fn create_insert_entry(catalog: &Catalog, intent: &Intent) -> Option<Entry> {
+    let Operation::Insert(insert) = &intent.operation else { return None };
+    let table = catalog.get_table(&insert.table).ok().filter(|table| table.indexes.is_empty())?;
+    let effects = vec![Effect { key: table.create_row_key(&insert.key), value: Some(create_value(insert)) }];
+    Some(Decision { effects, ..Outcome::Committed.into() }.into_entry(intent))
+}
+
+fn create_value(insert: &Insert) -> StoredValue {
+    StoredValue::Live { value: insert.value.clone(), expires_at: None }
+}
+
+fn create_row(view: &mut View<'_, '_>, table: &Table, insert: &Insert) -> Result<Vec<Effect>, Stop> {
+    let key = table.create_row_key(&insert.key);
+    let current = view.get_written_row(&key)?;
+    if let Some(record) = &current {
+        let live_value = record.value.get_live_value(view.time);
+        if live_value == Some(&insert.value) {
+            return Ok(Vec::new());
+        } else if live_value.is_some() || table.options.direct {
+            return Err(view.create_rejection(table, &key.key, FailureReason::RowExists, current));
+        }
+    }
+    let new = Some(create_value(insert));
+    create_effects(view, [RowWrite { table, key, old: current.map(|record| record.value), new }])
+}

@@ -1,0 +1,235 @@
+//! The leader's evaluator. It decides intents in order against committed state plus its own
+//! uncommitted entries, and never waits for I/O.
+//!
+//! Evaluation only reads, through a [`View`]. Its result is an entry, and appending that entry is
+//! the only mutation, so an evaluation that needs a load can be repeated from the start.
+
+mod background;
+mod idempotency;
+mod insert;
+mod overlay;
+mod payload_hash;
+mod probe;
+mod range;
+mod rows;
+mod schema;
+mod transaction;
+mod view;
+
+use std::sync::Arc;
+
+use slotdb_format::ids::{IntentId, Position};
+use slotdb_format::limits::MAX_INTENT_BYTES;
+use slotdb_format::log::{Batch, Effect, Entries, Entry, Origin, StoredVerdict};
+use slotdb_format::model::{Intent, Operation, Outcome, Submission};
+use slotdb_format::time::Timestamp;
+
+use self::background::BackgroundWork;
+pub(super) use self::idempotency::remove_row_copy;
+use self::overlay::Overlay;
+pub use self::probe::{Probe, Prober};
+use self::view::{Stop, View};
+use super::keyspace::CATALOG;
+use super::load::{Loader, Missing};
+use super::{Catalog, IntentStatus, LoadRequest, LoadedRecords, State};
+
+const ENTRY_FRAMING_BYTES: usize = 28;
+const EFFECT_FRAMING_BYTES: usize = 12;
+
+/// A leader's evaluator: committed state plus its own uncommitted entries. Dropped on step-down.
+pub struct Sequencer {
+    overlay: Overlay,
+    catalog: Arc<Catalog>,
+    /// The position of this sequencer's last change to `catalog`, or 0.
+    catalog_position: Position,
+    background: BackgroundWork,
+    /// The log time of the last entry appended.
+    last_time: Timestamp,
+    open_bytes: usize,
+}
+
+/// The result of evaluating an intent.
+struct Decision {
+    outcome: Outcome,
+    effects: Vec<Effect>,
+    /// The first verdict of an idempotency key, which is logged instead of `outcome`.
+    first_verdict: Option<StoredVerdict>,
+}
+
+impl Sequencer {
+    /// `state` must be at the end of the log that the first batch extends.
+    pub fn new(state: &State) -> Self {
+        Self {
+            overlay: Overlay::new(state.head.position),
+            catalog: state.head.catalog.clone(),
+            catalog_position: Position(0),
+            background: BackgroundWork::default(),
+            last_time: state.head.time,
+            open_bytes: 0,
+        }
+    }
+
+    /// Appends to the open batch an entry for each of the submission's intents that is neither
+    /// applied nor in flight, unfolded inserts first. On `Err`, the caller retries it later.
+    /// `time` never decreases; the open batch keeps the time of its first entry.
+    /// `probe` is the result of [`Prober::probe_rows`] for `submission`, or the default.
+    ///
+    /// One call stops, with a request that reads nothing, once it has appended `MAX_INTENT_BYTES`.
+    pub fn sequence_submission(
+        &mut self,
+        state: &mut State,
+        submission: &Submission,
+        mut probe: Probe,
+        loaded: &LoadedRecords,
+        time: Timestamp,
+    ) -> Result<(), LoadRequest> {
+        let mut loader = Loader::new(loaded);
+        if let Some(prepared) = self.take_prepared_insert(state, &mut probe)
+            && let Some(origin) = &prepared.entry.origin
+            && let Ok(true) = self.is_new_intent(state, origin.intent_id, &mut loader)
+        {
+            self.last_time = self.get_batch_time(time);
+            self.open_bytes += ENTRY_FRAMING_BYTES + EFFECT_FRAMING_BYTES + prepared.payload_bytes;
+            self.overlay.append_hashed_entry(prepared.entry, prepared.keyspace, prepared.hash);
+            return Ok(());
+        }
+        let max_open_bytes = self.open_bytes + MAX_INTENT_BYTES;
+        let unfolded = submission.unfolded.iter().map(|intent| (intent, None));
+        let mut intents = unfolded.chain([(&submission.intent, Some(&probe))]);
+        while let Some((intent, probe)) = intents.next() {
+            if self.open_bytes > max_open_bytes {
+                return Err(loader.into_request(state.get_checkpoint()));
+            }
+            if self.sequence_intent(state, intent, probe, &mut loader, time).is_err() {
+                let mut view = self.create_view(state, &mut loader, time);
+                view.request_rows(&intent.operation);
+                intents.for_each(|(intent, _)| view.request_rows(&intent.operation));
+                return Err(loader.into_request(state.get_checkpoint()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends an entry without effects.
+    pub fn append_tick(&mut self, time: Timestamp) {
+        self.append_entry(Entry { origin: None, effects: Vec::new() }, time);
+    }
+
+    /// Approximate encoded size of the open batch; 0 if and only if it is empty.
+    pub fn get_open_bytes(&self) -> usize {
+        self.open_bytes
+    }
+
+    /// The position of the last entry appended, which may be in the open batch.
+    pub fn get_last_position(&self) -> Position {
+        Position(self.overlay.get_next_position().0 - 1)
+    }
+
+    /// Closes the open batch and returns its time and entries.
+    pub fn take_batch(&mut self) -> Option<(Timestamp, Entries)> {
+        self.open_bytes = 0;
+        Some((self.last_time, self.overlay.close_batch()?))
+    }
+
+    /// Called after `State::apply_batch` for each of this sequencer's batches, in order.
+    pub fn handle_committed(&mut self, batch: &Batch) {
+        self.overlay.remove_batch(batch.get_last_position());
+    }
+
+    fn sequence_intent(
+        &mut self,
+        state: &mut State,
+        intent: &Intent,
+        probe: Option<&Probe>,
+        loader: &mut Loader<'_>,
+        time: Timestamp,
+    ) -> Result<(), Missing> {
+        if !self.is_new_intent(state, intent.id, loader)? {
+            return Ok(());
+        }
+        let view = &mut self.create_view(state, loader, time);
+        view.are_written_rows_absent = probe.is_some_and(|probe| probe.are_written_rows_absent(state));
+        let decision = match &intent.operation {
+            Operation::Transaction(transaction) => match &transaction.idempotency_key {
+                Some(key) => idempotency::evaluate_with_key(view, key, Some(transaction)),
+                None => Decision::from_result(transaction::evaluate_transaction(view, transaction)),
+            },
+            Operation::Insert(insert) => insert::evaluate_insert(view, intent.id, insert),
+            Operation::CreateTable { name, options } => {
+                Decision::from_result(schema::create_table(view, name, *options))
+            }
+            Operation::CreateIndex { table, name, paths, is_unique } => {
+                Decision::from_result(schema::create_index(view, table, name, paths, *is_unique))
+            }
+            Operation::Abort => Ok(Outcome::Aborted.into()),
+            Operation::ResolveKey(key) => idempotency::evaluate_with_key(view, key, None),
+            Operation::SetRetention { history_ms, idempotency_key_ms } => {
+                Decision::from_result(Ok(vec![schema::set_retention(view, *history_ms, *idempotency_key_ms)]))
+            }
+        }?;
+        self.append_entry(decision.into_entry(intent), time);
+        Ok(())
+    }
+
+    fn is_new_intent(&self, state: &mut State, intent_id: IntentId, loader: &mut Loader<'_>) -> Result<bool, Missing> {
+        Ok(!self.overlay.contains_intent(intent_id)
+            && state.load_intent_status(intent_id, loader)? == IntentStatus::NotApplied)
+    }
+
+    fn append_entry(&mut self, entry: Entry, time: Timestamp) {
+        self.last_time = self.get_batch_time(time);
+        self.open_bytes += ENTRY_FRAMING_BYTES + entry.get_outcome_bytes();
+        for effect in &entry.effects {
+            self.open_bytes += EFFECT_FRAMING_BYTES + effect.get_payload_bytes();
+            self.background.observe_effect(effect);
+            if effect.key.keyspace == CATALOG {
+                Arc::make_mut(&mut self.catalog).apply_effect(effect);
+                self.catalog_position = self.overlay.get_next_position();
+            }
+        }
+        self.overlay.append_entry(entry);
+    }
+
+    /// The log time that the next entry gets if the caller's time is `time`.
+    fn get_batch_time(&self, time: Timestamp) -> Timestamp {
+        if self.open_bytes == 0 { self.last_time.max(time) } else { self.last_time }
+    }
+
+    fn create_view<'a, 'b>(&'a self, state: &'a State, loader: &'a mut Loader<'b>, time: Timestamp) -> View<'a, 'b> {
+        View {
+            state,
+            overlay: &self.overlay,
+            catalog: &self.catalog,
+            background: &self.background,
+            loader,
+            position: self.overlay.get_next_position(),
+            time: self.get_batch_time(time),
+            evaluated_bytes: 0,
+            are_written_rows_absent: false,
+        }
+    }
+}
+
+impl Decision {
+    fn into_entry(self, intent: &Intent) -> Entry {
+        let Self { outcome, effects, first_verdict } = self;
+        let first_position = first_verdict.as_ref().map(|verdict| verdict.position);
+        let outcome = first_verdict.map_or_else(|| outcome.into(), |verdict| verdict.outcome);
+        let origin = Origin { intent_id: intent.id, settled_below: intent.settled_below, outcome, first_position };
+        Entry { origin: Some(origin), effects }
+    }
+
+    fn from_result(result: Result<Vec<Effect>, Stop>) -> Result<Self, Missing> {
+        match result {
+            Ok(effects) => Ok(Self { effects, ..Outcome::Committed.into() }),
+            Err(Stop::Decided(outcome)) => Ok(outcome.into()),
+            Err(Stop::Missing) => Err(Missing),
+        }
+    }
+}
+
+impl From<Outcome> for Decision {
+    fn from(outcome: Outcome) -> Self {
+        Self { outcome, effects: Vec::new(), first_verdict: None }
+    }
+}

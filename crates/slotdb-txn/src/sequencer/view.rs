@@ -1,0 +1,130 @@
+//! What one evaluation reads: the state just before the position being decided.
+
+use bytes::Bytes;
+use slotdb_format::block::Record;
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::limits::MAX_EVALUATED_BYTES;
+use slotdb_format::log::StateKey;
+use slotdb_format::model::{Check, FailedCheck, FailureReason, InvalidInput, Key, KeyRange, Name, Operation, Outcome};
+use slotdb_format::time::Timestamp;
+use slotdb_lsm::{Run, ScanRequest};
+
+use super::background::BackgroundWork;
+use super::overlay::Overlay;
+use crate::catalog::Table;
+use crate::load::{Loader, Missing};
+use crate::{Catalog, State};
+
+pub(super) struct View<'a, 'b> {
+    pub state: &'a State,
+    pub overlay: &'a Overlay,
+    pub catalog: &'a Catalog,
+    pub background: &'a BackgroundWork,
+    pub loader: &'a mut Loader<'b>,
+    /// The position and log time of the entry being decided.
+    pub position: Position,
+    pub time: Timestamp,
+    pub evaluated_bytes: usize,
+    /// The committed state is known to store none of the rows that the intent writes.
+    pub are_written_rows_absent: bool,
+}
+
+/// Why an evaluation ended without effects.
+pub(super) enum Stop {
+    Missing,
+    Decided(Outcome),
+}
+
+impl From<Missing> for Stop {
+    fn from(Missing: Missing) -> Self {
+        Self::Missing
+    }
+}
+
+impl From<InvalidInput> for Stop {
+    fn from(error: InvalidInput) -> Self {
+        Self::Decided(Outcome::Invalid(error))
+    }
+}
+
+impl View<'_, '_> {
+    /// The stored record, which may be expired or a tombstone.
+    pub fn get(&mut self, key: &StateKey) -> Result<Option<Record>, Missing> {
+        match self.overlay.get(key.keyspace, &key.key) {
+            Some(write) => Ok(write.to_record()),
+            None => self.state.get_record(key, self.loader),
+        }
+    }
+
+    /// Like [`Self::get`], for a row that the intent inserts or mutates.
+    pub fn get_written_row(&mut self, key: &StateKey) -> Result<Option<Record>, Missing> {
+        if !self.are_written_rows_absent {
+            return self.get(key);
+        }
+        debug_assert!(!matches!(self.state.get_record(key, self.loader), Ok(Some(_))), "a probe missed {key:?}");
+        Ok(self.overlay.get(key.keyspace, &key.key).and_then(|write| write.to_record()))
+    }
+
+    /// Like [`Self::get`] for each key, but requests all missing records in one load.
+    pub fn get_all<'k>(&mut self, keys: impl Iterator<Item = &'k StateKey>) -> Result<Vec<Option<Record>>, Missing> {
+        let results: Vec<_> = keys.map(|key| self.get(key)).collect();
+        results.into_iter().collect()
+    }
+
+    /// The keys from `start` on, examining at most `limit` in each source.
+    pub fn scan(&mut self, keyspace: KeyspaceId, start: &Bytes, limit: usize) -> Result<Run, Missing> {
+        let checkpoint = self.state.get_checkpoint();
+        let stored = self.loader.scan(checkpoint, &self.background.loaded, keyspace, start, limit)?;
+        let range = KeyRange { start: start.clone(), ..KeyRange::all() };
+        let request = ScanRequest { keyspace, range, is_reverse: false, limit };
+        let writes = self.overlay.iter_range(keyspace, &request.range);
+        let uncommitted = Run::collect(writes.map(|(key, write)| (key.clone(), write.to_record())), limit);
+        Ok(uncommitted.merge(self.state.head.scan_memory(&request)).merge(stored))
+    }
+
+    /// Adds every missing row that `operation` names to the pending load.
+    pub fn request_rows(&mut self, operation: &Operation) {
+        let mut request_row = |table: &Name, key: &Key| {
+            if let Ok(table) = self.catalog.get_table(table) {
+                _ = self.get(&table.create_row_key(key));
+            }
+        };
+        match operation {
+            Operation::Insert(insert) => request_row(&insert.table, &insert.key),
+            Operation::Transaction(transaction) => {
+                for check in &transaction.checks {
+                    if let Check::Row { table, key, .. } = check {
+                        request_row(table, key);
+                    }
+                }
+                transaction.mutations.iter().for_each(|mutation| request_row(&mutation.table, &mutation.key));
+                if let Some(key) = &transaction.idempotency_key {
+                    _ = self.get(&super::idempotency::create_state_key(key));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Accounts for parsing `document_bytes` of JSON along `path`. The first call always succeeds.
+    pub fn count_evaluation(&mut self, document_bytes: usize, path: &str) -> Result<(), InvalidInput> {
+        self.check_evaluation_limit()?;
+        self.evaluated_bytes += document_bytes * path.split('.').count();
+        Ok(())
+    }
+
+    pub fn check_evaluation_limit(&self) -> Result<(), InvalidInput> {
+        if self.evaluated_bytes > MAX_EVALUATED_BYTES {
+            let message =
+                format!("the transaction evaluates more than the limit of {MAX_EVALUATED_BYTES} bytes of JSON");
+            return Err(InvalidInput(message));
+        }
+        Ok(())
+    }
+
+    pub fn create_rejection(&self, table: &Table, key: &Bytes, reason: FailureReason, record: Option<Record>) -> Stop {
+        let row = record.and_then(|record| record.into_row(key.clone(), self.time));
+        let failed_check = FailedCheck { table: table.name.clone(), key: Key::from_encoded(key.clone()), reason, row };
+        Stop::Decided(Outcome::Rejected(Box::new(failed_check)))
+    }
+}

@@ -1,0 +1,118 @@
+//! Snapshots: the state at one position, readable from any thread for as long as it is held.
+
+use std::sync::Arc;
+
+use slotdb_format::block::Record;
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::log::StateKey;
+use slotdb_format::time::Timestamp;
+use slotdb_lsm::{KeyHash, Layer, LoadError, Run, ScanRequest, Scanner};
+
+use super::load::load_records;
+use super::{Catalog, Checkpoint};
+
+pub(super) struct LayerStack {
+    pub checkpoint: Checkpoint,
+    /// Newest first. Never empty.
+    pub layers: Vec<Arc<Layer>>,
+}
+
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(super) stack: Arc<LayerStack>,
+    pub(super) catalog: Arc<Catalog>,
+    pub(super) position: Position,
+    pub(super) time: Timestamp,
+}
+
+/// Equal snapshots have the same position in the same layers.
+impl PartialEq for Snapshot {
+    fn eq(&self, other: &Self) -> bool {
+        self.position == other.position && Arc::ptr_eq(&self.stack, &other.stack)
+    }
+}
+
+impl Eq for Snapshot {}
+
+impl Snapshot {
+    pub fn get_position(&self) -> Position {
+        self.position
+    }
+
+    /// The log time of the batch that holds the snapshot's position.
+    pub fn get_time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// One result for each of `keys`, in order.
+    pub(super) async fn get_records(&self, keys: &[StateKey]) -> Result<Vec<Option<Record>>, LoadError> {
+        let reader = &*self.stack.checkpoint.reader;
+        let (mut missing_indexes, mut missing_keys) = (Vec::new(), Vec::new());
+        let mut records = Vec::with_capacity(keys.len());
+        for key in keys {
+            let record = self.get_from_memory(key).or_else(|| reader.get_cached(key));
+            if record.is_none() {
+                missing_indexes.push(records.len());
+                missing_keys.push(key.clone());
+            }
+            records.push(record.flatten());
+        }
+        if !missing_keys.is_empty() {
+            for (index, record) in missing_indexes.into_iter().zip(load_records(reader, &missing_keys).await?) {
+                records[index] = record;
+            }
+        }
+        Ok(records)
+    }
+
+    pub(super) fn create_scanner<'a>(&'a self, request: &'a ScanRequest) -> Scanner<'a> {
+        Scanner::new(self.get_visible_layers(), self.position, &*self.stack.checkpoint.reader, request)
+    }
+
+    /// `None` if no layer has the key.
+    pub(super) fn get_from_memory(&self, key: &StateKey) -> Option<Option<Record>> {
+        let hash = KeyHash::new(key.keyspace, &key.key);
+        self.stack.layers.iter().find_map(|layer| layer.get(key, hash, self.position))
+    }
+
+    /// The layers up to this position no longer change.
+    pub(super) fn get_sealed_position(&self) -> Position {
+        self.stack.layers[0].start_position
+    }
+
+    /// For each of `keys`, `false` only if neither a sealed layer nor the checkpoint has it.
+    pub(super) fn probe_sealed_keys(&self, keys: &[(KeyspaceId, &[u8])], hashes: &[KeyHash]) -> Vec<bool> {
+        let mut may_exist = self.stack.checkpoint.reader.probe_keys(keys);
+        self.stack.layers[1..].iter().for_each(|layer| layer.mark_present(hashes, &mut may_exist));
+        may_exist
+    }
+
+    /// Searches the layers that hold a position after `position`. Returns where they start, which is
+    /// later if some were released, and for each of `hashes` whether they have it.
+    pub(super) fn probe_keys_after(&self, position: Position, hashes: &[KeyHash]) -> (Position, Vec<bool>) {
+        let (mut start_position, mut is_written) = (self.position, vec![false; hashes.len()]);
+        for layer in &self.stack.layers {
+            if start_position > position {
+                layer.mark_present(hashes, &mut is_written);
+                start_position = layer.start_position;
+            }
+        }
+        (start_position, is_written)
+    }
+
+    /// `request` is a forward scan.
+    pub(super) fn scan_memory(&self, request: &ScanRequest) -> Run {
+        self.get_visible_layers().iter().fold(Run::default(), |newer, layer| {
+            let older = layer.scan(&newer.narrow_request(request), self.position);
+            let mut run = newer.merge(older);
+            run.truncate(request.limit);
+            run
+        })
+    }
+
+    /// The layers that hold a position up to the snapshot's, newest first.
+    fn get_visible_layers(&self) -> &[Arc<Layer>] {
+        let layers = &self.stack.layers;
+        &layers[layers.partition_point(|layer| layer.start_position >= self.position)..]
+    }
+}

@@ -1,0 +1,109 @@
+//! Writer records, which make every intent apply exactly once.
+//!
+//! Records merge by union, so a record built from recent entries alone needs no load when it is
+//! applied, and is combined with the checkpoint's record only when a lookup needs that.
+
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::{IntentId, Position, WriterId};
+use slotdb_format::log::{Origin, StoredOutcome, StoredVerdict};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::time::Timestamp;
+
+use super::Checkpoint;
+use super::keyspace::create_writer_key;
+use super::load::{Loader, Missing};
+use super::writer_record::WriterRecord;
+
+/// A record that a checkpoint covers leaves memory after this much log time without use, or at
+/// once while there are more than [`MAX_CACHED_WRITERS`].
+const WRITER_IDLE_MS: u64 = 30_000;
+const MAX_CACHED_WRITERS: usize = 100_000;
+const MAX_WARMUP_WRITERS: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum IntentStatus {
+    NotApplied,
+    Decided(StoredVerdict),
+    /// The writer has settled this id, so its verdict is gone.
+    Settled,
+    /// The id is applied, and its verdict has passed the limit on age or size.
+    Discarded,
+}
+
+#[derive(Default)]
+pub(super) struct WriterRecords {
+    writers: HashMap<WriterId, CachedWriter>,
+}
+
+#[derive(Default)]
+struct CachedWriter {
+    record: WriterRecord,
+    /// The checkpoint's record has been merged in.
+    is_complete: bool,
+    last_position: Position,
+    last_time: Timestamp,
+}
+
+impl WriterRecords {
+    pub fn apply_origin(&mut self, origin: &Origin, position: Position, time: Timestamp) {
+        let writer = self.writers.entry(origin.intent_id.writer_id).or_default();
+        (writer.last_position, writer.last_time) = (position, time);
+        writer.record.written_at = Some(time);
+        writer.record.settle(origin.settled_below);
+        if !(is_planted(PlantedBug::ForgetRejection) && matches!(origin.outcome, StoredOutcome::Rejected(_))) {
+            writer.record.insert_verdict(origin.intent_id.sequence, origin.to_stored_verdict(position));
+        }
+    }
+
+    pub fn get_status(
+        &mut self,
+        IntentId { writer_id, sequence }: IntentId,
+        time: Timestamp,
+        checkpoint: &Checkpoint,
+        loader: &mut Loader<'_>,
+    ) -> Result<IntentStatus, Missing> {
+        let create_writer = || CachedWriter { last_time: time, ..CachedWriter::default() };
+        let writer = self.writers.entry(writer_id).or_insert_with(create_writer);
+        let status = writer.record.get_status(sequence);
+        if writer.is_complete || status != IntentStatus::NotApplied {
+            return Ok(status);
+        }
+        writer.merge_stored_record(writer_id, checkpoint, loader)?;
+        Ok(writer.record.get_status(sequence))
+    }
+
+    /// Completes a bounded number of records. `loader` collects those that need I/O.
+    pub fn complete_records(&mut self, checkpoint: &Checkpoint, loader: &mut Loader<'_>) -> Result<(), Missing> {
+        let incomplete = self.writers.iter_mut().filter(|(_, writer)| !writer.is_complete).take(MAX_WARMUP_WRITERS);
+        let results = incomplete.map(|(writer_id, writer)| writer.merge_stored_record(*writer_id, checkpoint, loader));
+        results.reduce(Result::and).unwrap_or(Ok(()))
+    }
+
+    /// The records that changed after `position`, each with the position of its last change.
+    pub fn collect_changed(&self, position: Position) -> Vec<(WriterId, Position, WriterRecord)> {
+        let changed = self.writers.iter().filter(|(_, writer)| writer.last_position > position);
+        changed.map(|(writer_id, writer)| (*writer_id, writer.last_position, writer.record.clone())).collect()
+    }
+
+    /// Changes up to `covered_position` must be in both the checkpoint and a sealed layer.
+    pub fn evict_idle(&mut self, covered_position: Position, time: Timestamp) {
+        let idle_ms = if self.writers.len() > MAX_CACHED_WRITERS { 0 } else { WRITER_IDLE_MS };
+        self.writers
+            .retain(|_, writer| writer.last_position > covered_position || time.0 - writer.last_time.0 < idle_ms);
+    }
+}
+
+impl CachedWriter {
+    fn merge_stored_record(
+        &mut self,
+        writer_id: WriterId,
+        checkpoint: &Checkpoint,
+        loader: &mut Loader<'_>,
+    ) -> Result<(), Missing> {
+        if let Some(stored) = loader.get(checkpoint, &create_writer_key(writer_id))? {
+            self.record.merge(&WriterRecord::decode(&stored.value));
+        }
+        self.is_complete = true;
+        Ok(())
+    }
+}

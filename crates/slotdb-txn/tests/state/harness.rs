@@ -1,0 +1,346 @@
+//! A leader with a sequencer, a follower that writes checkpoints, and a checkpoint with no cache.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::executor::block_on;
+use futures::future::{BoxFuture, ready};
+use slotdb_format::block::{BlockSlice, Record, RowBlock};
+use slotdb_format::codec::{decode_value, encode_value};
+use slotdb_format::ids::{IntentId, Position, Sequence, WriterId};
+use slotdb_format::log::{Batch, Entry, LogCursor, LogHead, StateKey};
+use slotdb_format::model::*;
+use slotdb_format::time::Timestamp;
+use slotdb_format::wire::RequestError;
+use slotdb_lsm::{BaseReader, LoadError, ScanRequest};
+use slotdb_txn::*;
+
+/// Every read needs a load, and blocks and pages are short.
+#[derive(Clone, Default)]
+pub struct UncachedBase {
+    pub records: BTreeMap<StateKey, Record>,
+}
+
+const BLOCK_RECORDS: usize = 3;
+
+impl BaseReader for UncachedBase {
+    fn get_cached(&self, _key: &StateKey) -> Option<Option<Record>> {
+        None
+    }
+
+    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+        ready(Ok(self.records.get(key).cloned())).boxed()
+    }
+
+    fn get_load_page_limit(&self) -> usize {
+        BLOCK_RECORDS
+    }
+
+    fn get_run_count(&self) -> usize {
+        1
+    }
+
+    fn read_block<'a>(
+        &'a self,
+        _run_index: usize,
+        request: &'a ScanRequest,
+        _is_sequential: bool,
+    ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>> {
+        let records: Vec<_> = (self.records.iter())
+            .filter(|(key, _)| key.keyspace == request.keyspace && request.range.contains_encoded(&key.key))
+            .map(|(key, record)| (&key.key, record))
+            .collect();
+        let skipped_count = if request.is_reverse { records.len().saturating_sub(BLOCK_RECORDS) } else { 0 };
+        let is_last = records.len() <= BLOCK_RECORDS;
+        let block =
+            RowBlock::from_records(request.keyspace, records.into_iter().skip(skipped_count).take(BLOCK_RECORDS));
+        ready(Ok(BlockSlice::new(Arc::new(block), request.keyspace, &request.range, is_last))).boxed()
+    }
+}
+
+pub struct TestDatabase {
+    pub state: State,
+    pub sequencer: Sequencer,
+    pub time: Timestamp,
+    pub uncommitted: VecDeque<Arc<Batch>>,
+    pub committed: Vec<Arc<Batch>>,
+    pub base: UncachedBase,
+    pub load_count: usize,
+    follower: State,
+    next_sequence: Sequence,
+}
+
+impl TestDatabase {
+    /// Has the tables `seats` and, with the direct option, `orders`.
+    pub fn new() -> Self {
+        let state = State::new(Checkpoint::empty());
+        let mut database = Self {
+            sequencer: Sequencer::new(&state),
+            state,
+            time: Timestamp(1000),
+            uncommitted: VecDeque::new(),
+            committed: Vec::new(),
+            base: UncachedBase::default(),
+            load_count: 0,
+            follower: State::new(Checkpoint::empty()),
+            next_sequence: Sequence(0),
+        };
+        for (name, direct) in [("seats", false), ("orders", true)] {
+            database.commit(Operation::CreateTable { name: name.into(), options: TableOptions { direct } });
+        }
+        database
+    }
+
+    /// Sequences and commits `operation`, and requires the outcome `Committed`.
+    #[track_caller]
+    pub fn commit(&mut self, operation: Operation) -> Position {
+        let verdict = self.execute(operation);
+        assert_eq!(verdict.outcome, Outcome::Committed);
+        verdict.position
+    }
+
+    pub fn execute(&mut self, operation: Operation) -> Verdict {
+        let intent_id = self.submit(operation);
+        self.commit_all();
+        self.get_verdict(intent_id)
+    }
+
+    /// The verdict as a resolver gets it.
+    pub fn get_verdict(&mut self, intent_id: IntentId) -> Verdict {
+        match self.get_status(intent_id) {
+            IntentStatus::Decided(verdict) => block_on(self.state.get_snapshot().complete_verdict(&verdict)).unwrap(),
+            status => panic!("intent {intent_id} has status {status:?}"),
+        }
+    }
+
+    /// Sequences `operation` without committing it.
+    pub fn submit(&mut self, operation: Operation) -> IntentId {
+        self.next_sequence = self.next_sequence.next();
+        let intent = create_intent(0, self.next_sequence.0, 0, operation);
+        self.sequence(Vec::new(), &intent);
+        intent.id
+    }
+
+    pub fn sequence(&mut self, unfolded: Vec<Intent>, intent: &Intent) {
+        let submission = Submission { unfolded, intent: intent.clone() };
+        submission.validate().unwrap();
+        self.run_with_loads(|this, loaded| {
+            this.sequencer.sequence_submission(&mut this.state, &submission, Probe::default(), loaded, this.time)
+        });
+    }
+
+    pub fn get_status(&mut self, intent_id: IntentId) -> IntentStatus {
+        self.run_with_loads(|this, loaded| this.state.get_intent_status(intent_id, loaded))
+    }
+
+    pub fn run_background_step(&mut self) {
+        self.run_with_loads(|this, loaded| this.sequencer.run_background_step(&mut this.state, loaded, this.time));
+    }
+
+    /// Runs and commits background steps until several in a row append nothing.
+    pub fn finish_background_work(&mut self) {
+        let mut idle_step_count = 0;
+        while idle_step_count < 4 {
+            self.run_background_step();
+            idle_step_count = if self.sequencer.get_open_bytes() == 0 { idle_step_count + 1 } else { 0 };
+            self.commit_all();
+        }
+    }
+
+    pub fn run_with_loads<T>(&mut self, mut run: impl FnMut(&mut Self, &LoadedRecords) -> Result<T, LoadRequest>) -> T {
+        let mut loaded = LoadedRecords::default();
+        for _ in 0..100 {
+            match run(self, &loaded) {
+                Ok(result) => return result,
+                Err(request) => loaded = block_on(request.execute()).unwrap(),
+            }
+            self.load_count += 1;
+        }
+        panic!("the operation still requests a load after 100 attempts");
+    }
+
+    pub fn close_batch(&mut self) {
+        if let Some((time, entries)) = self.sequencer.take_batch() {
+            let last_position =
+                self.uncommitted.back().map_or(self.state.get_position(), |batch| batch.get_last_position());
+            self.uncommitted.push_back(Arc::new(Batch { first_position: last_position.next(), time, entries }));
+        }
+    }
+
+    pub fn commit_batch(&mut self) {
+        if let Some(batch) = self.uncommitted.pop_front() {
+            self.state.apply_batch(&batch);
+            self.follower.apply_batch(&batch);
+            self.sequencer.handle_committed(&batch);
+            self.committed.push(batch);
+        }
+    }
+
+    pub fn commit_all(&mut self) {
+        self.close_batch();
+        (0..self.uncommitted.len()).for_each(|_| self.commit_batch());
+    }
+
+    pub fn seal_layers(&mut self, is_leader: bool) {
+        let head = LogHead {
+            position: self.state.get_position(),
+            time: self.state.get_snapshot().get_time(),
+            ..LogHead::default()
+        };
+        let state = if is_leader { &mut self.state } else { &mut self.follower };
+        state.seal_layer(LogCursor { head, ..LogCursor::default() });
+    }
+
+    /// Writes a checkpoint from one node's sealed layers. Only the follower installs it.
+    pub fn write_checkpoint(&mut self, is_leader: bool) {
+        let layers = if is_leader { &self.state } else { &self.follower }.get_sealed_layers();
+        let base = self.follower.get_checkpoint();
+        let is_newer = |layer: &&Arc<SealedLayer>| layer.get_cursor().head.position > base.cursor.head.position;
+        let Some(last_layer) = layers.last().filter(is_newer) else { return };
+        let changes = block_on(collect_changes(base, &layers)).unwrap();
+        assert!(changes.is_sorted_by(|(left, _), (right, _)| left < right));
+        for (key, record) in changes {
+            match record {
+                Some(record) => self.base.records.insert(key, record),
+                None => self.base.records.remove(&key),
+            };
+        }
+        let catalog = Arc::new(decode_value(&encode_value(&*last_layer.get_catalog())).unwrap());
+        let reader = Arc::new(self.base.clone());
+        self.follower.install_checkpoint(Checkpoint { cursor: last_layer.get_cursor(), catalog, reader });
+    }
+
+    pub fn install_checkpoint(&mut self) {
+        self.state.install_checkpoint(self.follower.get_checkpoint().clone());
+    }
+
+    /// Moves all committed state out of the leader's layers.
+    pub fn flush_to_checkpoint(&mut self) {
+        self.seal_layers(true);
+        self.write_checkpoint(true);
+        self.install_checkpoint();
+    }
+
+    /// Replaces the leader with a node that opens the newest checkpoint. Uncommitted entries are lost.
+    pub fn replace_leader(&mut self) {
+        self.state = State::new(self.follower.get_checkpoint().clone());
+        let checkpoint_position = self.state.get_position();
+        for batch in self.committed.iter().filter(|batch| batch.first_position > checkpoint_position) {
+            self.state.apply_batch(batch);
+        }
+        self.sequencer = Sequencer::new(&self.state);
+        self.uncommitted.clear();
+    }
+
+    /// Restarts both nodes on the newest checkpoint, with the records that `base` has now.
+    pub fn reopen_checkpoint(&mut self) {
+        let reader = Arc::new(self.base.clone());
+        self.follower = State::new(Checkpoint { reader, ..self.follower.get_checkpoint().clone() });
+        self.replace_leader();
+    }
+
+    /// Commits an entry of another leader.
+    pub fn commit_entry(&mut self, entry: Entry) {
+        let first_position = self.state.get_position().next();
+        let batch = Arc::new(Batch { first_position, time: self.time, entries: [entry].into() });
+        self.follower.apply_batch(&batch);
+        self.committed.push(batch);
+        self.replace_leader();
+    }
+
+    pub fn summarize_uncommitted(&self) -> WriteSummary {
+        WriteSummary::new(&self.uncommitted.iter().cloned().map(BatchWrites::new).collect::<Vec<_>>())
+    }
+
+    pub fn execute_query(&self, query: &Query) -> Result<QueryResult, RequestError> {
+        block_on(self.state.get_snapshot().execute_query(query, &[])).map(|response| response.result)
+    }
+
+    pub fn get_row(&self, table: &str, key: impl Into<Key>) -> Option<Row> {
+        let result = self.execute_query(&Query::Get { keys: vec![(table.into(), key.into())] });
+        let Ok(QueryResult::Rows(mut rows)) = result else { panic!("unexpected result {result:?}") };
+        rows.remove(0)
+    }
+
+    pub fn get_text(&self, table: &str, key: impl Into<Key>) -> Option<String> {
+        self.get_row(table, key).map(|row| String::from_utf8(row.value.as_bytes().to_vec()).unwrap())
+    }
+
+    pub fn scan_keys(&self, table: &str, index: Option<&str>, range: KeyRange) -> Vec<Key> {
+        let rows = scan_all_pages(&self.state.get_snapshot(), create_scan(table, index, range), &[]).unwrap();
+        rows.into_iter().map(|row| row.key).collect()
+    }
+}
+
+pub fn scan_all_pages(snapshot: &Snapshot, mut query: Query, unfolded: &[Insert]) -> Result<Vec<Row>, RequestError> {
+    let mut all_rows = Vec::new();
+    loop {
+        let result = block_on(snapshot.execute_query(&query, unfolded))?.result;
+        let (QueryResult::Page { rows, remaining }, Query::Scan { range, limit, .. }) = (result, &mut query) else {
+            panic!("expected a scan and a page");
+        };
+        assert!(rows.len() <= *limit as usize);
+        all_rows.extend(rows);
+        let Some(remaining) = remaining else { return Ok(all_rows) };
+        assert_ne!(remaining, *range, "a page must make progress");
+        *range = remaining;
+    }
+}
+
+pub fn create_scan(table: &str, index: Option<&str>, range: KeyRange) -> Query {
+    Query::Scan { table: table.into(), index: index.map(Name::from), range, is_reverse: false, limit: 100 }
+}
+
+pub fn create_intent(writer: u128, sequence: u64, settled_below: u64, operation: Operation) -> Intent {
+    let id = IntentId { writer_id: WriterId(writer), sequence: Sequence(sequence) };
+    Intent { id, settled_below: Sequence(settled_below), operation }
+}
+
+pub fn create_json(text: &str) -> Value {
+    Value::Json(Bytes::copy_from_slice(text.as_bytes()))
+}
+
+pub fn create_index(table: &str, path: &str, is_unique: bool) -> Operation {
+    Operation::CreateIndex { table: table.into(), name: path.into(), paths: vec![path.into()], is_unique }
+}
+
+pub fn create_insert(table: &str, key: impl Into<Key>, text: &str) -> Insert {
+    Insert { table: table.into(), key: key.into(), value: create_json(text) }
+}
+
+pub fn create_transaction(checks: Vec<Check>, mutations: impl IntoIterator<Item = Mutation>) -> Operation {
+    Operation::Transaction(Transaction { checks, mutations: mutations.into_iter().collect(), idempotency_key: None })
+}
+
+pub fn write_rows(mutations: impl IntoIterator<Item = Mutation>) -> Operation {
+    create_transaction(Vec::new(), mutations)
+}
+
+pub fn mutate_seat(key: impl Into<Key>, kind: MutationKind) -> Mutation {
+    Mutation { table: "seats".into(), key: key.into(), kind }
+}
+
+pub fn create_seat(key: impl Into<Key>, text: &str, ttl_ms: Option<u64>) -> Mutation {
+    mutate_seat(key, MutationKind::Create { value: create_json(text), ttl_ms })
+}
+
+pub fn put_seat(key: impl Into<Key>, text: &str) -> Mutation {
+    mutate_seat(key, MutationKind::Put { value: create_json(text), ttl_ms: None })
+}
+
+pub fn check_seat(key: impl Into<Key>, condition: Condition) -> Check {
+    Check::Row { table: "seats".into(), key: key.into(), condition }
+}
+
+#[track_caller]
+pub fn expect_rejection(verdict: Verdict) -> FailedCheck {
+    let Outcome::Rejected(failed_check) = verdict.outcome else { panic!("expected a rejection, got {verdict:?}") };
+    *failed_check
+}
+
+#[track_caller]
+pub fn assert_invalid(verdict: Verdict, expected_text: &str) {
+    assert!(matches!(&verdict.outcome, Outcome::Invalid(error) if error.0.contains(expected_text)), "{verdict:?}");
+}

@@ -1,0 +1,79 @@
+//! Range checks: they detect every change, and pass when there is none.
+
+use slotdb_format::ids::Position;
+use slotdb_format::model::*;
+
+use crate::harness::*;
+
+/// Has row `(1, 1)` in the checked ranges, with `n` = 1, and row `(2, 1)` outside them.
+fn create_database(ttl_ms: Option<u64>) -> (TestDatabase, Position) {
+    let mut database = TestDatabase::new();
+    database.commit(create_index("seats", "n", false));
+    let rows = [create_seat((1, 1), r#"{"n":1}"#, ttl_ms), create_seat((2, 1), r#"{"n":2}"#, Some(5))];
+    let position = database.commit(write_rows(rows));
+    database.flush_to_checkpoint();
+    (database, position)
+}
+
+#[track_caller]
+fn assert_range_result(database: &mut TestDatabase, position: Position, is_unchanged: bool) {
+    for index in [None, Some("n".into())] {
+        let check = Check::RangeUnchanged { table: "seats".into(), index, range: KeyRange::prefix(1), position };
+        let verdict = database.execute(create_transaction(vec![check], []));
+        if is_unchanged {
+            assert_eq!(verdict.outcome, Outcome::Committed);
+        } else {
+            assert_eq!(expect_rejection(verdict).reason, FailureReason::RangeChanged);
+        }
+    }
+}
+
+#[test]
+fn inserts_updates_and_deletes_are_detected_in_flight_and_after_a_checkpoint() {
+    let (insert, update) = (put_seat((1, 2), r#"{"n":1}"#), put_seat((1, 1), r#"{"n":1,"other":1}"#));
+    for mutation in [insert, update, mutate_seat((1, 1), MutationKind::Delete)] {
+        let (mut database, position) = create_database(None);
+        database.submit(write_rows([mutation]));
+        assert_range_result(&mut database, position, false);
+        database.flush_to_checkpoint();
+        assert_range_result(&mut database, position, false);
+        database.replace_leader();
+        assert_range_result(&mut database, position, false);
+    }
+}
+
+#[test]
+fn an_expiry_is_detected_before_and_after_reclaiming() {
+    let (mut database, position) = create_database(Some(10));
+    database.time.0 += 9;
+    assert_range_result(&mut database, position, true);
+    database.time.0 += 1;
+    assert_range_result(&mut database, position, false);
+    let position_after_expiry = database.state.get_position();
+    assert_range_result(&mut database, position_after_expiry, true);
+    database.finish_background_work();
+    assert_range_result(&mut database, position, false);
+}
+
+#[test]
+fn other_writes_and_checkpoints_do_not_reject_a_short_transaction() {
+    let (mut database, position) = create_database(None);
+    for key in 0..5 {
+        database.time.0 += 1000;
+        database.commit(write_rows([put_seat((3, key), r#"{"n":3}"#)]));
+        database.flush_to_checkpoint();
+        assert_range_result(&mut database, position, true);
+    }
+    database.time.0 += 60_000;
+    database.commit(write_rows([]));
+    database.flush_to_checkpoint();
+    assert_range_result(&mut database, position, false);
+}
+
+#[test]
+fn a_future_position_is_invalid() {
+    let (mut database, position) = create_database(None);
+    let check =
+        Check::RangeUnchanged { table: "seats".into(), index: None, range: KeyRange::all(), position: position + 1 };
+    assert_invalid(database.execute(create_transaction(vec![check], [])), "past the end of the log");
+}

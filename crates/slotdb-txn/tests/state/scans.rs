@@ -1,0 +1,62 @@
+//! Scans of tables that span many leaves, layers and blocks, at current and past positions.
+
+use std::collections::BTreeMap;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use slotdb_format::model::*;
+
+use crate::harness::*;
+
+const KEY_COUNT: u32 = 700;
+
+/// Odd keys share a prefix that is longer than those that blocks and leaves compare first.
+fn create_key(number: u32) -> Key {
+    if number.is_multiple_of(2) { number.into() } else { ("a prefix of more than twenty-three bytes", number).into() }
+}
+
+/// A value size, or `None` for a deletion. A few large values make a leaf too large to cache.
+fn generate_write() -> impl Strategy<Value = (u32, Option<usize>)> {
+    (0..KEY_COUNT, prop_oneof![30 => Just(Some(8)), 2 => Just(Some(30_000)), 12 => Just(None)])
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn every_snapshot_scans_as_a_sorted_map_does(
+        steps in vec((vec(generate_write(), 1..400), 0..8), 2..10),
+        scans in vec((0..KEY_COUNT, 0..KEY_COUNT, any::<bool>(), prop_oneof![Just(7), Just(64), Just(1000)]), 4),
+    ) {
+        let (mut database, mut rows, mut snapshots) = (TestDatabase::new(), BTreeMap::new(), Vec::new());
+        for (step_index, (writes, action)) in steps.into_iter().enumerate() {
+            let mutations = BTreeMap::from_iter(writes).into_iter().map(|(number, size)| {
+                let (key, value) = (create_key(number), size.map(|size| Value::from(vec![step_index as u8; size])));
+                rows.insert(key.clone(), value.clone());
+                mutate_seat(key, value.map_or(MutationKind::Delete, |value| MutationKind::Put { value, ttl_ms: None }))
+            });
+            database.commit(write_rows(mutations));
+            match action {
+                0 => database.seal_layers(true),
+                1 => database.flush_to_checkpoint(),
+                _ => {}
+            }
+            snapshots.push((database.state.get_snapshot(), rows.clone()));
+            // Scanning after each step caches blocks that the next step must invalidate.
+            for (snapshot, rows) in snapshots.iter().rev().take(3) {
+                for &(start, end, is_reverse, limit) in &scans {
+                    let (start, end) = (create_key(start), create_key(end));
+                    let range = KeyRange::between(Ord::min(&start, &end), Ord::max(&start, &end));
+                    let in_range = rows.iter().filter(|(key, _)| range.contains(key));
+                    let mut expected: Vec<_> = in_range.filter_map(|(key, value)| Some((key.clone(), value.clone()?))).collect();
+                    if is_reverse {
+                        expected.reverse();
+                    }
+                    let query = Query::Scan { table: "seats".into(), index: None, range, is_reverse, limit };
+                    let found = scan_all_pages(snapshot, query.clone(), &[]).unwrap();
+                    prop_assert!(found.into_iter().map(|row| (row.key, row.value)).eq(expected), "{query:?}");
+                }
+            }
+        }
+    }
+}
