@@ -7,6 +7,7 @@ mod filter;
 mod layer;
 mod order;
 mod prefetch;
+mod range_tombstones;
 mod run;
 mod scanner;
 
@@ -15,5 +16,6 @@ pub use filter::{KeyFilter, KeyHash};
 pub use layer::Layer;
 pub use order::TreeKey;
 pub use prefetch::prefetch_bytes;
+pub use range_tombstones::{KeyRef, RangeTombstone, RangeTombstones};
 pub use run::{Run, get_successor};
 pub use scanner::{Scanner, break_if, scan_records, yield_once};

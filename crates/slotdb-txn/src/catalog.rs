@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::{Effect, StateKey};
 use slotdb_format::model::{InvalidInput, Key, Name, TableInfo, TableOptions};
+use slotdb_lsm::RangeTombstones;
 
 use super::index::{Index, IndexStatus};
 use super::keyspace::{CATALOG, create_effect, decode_stored_value};
@@ -18,6 +19,8 @@ pub struct Catalog {
     tables: BTreeMap<Name, Arc<Table>>,
     table_names: BTreeMap<KeyspaceId, Name>,
     pub(super) retention: Retention,
+    #[serde(skip)]
+    range_tombstones: RangeTombstones,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +43,10 @@ impl Catalog {
     /// How long history stays readable, if an operator has set it.
     pub fn get_history_retention_ms(&self) -> Option<u64> {
         self.retention.history_ms
+    }
+
+    pub fn get_range_tombstones(&self) -> &RangeTombstones {
+        &self.range_tombstones
     }
 
     /// The name of the table whose rows are in `keyspace`.
