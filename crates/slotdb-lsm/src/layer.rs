@@ -15,15 +15,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use hashbrown::HashTable;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
-use slotdb_format::block::{BlockSlice, Record, RecordRef, RowBlock, RowBlockBuilder};
+use slotdb_format::block::{BlockSlice, Record, RowBlock, RowBlockBuilder};
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::{Batch, Effect, Entries, Entry, StateKey};
+use slotdb_format::log::{Batch, EffectRef, Entries, StateKey};
 use slotdb_format::model::KeyRange;
 
 use super::ScanRequest;
 use super::filter::KeyHash;
 use super::order::{KeyOrder, Leaf, TreeKey, TreeRange};
-use super::prefetch::prefetch_bytes;
 use super::run::Run;
 
 /// Versions are stored in chunks so that growth never copies more than one chunk.
@@ -34,7 +33,7 @@ const KEYS_PER_LOCK: usize = 256;
 /// this size. Cached blocks add at most one copy of the scanned rows to the layer's size.
 const MAX_BLOCK_BYTES: usize = 64 << 10;
 /// A version, its share of a tree node, and the headers of its two buffers.
-const VERSION_OVERHEAD_BYTES: usize = size_of::<VersionIndex>() + size_of::<Effect>() + 96;
+const VERSION_OVERHEAD_BYTES: usize = size_of::<VersionIndex>() + 128;
 
 pub struct Layer {
     /// The layer holds the positions after this one.
@@ -69,7 +68,8 @@ struct VersionIndex {
 #[derive(Clone, Copy)]
 struct Version<'a> {
     position: Position,
-    effect: &'a Effect,
+    effect: EffectRef<'a>,
+    owner: &'a Bytes,
 }
 
 /// Some keys were sorted, and more remain. The caller tries again.
@@ -91,36 +91,26 @@ impl Layer {
     }
 
     pub fn append_batch(&self, batch: &Batch) {
-        // Entries without effects count too: the writer records keep their verdicts.
-        let entry_bytes = batch.entries.iter().map(|entry| size_of::<Entry>() + entry.get_outcome_bytes()).sum();
-        self.memory_bytes.fetch_add(entry_bytes, Relaxed);
-        if batch.entries.iter().all(|entry| entry.effects.is_empty()) {
+        let effects = batch.entries.get_effect_locations();
+        self.memory_bytes.fetch_add(batch.entries.get_byte_count() + effects.len() * VERSION_OVERHEAD_BYTES, Relaxed);
+        if effects.is_empty() {
             return;
         }
         self.data.write().batches.push((batch.first_position, batch.entries.clone()));
-        let (mut hashes, mut memory_bytes) = (Vec::with_capacity(2 * ENTRIES_PER_LOCK), 0);
-        for (first_index, entries) in (0..).step_by(ENTRIES_PER_LOCK).zip(batch.entries.chunks(ENTRIES_PER_LOCK)) {
-            // Separate passes let the processor overlap cache misses.
-            let keys = || entries.iter().flat_map(|entry| &entry.effects).map(|effect| &effect.key);
-            keys().for_each(|key| prefetch_bytes(&key.key));
-            hashes.extend(keys().map(|key| KeyHash::new(key.keyspace, &key.key)));
+        for (first_index, effects) in (0..).step_by(ENTRIES_PER_LOCK).zip(effects.chunks(ENTRIES_PER_LOCK)) {
             let mut data = self.data.write();
-            black_box(hashes.iter().filter(|hash| data.contains_hash(**hash)).count());
-            let mut hashes = hashes.drain(..);
-            for (entry_index, entry) in (first_index..).zip(entries) {
-                for ((effect_index, effect), hash) in (0..).zip(&entry.effects).zip(&mut hashes) {
-                    data.append_version((entry_index, effect_index), effect, hash);
-                    memory_bytes += effect.get_payload_bytes() + VERSION_OVERHEAD_BYTES;
-                }
+            black_box(effects.iter().filter(|effect| data.contains_hash(effect.hash)).count());
+            for (effect_index, effect) in (first_index..).zip(effects) {
+                let key = (effect.keyspace, batch.entries.get_effect_key(effect_index as usize));
+                data.append_version((effect.entry_index, effect_index), key, effect.hash);
             }
         }
-        self.memory_bytes.fetch_add(memory_bytes, Relaxed);
     }
 
     /// The state of `key` at `position`, or `None` if this layer does not write it by then.
     pub fn get(&self, key: &StateKey, hash: KeyHash, position: Position) -> Option<Option<Record>> {
         let data = self.data.read();
-        let index = data.newest_versions[data.find_key(key, hash)?];
+        let index = data.newest_versions[data.find_key((key.keyspace, &key.key), hash)?];
         data.find_version(index, position).map(Version::to_record)
     }
 
@@ -162,9 +152,9 @@ impl Layer {
         let mut versions = Vec::with_capacity(indexes.len());
         versions.extend(indexes.iter().filter_map(|index| data.find_version(*index, position)));
         let records =
-            versions.into_iter().map(|version| (version.effect.key.key.clone(), version.to_record())).collect();
+            versions.into_iter().map(|version| (version.effect.to_state_key().key, version.to_record())).collect();
         let last_index = range.next().and(indexes.last());
-        Run { records, last_key: last_index.map(|index| data.get_version(*index).effect.key.key.clone()) }
+        Run { records, last_key: last_index.map(|index| data.get_version(*index).effect.to_state_key().key) }
     }
 
     /// A key in `range` that was written after `position`.
@@ -175,11 +165,12 @@ impl Layer {
         let in_range = data.get_range(keyspace, range).map(|index| data.get_version(index));
         let newest_first = (0..data.version_count).rev().map(|index| data.get_version(index));
         let newer = newest_first.take_while(|version| version.position > position);
-        let change =
-            in_range.zip(newer).flat_map(<[Version<'_>; 2]>::from).find(|Version { position: written, effect }| {
-                *written > position && effect.key.keyspace == keyspace && range.contains_encoded(&effect.key.key)
-            });
-        change.map(|version| version.effect.key.key.clone())
+        let change = in_range.zip(newer).flat_map(<[Version<'_>; 2]>::from).find(
+            |Version { position: written, effect, .. }| {
+                *written > position && effect.keyspace == keyspace && range.contains_encoded(effect.key)
+            },
+        );
+        change.map(|version| version.effect.to_state_key().key)
     }
 
     /// The newest version of each key written after `position`.
@@ -190,7 +181,7 @@ impl Layer {
             let data = self.data.read();
             let indexes = data.newest_versions[first_index..key_count].iter().take(KEYS_PER_LOCK);
             let newer = indexes.map(|index| data.get_version(*index)).filter(|version| version.position > position);
-            changes.extend(newer.map(|version| (version.effect.key.clone(), version.to_record())));
+            changes.extend(newer.map(|version| (version.effect.to_state_key(), version.to_record())));
         }
         changes
     }
@@ -221,9 +212,9 @@ impl Layer {
 
 impl LayerData {
     /// `effect` is in the last of `batches`.
-    fn append_version(&mut self, (entry_index, effect_index): (u32, u32), effect: &Effect, hash: KeyHash) {
-        let keyspace = &effect.key.keyspace;
-        let previous_index = match self.find_key(&effect.key, hash) {
+    fn append_version(&mut self, (entry_index, effect_index): (u32, u32), key: (KeyspaceId, &[u8]), hash: KeyHash) {
+        let keyspace = &key.0;
+        let previous_index = match self.find_key(key, hash) {
             Some(key_index) => {
                 self.orders.entry(*keyspace).or_default().record_overwrite(key_index);
                 Some(std::mem::replace(&mut self.newest_versions[key_index], self.version_count))
@@ -248,21 +239,22 @@ impl LayerData {
         self.keys.find(hash.0, |(other_hash, _)| *other_hash == hash).is_some()
     }
 
-    fn find_key(&self, key: &StateKey, hash: KeyHash) -> Option<usize> {
+    fn find_key(&self, key: (KeyspaceId, &[u8]), hash: KeyHash) -> Option<usize> {
         let is_match =
             |&(other_hash, key_index): &(KeyHash, usize)| other_hash == hash && self.get_key(key_index) == key;
         self.keys.find(hash.0, is_match).map(|(_, key_index)| *key_index)
     }
 
-    fn get_key(&self, key_index: usize) -> &StateKey {
-        &self.get_version(self.newest_versions[key_index]).effect.key
+    fn get_key(&self, key_index: usize) -> (KeyspaceId, &[u8]) {
+        let effect = self.get_version(self.newest_versions[key_index]).effect;
+        (effect.keyspace, effect.key)
     }
 
     /// Sorts a bounded number of keys, and returns whether that was all of them.
     fn sort_keys(&mut self, keyspace: KeyspaceId) -> bool {
         let mut order = std::mem::take(self.orders.entry(keyspace).or_default());
         for key_index in order.unsorted.split_off(order.unsorted.len().saturating_sub(KEYS_PER_LOCK)) {
-            order.sort_key(TreeKey::new(&self.get_key(key_index).key), key_index);
+            order.sort_key(TreeKey::new(self.get_key(key_index).1), key_index);
         }
         let is_sorted = order.unsorted.is_empty();
         self.orders.insert(keyspace, order);
@@ -319,9 +311,10 @@ impl LayerData {
     }
 
     fn get_version(&self, index: usize) -> Version<'_> {
-        let &VersionIndex { batch_index, entry_index, effect_index, .. } = self.get_version_index(index);
-        let effect = &self.batches[batch_index].1[entry_index as usize].effects[effect_index as usize];
-        Version { position: self.get_version_position(index), effect }
+        let &VersionIndex { batch_index, effect_index, .. } = self.get_version_index(index);
+        let entries = &self.batches[batch_index].1;
+        let (effect, owner) = (entries.get_effect(effect_index as usize), entries.get_buffer());
+        Version { position: self.get_version_position(index), effect, owner }
     }
 
     fn get_version_position(&self, index: usize) -> Position {
@@ -336,15 +329,15 @@ impl LayerData {
 
 impl Version<'_> {
     fn to_record(self) -> Option<Record> {
-        self.effect.value.clone().map(|value| Record { version: self.position, value })
+        self.effect.to_record(self.position, Some(self.owner))
     }
 }
 
 /// `versions` are in ascending key order.
 fn build_block(versions: &[Version<'_>]) -> Arc<RowBlock> {
     let mut builder = RowBlockBuilder::with_capacity(versions.len(), get_payload_bytes(versions));
-    for Version { position, effect } in versions {
-        builder.append_entry(effect.key.keyspace, &effect.key.key, RecordRef::new(*position, effect.value.as_ref()));
+    for Version { position, effect, .. } in versions {
+        builder.append_entry(effect.keyspace, effect.key, effect.to_record_ref(*position));
     }
     Arc::new(builder.finish())
 }

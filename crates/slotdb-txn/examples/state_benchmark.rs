@@ -98,7 +98,10 @@ fn measure_writes(description: &str, intent_count: u64, create_operation: impl F
         }));
         let (time, entries) = sequencer.take_batch().unwrap();
         assert!(
-            entries.iter().flat_map(|entry| &entry.origin).all(|origin| origin.outcome == StoredOutcome::Committed)
+            entries
+                .iter()
+                .flat_map(|entry| entry.get_origin())
+                .all(|origin| origin.outcome == StoredOutcome::Committed)
         );
         in_flight.push_back(Arc::new(Batch { first_position: last_position.next(), time, entries }));
         last_position = in_flight[in_flight.len() - 1].get_last_position();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use slotdb_format::limits::{MAX_PAGE_BYTES, MAX_PAGE_ROWS};
-use slotdb_format::log::{Batch, Effect, StoredValue};
+use slotdb_format::log::{Batch, EffectRef, StoredValue};
 use slotdb_format::model::{Change, ChangeKind, ChangeSet, InvalidInput, Key, Query, QueryResult, ReadResponse};
 use slotdb_format::wire::RequestError;
 
@@ -20,13 +20,13 @@ impl Snapshot {
         let (mut last_position, mut time) = (*after, self.time);
         let (mut change_sets, mut change_count, mut change_bytes) = (Vec::new(), 0, 0);
         'batches: for batch in batches {
-            for (position, entry) in batch.iter_entries().skip_while(|(position, _)| position <= after) {
+            for (position, entry) in batch.iter_entry_refs().skip_while(|(position, _)| position <= after) {
                 assert_eq!(position, last_position.next(), "the batches of a change feed have no gap");
                 (last_position, time) = (position, batch.time);
-                let changes: Vec<Change> = (entry.effects.iter())
-                    .filter(|effect| effect.key.keyspace == keyspace && range.contains_encoded(&effect.key.key))
+                let changes: Vec<Change> = (entry.iter_effects())
+                    .filter(|effect| effect.keyspace == keyspace && range.contains_encoded(effect.key))
                     .inspect(|effect| change_bytes += effect.get_payload_bytes())
-                    .map(create_change)
+                    .map(|effect| create_change(effect, batch))
                     .collect();
                 if !changes.is_empty() {
                     change_count += changes.len();
@@ -41,10 +41,10 @@ impl Snapshot {
     }
 }
 
-fn create_change(effect: &Effect) -> Change {
-    let kind = match effect.value.clone() {
+fn create_change(effect: EffectRef<'_>, batch: &Batch) -> Change {
+    let kind = match effect.to_value(Some(batch.entries.get_buffer())) {
         Some(StoredValue::Live { value, expires_at }) => ChangeKind::Put { value, expires_at },
         Some(StoredValue::Tombstone) | None => ChangeKind::Delete,
     };
-    Change { key: Key::from_encoded(effect.key.key.clone()), kind }
+    Change { key: Key::from_encoded(effect.to_state_key().key), kind }
 }

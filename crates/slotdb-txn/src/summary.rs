@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::model::{InvalidInput, Query, split_parts};
@@ -85,9 +84,9 @@ impl WriteSummary {
 }
 
 /// The hashes of `keys` and of their prefixes. A prefix that consecutive keys share appears once.
-pub(super) fn hash_with_prefixes<'a>(keyspace: KeyspaceId, keys: impl Iterator<Item = &'a Bytes>) -> Vec<KeyHash> {
+pub(super) fn hash_with_prefixes<'a>(keyspace: KeyspaceId, keys: impl Iterator<Item = &'a [u8]>) -> Vec<KeyHash> {
     let (mut hashes, mut previous_key) = (Vec::new(), &[][..]);
-    for key in keys.map(|key| &key[..]) {
+    for key in keys {
         let prefixes = iter_prefixes(key).filter(|prefix| prefix.len() < key.len());
         let new_prefixes = prefixes.filter(|prefix| !previous_key.starts_with(prefix));
         hashes.extend(new_prefixes.chain([key]).map(|prefix| KeyHash::new(keyspace, prefix)));

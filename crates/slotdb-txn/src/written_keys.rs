@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use slotdb_format::ids::KeyspaceId;
-use slotdb_format::log::Batch;
+use slotdb_format::log::{Batch, EffectLocation};
 use slotdb_format::model::KeyRange;
 use slotdb_lsm::KeyHash;
 
@@ -23,8 +23,8 @@ pub struct BatchWrites {
 
 #[derive(Default)]
 struct KeyspaceWrites {
-    /// The index of each effect's entry, and its index in that entry.
-    indexes: Vec<(u32, u32)>,
+    /// The index of each effect in the batch.
+    indexes: Vec<u32>,
     /// Computed for the first summary, since a batch stays uncommitted for many.
     summary_hashes: OnceCell<Vec<KeyHash>>,
 }
@@ -36,12 +36,9 @@ pub struct WrittenKeys(Vec<Bytes>);
 impl BatchWrites {
     pub fn new(batch: Arc<Batch>) -> Self {
         let mut keyspaces: BTreeMap<KeyspaceId, KeyspaceWrites> = BTreeMap::new();
-        for (entry_index, entry) in batch.entries.iter().enumerate() {
-            for (effect_index, effect) in entry.effects.iter().enumerate() {
-                let keyspace = effect.key.keyspace;
-                if keyspace >= FIRST_USER_KEYSPACE || keyspace == CATALOG || keyspace == CONFLICTS {
-                    keyspaces.entry(keyspace).or_default().indexes.push((entry_index as u32, effect_index as u32));
-                }
+        for (effect_index, &EffectLocation { keyspace, .. }) in (0..).zip(batch.entries.get_effect_locations()) {
+            if keyspace >= FIRST_USER_KEYSPACE || keyspace == CATALOG || keyspace == CONFLICTS {
+                keyspaces.entry(keyspace).or_default().indexes.push(effect_index);
             }
         }
         Self { batch, keyspaces }
@@ -60,16 +57,14 @@ impl BatchWrites {
         self.keyspaces.get(&keyspace).map_or(&[], |writes| writes.summary_hashes.get_or_init(hash_keys))
     }
 
-    fn iter_keys(&self, keyspace: KeyspaceId) -> impl Iterator<Item = &Bytes> {
+    fn iter_keys(&self, keyspace: KeyspaceId) -> impl Iterator<Item = &[u8]> {
         let indexes = self.keyspaces.get(&keyspace).into_iter().flat_map(|writes| &writes.indexes);
-        indexes.map(|&(entry_index, effect_index)| {
-            &self.batch.entries[entry_index as usize].effects[effect_index as usize].key.key
-        })
+        indexes.map(|effect_index| self.batch.entries.get_effect_key(*effect_index as usize))
     }
 }
 
 /// The keys of `keyspace` that `batches` write, in log order.
-pub fn iter_written_keys(batches: &[BatchWrites], keyspace: KeyspaceId) -> impl Iterator<Item = &Bytes> {
+pub fn iter_written_keys(batches: &[BatchWrites], keyspace: KeyspaceId) -> impl Iterator<Item = &[u8]> {
     batches.iter().flat_map(move |batch| batch.iter_keys(keyspace))
 }
 
@@ -83,7 +78,7 @@ impl WrittenKeys {
         if iter_written_keys(batches, CATALOG).next().is_some() {
             return None;
         }
-        let mut keys: Vec<Bytes> = iter_written_keys(batches, keyspace).cloned().collect();
+        let mut keys: Vec<Bytes> = iter_written_keys(batches, keyspace).map(Bytes::copy_from_slice).collect();
         keys.sort_unstable();
         keys.dedup();
         Some(Self(keys))

@@ -95,7 +95,7 @@ impl<'a> Checker<'a> {
         }
         self.head = header.head;
         for (position, entry) in sealed.batch.iter_entries() {
-            self.check_entry(position, entry, sealed.batch.time);
+            self.check_entry(position, &entry, sealed.batch.time);
             self.check_pages(position, sealed.batch.time);
         }
     }

@@ -67,8 +67,8 @@ impl LogProbe {
         let (reader, result) = self.reader.as_mut().zip(self.result.as_mut())?;
         let outcome = reader.handle_response(now, tag, response).and_then(|()| {
             while let Some(sealed) = reader.tail.poll_committed()? {
-                let effects = sealed.batch.iter_entries().flat_map(|(_, entry)| &entry.effects);
-                result.written_keys.extend(effects.map(|effect| effect.key.key.clone()));
+                let effects = sealed.batch.iter_entry_refs().flat_map(|(_, entry)| entry.iter_effects());
+                result.written_keys.extend(effects.map(|effect| effect.to_state_key().key));
             }
             Ok(std::iter::from_fn(|| reader.poll_event()).any(|event| matches!(event, ReaderEvent::Current { .. })))
         });

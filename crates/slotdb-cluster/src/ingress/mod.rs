@@ -216,7 +216,7 @@ impl Ingress {
     /// `state` has applied `batch`, and has installed no checkpoint since.
     pub fn answer_batch(&mut self, batch: &Batch, state: &State, effects: &mut Effects) {
         for (position, origin) in
-            batch.iter_entries().filter_map(|(position, entry)| Some((position, entry.origin.as_ref()?)))
+            batch.iter_entry_refs().filter_map(|(position, entry)| Some((position, entry.get_origin()?)))
         {
             let intent_id = origin.intent_id;
             effects.counters.applied_intent_count += 1;

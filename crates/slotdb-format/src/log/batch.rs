@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Entry, LogHead};
-use crate::codec::{DecodeError, append_value, decode_value, encode_value};
+use super::{Entries, Entry, EntryRef, LogHead};
+use crate::codec::{DecodeError, encode_value};
 use crate::ids::{EpochId, Position};
 use crate::time::Timestamp;
 
@@ -19,9 +19,6 @@ const MAX_UNCOMPRESSED_BYTES: u32 = 128 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RunningHash(#[serde(with = "postcard::fixint::le")] pub u64);
-
-/// The entries of one batch. A leader's sequencer shares them until they commit.
-pub type Entries = Arc<[Entry]>;
 
 /// A decoded batch. It has at least one entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,7 +33,12 @@ impl Batch {
         Position(self.first_position.0 + self.entries.len() as u64 - 1)
     }
 
-    pub fn iter_entries(&self) -> impl Iterator<Item = (Position, &Entry)> {
+    /// Copies every key and value, which suits tools and checkers. A node uses [`Self::iter_entry_refs`].
+    pub fn iter_entries(&self) -> impl Iterator<Item = (Position, Entry)> {
+        self.iter_entry_refs().map(|(position, entry)| (position, entry.to_entry()))
+    }
+
+    pub fn iter_entry_refs(&self) -> impl Iterator<Item = (Position, EntryRef<'_>)> {
         (self.first_position.0..).map(Position).zip(self.entries.iter())
     }
 }
@@ -86,7 +88,7 @@ impl EncodedBatch {
         }
         let bytes = lz4_flex::block::decompress(&self.payload, header.uncompressed_bytes as usize)
             .map_err(|error| DecodeError::Malformed(error.to_string()))?;
-        let entries: Entries = decode_value(&bytes)?;
+        let entries = Entries::decode(bytes.into())?;
         if entries.is_empty()
             || header.previous_position.0.checked_add(entries.len() as u64) != Some(header.head.position.0)
         {
@@ -107,9 +109,9 @@ pub struct CompressedEntries {
 impl<T: Into<Entries>> From<T> for CompressedEntries {
     fn from(entries: T) -> Self {
         let entries = entries.into();
-        let bytes = append_value(&entries, Vec::with_capacity(entries.len() * 384));
+        let bytes = entries.as_encoded();
         assert!(bytes.len() <= MAX_UNCOMPRESSED_BYTES as usize, "a batch of {} bytes cannot be read back", bytes.len());
-        Self { entries, payload: lz4_flex::block::compress(&bytes).into(), uncompressed_bytes: bytes.len() as u32 }
+        Self { payload: lz4_flex::block::compress(bytes).into(), uncompressed_bytes: bytes.len() as u32, entries }
     }
 }
 

@@ -206,7 +206,7 @@ impl Oracle {
         self.time_model.check_batch_time(self.now, batch.time)?;
         for (position, entry) in batch.iter_entries() {
             self.evaluator.tables.times.push(batch.time);
-            rejections::check_no_row_copy(position, entry)?;
+            rejections::check_no_row_copy(position, &entry)?;
             entry.origin.iter().try_for_each(|origin| self.apply_origin(position, origin, entry.effects.is_empty()))?;
         }
         Ok(())

@@ -40,7 +40,7 @@ pub async fn scan_log<E: From<StorageError>>(
                 entry.effects.iter().for_each(|effect| catalog.apply_effect(effect));
                 if position > after && progress.remaining_count > 0 {
                     if let Err(error) =
-                        (progress.on_entry)(LogEntry { position, entry, sealed: &sealed, catalog: &catalog })
+                        (progress.on_entry)(LogEntry { position, entry: &entry, sealed: &sealed, catalog: &catalog })
                     {
                         return Ok(Err(error));
                     }

@@ -86,7 +86,7 @@ impl Replay {
                     self.head = sealed.get_head();
                 }
                 (Some(sealed), LogPoint::Position(position)) => {
-                    let entries = sealed.batch.entries[..(position.0 - self.head.position.0) as usize].into();
+                    let entries = sealed.batch.entries.copy_range(0..(position.0 - self.head.position.0) as usize);
                     state.apply_batch(&Arc::new(Batch { entries, ..*sealed.batch }));
                     self.head = LogHead { position, ..sealed.get_head() };
                 }

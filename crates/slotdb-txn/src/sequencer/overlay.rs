@@ -29,7 +29,7 @@ pub(super) struct Overlay {
 struct UncommittedEntries {
     committed_position: Position,
     /// Each closed batch with its first position.
-    closed: VecDeque<(Position, Entries)>,
+    closed: VecDeque<(Position, Vec<Entry>)>,
     open_start: Position,
     open: Vec<Entry>,
 }
@@ -113,8 +113,8 @@ impl Overlay {
     pub fn close_batch(&mut self) -> Option<Entries> {
         let next_position = self.get_next_position();
         let UncommittedEntries { closed, open_start, open, .. } = &mut self.entries;
-        let entries: Entries = (!open.is_empty()).then(|| open.drain(..).collect())?;
-        closed.push_back((std::mem::replace(open_start, next_position), entries.clone()));
+        let entries = (!open.is_empty()).then(|| Entries::from(&open[..]))?;
+        closed.push_back((std::mem::replace(open_start, next_position), std::mem::take(open)));
         Some(entries)
     }
 

@@ -200,7 +200,7 @@ fn commit_format_1_index(database: &mut TestDatabase, is_unique: bool, status: &
     database.submit(create_index("seats", "n", is_unique));
     database.close_batch();
     let batch = database.uncommitted.pop_back().unwrap();
-    let mut entry = batch.entries[0].clone();
+    let mut entry = batch.entries.get_entry(0).to_entry();
     entry.effects.retain(|effect| effect.key.key == "seats");
     let Some(StoredValue::Live { value, .. }) = &mut entry.effects[0].value else { panic!("expected a table") };
     // The only path and `is_unique` precede the status. No obsolete keyspace follows it.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::executor::block_on;
 use slotdb_format::block::Record;
-use slotdb_format::codec::{encode_value, get_encoded_size};
+use slotdb_format::codec::encode_value;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_RETAINED_FAILURE_BYTES, MAX_VALUE_BYTES, VERDICT_RETENTION_MS};
 use slotdb_format::log::{Effect, Entry, StateKey, StoredValue};
@@ -43,7 +43,7 @@ fn a_rejection_shows_its_row_and_stores_no_copy() {
     for index in 0..10 {
         let verdict = database.execute(add_key(&index.to_string(), Vec::new(), vec![create_seat(1, "1", None)]));
         assert_eq!(expect_rejection(verdict).row, row);
-        assert!(get_encoded_size(&database.committed.last().unwrap().entries) < 128);
+        assert!(database.committed.last().unwrap().entries.as_encoded().len() < 128);
         database.flush_to_checkpoint();
     }
     assert!(get_largest_value_bytes(&database, IDEMPOTENCY_KEYS) < 64);

@@ -1,0 +1,316 @@
+//! The entries of a batch as one flat buffer, with arrays that locate each entry and effect in it.
+//!
+//! The buffer is the encoding of a sequence of [`Entry`]: their count, then each entry. An entry's bytes
+//! depend on neither its position nor its neighbours, so it moves between buffers by a copy.
+
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::{EffectRef, Entry, KeyHash, Origin, StoredOutcome};
+use crate::codec::{DecodeError, append_value, encode_value, get_encoded_size, take_value};
+use crate::ids::{IntentId, KeyspaceId, Sequence};
+
+/// The space that a builder leaves for the entry count: the longest varint of a `u32`.
+const MAX_COUNT_BYTES: usize = 5;
+
+/// What [`Entries`] and [`EntriesBuilder`] share: random access to entries and effects.
+#[derive(Clone, Default)]
+pub struct EntryBuffer<B> {
+    bytes: B,
+    entries: Vec<EntryLocation>,
+    effects: Vec<EffectLocation>,
+}
+
+/// Immutable, and cheap to clone.
+#[derive(Clone)]
+pub struct Entries(Arc<EntryBuffer<Bytes>>);
+
+pub type EntriesBuilder = EntryBuffer<Vec<u8>>;
+
+/// Repeats the origin of a committed intent, so that applying and answering it does not read the buffer.
+#[derive(Clone, Copy)]
+struct EntryLocation {
+    /// Meaningless if `kind` is `NoOrigin`, as is `settled_below`.
+    intent_id: IntentId,
+    settled_below: Sequence,
+    offset: u32,
+    kind: OriginKind,
+    /// The index in `EntryBuffer::effects` after the entry's last effect.
+    effects_end: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum OriginKind {
+    NoOrigin,
+    /// The outcome is `Committed`, and no earlier verdict is repeated.
+    Committed,
+    Other,
+}
+
+/// All that indexing an effect needs, without reading the buffer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EffectLocation {
+    pub hash: KeyHash,
+    pub keyspace: KeyspaceId,
+    /// Where the effect starts in the buffer.
+    pub offset: u32,
+    pub entry_index: u32,
+}
+
+/// A borrowed [`Entry`].
+#[derive(Clone, Copy)]
+pub struct EntryRef<'a> {
+    buffer: &'a [u8],
+    location: &'a EntryLocation,
+    effects: &'a [EffectLocation],
+}
+
+impl<B: AsRef<[u8]>> EntryBuffer<B> {
+    /// The number of entries.
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Encoded size of all entries; 0 if and only if there is none.
+    pub fn get_byte_count(&self) -> usize {
+        self.get_entry_bytes().len()
+    }
+
+    /// Encoded size of one entry.
+    pub fn get_entry_byte_count(&self, entry_index: usize) -> usize {
+        self.get_byte_range(entry_index).len()
+    }
+
+    #[inline]
+    pub fn get_entry(&self, entry_index: usize) -> EntryRef<'_> {
+        let effects = &self.effects[self.get_effect_indexes(entry_index)];
+        EntryRef { buffer: self.bytes.as_ref(), location: &self.entries[entry_index], effects }
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = EntryRef<'_>> + ExactSizeIterator + Clone {
+        (0..self.len()).map(|entry_index| self.get_entry(entry_index))
+    }
+
+    /// The effects of all entries, in order. An effect's index is its index in this slice.
+    pub fn get_effect_locations(&self) -> &[EffectLocation] {
+        &self.effects
+    }
+
+    #[inline]
+    pub fn get_effect_indexes(&self, entry_index: usize) -> Range<usize> {
+        let start = entry_index.checked_sub(1).map_or(0, |previous| self.entries[previous].effects_end);
+        start as usize..self.entries[entry_index].effects_end as usize
+    }
+
+    #[inline]
+    pub fn get_effect(&self, effect_index: usize) -> EffectRef<'_> {
+        EffectRef::decode(&self.bytes.as_ref()[self.effects[effect_index].offset as usize..])
+    }
+
+    #[inline]
+    pub fn get_effect_key(&self, effect_index: usize) -> &[u8] {
+        EffectRef::decode_key(&self.bytes.as_ref()[self.effects[effect_index].offset as usize..]).1
+    }
+
+    /// The buffer that offsets refer to.
+    pub fn get_buffer(&self) -> &B {
+        &self.bytes
+    }
+
+    fn get_entry_bytes(&self) -> &[u8] {
+        self.entries.first().map_or(&[], |first| &self.bytes.as_ref()[first.offset as usize..])
+    }
+
+    fn get_byte_range(&self, entry_index: usize) -> Range<usize> {
+        let end = self.entries.get(entry_index + 1).map_or(self.bytes.as_ref().len(), |next| next.offset as usize);
+        self.entries[entry_index].offset as usize..end
+    }
+}
+
+impl EntriesBuilder {
+    pub fn with_capacity(entry_count: usize, byte_count: usize) -> Self {
+        Self {
+            bytes: Vec::with_capacity(MAX_COUNT_BYTES + byte_count),
+            entries: Vec::with_capacity(entry_count),
+            effects: Vec::with_capacity(entry_count + entry_count / 2),
+        }
+    }
+
+    /// Encodes `entry` and hashes its keys.
+    pub fn append(&mut self, entry: &Entry) {
+        let (offset, entry_index) = (self.start_entry(), self.len() as u32);
+        let mut bytes = append_value(&(&entry.origin, entry.effects.len()), std::mem::take(&mut self.bytes));
+        for effect in &entry.effects {
+            let (keyspace, offset) = (effect.key.keyspace, to_offset(bytes.len()));
+            let hash = KeyHash::new(keyspace, &effect.key.key);
+            self.effects.push(EffectLocation { hash, keyspace, offset, entry_index });
+            bytes = append_value(effect, bytes);
+        }
+        self.bytes = bytes;
+        self.entries.push(EntryLocation::new(entry.origin.as_ref(), offset, self.effects.len()));
+    }
+
+    /// Copies an entry of `source` with its hashes. Nothing is decoded.
+    #[inline]
+    pub fn append_from<B: AsRef<[u8]>>(&mut self, source: &EntryBuffer<B>, source_index: usize) {
+        let (offset, entry_index) = (self.start_entry(), self.len() as u32);
+        let EntryRef { buffer, location, effects } = source.get_entry(source_index);
+        self.bytes.extend_from_slice(&buffer[source.get_byte_range(source_index)]);
+        let move_effect = |effect: &EffectLocation| EffectLocation {
+            offset: effect.offset - location.offset + offset,
+            entry_index,
+            ..*effect
+        };
+        self.effects.extend(effects.iter().map(move_effect));
+        self.entries.push(EntryLocation { offset, effects_end: self.effects.len() as u32, ..*location });
+    }
+
+    pub fn finish(mut self) -> Entries {
+        self.start_entry();
+        let count = encode_value(&(self.len() as u32));
+        self.bytes[MAX_COUNT_BYTES - count.len()..MAX_COUNT_BYTES].copy_from_slice(&count);
+        // A memory layer retains the buffer and accounts for its length.
+        let bytes = self.bytes.into_boxed_slice().into();
+        Entries(Arc::new(EntryBuffer { bytes, entries: self.entries, effects: self.effects }))
+    }
+
+    /// Returns the offset of the next entry.
+    fn start_entry(&mut self) -> u32 {
+        if self.bytes.is_empty() {
+            self.bytes.resize(MAX_COUNT_BYTES, 0);
+        }
+        to_offset(self.bytes.len())
+    }
+}
+
+impl Entries {
+    /// Validates and indexes the encoding of a sequence of [`Entry`]. Only an outcome other than `Committed` allocates.
+    pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
+        let (entry_count, mut remaining) = take_value::<u32>(&bytes)?;
+        // An entry has at least two bytes. A larger count fails in the loop.
+        let capacity = (entry_count as usize).min(remaining.len() / 2);
+        let (mut entries, mut effects) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity + capacity / 2));
+        let get_offset = |remaining: &[u8]| to_offset(bytes.len() - remaining.len());
+        for entry_index in 0..entry_count {
+            let offset = get_offset(remaining);
+            let (origin, effect_count);
+            ((origin, effect_count), remaining) = take_value::<(Option<Origin>, usize)>(remaining)?;
+            for _ in 0..effect_count {
+                let offset = get_offset(remaining);
+                let (keyspace, key);
+                (EffectRef { keyspace, key, .. }, remaining) = take_value(remaining)?;
+                effects.push(EffectLocation { hash: KeyHash::new(keyspace, key), keyspace, offset, entry_index });
+            }
+            entries.push(EntryLocation::new(origin.as_ref(), offset, effects.len()));
+        }
+        if !remaining.is_empty() {
+            return Err(DecodeError::Malformed("bytes follow the last entry of a batch".to_owned()));
+        }
+        Ok(Self(Arc::new(EntryBuffer { bytes, entries, effects })))
+    }
+
+    /// The input of [`Self::decode`].
+    pub fn as_encoded(&self) -> &[u8] {
+        &self.bytes[self.bytes.len() - self.get_byte_count() - get_encoded_size(&self.len())..]
+    }
+
+    /// A copy of the entries at `entry_indexes`.
+    pub fn copy_range(&self, entry_indexes: Range<usize>) -> Self {
+        let mut builder = EntriesBuilder::default();
+        entry_indexes.for_each(|entry_index| builder.append_from(self, entry_index));
+        builder.finish()
+    }
+}
+
+impl Deref for Entries {
+    type Target = EntryBuffer<Bytes>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl<T: AsRef<[Entry]>> From<T> for Entries {
+    fn from(entries: T) -> Self {
+        let mut builder = EntriesBuilder::default();
+        entries.as_ref().iter().for_each(|entry| builder.append(entry));
+        builder.finish()
+    }
+}
+
+impl PartialEq for Entries {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_entry_bytes() == other.get_entry_bytes()
+    }
+}
+
+impl Eq for Entries {}
+
+impl std::fmt::Debug for Entries {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        (*self.0).fmt(formatter)
+    }
+}
+
+impl<B: AsRef<[u8]>> std::fmt::Debug for EntryBuffer<B> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_list().entries(self.iter().map(|entry| entry.to_entry())).finish()
+    }
+}
+
+impl EntryLocation {
+    fn new(origin: Option<&Origin>, offset: u32, effects_end: usize) -> Self {
+        let kind = match origin {
+            None => OriginKind::NoOrigin,
+            Some(Origin { outcome: StoredOutcome::Committed, first_position: None, .. }) => OriginKind::Committed,
+            Some(_) => OriginKind::Other,
+        };
+        let no_intent = IntentId { writer_id: Default::default(), sequence: Sequence(0) };
+        let (intent_id, settled_below) =
+            origin.map_or((no_intent, Sequence(0)), |origin| (origin.intent_id, origin.settled_below));
+        Self { intent_id, settled_below, offset, kind, effects_end: effects_end as u32 }
+    }
+}
+
+impl<'a> EntryRef<'a> {
+    /// The `intent_id` and the `settled_below` of the entry's origin. Never decodes.
+    #[inline]
+    pub fn get_intent(&self) -> Option<(IntentId, Sequence)> {
+        let &EntryLocation { intent_id, settled_below, kind, .. } = self.location;
+        (kind != OriginKind::NoOrigin).then_some((intent_id, settled_below))
+    }
+
+    /// Decodes only if the intent did not commit here.
+    #[inline]
+    pub fn get_origin(&self) -> Option<Origin> {
+        let (intent_id, settled_below) = self.get_intent()?;
+        if self.location.kind == OriginKind::Committed {
+            return Some(Origin { intent_id, settled_below, outcome: StoredOutcome::Committed, first_position: None });
+        }
+        take_value(&self.buffer[self.location.offset as usize..]).expect("a batch is validated when it is decoded").0
+    }
+
+    pub fn get_effect_locations(&self) -> &'a [EffectLocation] {
+        self.effects
+    }
+
+    pub fn iter_effects(&self) -> impl ExactSizeIterator<Item = EffectRef<'a>> + use<'a> {
+        let buffer = self.buffer;
+        self.effects.iter().map(move |effect| EffectRef::decode(&buffer[effect.offset as usize..]))
+    }
+
+    /// Copies every key and value.
+    pub fn to_entry(&self) -> Entry {
+        Entry { origin: self.get_origin(), effects: self.iter_effects().map(|effect| effect.to_effect()).collect() }
+    }
+}
+
+fn to_offset(byte_count: usize) -> u32 {
+    u32::try_from(byte_count).expect("a batch is under 4 GiB")
+}
