@@ -2,6 +2,8 @@
 //!
 //! A block is immutable, sorted and contiguous. A live entry's bytes are the wire encoding of its
 //! [`Row`](crate::model::Row), so a scan copies them into a response without decoding them.
+//!
+//! A table's block may hold a [`SeparatedRecord`] in place of a row. Only a read of headers is given such a block.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{BorrowedBytes, append_value};
+use crate::codec::{BorrowedBytes, DecodeError, append_value, take_value};
 use crate::ids::{KeyspaceId, Position};
 use crate::key_prefix::KeyPrefix;
 use crate::log::StoredValue;
@@ -23,7 +25,71 @@ pub struct Record {
     pub value: StoredValue,
 }
 
+/// What a record says apart from its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordHeader {
+    pub version: Position,
+    pub expires_at: Option<Timestamp>,
+    /// `None` for a tombstone.
+    pub value_bytes: Option<usize>,
+}
+
+/// A live record whose value is stored outside its block.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SeparatedRecord {
+    pub is_json: bool,
+    pub version: Position,
+    pub expires_at: Option<Timestamp>,
+    pub value_bytes: usize,
+    /// The offset counts from the end of the stored block.
+    pub extent: Extent,
+}
+
+/// A part of an object.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub length: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u64,
+}
+
+/// Precedes a [`SeparatedRecord`]. The lower tags are the variants of [`RecordRef`].
+const SEPARATED_TAG: u8 = 4;
+
+impl Extent {
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset + self.length
+    }
+}
+
+impl RecordHeader {
+    /// Whether a read at log time `time` sees a row.
+    pub fn is_live(&self, time: Timestamp) -> bool {
+        self.value_bytes.is_some() && self.expires_at.is_none_or(|expires_at| time < expires_at)
+    }
+}
+
+impl SeparatedRecord {
+    pub fn append_entry(&self, key: &[u8], buffer: Vec<u8>) -> Vec<u8> {
+        append_value(&(BorrowedBytes(key), SEPARATED_TAG, self), buffer)
+    }
+
+    pub fn with_value(self, value: &[u8]) -> RecordRef<'_> {
+        let (value, Self { version, expires_at, .. }) = (BorrowedBytes(value), self);
+        if self.is_json {
+            RecordRef::Json { value, version, expires_at }
+        } else {
+            RecordRef::Bytes { value, version, expires_at }
+        }
+    }
+}
+
 impl Record {
+    pub fn get_header(&self) -> RecordHeader {
+        RecordRef::new(self.version, Some(&self.value)).get_header().expect("a record is no removal")
+    }
+
     /// The row that a read at log time `time` sees.
     pub fn into_row(self, key: Bytes, time: Timestamp) -> Option<Row> {
         self.value.get_live_value(time)?;
@@ -58,6 +124,7 @@ pub struct RowBlock {
     entries: Box<[Entry]>,
     /// Each keyspace and the index after its last entry, in ascending order.
     keyspaces: Box<[(KeyspaceId, usize)]>,
+    has_separated_records: bool,
 }
 
 /// Lets a scan order and filter entries without reading their bytes.
@@ -94,6 +161,30 @@ impl RowBlock {
         builder.finish()
     }
 
+    /// Indexes `bytes`, the encoded entries of `keyspace` in ascending key order, without copying them.
+    pub fn decode(keyspace: KeyspaceId, bytes: Bytes) -> Result<Self, DecodeError> {
+        let (mut entries, mut has_separated_records, mut rest) = (Vec::with_capacity(64), false, &bytes[..]);
+        while !rest.is_empty() {
+            let offset = bytes.len() - rest.len();
+            let (BorrowedBytes(key), encoded) = take_value(rest)?;
+            let visible_until;
+            (visible_until, rest) = if let [SEPARATED_TAG, encoded @ ..] = encoded {
+                has_separated_records = true;
+                let (record, rest) = take_value::<SeparatedRecord>(encoded)?;
+                (record.with_value(&[]).get_visible_until(), rest)
+            } else {
+                take_value::<RecordRef<'_>>(encoded).map(|(record, rest)| (record.get_visible_until(), rest))?
+            };
+            entries.push(Entry::new(key, visible_until, offset));
+        }
+        let keyspaces = [(keyspace, entries.len())].into();
+        Ok(Self { bytes, entries: entries.into(), keyspaces, has_separated_records })
+    }
+
+    pub fn has_separated_records(&self) -> bool {
+        self.has_separated_records
+    }
+
     pub fn get_entry_count(&self) -> usize {
         self.entries.len()
     }
@@ -110,11 +201,21 @@ impl RowBlock {
         start..self.find_index(start..indexes.end, &range.end)
     }
 
+    /// The index of the entry for `key`.
+    pub fn find_entry(&self, keyspace: KeyspaceId, key: &[u8]) -> Option<usize> {
+        let index = self.find_lower_bound(keyspace, key);
+        (index < self.entries.len() && self.get_keyspace(index) == keyspace && self.get_key(index) == key)
+            .then_some(index)
+    }
+
     /// `None` if the block has no entry for `key`, and `Some(None)` if the entry removes it.
     pub fn find_record(&self, keyspace: KeyspaceId, key: &[u8]) -> Option<Option<Record>> {
-        let indexes = self.find_keyspace(keyspace);
-        let index = self.find_index(indexes.clone(), key);
-        (index < indexes.end && self.get_key(index) == key).then(|| self.get_record(index))
+        self.find_entry(keyspace, key).map(|index| self.get_record(index))
+    }
+
+    /// The number of entries below `key` of `keyspace`.
+    pub fn find_lower_bound(&self, keyspace: KeyspaceId, key: &[u8]) -> usize {
+        self.find_index(self.find_keyspace(keyspace), key)
     }
 
     pub fn get_keyspace(&self, index: usize) -> KeyspaceId {
@@ -143,11 +244,35 @@ impl RowBlock {
         &self.bytes[self.entries[index].offset as usize..end]
     }
 
-    /// The value shares the block's buffer. `None` if the entry removes its key.
+    /// The value shares the block's buffer. `None` if the entry removes its key. Panics if the record is separated.
     pub fn get_record(&self, index: usize) -> Option<Record> {
-        let encoded = &self.bytes[self.entries[index].get_key_range().end..];
-        let record: RecordRef<'_> = postcard::from_bytes(encoded).expect("the builder encoded this entry");
-        record.to_record(&self.bytes)
+        self.get_record_ref(index).to_record(&self.bytes)
+    }
+
+    /// Panics if the record is separated.
+    #[inline]
+    pub fn get_record_ref(&self, index: usize) -> RecordRef<'_> {
+        postcard::from_bytes(self.get_encoded_record(index)).expect("the entry is valid and holds its value")
+    }
+
+    /// `None` if the entry removes its key.
+    pub fn get_header(&self, index: usize) -> Option<RecordHeader> {
+        match self.get_separated_record(index) {
+            Some(SeparatedRecord { version, expires_at, value_bytes, .. }) => {
+                Some(RecordHeader { version, expires_at, value_bytes: Some(value_bytes) })
+            }
+            None => self.get_record_ref(index).get_header(),
+        }
+    }
+
+    pub fn get_separated_record(&self, index: usize) -> Option<SeparatedRecord> {
+        let encoded = self.get_encoded_record(index).strip_prefix(&[SEPARATED_TAG])?;
+        Some(postcard::from_bytes(encoded).expect("the entry is valid"))
+    }
+
+    /// The block's bytes after the key of an entry.
+    fn get_encoded_record(&self, index: usize) -> &[u8] {
+        &self.bytes[self.entries[index].get_key_range().end..]
     }
 
     fn find_keyspace(&self, keyspace: KeyspaceId) -> Range<usize> {
@@ -179,6 +304,11 @@ impl BlockSlice {
 }
 
 impl Entry {
+    fn new(key: &[u8], visible_until: Timestamp, offset: usize) -> Self {
+        let offset = u32::try_from(offset).expect("a block is under 4 GiB");
+        Self { key_prefix: KeyPrefix::new(key), visible_until, offset, key_length: key.len() as u32 }
+    }
+
     /// The key follows its length, a varint with 7 bits in each byte.
     fn get_key_range(&self) -> Range<usize> {
         let start = (self.offset + (self.key_length | 1).ilog2() / 7 + 1) as usize;
@@ -196,19 +326,7 @@ impl RowBlockBuilder {
 
     /// Entries are appended in ascending order of keyspace and key.
     pub fn append_entry(&mut self, keyspace: KeyspaceId, key: &[u8], record: RecordRef<'_>) {
-        let visible_until = match record {
-            RecordRef::Json { expires_at, .. } | RecordRef::Bytes { expires_at, .. } => {
-                expires_at.unwrap_or(Timestamp(u64::MAX))
-            }
-            RecordRef::Tombstone { .. } | RecordRef::Removed => Timestamp(0),
-        };
-        let offset = u32::try_from(self.bytes.len()).expect("a block is under 4 GiB");
-        self.entries.push(Entry {
-            key_prefix: KeyPrefix::new(key),
-            visible_until,
-            offset,
-            key_length: key.len() as u32,
-        });
+        self.entries.push(Entry::new(key, record.get_visible_until(), self.bytes.len()));
         self.bytes = append_value(&(BorrowedBytes(key), record), std::mem::take(&mut self.bytes));
         self.keyspaces.pop_if(|(last, _)| *last == keyspace);
         self.keyspaces.push((keyspace, self.entries.len()));
@@ -216,7 +334,12 @@ impl RowBlockBuilder {
 
     pub fn finish(mut self) -> RowBlock {
         self.bytes.shrink_to_fit();
-        RowBlock { bytes: self.bytes.into(), entries: self.entries.into(), keyspaces: self.keyspaces.into() }
+        RowBlock {
+            bytes: self.bytes.into(),
+            entries: self.entries.into(),
+            keyspaces: self.keyspaces.into(),
+            has_separated_records: false,
+        }
     }
 }
 
@@ -235,9 +358,28 @@ impl<'a> RecordRef<'a> {
         }
     }
 
+    /// `None` for a removal.
+    #[inline]
+    pub fn get_header(self) -> Option<RecordHeader> {
+        match self {
+            Self::Json { value, version, expires_at } | Self::Bytes { value, version, expires_at } => {
+                Some(RecordHeader { version, expires_at, value_bytes: Some(value.0.len()) })
+            }
+            Self::Tombstone { version } => Some(RecordHeader { version, expires_at: None, value_bytes: None }),
+            Self::Removed => None,
+        }
+    }
+
+    fn get_visible_until(self) -> Timestamp {
+        match self {
+            Self::Json { expires_at, .. } | Self::Bytes { expires_at, .. } => expires_at.unwrap_or(Timestamp(u64::MAX)),
+            Self::Tombstone { .. } | Self::Removed => Timestamp(0),
+        }
+    }
+
     /// The value lies within `owner`, which the result shares.
     #[inline]
-    pub(crate) fn to_record(self, owner: &Bytes) -> Option<Record> {
+    pub fn to_record(self, owner: &Bytes) -> Option<Record> {
         let (version, value, expires_at) = match self {
             Self::Json { value, version, expires_at } => (version, Value::Json(owner.slice_ref(value.0)), expires_at),
             Self::Bytes { value, version, expires_at } => (version, Value::Bytes(owner.slice_ref(value.0)), expires_at),

@@ -10,6 +10,7 @@ mod prefetch;
 mod range_tombstones;
 mod run;
 mod scanner;
+pub mod table;
 
 pub use base::{BaseReader, LoadError, ScanPage, ScanRequest, SharedBase};
 pub use filter::{KeyFilter, KeyHash};

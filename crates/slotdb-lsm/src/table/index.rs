@@ -1,0 +1,108 @@
+//! A table's index, which finds the block of a key.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use slotdb_format::block::{Extent, RowBlock};
+use slotdb_format::codec::{BorrowedBytes, DecodeError, take_value};
+use slotdb_format::ids::KeyspaceId;
+use slotdb_format::key_prefix::KeyPrefix;
+
+use super::TableInfo;
+use super::section::decode_section;
+
+/// The index section is a sequence of these, one for each block.
+#[derive(Serialize, Deserialize)]
+pub struct IndexEntry<'a> {
+    pub keyspace: KeyspaceId,
+    /// At most the block's first key, and above every key of the previous block.
+    #[serde(borrow)]
+    pub lower_bound: BorrowedBytes<'a>,
+    pub extent: Extent,
+}
+
+pub struct TableIndex {
+    /// These order most keys without reading `lower_bounds`.
+    prefixes: Box<[KeyPrefix]>,
+    /// Each keyspace and the index of its first block, in ascending order.
+    keyspaces: Box<[(KeyspaceId, usize)]>,
+    /// Block `i` has the bytes of `lower_bounds` from offset `i` to offset `i + 1`.
+    bound_offsets: Box<[u32]>,
+    lower_bounds: Box<[u8]>,
+    extents: Box<[Extent]>,
+    /// Where the last block's values end.
+    data_end: u64,
+}
+
+impl TableIndex {
+    /// `stored` is the extent `info.index` of the object.
+    pub fn decode(info: &TableInfo, stored: &[u8]) -> Result<Self, DecodeError> {
+        let section = decode_section(stored, info.index.checksum)?;
+        let (mut entries, mut rest) = (Vec::new(), &section[..]);
+        while !rest.is_empty() {
+            let entry;
+            (entry, rest) = take_value(rest)?;
+            entries.push(entry);
+        }
+        Ok(Self::new(&entries, info.index.offset))
+    }
+
+    fn new(entries: &[IndexEntry<'_>], data_end: u64) -> Self {
+        let (mut keyspaces, mut bound_offsets, mut lower_bounds) = (Vec::new(), vec![0], Vec::new());
+        for (block_index, entry) in entries.iter().enumerate() {
+            if keyspaces.last().is_none_or(|(keyspace, _)| *keyspace != entry.keyspace) {
+                keyspaces.push((entry.keyspace, block_index));
+            }
+            lower_bounds.extend_from_slice(entry.lower_bound.0);
+            bound_offsets.push(lower_bounds.len() as u32);
+        }
+        Self {
+            prefixes: entries.iter().map(|entry| KeyPrefix::new(entry.lower_bound.0)).collect(),
+            keyspaces: keyspaces.into(),
+            bound_offsets: bound_offsets.into(),
+            lower_bounds: lower_bounds.into(),
+            extents: entries.iter().map(|entry| entry.extent).collect(),
+            data_end,
+        }
+    }
+
+    pub fn get_block_count(&self) -> usize {
+        self.extents.len()
+    }
+
+    /// The only block that can hold `key`.
+    pub fn find_block(&self, keyspace: KeyspaceId, key: &[u8]) -> usize {
+        let get_first_block = |index| self.keyspaces.get(index).map_or(self.get_block_count(), |(_, first)| *first);
+        let mut start = get_first_block(self.keyspaces.partition_point(|(other, _)| *other < keyspace));
+        let mut end = get_first_block(self.keyspaces.partition_point(|(other, _)| *other <= keyspace));
+        let prefix = KeyPrefix::new(key);
+        while start < end {
+            let middle = start.midpoint(end);
+            match self.prefixes[middle].compare(prefix, || self.get_lower_bound(middle).cmp(key)).is_le() {
+                true => start = middle + 1,
+                false => end = middle,
+            }
+        }
+        start.saturating_sub(1)
+    }
+
+    pub fn get_extent(&self, block_index: usize) -> Extent {
+        self.extents[block_index]
+    }
+
+    /// The bytes of `block_indexes` and of their separated values.
+    pub fn get_byte_range(&self, block_indexes: Range<usize>) -> Range<u64> {
+        let get_offset = |index| self.extents.get(index).map_or(self.data_end, |extent: &Extent| extent.offset);
+        get_offset(block_indexes.start)..get_offset(block_indexes.end)
+    }
+
+    /// `stored` is the block's extent of the object.
+    pub fn decode_block(&self, block_index: usize, stored: &[u8]) -> Result<RowBlock, DecodeError> {
+        let keyspace = self.keyspaces[self.keyspaces.partition_point(|(_, first)| *first <= block_index) - 1].0;
+        RowBlock::decode(keyspace, decode_section(stored, self.extents[block_index].checksum)?.into())
+    }
+
+    fn get_lower_bound(&self, block_index: usize) -> &[u8] {
+        &self.lower_bounds[self.bound_offsets[block_index] as usize..self.bound_offsets[block_index + 1] as usize]
+    }
+}

@@ -1,0 +1,82 @@
+//! Which tables hold a checkpoint's records, and what is known of each without reading it.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use slotdb_format::block::Extent;
+use slotdb_format::codec::{DecodeError, append_value, decode_value};
+use slotdb_format::ids::{CheckpointNumber, Position};
+use slotdb_format::log::StateKey;
+use slotdb_format::time::Timestamp;
+
+pub const TABLE_DIRECTORY: &str = "tables";
+
+/// A format 1 manifest starts with a varint in its shortest form, which these bytes are not.
+const MANIFEST_PREFIX: [u8; 2] = [0x82, 0];
+
+/// An immutable object of the engine. `Display` gives its path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableName {
+    /// The first checkpoint that could have included the table.
+    pub generation: CheckpointNumber,
+    /// Random, so that no name is written twice.
+    #[serde(with = "postcard::fixint::le")]
+    pub id: u128,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Newest first. The tables of one run are sorted and do not overlap.
+    pub runs: Vec<Vec<(TableName, TableInfo)>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableInfo {
+    pub format: TableFormat,
+    pub byte_count: u64,
+    pub first_key: StateKey,
+    pub last_key: StateKey,
+    /// Includes removals.
+    pub entry_count: u64,
+    pub removal_count: u64,
+    /// The number of records that have an expiry.
+    pub expiring_count: u64,
+    /// A removal has no version. If all entries are removals, the lowest version is above the highest.
+    pub lowest_version: Position,
+    pub highest_version: Position,
+    pub earliest_expiry: Option<Timestamp>,
+    pub latest_expiry: Option<Timestamp>,
+    /// The filter is followed by the index in format 1, and preceded by it in format 2.
+    pub(super) index: Extent,
+    pub(super) filter: Extent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TableFormat {
+    /// Has no statistics. Its entry count is an estimate, its versions span all positions, and it
+    /// reports no removal or expiry.
+    Format1,
+    Format2,
+}
+
+impl Manifest {
+    pub fn encode(&self) -> Bytes {
+        append_value(self, MANIFEST_PREFIX.to_vec()).into()
+    }
+
+    /// `bytes` is empty for checkpoint 0.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes.strip_prefix(&MANIFEST_PREFIX) {
+            Some(body) => decode_value(body),
+            None if bytes.is_empty() => Ok(Self::default()),
+            None => Err(DecodeError::Malformed("the manifest has an unknown format".to_owned())),
+        }
+    }
+}
+
+impl fmt::Display for TableName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{TABLE_DIRECTORY}/{:020}-{:032x}", self.generation.0, self.id)
+    }
+}

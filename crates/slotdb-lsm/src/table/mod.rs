@@ -1,0 +1,25 @@
+//! Immutable sorted tables in the object store, and the manifest that arranges them in runs.
+//!
+//! ```text
+//! table = (block | the block's separated values)... | index | filter
+//! ```
+//!
+//! A block holds about 16 KiB of one keyspace's entries, as a [`RowBlock`](slotdb_format::block::RowBlock)
+//! does. Each part's checksum is stored in the part that refers to it, up to the manifest, so a read
+//! returns the bytes that were written or an error that names the object.
+//!
+//! Nothing here needs a runtime. All I/O goes through [`TableStore`].
+
+mod builder;
+mod cursor;
+mod filter;
+mod index;
+mod manifest;
+mod section;
+mod store;
+mod values;
+
+pub use builder::TableBuilder;
+pub use cursor::{CursorBlock, TableCursor};
+pub use manifest::{Manifest, TABLE_DIRECTORY, TableFormat, TableInfo, TableName};
+pub use store::{MemoryTableStore, ReadPriority, TableError, TableStore};

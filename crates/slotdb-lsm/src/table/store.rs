@@ -1,0 +1,86 @@
+//! The object store as tables use it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use parking_lot::Mutex;
+use slotdb_format::codec::DecodeError;
+
+use super::TableName;
+use crate::LoadError;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TableError {
+    /// A retry may succeed.
+    #[error("the object store is unavailable: {0}")]
+    Unavailable(String),
+    #[error("object {0} is missing")]
+    Missing(TableName),
+    #[error("object {0} cannot be read: {1}")]
+    Damaged(TableName, DecodeError),
+}
+
+/// A store queues the reads of each priority separately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadPriority {
+    /// One block that a request waits for.
+    Interactive,
+    /// A large value, or a part of a long scan or of a request with many reads.
+    Bulk,
+    /// Filters and indexes, and the hot blocks of a new checkpoint.
+    Warming,
+    /// Compaction and verification.
+    Background,
+}
+
+/// An implementation may start a request before its future is polled, and cancels it when the future is dropped.
+pub trait TableStore: Send + Sync {
+    /// Returns exactly the bytes of `range`, which is not empty.
+    fn get_range(
+        &self,
+        name: TableName,
+        range: Range<u64>,
+        priority: ReadPriority,
+    ) -> BoxFuture<'static, Result<Bytes, TableError>>;
+
+    /// The object is the concatenation of `chunks`. A name is never written with other contents.
+    fn put(&self, name: TableName, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), TableError>>;
+}
+
+/// Tables in memory.
+#[derive(Default)]
+pub struct MemoryTableStore {
+    pub objects: Mutex<BTreeMap<TableName, Bytes>>,
+}
+
+impl TableStore for MemoryTableStore {
+    fn get_range(
+        &self,
+        name: TableName,
+        range: Range<u64>,
+        _priority: ReadPriority,
+    ) -> BoxFuture<'static, Result<Bytes, TableError>> {
+        let result = match self.objects.lock().get(&name) {
+            Some(object) if range.end <= object.len() as u64 => {
+                Ok(object.slice(range.start as usize..range.end as usize))
+            }
+            Some(_) => Err(TableError::Damaged(name, DecodeError::Truncated)),
+            None => Err(TableError::Missing(name)),
+        };
+        ready(result).boxed()
+    }
+
+    fn put(&self, name: TableName, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), TableError>> {
+        self.objects.lock().insert(name, chunks.concat().into());
+        ready(Ok(())).boxed()
+    }
+}
+
+impl From<TableError> for LoadError {
+    fn from(error: TableError) -> Self {
+        Self(error.to_string())
+    }
+}
