@@ -120,13 +120,8 @@ fn create_state(last_submission: Option<&Submission>) -> State {
         Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } }
     });
     for submission in schema.chain(last_submission.cloned()) {
-        let result = sequencer.sequence_submission(
-            &mut state,
-            &submission,
-            Probe::default(),
-            &LoadedRecords::default(),
-            Timestamp(1),
-        );
+        let result =
+            sequencer.sequence_submission(&submission, Probe::default(), &LoadedRecords::default(), Timestamp(1));
         assert!(result.is_ok(), "an empty checkpoint needs no load");
     }
     let (time, entries) = sequencer.take_batch().expect("the schema has entries");

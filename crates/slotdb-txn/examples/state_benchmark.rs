@@ -69,13 +69,7 @@ fn measure_writes(description: &str, intent_count: u64, create_operation: impl F
     for (number, (name, direct)) in (0..).zip([("orders", true), ("seats", false)]) {
         let operation = Operation::CreateTable { name: name.into(), options: TableOptions { direct } };
         sequencer
-            .sequence_submission(
-                &mut state,
-                &create_submission(number, operation),
-                Probe::default(),
-                &loaded,
-                Timestamp(0),
-            )
+            .sequence_submission(&create_submission(number, operation), Probe::default(), &loaded, Timestamp(0))
             .unwrap();
     }
     for first_number in (0..intent_count).step_by(INTENTS_PER_BATCH as usize) {
@@ -86,13 +80,7 @@ fn measure_writes(description: &str, intent_count: u64, create_operation: impl F
         sequence_times.push(measure_time(|| {
             for submission in &submissions {
                 sequencer
-                    .sequence_submission(
-                        &mut state,
-                        submission,
-                        Probe::default(),
-                        &loaded,
-                        Timestamp(first_number / 300),
-                    )
+                    .sequence_submission(submission, Probe::default(), &loaded, Timestamp(first_number / 300))
                     .unwrap();
             }
         }));
@@ -130,7 +118,7 @@ fn measure_writes(description: &str, intent_count: u64, create_operation: impl F
 
 fn commit_batch(state: &mut State, sequencer: &mut Sequencer, batch: Arc<Batch>) {
     state.apply_batch(&batch);
-    sequencer.handle_committed(&batch);
+    sequencer.advance_state(state.get_view());
     let position = state.get_position();
     if state.get_unsealed_bytes() >= LAYER_BYTES {
         let head = LogHead { position, time: batch.time, ..LogHead::default() };

@@ -30,12 +30,12 @@ pub enum IntentStatus {
     Discarded,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct WriterRecords {
     writers: HashMap<WriterId, CachedWriter>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct CachedWriter {
     record: WriterRecord,
     /// The checkpoint's record has been merged in.

@@ -112,7 +112,7 @@ impl Fixture {
             Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } };
         let (mut sequencer, mut loaded) = (Sequencer::new(state), LoadedRecords::default());
         while let Err(request) =
-            sequencer.sequence_submission(state, &submission, Probe::default(), &loaded, Timestamp(time_ms))
+            sequencer.sequence_submission(&submission, Probe::default(), &loaded, Timestamp(time_ms))
         {
             loaded = futures::executor::block_on(request.execute()).unwrap();
         }

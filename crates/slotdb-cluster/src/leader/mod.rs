@@ -337,12 +337,10 @@ impl Leader {
 
     fn apply_committed(&mut self, context: LeaderContext<'_>) {
         let LeaderContext { now: Now { instant: now, .. }, replica, timeouts, effects, .. } = context;
-        let Phase::Writing { writer, sequencer } = &mut self.phase else { return };
+        let Phase::Writing { writer, .. } = &mut self.phase else { return };
         let position = replica.state.get_position();
         while let Some(sealed) = writer.poll_committed() {
-            let batch = sealed.batch.clone();
             replica.accept_committed(sealed);
-            sequencer.handle_committed(&batch);
         }
         if let Some(cursor) = writer.get_cursor() {
             assert_eq!(cursor.head, replica.get_cursor().head, "the leader has applied exactly its committed batches");
@@ -394,6 +392,7 @@ impl Leader {
 
     fn write_slot(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
         let Phase::Writing { writer, sequencer } = &mut self.phase else { return };
+        sequencer.advance_state(replica.state.get_view());
         self.queue.fill_batch(
             (now, self.log_time),
             MAX_STEP_SUBMISSIONS,

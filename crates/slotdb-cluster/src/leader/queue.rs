@@ -165,12 +165,12 @@ impl WorkQueue {
             }
             if self.ready.is_empty() && !(may_offload && self.unprobed.len() >= self.min_job_submissions) {
                 let group = self.unprobed.drain(..self.unprobed.len().min(PROBED_SUBMISSIONS)).collect();
-                self.ready.extend(probe_work(&sequencer.create_prober(state), group));
+                self.ready.extend(probe_work(&sequencer.create_prober(), group));
             }
             if refreshed_count == 0 {
                 let group = self.ready.iter_mut().take(PROBED_SUBMISSIONS);
                 let mut group: Vec<_> = group.map(|ready| (&*ready.work.submission, &mut ready.probe)).collect();
-                sequencer.refresh_probes(state, &mut group);
+                sequencer.refresh_probes(&mut group);
                 refreshed_count = group.len();
             }
             let Some(ProbedWork { mut work, probe, loaded }) = self.ready.pop_front() else { break };
@@ -182,7 +182,7 @@ impl WorkQueue {
             if let BackgroundStep::Building { submission_count, .. } = &mut self.background_step {
                 *submission_count = submission_count.saturating_add(1);
             }
-            match sequencer.sequence_submission(state, &work.submission, probe, &loaded, time) {
+            match sequencer.sequence_submission(&work.submission, probe, &loaded, time) {
                 Ok(()) => {
                     self.byte_count -= work.submission.get_byte_count();
                     work.inbox_name.into_iter().for_each(|name| fold.record_sequenced(name));
@@ -201,7 +201,7 @@ impl WorkQueue {
                 }
             }
         }
-        self.start_probe_jobs(sequencer, state, effects);
+        self.start_probe_jobs(sequencer, effects);
         self.run_background_step((now, time), sequencer, state, effects);
     }
 
@@ -220,13 +220,13 @@ impl WorkQueue {
         }
     }
 
-    fn start_probe_jobs(&mut self, sequencer: &Sequencer, state: &State, effects: &mut Effects) {
+    fn start_probe_jobs(&mut self, sequencer: &Sequencer, effects: &mut Effects) {
         while self.unprobed.len() >= self.min_job_submissions
             && self.jobs.len() < MAX_PROBE_JOBS
             && self.ready.len() < MAX_READY_SUBMISSIONS
         {
             let group = self.unprobed.drain(..self.unprobed.len().min(MAX_JOB_SUBMISSIONS)).collect();
-            let (prober, sequenced) = (sequencer.create_prober(state), std::mem::take(&mut self.sequenced));
+            let (prober, sequenced) = (sequencer.create_prober(), std::mem::take(&mut self.sequenced));
             let job_number = self.first_job_number + self.jobs.len() as u64;
             self.jobs.push_back(None);
             effects.start_computation(ComputeJob::new(move || {
@@ -259,7 +259,7 @@ impl WorkQueue {
             BackgroundStep::Loaded(loaded) => std::mem::take(loaded),
             BackgroundStep::DueAt(_) | BackgroundStep::Loading => return,
         };
-        self.background_step = match sequencer.run_background_step(state, &loaded, time) {
+        self.background_step = match sequencer.run_background_step(&loaded, time) {
             Ok(()) if sequencer.has_index_work() && state.get_memory_bytes() < self.max_build_state_bytes => {
                 effects.wake_at(now + INDEX_STEP_INTERVAL);
                 BackgroundStep::Building { last_step_at: now, submission_count: 0 }

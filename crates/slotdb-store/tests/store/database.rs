@@ -155,13 +155,9 @@ impl TestDatabase {
             let submission =
                 Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } };
             let mut loaded = LoadedRecords::default();
-            while let Err(request) = sequencer.sequence_submission(
-                &mut self.state,
-                &submission,
-                Probe::default(),
-                &loaded,
-                Timestamp(head.time.0 + 1000),
-            ) {
+            while let Err(request) =
+                sequencer.sequence_submission(&submission, Probe::default(), &loaded, Timestamp(head.time.0 + 1000))
+            {
                 loaded = request.execute().await.unwrap();
             }
         }

@@ -18,7 +18,7 @@ use crate::keyspace::{
     EXPIRIES, IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, create_ordered_key, parse_expiry_key, split_ordered_key,
 };
 use crate::load::{Loader, Missing};
-use crate::{LoadRequest, LoadedRecords, State};
+use crate::{LoadRequest, LoadedRecords};
 
 /// The most keys, and roughly the most bytes, that one step of one job processes.
 pub(super) const MAX_STEP_KEYS: usize = 512;
@@ -62,19 +62,14 @@ impl Sequencer {
     /// One bounded step of background work (reclaiming expired rows and idempotency keys, building
     /// indexes), if any is due. The leader calls it about every 10 ms, or sooner during index work, with at most one load in
     /// flight. It appends nothing on an idle database, and loads only once, to find the next expiry.
-    pub fn run_background_step(
-        &mut self,
-        state: &mut State,
-        loaded: &LoadedRecords,
-        time: Timestamp,
-    ) -> Result<(), LoadRequest> {
-        if loaded.is_current(state.get_checkpoint()) {
+    pub fn run_background_step(&mut self, loaded: &LoadedRecords, time: Timestamp) -> Result<(), LoadRequest> {
+        if loaded.is_current(self.state.get_checkpoint()) {
             self.background.loaded = loaded.clone();
         }
         let loaded = self.background.loaded.clone();
         let mut loader = Loader::new(&loaded);
 
-        let expiry_result = reclaim_rows(&mut self.create_view(state, &mut loader, time)).map(|step| {
+        let expiry_result = reclaim_rows(&mut self.create_view(&mut loader, time)).map(|step| {
             let Some((effects, cursor)) = step else { return };
             self.append_effects(effects, time);
             self.background.expiries = cursor;
@@ -83,16 +78,16 @@ impl Sequencer {
         if expiry_result.is_err() && self.background.expiries.earliest > self.last_time {
             self.append_tick(time);
         }
-        let key_result = reclaim_idempotency_keys(&mut self.create_view(state, &mut loader, time)).map(|step| {
+        let key_result = reclaim_idempotency_keys(&mut self.create_view(&mut loader, time)).map(|step| {
             let Some((effects, cursor)) = step else { return };
             self.append_effects(effects, time);
             self.background.key_times = cursor;
         });
-        let index_result = continue_index_work(&mut self.create_view(state, &mut loader, time))
+        let index_result = continue_index_work(&mut self.create_view(&mut loader, time))
             .map(|effects| self.append_effects(effects, time));
 
         let result = expiry_result.and(key_result).and(index_result);
-        result.map_err(|Missing| loader.into_request(state.get_checkpoint()).discard_consumed_results())
+        result.map_err(|Missing| loader.into_request(self.state.get_checkpoint()).discard_consumed_results())
     }
 
     /// Appends an entry at log time `time` unless one has reached `min_time`, or the open batch has a time already.

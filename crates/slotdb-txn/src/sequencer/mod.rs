@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use slotdb_format::ids::{IntentId, Position};
 use slotdb_format::limits::MAX_INTENT_BYTES;
-use slotdb_format::log::{Batch, Effect, Entries, Entry, Origin, StoredVerdict};
+use slotdb_format::log::{Effect, Entries, Entry, Origin, StoredVerdict};
 use slotdb_format::model::{Intent, Operation, Outcome, Submission};
 use slotdb_format::time::Timestamp;
 
@@ -31,13 +31,17 @@ pub use self::probe::{Probe, Prober};
 use self::view::{Stop, View};
 use super::keyspace::CATALOG;
 use super::load::{Loader, Missing};
-use super::{Catalog, IntentStatus, LoadRequest, LoadedRecords, State};
+use super::writers::WriterRecords;
+use super::{Catalog, IntentStatus, LoadRequest, LoadedRecords, State, StateView};
 
 const ENTRY_FRAMING_BYTES: usize = 28;
 const EFFECT_FRAMING_BYTES: usize = 12;
 
 /// A leader's evaluator: committed state plus its own uncommitted entries. Dropped on step-down.
 pub struct Sequencer {
+    state: StateView,
+    /// Includes the uncommitted entries.
+    writers: WriterRecords,
     overlay: Overlay,
     catalog: Arc<Catalog>,
     /// The position of this sequencer's last change to `catalog`, or 0.
@@ -59,13 +63,16 @@ struct Decision {
 impl Sequencer {
     /// `state` must be at the end of the log that the first batch extends.
     pub fn new(state: &State) -> Self {
+        let (writers, state) = (state.get_writer_records().clone(), state.get_view());
         Self {
+            writers,
             overlay: Overlay::new(state.head.position),
             catalog: state.head.catalog.clone(),
             catalog_position: Position(0),
             background: BackgroundWork::default(),
             last_time: state.head.time,
             open_bytes: 0,
+            state,
         }
     }
 
@@ -77,18 +84,18 @@ impl Sequencer {
     /// One call stops, with a request that reads nothing, once it has appended `MAX_INTENT_BYTES`.
     pub fn sequence_submission(
         &mut self,
-        state: &mut State,
         submission: &Submission,
         mut probe: Probe,
         loaded: &LoadedRecords,
         time: Timestamp,
     ) -> Result<(), LoadRequest> {
         let mut loader = Loader::new(loaded);
-        if let Some(prepared) = self.take_prepared_insert(state, &mut probe)
+        if let Some(prepared) = self.take_prepared_insert(&mut probe)
             && let Some(origin) = &prepared.entry.origin
-            && let Ok(true) = self.is_new_intent(state, origin.intent_id, &mut loader)
+            && let Ok(true) = self.is_new_intent(origin.intent_id, &mut loader)
         {
             self.last_time = self.get_batch_time(time);
+            self.record_origin(origin);
             self.open_bytes += ENTRY_FRAMING_BYTES + EFFECT_FRAMING_BYTES + prepared.payload_bytes;
             self.overlay.append_hashed_entry(prepared.entry, prepared.keyspace, prepared.hash);
             return Ok(());
@@ -98,13 +105,13 @@ impl Sequencer {
         let mut intents = unfolded.chain([(&submission.intent, Some(&probe))]);
         while let Some((intent, probe)) = intents.next() {
             if self.open_bytes > max_open_bytes {
-                return Err(loader.into_request(state.get_checkpoint()));
+                return Err(loader.into_request(self.state.get_checkpoint()));
             }
-            if self.sequence_intent(state, intent, probe, &mut loader, time).is_err() {
-                let mut view = self.create_view(state, &mut loader, time);
+            if self.sequence_intent(intent, probe, &mut loader, time).is_err() {
+                let mut view = self.create_view(&mut loader, time);
                 view.request_rows(&intent.operation);
                 intents.for_each(|(intent, _)| view.request_rows(&intent.operation));
-                return Err(loader.into_request(state.get_checkpoint()));
+                return Err(loader.into_request(self.state.get_checkpoint()));
             }
         }
         Ok(())
@@ -131,24 +138,28 @@ impl Sequencer {
         Some((self.last_time, self.overlay.close_batch()?))
     }
 
-    /// Called after `State::apply_batch` for each of this sequencer's batches, in order.
-    pub fn handle_committed(&mut self, batch: &Batch) {
-        self.overlay.remove_batch(batch.get_last_position());
+    /// Moves to a later committed state, which ends with one of this sequencer's batches or has a newer checkpoint.
+    pub fn advance_state(&mut self, state: StateView) {
+        let checkpoint_position = state.get_checkpoint().get_position();
+        if checkpoint_position > self.state.get_checkpoint().get_position() {
+            self.writers.evict_idle(checkpoint_position, self.last_time);
+        }
+        self.overlay.remove_batches(state.get_position());
+        self.state = state;
     }
 
     fn sequence_intent(
         &mut self,
-        state: &mut State,
         intent: &Intent,
         probe: Option<&Probe>,
         loader: &mut Loader<'_>,
         time: Timestamp,
     ) -> Result<(), Missing> {
-        if !self.is_new_intent(state, intent.id, loader)? {
+        if !self.is_new_intent(intent.id, loader)? {
             return Ok(());
         }
-        let view = &mut self.create_view(state, loader, time);
-        view.are_written_rows_absent = probe.is_some_and(|probe| probe.are_written_rows_absent(state));
+        let view = &mut self.create_view(loader, time);
+        view.are_written_rows_absent = probe.is_some_and(|probe| probe.are_written_rows_absent(view.state));
         let decision = match &intent.operation {
             Operation::Transaction(transaction) => match &transaction.idempotency_key {
                 Some(key) => idempotency::evaluate_with_key(view, key, Some(transaction)),
@@ -171,13 +182,19 @@ impl Sequencer {
         Ok(())
     }
 
-    fn is_new_intent(&self, state: &mut State, intent_id: IntentId, loader: &mut Loader<'_>) -> Result<bool, Missing> {
-        Ok(!self.overlay.contains_intent(intent_id)
-            && state.load_intent_status(intent_id, loader)? == IntentStatus::NotApplied)
+    fn is_new_intent(&mut self, intent_id: IntentId, loader: &mut Loader<'_>) -> Result<bool, Missing> {
+        let status = self.writers.get_status(intent_id, self.last_time, self.state.get_checkpoint(), loader)?;
+        Ok(status == IntentStatus::NotApplied)
+    }
+
+    /// Records that the next entry has `origin`. `last_time` is that entry's time.
+    fn record_origin(&mut self, origin: &Origin) {
+        self.writers.apply_origin(origin, self.overlay.get_next_position(), self.last_time);
     }
 
     fn append_entry(&mut self, entry: Entry, time: Timestamp) {
         self.last_time = self.get_batch_time(time);
+        entry.origin.iter().for_each(|origin| self.record_origin(origin));
         self.open_bytes += ENTRY_FRAMING_BYTES + entry.get_outcome_bytes();
         for effect in &entry.effects {
             self.open_bytes += EFFECT_FRAMING_BYTES + effect.get_payload_bytes();
@@ -195,9 +212,9 @@ impl Sequencer {
         if self.open_bytes == 0 { self.last_time.max(time) } else { self.last_time }
     }
 
-    fn create_view<'a, 'b>(&'a self, state: &'a State, loader: &'a mut Loader<'b>, time: Timestamp) -> View<'a, 'b> {
+    fn create_view<'a, 'b>(&'a self, loader: &'a mut Loader<'b>, time: Timestamp) -> View<'a, 'b> {
         View {
-            state,
+            state: &self.state,
             overlay: &self.overlay,
             catalog: &self.catalog,
             background: &self.background,

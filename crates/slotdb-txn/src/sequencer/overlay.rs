@@ -1,4 +1,4 @@
-//! The entries that are sequenced but not yet committed, indexed by key and by intent id.
+//! The entries that are sequenced but not yet committed, indexed by key.
 //!
 //! The key index points into the entries and has two generations. A commit removes nothing from it:
 //! a lookup skips committed positions, and a generation is cleared once all of it is committed.
@@ -9,8 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use hashbrown::HashTable;
 use slotdb_format::block::Record;
-use slotdb_format::collections::HashMap;
-use slotdb_format::ids::{IntentId, KeyspaceId, Position, Sequence, WriterId};
+use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{Effect, Entries, Entry, StateKey};
 use slotdb_format::model::KeyRange;
 use slotdb_lsm::KeyHash;
@@ -23,7 +22,6 @@ pub(super) struct Overlay {
     older_end: Position,
     /// Each keyspace that was written. Its keys are sorted by the first range read, which most never have.
     sorted_keys: BTreeMap<KeyspaceId, OnceCell<BTreeSet<Bytes>>>,
-    writers: HashMap<WriterId, WriterIntents>,
 }
 
 struct UncommittedEntries {
@@ -46,14 +44,6 @@ pub(super) struct Write<'a> {
     effect: &'a Effect,
 }
 
-/// May include committed intents, which are applied anyway.
-#[derive(Default)]
-struct WriterIntents {
-    settled_below: Sequence,
-    /// Sorted, each with the position of its entry.
-    sequences: Vec<(Sequence, Position)>,
-}
-
 impl Overlay {
     pub fn new(committed_position: Position) -> Self {
         let open_start = committed_position.next();
@@ -62,7 +52,6 @@ impl Overlay {
             generations: Default::default(),
             older_end: committed_position,
             sorted_keys: BTreeMap::new(),
-            writers: HashMap::default(),
         }
     }
 
@@ -87,12 +76,6 @@ impl Overlay {
 
     fn push_entry(&mut self, entry: Entry) -> Position {
         let position = self.get_next_position();
-        if let Some(origin) = &entry.origin {
-            let writer = self.writers.entry(origin.intent_id.writer_id).or_default();
-            writer.settled_below = writer.settled_below.max(origin.settled_below);
-            let (Ok(index) | Err(index)) = writer.find_sequence(origin.intent_id.sequence);
-            writer.sequences.insert(index, (origin.intent_id.sequence, position));
-        }
         self.entries.open.push(entry);
         position
     }
@@ -118,10 +101,17 @@ impl Overlay {
         Some(entries)
     }
 
-    /// Forgets the oldest closed batch, which ends at `last_position`.
-    pub fn remove_batch(&mut self, last_position: Position) {
+    /// Forgets the closed batches up to `position`, at which one ends.
+    pub fn remove_batches(&mut self, position: Position) {
+        while self.entries.committed_position < position {
+            self.remove_oldest_batch();
+        }
+        assert_eq!(self.entries.committed_position, position, "whole batches commit");
+    }
+
+    fn remove_oldest_batch(&mut self) {
         let (first_position, entries) = self.entries.closed.pop_front().expect("a committed batch was closed");
-        assert_eq!(first_position + entries.len() as u64, last_position.next(), "batches commit in order");
+        let last_position = first_position + (entries.len() as u64 - 1);
         self.entries.committed_position = last_position;
         if self.sorted_keys.values().filter_map(OnceCell::get).any(|keys| !keys.is_empty()) {
             entries.iter().flat_map(|entry| &entry.effects).for_each(|effect| self.remove_sorted_key(&effect.key));
@@ -147,17 +137,6 @@ impl Overlay {
         newer.clear();
         newer.shrink_to(4 * older.len(), |index| index.hash.0);
         self.older_end = Position(self.get_next_position().0 - 1);
-        let committed_position = self.entries.committed_position;
-        self.writers.retain(|_, writer| {
-            writer.sequences.retain(|(_, position)| *position > committed_position);
-            !writer.sequences.is_empty()
-        });
-    }
-
-    /// Whether an entry of this sequencer applies or settles `intent_id`. Exact for uncommitted entries.
-    pub fn contains_intent(&self, IntentId { writer_id, sequence }: IntentId) -> bool {
-        let writer = self.writers.get(&writer_id);
-        writer.is_some_and(|writer| sequence < writer.settled_below || writer.find_sequence(sequence).is_ok())
     }
 
     /// Whether an uncommitted write has a key with this hash.
@@ -213,15 +192,5 @@ impl UncommittedEntries {
 impl Write<'_> {
     pub fn to_record(&self) -> Option<Record> {
         self.effect.value.clone().map(|value| Record { version: self.position, value })
-    }
-}
-
-impl WriterIntents {
-    /// Intents usually arrive in order, so the end is tested first.
-    fn find_sequence(&self, sequence: Sequence) -> Result<usize, usize> {
-        if self.sequences.last().is_none_or(|(highest, _)| *highest < sequence) {
-            return Err(self.sequences.len());
-        }
-        self.sequences.binary_search_by_key(&sequence, |(sequence, _)| *sequence)
     }
 }

@@ -15,7 +15,7 @@ use slotdb_lsm::{KeyHash, prefetch_bytes};
 
 use super::Sequencer;
 use super::insert::create_insert_entry;
-use crate::{Catalog, Snapshot, State};
+use crate::{Catalog, Snapshot, StateView};
 
 /// A larger transaction is not probed, which bounds the work that a probe can waste.
 const MAX_PROBED_MUTATIONS: usize = 16;
@@ -91,22 +91,22 @@ impl Prober {
 }
 
 impl Probe {
-    pub(super) fn are_written_rows_absent(&self, state: &State) -> bool {
+    pub(super) fn are_written_rows_absent(&self, state: &StateView) -> bool {
         self.absent_at == Some(state.get_position())
     }
 }
 
 impl Sequencer {
-    pub fn create_prober(&self, state: &State) -> Prober {
+    pub fn create_prober(&self) -> Prober {
         Prober {
-            snapshot: state.get_snapshot(),
+            snapshot: self.state.head.clone(),
             catalog: self.catalog.clone(),
             catalog_position: self.catalog_position,
         }
     }
 
     /// Advances each probe to the state's position, and prefetches what sequencing its submission reads.
-    pub fn refresh_probes(&self, state: &State, group: &mut [(&Submission, &mut Probe)]) {
+    pub fn refresh_probes(&self, group: &mut [(&Submission, &mut Probe)]) {
         let unprepared = group.iter().filter(|(_, probe)| probe.prepared.is_none());
         let rows: Vec<_> = unprepared.flat_map(|(submission, _)| iter_written_rows(submission)).collect();
         rows.into_iter().for_each(prefetch_row);
@@ -125,17 +125,17 @@ impl Sequencer {
         }
         black_box(hashes.iter().filter(|hash| self.overlay.contains_hash(**hash)).count());
         let Some(oldest_position) = group.iter().filter_map(|(_, probe)| probe.absent_at).min() else { return };
-        let (covered_position, is_written) = state.head.probe_keys_after(oldest_position, &hashes);
+        let (covered_position, is_written) = self.state.head.probe_keys_after(oldest_position, &hashes);
         for (index, is_written) in probe_indexes.into_iter().zip(is_written) {
             let probe = &mut group[index].1;
             let is_absent = probe.absent_at >= Some(covered_position) && !is_written;
-            probe.absent_at = is_absent.then(|| state.get_position());
+            probe.absent_at = is_absent.then(|| self.state.get_position());
         }
     }
 
     /// The prepared insert, if evaluating it now would give the same entry.
-    pub(super) fn take_prepared_insert(&self, state: &State, probe: &mut Probe) -> Option<PreparedInsert> {
-        let is_absent = probe.are_written_rows_absent(state);
+    pub(super) fn take_prepared_insert(&self, probe: &mut Probe) -> Option<PreparedInsert> {
+        let is_absent = probe.are_written_rows_absent(&self.state);
         probe.prepared.take_if(|prepared| {
             is_absent
                 && prepared.catalog_position == self.catalog_position

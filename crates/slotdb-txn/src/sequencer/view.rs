@@ -13,10 +13,10 @@ use super::background::BackgroundWork;
 use super::overlay::Overlay;
 use crate::catalog::Table;
 use crate::load::{Loader, Missing};
-use crate::{Catalog, State};
+use crate::{Catalog, StateView};
 
 pub(super) struct View<'a, 'b> {
-    pub state: &'a State,
+    pub state: &'a StateView,
     pub overlay: &'a Overlay,
     pub catalog: &'a Catalog,
     pub background: &'a BackgroundWork,

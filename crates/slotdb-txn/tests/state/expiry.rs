@@ -39,7 +39,7 @@ fn a_new_leader_reclaims_checkpointed_rows_when_due_and_is_idle_until_then() {
     assert_eq!((database.load_count, database.sequencer.get_open_bytes()), (load_count, 0));
 
     database.time.0 += 1;
-    let result = database.sequencer.run_background_step(&mut database.state, &LoadedRecords::default(), database.time);
+    let result = database.sequencer.run_background_step(&LoadedRecords::default(), database.time);
     assert!(result.is_err());
     database.commit_all();
     assert_eq!(database.get_row("seats", 19), None, "reads see the expiry before the load completes");

@@ -152,7 +152,7 @@ fn values_that_only_format_1_accepted_can_be_checked_updated_and_indexed() {
     let rows = (0..).zip(fields).map(|(key, field)| put_seat(key, &format!(r#"{{"\udc00":0,"n":{field}}}"#)));
     let submission = Submission { unfolded: Vec::new(), intent: create_intent(1, 1, 0, write_rows(rows)) };
     database.run_with_loads(|this, loaded| {
-        this.sequencer.sequence_submission(&mut this.state, &submission, Default::default(), loaded, this.time)
+        this.sequencer.sequence_submission(&submission, Default::default(), loaded, this.time)
     });
     database.commit(create_transaction(vec![check_field("n", Greater, "1e308")], []));
     database.commit(update_field("other", Some("1")));

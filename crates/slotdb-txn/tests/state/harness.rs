@@ -127,7 +127,7 @@ impl TestDatabase {
         let submission = Submission { unfolded, intent: intent.clone() };
         submission.validate().unwrap();
         self.run_with_loads(|this, loaded| {
-            this.sequencer.sequence_submission(&mut this.state, &submission, Probe::default(), loaded, this.time)
+            this.sequencer.sequence_submission(&submission, Probe::default(), loaded, this.time)
         });
     }
 
@@ -136,7 +136,7 @@ impl TestDatabase {
     }
 
     pub fn run_background_step(&mut self) {
-        self.run_with_loads(|this, loaded| this.sequencer.run_background_step(&mut this.state, loaded, this.time));
+        self.run_with_loads(|this, loaded| this.sequencer.run_background_step(loaded, this.time));
     }
 
     /// Runs and commits background steps until several in a row append nothing.
@@ -173,7 +173,7 @@ impl TestDatabase {
         if let Some(batch) = self.uncommitted.pop_front() {
             self.state.apply_batch(&batch);
             self.follower.apply_batch(&batch);
-            self.sequencer.handle_committed(&batch);
+            self.sequencer.advance_state(self.state.get_view());
             self.committed.push(batch);
         }
     }
@@ -191,6 +191,7 @@ impl TestDatabase {
         };
         let state = if is_leader { &mut self.state } else { &mut self.follower };
         state.seal_layer(LogCursor { head, ..LogCursor::default() });
+        self.sequencer.advance_state(self.state.get_view());
     }
 
     /// Writes a checkpoint from one node's sealed layers. Only the follower installs it.
@@ -214,6 +215,7 @@ impl TestDatabase {
 
     pub fn install_checkpoint(&mut self) {
         self.state.install_checkpoint(self.follower.get_checkpoint().clone());
+        self.sequencer.advance_state(self.state.get_view());
     }
 
     /// Moves all committed state out of the leader's layers.

@@ -13,16 +13,16 @@ struct ProbedSubmission {
 impl ProbedSubmission {
     fn new(database: &TestDatabase, operation: Operation) -> Self {
         let submission = Submission { unfolded: Vec::new(), intent: create_intent(1, 1, 0, operation) };
-        let probe = database.sequencer.create_prober(&database.state).probe_rows([&submission].into_iter()).remove(0);
+        let probe = database.sequencer.create_prober().probe_rows([&submission].into_iter()).remove(0);
         Self { submission, probe }
     }
 
     fn execute(self, database: &mut TestDatabase) -> Verdict {
         let Self { submission, mut probe } = self;
-        database.sequencer.refresh_probes(&database.state, &mut [(&submission, &mut probe)]);
+        database.sequencer.refresh_probes(&mut [(&submission, &mut probe)]);
         database.run_with_loads(|database, loaded| {
             let probe = std::mem::take(&mut probe);
-            database.sequencer.sequence_submission(&mut database.state, &submission, probe, loaded, database.time)
+            database.sequencer.sequence_submission(&submission, probe, loaded, database.time)
         });
         database.commit_all();
         database.get_verdict(submission.intent.id)

@@ -54,22 +54,12 @@ fn records_loaded_from_an_older_checkpoint_are_ignored() {
     database.flush_to_checkpoint();
     let intent = create_intent(1, 1, 0, write_rows([create_seat(1, "\"late\"", None)]));
     let (submission, time) = (Submission { unfolded: Vec::new(), intent }, database.time);
-    let request = database.sequencer.sequence_submission(
-        &mut database.state,
-        &submission,
-        Probe::default(),
-        &LoadedRecords::default(),
-        time,
-    );
+    let request =
+        database.sequencer.sequence_submission(&submission, Probe::default(), &LoadedRecords::default(), time);
     let outdated = futures::executor::block_on(request.unwrap_err().execute()).unwrap();
     database.commit(write_rows([create_seat(1, "\"first\"", None)]));
     database.flush_to_checkpoint();
-    assert!(
-        database
-            .sequencer
-            .sequence_submission(&mut database.state, &submission, Probe::default(), &outdated, time)
-            .is_err()
-    );
+    assert!(database.sequencer.sequence_submission(&submission, Probe::default(), &outdated, time).is_err());
 }
 
 #[test]
@@ -133,12 +123,7 @@ fn small_intents_cannot_produce_an_unbounded_batch() {
     let create_large =
         |key: u32| create_intent(2, key.into(), 0, Operation::Insert(create_insert("orders", key, &large_text)));
     let submission = Submission { unfolded: (0..15).map(create_large).collect(), intent: create_large(15) };
-    let result = database.sequencer.sequence_submission(
-        &mut database.state,
-        &submission,
-        Probe::default(),
-        &LoadedRecords::default(),
-        database.time,
-    );
+    let result =
+        database.sequencer.sequence_submission(&submission, Probe::default(), &LoadedRecords::default(), database.time);
     assert!(result.is_err() && database.sequencer.get_open_bytes() < 2 * MAX_INTENT_BYTES);
 }
