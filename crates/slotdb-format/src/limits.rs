@@ -29,7 +29,8 @@ pub const MAX_PAGE_BYTES: usize = 4 << 20;
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The rows that one get returns.
 pub const MAX_GET_BYTES: usize = 16 << 20;
-/// JSON that the leader parses for one transaction: each row's size for each field path evaluated on it.
+/// JSON that one transaction evaluates: each row once for its field checks and updates, and its old and
+/// new value if it is indexed. The fields that its checks compare have the same limit.
 pub const MAX_EVALUATED_BYTES: usize = 32 << 20;
 /// 100 years.
 pub const MAX_TTL_MS: u64 = 100 * 365 * 86_400_000;

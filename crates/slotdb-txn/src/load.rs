@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use slotdb_format::block::Record;
 use slotdb_format::collections::HashMap;
@@ -28,6 +27,7 @@ struct PendingReads {
     previous: LoadedRecords,
     keys: Vec<StateKey>,
     scans: Vec<ScanRequest>,
+    byte_limit: usize,
 }
 
 /// Results of a `LoadRequest`. Ignored if the state has moved to a checkpoint that outdates them.
@@ -40,6 +40,8 @@ struct LoadedData {
     records: HashMap<StateKey, Option<Record>>,
     /// Each page runs forward from its start key toward the end of its keyspace.
     pages: Vec<(ScanRequest, Arc<ScanPage>)>,
+    byte_count: usize,
+    is_truncated: bool,
 }
 
 /// A read needs I/O. The [`Loader`] has recorded it.
@@ -102,21 +104,44 @@ impl<'a> Loader<'a> {
             previous: self.loaded.clone(),
             keys: self.missing_keys,
             scans: self.missing_scans,
+            byte_limit: usize::MAX,
         }))
     }
 }
 
 impl LoadRequest {
+    /// The number of records and pages that the request reads.
+    pub fn get_key_count(&self) -> usize {
+        self.0.keys.len() + self.0.scans.len()
+    }
+
+    /// Ends the load with the first record that takes its result past `byte_limit`. The operation's next
+    /// attempt requests the rest.
+    pub fn with_byte_limit(mut self, byte_limit: usize) -> Self {
+        self.0.byte_limit = byte_limit;
+        self
+    }
+
     /// Performs the reads concurrently. The result includes the records loaded for earlier attempts.
     pub async fn execute(self) -> Result<LoadedRecords, LoadError> {
-        let PendingReads { checkpoint, previous, keys, scans } = *self.0;
+        let PendingReads { checkpoint, previous, keys, scans, byte_limit } = *self.0;
         let reader = &*checkpoint.reader;
-        let pages = futures::future::try_join_all(scans.iter().map(|request| scan_records(reader, request)));
-        let (records, pages) = try_join(load_records(reader, &keys), pages).await?;
+        let pages = futures::future::try_join_all(scans.iter().map(|request| scan_records(reader, request))).await?;
         let mut data = previous.get_data(&checkpoint).cloned().unwrap_or_default();
         data.checkpoint_position = checkpoint.get_position();
-        data.records.extend(keys.into_iter().zip(records));
         data.pages.extend(scans.into_iter().zip(pages.into_iter().map(Arc::new)));
+        let mut records =
+            stream::iter(0..keys.len()).map(|index| reader.get(&keys[index])).buffered(MAX_CONCURRENT_READS);
+        data.is_truncated = false;
+        for (index, key) in keys.iter().enumerate() {
+            let record = records.try_next().await?.flatten();
+            data.byte_count += key.key.len() + record.as_ref().map_or(0, |record| record.value.get_value_bytes());
+            data.records.insert(key.clone(), record);
+            if data.byte_count > byte_limit {
+                data.is_truncated = index + 1 < keys.len();
+                break;
+            }
+        }
         Ok(LoadedRecords(Some(Arc::new(data))))
     }
 
@@ -127,7 +152,7 @@ impl LoadRequest {
         if let (Some(data), false) = (&previous.0, scans.is_empty()) {
             let is_kept = |page: &ScanRequest| scans.iter().all(|scan| scan.keyspace != page.keyspace);
             let pages = data.pages.iter().filter(|(request, _)| is_kept(request)).cloned().collect();
-            previous.0 = Some(Arc::new(LoadedData { pages, records: HashMap::default(), ..**data }));
+            previous.0 = Some(Arc::new(LoadedData { pages, records: HashMap::default(), byte_count: 0, ..**data }));
         }
         self
     }
@@ -140,6 +165,16 @@ impl std::fmt::Debug for LoadRequest {
 }
 
 impl LoadedRecords {
+    /// The size of the keys and values retained, including those of earlier attempts.
+    pub fn get_byte_count(&self) -> usize {
+        self.0.as_ref().map_or(0, |data| data.byte_count)
+    }
+
+    /// Whether the last load stopped at its byte limit with keys left to read.
+    pub fn is_truncated(&self) -> bool {
+        self.0.as_ref().is_some_and(|data| data.is_truncated)
+    }
+
     pub(super) fn is_current(&self, checkpoint: &Checkpoint) -> bool {
         self.get_data(checkpoint).is_some()
     }

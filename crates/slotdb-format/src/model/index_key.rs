@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use super::json::Document;
 use super::{IndexInfo, InvalidInput, Key, KeyPart, Value, json};
 use crate::limits::MAX_KEY_BYTES;
 
@@ -20,15 +21,25 @@ pub fn encode_entry_key(
     row_key: &Bytes,
     value: &Value,
 ) -> Result<Option<Bytes>, InvalidInput> {
+    encode_document_entry_key(name, paths, is_unique, row_key, &mut Document::new(value))
+}
+
+/// Like [`encode_entry_key`], for a value whose scan other reads share.
+pub fn encode_document_entry_key(
+    name: &str,
+    paths: &[String],
+    is_unique: bool,
+    row_key: &Bytes,
+    document: &mut Document,
+) -> Result<Option<Bytes>, InvalidInput> {
     let create_error = |problem: String| {
         let key = Key::from_encoded(row_key.clone());
         InvalidInput(format!("row {key} cannot be added to index {:?}: {problem}", name))
     };
-    let Some(document) = json::get_text(value) else { return Ok(None) };
     let mut values = Vec::with_capacity(32 + row_key.len());
     for path in paths {
-        let Some(field) = json::get_field(document, path).filter(|field| *field != "null") else { return Ok(None) };
-        if json::append_key_part(field, &mut values).is_none() {
+        let Some(field) = document.get_field(path).filter(|field| field != "null") else { return Ok(None) };
+        if json::append_key_part(&field, &mut values).is_none() {
             if is_unique {
                 return Err(create_error(format!("field {path:?} is not a string, number or boolean")));
             }

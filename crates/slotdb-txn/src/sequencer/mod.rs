@@ -7,6 +7,8 @@
 mod background;
 mod idempotency;
 mod insert;
+#[allow(dead_code, reason = "the scheduler does not set a budget or a memo yet")]
+mod json_evaluator;
 mod overlay;
 mod payload_hash;
 mod probe;
@@ -26,6 +28,7 @@ use slotdb_format::time::Timestamp;
 
 use self::background::BackgroundWork;
 pub(super) use self::idempotency::remove_row_copy;
+use self::json_evaluator::JsonEvaluator;
 use self::overlay::Overlay;
 pub use self::probe::{Probe, Prober};
 use self::view::{Stop, View};
@@ -222,6 +225,7 @@ impl Sequencer {
             position: self.overlay.get_next_position(),
             time: self.get_batch_time(time),
             evaluated_bytes: 0,
+            json: JsonEvaluator::default(),
             are_written_rows_absent: false,
         }
     }

@@ -4,14 +4,20 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use slotdb_format::block::Record;
+use slotdb_format::collections::HashMap;
+use slotdb_format::limits::MAX_INTENT_BYTES;
 use slotdb_format::log::{Effect, StateKey, StoredValue};
-use slotdb_format::model::FailureReason;
+use slotdb_format::model::{FailureReason, InvalidInput};
 
+use super::json_evaluator::EntryKeys;
 use super::view::{Stop, View};
 use crate::catalog::Table;
 use crate::index::{Index, create_entry_value};
 use crate::keyspace::{create_effect, create_expiry_key};
 use crate::load::Missing;
+
+/// Rows with their index and expiry entries.
+const MAX_EFFECT_BYTES: usize = 2 * MAX_INTENT_BYTES;
 
 /// One entry's net change to one row.
 pub(super) struct RowWrite<'a> {
@@ -22,20 +28,42 @@ pub(super) struct RowWrite<'a> {
     pub new: Option<StoredValue>,
 }
 
-/// A row's entry in one index.
-struct IndexEntry<'a> {
+/// A row's entry in one unique index.
+struct UniqueEntry<'a> {
     write: &'a RowWrite<'a>,
     index: &'a Index,
     key: StateKey,
 }
 
 impl RowWrite<'_> {
-    /// An upper bound of the JSON that maintaining the row's index entries parses.
+    /// An upper bound of the JSON that maintaining the row's index entries scans.
     pub fn get_indexing_bytes(&self) -> usize {
-        let paths = self.table.iter_maintained_indexes().flat_map(|index| &index.paths);
-        let value_bytes: usize = self.old.iter().chain(&self.new).map(StoredValue::get_value_bytes).sum();
-        value_bytes * paths.map(|path| path.split('.').count()).sum::<usize>()
+        let value_bytes = self.old.iter().chain(&self.new).map(StoredValue::get_value_bytes).sum();
+        if is_indexed(self.table) { value_bytes } else { 0 }
     }
+
+    fn create_entry_value(&self) -> StoredValue {
+        create_entry_value(&self.key.key, self.new.as_ref().and_then(StoredValue::get_expiry))
+    }
+}
+
+/// Whether a write to `table` maintains index entries, and so needs the row's previous value.
+pub(super) fn is_indexed(table: &Table) -> bool {
+    table.iter_maintained_indexes().next().is_some()
+}
+
+/// `written_bytes` is a lower bound of the size of a transaction's rows, index entries and expiry entries.
+pub(super) fn check_effect_bytes(written_bytes: usize) -> Result<(), InvalidInput> {
+    check_written_bytes("rows and index entries", written_bytes, MAX_EFFECT_BYTES)
+}
+
+pub(super) fn check_written_bytes(description: &str, written_bytes: usize, limit: usize) -> Result<(), InvalidInput> {
+    if written_bytes > limit {
+        let message =
+            format!("the transaction writes at least {written_bytes} bytes of {description}; the limit is {limit}");
+        return Err(InvalidInput(message));
+    }
+    Ok(())
 }
 
 /// What remains of a deleted or expired row.
@@ -52,8 +80,8 @@ where
     let expiry_count =
         rows.iter().flat_map(|row| row.old.iter().chain(&row.new)).filter_map(StoredValue::get_expiry).count();
     let mut effects = Vec::with_capacity(rows.len() + expiry_count);
-    if rows.iter().any(|row| !row.table.indexes.is_empty()) {
-        effects.extend(create_index_writes(view, rows)?.into_iter().map(|(key, value)| Effect { key, value }));
+    if rows.iter().any(|row| is_indexed(row.table)) {
+        append_index_effects(view, rows, &mut effects)?;
     }
     for RowWrite { key, old, new, .. } in writes {
         let [old_expiry, new_expiry] = [&old, &new].map(|value| value.as_ref().and_then(StoredValue::get_expiry));
@@ -68,51 +96,101 @@ where
     Ok(effects)
 }
 
-fn create_index_writes(
+fn append_index_effects(
     view: &mut View<'_, '_>,
     writes: &[RowWrite<'_>],
-) -> Result<BTreeMap<StateKey, Option<StoredValue>>, Stop> {
-    let (mut removed, mut added) = (Vec::new(), Vec::new());
-    for write in writes {
-        for index in write.table.iter_maintained_indexes() {
-            if let Some(StoredValue::Live { value, .. }) = &write.old {
-                // A row that predates a build may not fit the index; it then has no entry.
-                let key = index.create_entry_key(&write.key.key, value).ok().flatten();
-                removed.extend(key.map(|key| IndexEntry { write, index, key }));
+    effects: &mut Vec<Effect>,
+) -> Result<(), Stop> {
+    let (mut removed, mut added, mut added_bytes) = (Vec::new(), Vec::new(), 0);
+    for write in writes.iter().filter(|write| is_indexed(write.table)) {
+        let mut create_keys = |value: &Option<StoredValue>| match value {
+            Some(StoredValue::Live { value, .. }) => {
+                view.json.create_entry_keys(write.table, &write.key, value).map(Some)
             }
-            if let Some(StoredValue::Live { value, .. }) = &write.new {
-                added.extend(index.create_entry_key(&write.key.key, value)?.map(|key| IndexEntry {
-                    write,
-                    index,
-                    key,
-                }));
-            }
-        }
-    }
-    view.get_all(removed.iter().chain(&added).filter(|entry| entry.index.is_unique).map(|entry| &entry.key))?;
-    let mut index_writes = BTreeMap::new();
-    for IndexEntry { write, index, key } in removed {
-        // Another row may have taken the unique entry of an expired or not yet indexed row.
-        if !index.is_unique || get_owner(view, &index_writes, &key)?.is_none_or(|owner| owner == write.key.key) {
-            index_writes.insert(key, None);
-        }
-    }
-    for IndexEntry { write, index, key } in added {
-        if index.is_unique
-            && let Some(owner) = get_owner(view, &index_writes, &key)?
-        {
-            let owner_key = StateKey { keyspace: write.table.keyspace, key: owner };
-            let record = match writes.iter().find(|other| other.key == owner_key) {
-                Some(other) => other.new.clone().map(|value| Record { version: view.position, value }),
-                None => view.get(&owner_key)?,
+            _ => Ok(None),
+        };
+        let (old_keys, new_keys) = (create_keys(&write.old)?, create_keys(&write.new)?);
+        for (index_number, index) in write.table.iter_maintained_indexes().enumerate() {
+            let get_key = |keys: &Option<EntryKeys>| {
+                let key = keys.as_ref().map_or(Ok(None), |keys| keys[index_number].1.clone());
+                key.map(|key| key.map(|key| StateKey { keyspace: index.keyspace, key }))
             };
-            let reason = FailureReason::UniqueViolation { index: index.name.clone() };
-            return Err(view.create_rejection(write.table, &owner_key.key, reason, record));
+            // A row that predates a build may not fit the index; it then has no entry.
+            let (old_key, new_key) = (get_key(&old_keys).ok().flatten(), get_key(&new_keys)?);
+            added_bytes += new_key.as_ref().map_or(0, |key| key.key.len() + write.key.key.len());
+            if index.is_unique {
+                removed.extend(old_key.map(|key| UniqueEntry { write, index, key }));
+                added.extend(new_key.map(|key| UniqueEntry { write, index, key }));
+            } else {
+                // The entry's key ends with the row's, so no other write has it.
+                effects
+                    .extend(old_key.filter(|key| Some(key) != new_key.as_ref()).map(|key| Effect { key, value: None }));
+                effects.extend(new_key.map(|key| Effect { key, value: Some(write.create_entry_value()) }));
+            }
         }
-        let expires_at = write.new.as_ref().and_then(StoredValue::get_expiry);
-        index_writes.insert(key, Some(create_entry_value(&write.key.key, expires_at)));
+        check_effect_bytes(added_bytes)?;
     }
-    Ok(index_writes)
+    append_unique_effects(view, writes, removed, added, effects)
+}
+
+fn append_unique_effects(
+    view: &mut View<'_, '_>,
+    writes: &[RowWrite<'_>],
+    removed: Vec<UniqueEntry<'_>>,
+    added: Vec<UniqueEntry<'_>>,
+    effects: &mut Vec<Effect>,
+) -> Result<(), Stop> {
+    // For each distinct entry key: its unexpired owner, and the effect on it so far.
+    let mut entries: HashMap<&StateKey, (Option<Bytes>, Option<usize>)> = HashMap::default();
+    entries.reserve(removed.len().max(added.len()));
+    let mut load_result = Ok(());
+    for UniqueEntry { key, .. } in removed.iter().chain(&added) {
+        entries.entry(key).or_insert_with(|| {
+            let record = view.get(key).inspect_err(|missing| load_result = Err(*missing)).ok().flatten();
+            (record.and_then(|record| get_live_owner(view, &record.value)), None)
+        });
+    }
+    load_result?;
+    let changes = removed.iter().map(|entry| (entry, false)).chain(added.iter().map(|entry| (entry, true)));
+    for (UniqueEntry { write, index, key }, is_added) in changes {
+        let (owner, effect_index) = entries.get_mut(key).expect("every entry key was read");
+        match owner {
+            Some(owner) if is_added => return Err(create_violation(view, writes, write.table, index, owner)),
+            // Another row may have taken the unique entry of an expired or not yet indexed row.
+            Some(owner) if *owner != write.key.key => continue,
+            _ => {}
+        }
+        let value = is_added.then(|| write.create_entry_value());
+        *owner = value.as_ref().and_then(|value| get_live_owner(view, value));
+        match *effect_index {
+            Some(effect_index) => effects[effect_index].value = value,
+            None => {
+                *effect_index = Some(effects.len());
+                effects.push(Effect { key: key.clone(), value });
+            }
+        }
+    }
+    Ok(())
+}
+
+fn create_violation(
+    view: &mut View<'_, '_>,
+    writes: &[RowWrite<'_>],
+    table: &Table,
+    index: &Index,
+    owner: &Bytes,
+) -> Stop {
+    let owner_key = StateKey { keyspace: table.keyspace, key: owner.clone() };
+    let record = match writes.iter().find(|other| other.key == owner_key) {
+        Some(other) => Ok(other.new.clone().map(|value| Record { version: view.position, value })),
+        None => view.get(&owner_key),
+    };
+    let reason = FailureReason::UniqueViolation { index: index.name.clone() };
+    record.map_or(Stop::Missing, |record| view.create_rejection(table, owner, reason, record))
+}
+
+fn get_live_owner(view: &View<'_, '_>, entry: &StoredValue) -> Option<Bytes> {
+    entry.get_live_value(view.time).map(|owner| owner.as_bytes().clone())
 }
 
 /// The key of the unexpired row that has the unique entry `key`, once `index_writes` are applied.
@@ -125,5 +203,5 @@ pub(super) fn get_owner(
         Some(entry) => entry.clone(),
         None => view.get(key)?.map(|record| record.value),
     };
-    Ok(entry.and_then(|entry| entry.get_live_value(view.time).map(|owner| owner.as_bytes().clone())))
+    Ok(entry.and_then(|entry| get_live_owner(view, &entry)))
 }

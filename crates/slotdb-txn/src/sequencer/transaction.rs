@@ -1,61 +1,73 @@
 //! Checks and mutations of a transaction.
+//!
+//! The first update or increment of a row also applies the row's later ones, up to the next mutation
+//! that replaces its value, so the value is scanned and copied once. A failure among them is reported
+//! when evaluation reaches its mutation.
 
 use bytes::Bytes;
 use slotdb_format::block::Record;
-use slotdb_format::collections::HashMap;
-use slotdb_format::limits::{MAX_INTENT_BYTES, MAX_VALUE_BYTES};
+use slotdb_format::collections::{HashMap, HashSet};
+use slotdb_format::limits::{MAX_EVALUATED_BYTES, MAX_INTENT_BYTES};
 use slotdb_format::log::{Effect, StateKey, StoredValue};
 use slotdb_format::model::{
-    Check, Condition, FailureReason, InvalidInput, Key, Mutation, MutationKind, Transaction, Value, json,
+    Check, Condition, FailureReason, InvalidInput, Key, Mutation, MutationKind, Name, Transaction, Value,
 };
 use slotdb_format::time::Timestamp;
 
+use super::json_evaluator::EditFailure;
 use super::range::check_range;
-use super::rows::{RowWrite, create_effects, create_removed_value};
+use super::rows::{
+    RowWrite, check_effect_bytes, check_written_bytes, create_effects, create_removed_value, is_indexed,
+};
 use super::view::{Stop, View};
 use crate::catalog::Table;
 
 /// Up to this many mutations, a linear search finds an earlier write of a row faster than a hash map.
 const MAX_LINEAR_SEARCH_MUTATIONS: usize = 16;
-/// Rows with their index and expiry entries.
-const MAX_EFFECT_BYTES: usize = 2 * MAX_INTENT_BYTES;
 /// Keeps the first byte of an expiry key below the end of every scan.
 const MAX_EXPIRY: Timestamp = Timestamp(i64::MAX as u64);
+static EMPTY_OBJECT: Value = Value::Json(Bytes::from_static(b"{}"));
+
+/// The state of one transaction's evaluation. A transaction without JSON work allocates none of it.
+#[derive(Default)]
+struct Evaluation<'a> {
+    mutations: &'a [Mutation],
+    /// The table of the previous check or mutation.
+    last_table: Option<&'a Table>,
+    /// The rows whose stored value has been counted as evaluated.
+    counted_rows: HashSet<StateKey>,
+    /// The total size of the fields that checks have decoded.
+    compared_bytes: usize,
+    /// One for each mutation, once evaluation has reached an update or increment.
+    links: Vec<MutationLink>,
+    /// The earliest known failure of an update or increment, with the index of its mutation.
+    edit_failure: Option<(usize, EditFailure)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct MutationLink {
+    /// The next mutation of the same row, unless that one replaces or deletes the value.
+    next_index: Option<usize>,
+    /// An earlier mutation has applied this one's change to the value.
+    is_applied: bool,
+    is_last_of_row: bool,
+}
 
 pub(super) fn evaluate_transaction(view: &mut View<'_, '_>, transaction: &Transaction) -> Result<Vec<Effect>, Stop> {
-    let catalog = view.catalog;
-    for check in &transaction.checks {
+    let mut evaluation = Evaluation { mutations: &transaction.mutations, ..Evaluation::default() };
+    for (check_index, check) in transaction.checks.iter().enumerate() {
         match check {
-            Check::Row { table, key, condition } => check_row(view, catalog.get_table(table)?, key, condition)?,
+            Check::Row { table, key, condition } => {
+                let table = evaluation.get_table(view, table)?;
+                evaluation.check_row(view, check_index, table, key, condition)?;
+            }
             Check::RangeUnchanged { table, index, range, position } => {
-                check_range(view, catalog.get_table(table)?, index.as_deref(), range, *position)?;
+                let table = evaluation.get_table(view, table)?;
+                check_range(view, table, index.as_deref(), range, *position)?;
             }
         }
     }
-    let mut writes: Vec<RowWrite<'_>> = Vec::with_capacity(transaction.mutations.len());
-    let mut write_indexes: HashMap<StateKey, usize> = HashMap::default();
-    let is_hashed = transaction.mutations.len() > MAX_LINEAR_SEARCH_MUTATIONS;
-    for mutation in &transaction.mutations {
-        let table = catalog.get_table(&mutation.table)?;
-        let key = table.create_row_key(&mutation.key);
-        let write_index =
-            if is_hashed { write_indexes.get(&key).copied() } else { writes.iter().position(|write| write.key == key) };
-        let current = match write_index {
-            Some(index) => writes[index].new.clone().map(|value| Record { version: view.position, value }),
-            None => view.get_written_row(&key)?,
-        };
-        if mutation.kind == MutationKind::Delete && get_live_value(view, current.as_ref()).is_none() {
-            continue;
-        }
-        let new = apply_mutation(view, table, mutation, current.as_ref())?;
-        match write_index {
-            Some(index) => writes[index].new = new,
-            None => {
-                write_indexes.extend(is_hashed.then(|| (key.clone(), writes.len())));
-                writes.push(RowWrite { table, key, old: current.map(|record| record.value), new });
-            }
-        }
-    }
+    let writes = evaluation.apply_mutations(view)?;
     let mut row_bytes = 0;
     for write in &writes {
         view.check_evaluation_limit()?;
@@ -64,106 +76,178 @@ pub(super) fn evaluate_transaction(view: &mut View<'_, '_>, transaction: &Transa
     }
     check_written_bytes("rows", row_bytes, MAX_INTENT_BYTES)?;
     let effects = create_effects(view, writes)?;
-    check_written_bytes(
-        "rows and index entries",
-        effects.iter().map(Effect::get_payload_bytes).sum(),
-        MAX_EFFECT_BYTES,
-    )?;
+    check_effect_bytes(effects.iter().map(Effect::get_payload_bytes).sum())?;
     Ok(effects)
 }
 
-fn check_written_bytes(description: &str, written_bytes: usize, limit: usize) -> Result<(), InvalidInput> {
-    if written_bytes > limit {
-        let message = format!("the transaction writes {written_bytes} bytes of {description}; the limit is {limit}");
-        return Err(InvalidInput(message));
+impl<'a> Evaluation<'a> {
+    fn get_table<'v: 'a>(&mut self, view: &View<'v, '_>, name: &Name) -> Result<&'a Table, InvalidInput> {
+        match self.last_table {
+            Some(table) if table.name == *name => Ok(table),
+            _ => Ok(self.last_table.insert(view.catalog.get_table(name)?)),
+        }
     }
-    Ok(())
-}
 
-fn check_row(view: &mut View<'_, '_>, table: &Table, key: &Key, condition: &Condition) -> Result<(), Stop> {
-    let record = view.get(&table.create_row_key(key))?;
-    let value = get_live_value(view, record.as_ref());
-    let failure = match (condition, value) {
-        (Condition::Absent, _) => value.map(|_| FailureReason::RowExists),
-        (Condition::Version(expected), _) => {
-            let version = value.and(record.as_ref()).map(|record| record.version);
-            (version != Some(*expected)).then_some(FailureReason::VersionMismatch)
-        }
-        (Condition::Exists | Condition::Field { .. }, None) => Some(FailureReason::RowAbsent),
-        (Condition::Exists, Some(_)) => None,
-        (Condition::Field { path, comparison, operand }, Some(value)) => {
-            view.count_evaluation(value.as_bytes().len(), path)?;
-            let field = json::get_text(value).and_then(|document| json::get_field(document, path));
-            let operand = json::decode_text(operand)?;
-            let is_match = field.is_some_and(|field| json::evaluate_comparison(field, *comparison, operand));
-            (!is_match).then(|| FailureReason::FieldMismatch { path: path.clone() })
-        }
-    };
-    failure.map_or(Ok(()), |reason| Err(view.create_rejection(table, key.as_bytes(), reason, record)))
-}
-
-/// The row's stored value after `mutation`.
-fn apply_mutation(
-    view: &mut View<'_, '_>,
-    table: &Table,
-    Mutation { key, kind, .. }: &Mutation,
-    current: Option<&Record>,
-) -> Result<Option<StoredValue>, Stop> {
-    let reject =
-        |view: &View<'_, '_>, reason| Err(view.create_rejection(table, key.as_bytes(), reason, current.cloned()));
-    let create_error = |problem: String| InvalidInput(format!("row {key} of table {:?}: {problem}", table.name));
-    let time = view.time;
-    let get_expiry =
-        |ttl_ms: &Option<u64>| ttl_ms.map(|ttl_ms| Timestamp(time.0.saturating_add(ttl_ms)).min(MAX_EXPIRY));
-    let live_value = get_live_value(view, current);
-    let current_expiry = live_value.and(current).and_then(|record| record.value.get_expiry());
-    let (value, expires_at) = match (kind, live_value) {
-        (MutationKind::Create { .. }, Some(_)) => return reject(view, FailureReason::RowExists),
-        (MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms }, _) => {
-            (value.clone(), get_expiry(ttl_ms))
-        }
-        (MutationKind::Delete, _) => return Ok(create_removed_value(table)),
-        (MutationKind::Update(_) | MutationKind::SetExpiry { .. }, None) => {
-            return reject(view, FailureReason::RowAbsent);
-        }
-        (MutationKind::SetExpiry { ttl_ms }, Some(value)) => (value.clone(), get_expiry(ttl_ms)),
-        (MutationKind::Update(updates), Some(value)) => {
-            let mut value = value.clone();
-            for update in updates {
-                view.count_evaluation(value.as_bytes().len(), &update.path)?;
-                let field = update.value.as_deref().map(json::decode_text).transpose()?;
-                value = replace_field(&value, &update.path, field).map_err(create_error)?;
+    fn check_row(
+        &mut self,
+        view: &mut View<'_, '_>,
+        check_index: usize,
+        table: &Table,
+        key: &Key,
+        condition: &Condition,
+    ) -> Result<(), Stop> {
+        let row_key = table.create_row_key(key);
+        let record = view.get(&row_key)?;
+        let value = get_live_value(view, record.as_ref());
+        let failure = match (condition, value) {
+            (Condition::Absent, _) => value.map(|_| FailureReason::RowExists),
+            (Condition::Version(expected), _) => {
+                let version = value.and(record.as_ref()).map(|record| record.version);
+                (version != Some(*expected)).then_some(FailureReason::VersionMismatch)
             }
-            (value, current_expiry)
-        }
-        (MutationKind::Increment { path, delta, floor, ceiling }, _) => {
-            let empty_object = Value::Json(Bytes::from_static(b"{}"));
-            let value = live_value.unwrap_or(&empty_object);
-            view.count_evaluation(value.as_bytes().len(), path)?;
-            let field = json::get_text(value).and_then(|document| json::get_field(document, path));
-            let count = field.map_or(Some(0), json::parse_integer);
-            let count = count.ok_or_else(|| create_error(format!("field {path:?} is not a 64-bit integer")))?;
-            let sum = i128::from(count) + i128::from(*delta);
-            if floor.is_some_and(|floor| sum < floor.into()) {
-                return reject(view, FailureReason::BelowFloor { path: path.clone() });
-            } else if ceiling.is_some_and(|ceiling| sum > ceiling.into()) {
-                return reject(view, FailureReason::AboveCeiling { path: path.clone() });
+            (Condition::Exists | Condition::Field { .. }, None) => Some(FailureReason::RowAbsent),
+            (Condition::Exists, Some(_)) => None,
+            (Condition::Field { path, comparison, operand }, Some(value)) => {
+                if self.counted_rows.insert(row_key) {
+                    view.count_evaluation(value)?;
+                }
+                if self.compared_bytes > MAX_EVALUATED_BYTES {
+                    let message =
+                        format!("the transaction compares more than the limit of {MAX_EVALUATED_BYTES} bytes of JSON");
+                    return Err(InvalidInput(message).into());
+                }
+                let result = view.json.compare_field(check_index, value, path, *comparison, operand)?;
+                self.compared_bytes += result.field_bytes;
+                (!result.is_match).then(|| FailureReason::FieldMismatch { path: path.clone() })
             }
-            let sum = i64::try_from(sum).map_err(|_| create_error(format!("field {path:?} overflows 64 bits")))?;
-            (replace_field(value, path, Some(&sum.to_string())).map_err(create_error)?, current_expiry)
-        }
-    };
-    Ok(Some(StoredValue::Live { value, expires_at }))
-}
-
-fn replace_field(value: &Value, path: &str, field: Option<&str>) -> Result<Value, String> {
-    let document = json::get_text(value).and_then(|document| json::replace_field(document, path, field));
-    let document = document.ok_or_else(|| format!("field {path:?} is not inside a JSON object"))?;
-    if document.len() > MAX_VALUE_BYTES {
-        return Err(format!("the updated value has {} bytes; the limit is {MAX_VALUE_BYTES}", document.len()));
+        };
+        failure.map_or(Ok(()), |reason| Err(view.create_rejection(table, key.as_bytes(), reason, record)))
     }
-    json::validate_depth(document.as_bytes()).map_err(|error| error.0)?;
-    Ok(Value::Json(document.into()))
+
+    /// The net change of each row.
+    fn apply_mutations<'v: 'a>(&mut self, view: &mut View<'v, '_>) -> Result<Vec<RowWrite<'a>>, Stop> {
+        let mut writes: Vec<RowWrite<'a>> = Vec::with_capacity(self.mutations.len());
+        let mut write_indexes: HashMap<StateKey, usize> = HashMap::default();
+        let is_hashed = self.mutations.len() > MAX_LINEAR_SEARCH_MUTATIONS;
+        let mut final_bytes = 0;
+        for (mutation_index, mutation) in self.mutations.iter().enumerate() {
+            let table = self.get_table(view, &mutation.table)?;
+            let key = table.create_row_key(&mutation.key);
+            let write_index = if is_hashed {
+                write_indexes.get(&key).copied()
+            } else {
+                writes.iter().position(|write| write.key == key)
+            };
+            let current = match write_index {
+                Some(index) => writes[index].new.clone().map(|value| Record { version: view.position, value }),
+                None => view.get_written_row(&key)?,
+            };
+            if mutation.kind == MutationKind::Delete && get_live_value(view, current.as_ref()).is_none() {
+                continue;
+            }
+            let new = self.apply_mutation(view, table, mutation_index, current.as_ref())?;
+            if self.edit_failure.is_none() && self.links.get(mutation_index).is_some_and(|link| link.is_last_of_row) {
+                final_bytes += new.as_ref().map_or(0, StoredValue::get_value_bytes);
+                check_written_bytes("rows", final_bytes, MAX_INTENT_BYTES)?;
+            }
+            match write_index {
+                Some(index) => writes[index].new = new,
+                None => {
+                    write_indexes.extend(is_hashed.then(|| (key.clone(), writes.len())));
+                    writes.push(RowWrite { table, key, old: current.map(|record| record.value), new });
+                }
+            }
+        }
+        Ok(writes)
+    }
+
+    /// The row's stored value after the mutation at `mutation_index`.
+    fn apply_mutation(
+        &mut self,
+        view: &mut View<'_, '_>,
+        table: &Table,
+        mutation_index: usize,
+        current: Option<&Record>,
+    ) -> Result<Option<StoredValue>, Stop> {
+        let Mutation { key, kind, .. } = &self.mutations[mutation_index];
+        let reject =
+            |view: &View<'_, '_>, reason| Err(view.create_rejection(table, key.as_bytes(), reason, current.cloned()));
+        let time = view.time;
+        let get_expiry =
+            |ttl_ms: &Option<u64>| ttl_ms.map(|ttl_ms| Timestamp(time.0.saturating_add(ttl_ms)).min(MAX_EXPIRY));
+        let live_value = get_live_value(view, current);
+        let (value, expires_at) = match (kind, live_value) {
+            (MutationKind::Create { .. }, Some(_)) => return reject(view, FailureReason::RowExists),
+            (MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms }, _) => {
+                (value.clone(), get_expiry(ttl_ms))
+            }
+            (MutationKind::Delete, _) => return Ok(create_removed_value(table)),
+            (MutationKind::Update(_) | MutationKind::SetExpiry { .. }, None) => {
+                return reject(view, FailureReason::RowAbsent);
+            }
+            (MutationKind::SetExpiry { ttl_ms }, Some(value)) => (value.clone(), get_expiry(ttl_ms)),
+            (MutationKind::Update(_) | MutationKind::Increment { .. }, _) => {
+                let value = self.apply_edits(view, table, mutation_index, live_value.unwrap_or(&EMPTY_OBJECT))?;
+                match self.edit_failure.take_if(|(failed_index, _)| *failed_index == mutation_index) {
+                    Some((_, EditFailure::Rejected(reason))) => return reject(view, reason),
+                    Some((_, EditFailure::Invalid(problem))) => {
+                        return Err(InvalidInput(format!("row {key} of table {:?}: {problem}", table.name)).into());
+                    }
+                    None => (value, live_value.and(current).and_then(|record| record.value.get_expiry())),
+                }
+            }
+        };
+        Ok(Some(StoredValue::Live { value, expires_at }))
+    }
+
+    /// `value` after the mutation at `first_index` and those linked to it. A failure is recorded in `edit_failure`.
+    fn apply_edits(
+        &mut self,
+        view: &mut View<'_, '_>,
+        table: &Table,
+        first_index: usize,
+        value: &Value,
+    ) -> Result<Value, Stop> {
+        if self.links.is_empty() {
+            self.links = link_mutations(self.mutations);
+        }
+        if self.links[first_index].is_applied {
+            return Ok(value.clone());
+        }
+        let indexes: Vec<usize> =
+            std::iter::successors(Some(first_index), |index| self.links[*index].next_index).collect();
+        indexes.iter().for_each(|index| self.links[*index].is_applied = true);
+        let edits = indexes.iter().map(|index| (*index, &self.mutations[*index].kind));
+        if edits.clone().all(|(_, kind)| !has_field_edit(kind)) {
+            return Ok(value.clone());
+        }
+        if !self.counted_rows.remove(&table.create_row_key(&self.mutations[first_index].key)) {
+            view.count_evaluation(value)?;
+        }
+        Ok(view.json.edit_value(first_index, value, edits, is_indexed(table))?.unwrap_or_else(|failure| {
+            self.edit_failure = self.edit_failure.take().into_iter().chain([failure]).min_by_key(|(index, _)| *index);
+            value.clone()
+        }))
+    }
+}
+
+fn link_mutations(mutations: &[Mutation]) -> Vec<MutationLink> {
+    let mut links = vec![MutationLink { is_last_of_row: true, ..MutationLink::default() }; mutations.len()];
+    let mut last_indexes: HashMap<(&Name, &Key), usize> = HashMap::default();
+    for (index, Mutation { table, key, kind }) in mutations.iter().enumerate() {
+        if let Some(previous_index) = last_indexes.insert((table, key), index) {
+            let is_replacement =
+                matches!(kind, MutationKind::Create { .. } | MutationKind::Put { .. } | MutationKind::Delete);
+            links[previous_index] =
+                MutationLink { next_index: (!is_replacement).then_some(index), ..MutationLink::default() };
+        }
+    }
+    links
+}
+
+fn has_field_edit(kind: &MutationKind) -> bool {
+    matches!(kind, MutationKind::Increment { .. })
+        || matches!(kind, MutationKind::Update(updates) if !updates.is_empty())
 }
 
 fn get_live_value<'a>(view: &View<'_, '_>, record: Option<&'a Record>) -> Option<&'a Value> {

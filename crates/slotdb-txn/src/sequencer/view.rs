@@ -5,11 +5,14 @@ use slotdb_format::block::Record;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::MAX_EVALUATED_BYTES;
 use slotdb_format::log::StateKey;
-use slotdb_format::model::{Check, FailedCheck, FailureReason, InvalidInput, Key, KeyRange, Name, Operation, Outcome};
+use slotdb_format::model::{
+    Check, FailedCheck, FailureReason, InvalidInput, Key, KeyRange, Name, Operation, Outcome, Value,
+};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::{Run, ScanRequest};
 
 use super::background::BackgroundWork;
+use super::json_evaluator::JsonEvaluator;
 use super::overlay::Overlay;
 use crate::catalog::Table;
 use crate::load::{Loader, Missing};
@@ -25,6 +28,7 @@ pub(super) struct View<'a, 'b> {
     pub position: Position,
     pub time: Timestamp,
     pub evaluated_bytes: usize,
+    pub json: JsonEvaluator,
     /// The committed state is known to store none of the rows that the intent writes.
     pub are_written_rows_absent: bool,
 }
@@ -106,10 +110,10 @@ impl View<'_, '_> {
         }
     }
 
-    /// Accounts for parsing `document_bytes` of JSON along `path`. The first call always succeeds.
-    pub fn count_evaluation(&mut self, document_bytes: usize, path: &str) -> Result<(), InvalidInput> {
+    /// Accounts for scanning `value`. The first call always succeeds.
+    pub fn count_evaluation(&mut self, value: &Value) -> Result<(), InvalidInput> {
         self.check_evaluation_limit()?;
-        self.evaluated_bytes += document_bytes * path.split('.').count();
+        self.evaluated_bytes += value.as_bytes().len();
         Ok(())
     }
 

@@ -112,9 +112,19 @@ fn a_counter_is_a_64_bit_integer() {
 #[test]
 fn json_evaluation_is_bounded() {
     let mut database = TestDatabase::new();
-    database.commit(write_rows([put_seat(1, &format!(r#"{{"a":1,"b":"{}"}}"#, "x".repeat(1_000_000)))]));
-    let verdict = database.execute(create_transaction(vec![check_field("a", Equal, "1"); 10_000], []));
-    assert_invalid(verdict, "bytes of JSON");
+    let text = format!(r#"{{"a":1,"b":"{}"}}"#, "x".repeat(1_000_000));
+    (0..35).for_each(|key| _ = database.commit(write_rows([put_seat(key, &text)])));
+    database.commit(create_transaction(vec![check_field("a", Equal, "1"); 10_000], []));
+    let verdict = database.execute(create_transaction(vec![check_field("b", NotEqual, "1"); 35], []));
+    assert_invalid(verdict, "compares more than the limit of 33554432 bytes of JSON");
+    let condition = Condition::Field { path: "a".into(), comparison: Equal, operand: "1".into() };
+    let check_rows =
+        |row_count| create_transaction((0..row_count).map(|key| check_seat(key, condition.clone())).collect(), []);
+    database.commit(check_rows(34));
+    assert_invalid(database.execute(check_rows(35)), "evaluates more than the limit of 33554432 bytes of JSON");
+    let increment = MutationKind::Increment { path: "a".into(), delta: 1, floor: None, ceiling: None };
+    let verdict = database.execute(write_rows((0..35).map(|key| mutate_seat(key, increment.clone()))));
+    assert_invalid(verdict, "writes at least 9000126 bytes of rows");
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub fn validate_text(bytes: &[u8]) -> Result<(), InvalidInput> {
         Ok(_) => Ok(()),
         Err(error) => {
             serde_json::from_str::<IgnoredAny>(text).map_err(create_syntax_error)?;
-            validate_depth(text)?;
+            validate_depth(text, 0)?;
             iter_tokens(text).try_for_each(validate_scalar)?;
             Err(create_syntax_error(error))
         }
@@ -33,15 +33,15 @@ pub fn decode_text(bytes: &[u8]) -> Result<&str, InvalidInput> {
     str::from_utf8(bytes).map_err(|error| InvalidInput(format!("the JSON text is not UTF-8: {error}")))
 }
 
-/// The syntax of `text` is valid.
-pub(crate) fn validate_depth(text: &str) -> Result<(), InvalidInput> {
+/// The syntax of `text` is valid, and it is nested in `outer_depth` objects.
+pub(super) fn validate_depth(text: &str, outer_depth: usize) -> Result<(), InvalidInput> {
     // Counting in 8-bit lanes vectorizes. `[` and `{` differ only in bit 5.
     let count_chunk =
         |chunk: &[u8]| chunk.iter().fold(0u8, |count, byte| count.wrapping_add(u8::from(byte | 0x20 == b'{')));
-    if text.as_bytes().chunks(128).map(count_chunk).map(usize::from).sum::<usize>() <= MAX_JSON_DEPTH {
+    if outer_depth + text.as_bytes().chunks(128).map(count_chunk).map(usize::from).sum::<usize>() <= MAX_JSON_DEPTH {
         return Ok(());
     }
-    let mut depth = 0usize;
+    let mut depth = outer_depth;
     for token in iter_tokens(text) {
         match token {
             "[" | "{" => depth += 1,
