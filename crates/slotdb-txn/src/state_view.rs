@@ -1,0 +1,65 @@
+//! The committed state at one position, with the recent history that range checks need.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use slotdb_format::block::Record;
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::log::StateKey;
+use slotdb_format::model::KeyRange;
+use slotdb_format::time::Timestamp;
+use slotdb_lsm::Layer;
+
+use super::load::{Loader, Missing};
+use super::{Checkpoint, SealedLayer, Snapshot};
+
+/// A clone shares the layers. Its newest layer may hold later positions, which only `find_change` sees.
+#[derive(Clone)]
+pub struct StateView {
+    pub(super) head: Snapshot,
+    /// Oldest first.
+    pub(super) sealed_layers: VecDeque<Arc<SealedLayer>>,
+    /// Layers that the checkpoint covers, oldest first.
+    pub(super) retired_layers: VecDeque<Arc<SealedLayer>>,
+    /// Each log time with its last position, from the start of the oldest layer on.
+    pub(super) times: VecDeque<(Position, Timestamp)>,
+}
+
+impl StateView {
+    pub fn get_position(&self) -> Position {
+        self.head.position
+    }
+
+    pub(super) fn get_checkpoint(&self) -> &Checkpoint {
+        &self.head.stack.checkpoint
+    }
+
+    pub(super) fn get_record(&self, key: &StateKey, loader: &mut Loader<'_>) -> Result<Option<Record>, Missing> {
+        self.head.get_from_memory(key).map_or_else(|| loader.get(self.get_checkpoint(), key), Ok)
+    }
+
+    /// Every write after this position is in memory.
+    pub(super) fn get_history_start(&self) -> Position {
+        let oldest_layer = self.retired_layers.front().or(self.sealed_layers.front());
+        oldest_layer.map_or(self.get_unsealed_layer(), |sealed| &sealed.layer).start_position
+    }
+
+    /// A key in `range` that was written after `position`, which is at least the history start.
+    pub(super) fn find_change(&self, keyspace: KeyspaceId, range: &KeyRange, position: Position) -> Option<Bytes> {
+        let sealed_layers = self.retired_layers.iter().chain(&self.sealed_layers);
+        let newer_layers = sealed_layers.filter(|sealed| sealed.cursor.head.position > position);
+        let mut layers = newer_layers.map(|sealed| &sealed.layer).chain([self.get_unsealed_layer()]);
+        layers.find_map(|layer| layer.find_change(keyspace, range, position))
+    }
+
+    /// The log time at `position`, which is at least the history start; past the state, its latest time.
+    pub(super) fn get_time_at(&self, position: Position) -> Timestamp {
+        let index = self.times.partition_point(|(last, _)| *last < position);
+        self.times.get(index).map_or(self.head.time, |(_, time)| *time)
+    }
+
+    pub(super) fn get_unsealed_layer(&self) -> &Arc<Layer> {
+        &self.head.stack.layers[0]
+    }
+}
