@@ -3,14 +3,15 @@
 //! Keys are divided into leaves. A leaf caches the row block of its keys from the first scan that
 //! crosses it until one of them is written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::{Arc, OnceLock};
 
 use slotdb_format::block::RowBlock;
-use slotdb_format::ids::Position;
 use slotdb_format::key_prefix::encode_key_prefix;
 use slotdb_format::model::KeyRange;
+
+use crate::layer::RowId;
 
 const MAX_LEAF_KEYS: usize = 64;
 const PREFIX_BYTES: usize = 24;
@@ -19,15 +20,26 @@ const PREFIX_BYTES: usize = 24;
 pub struct KeyOrder {
     /// By lower bound. The first bound is the empty key, and no leaf is empty.
     leaves: BTreeMap<TreeKey, Leaf>,
-    /// The indexes of the keys that are in no leaf yet, or that were written since their leaf last changed.
-    pub unsorted: Vec<usize>,
+    /// The rows that are in no leaf yet, in ascending order. Every row in a leaf is older.
+    unsorted: VecDeque<RowId>,
+    /// The newest row in any leaf.
+    pub last_id: RowId,
 }
 
 #[derive(Default)]
 pub struct Leaf {
-    keys: Vec<(TreeKey, usize)>,
-    /// The newest version of each key, and the highest of their positions. `None` if that is too large to cache.
-    pub block: OnceLock<Option<(Arc<RowBlock>, Position)>>,
+    /// Each key with its newest sorted row.
+    keys: Vec<(TreeKey, RowId)>,
+    /// The newest of those rows.
+    pub last_id: RowId,
+    /// Those rows. `None` if they are too large to cache.
+    pub block: OnceLock<Option<Arc<RowBlock>>>,
+}
+
+/// How sorting a key changed the memory of its order.
+pub struct MemoryChange {
+    pub added_bytes: usize,
+    pub freed_bytes: usize,
 }
 
 /// Sorts as its bytes do. Most comparisons end in `prefix`, without following a pointer.
@@ -45,27 +57,50 @@ pub struct TreeRange {
 }
 
 impl KeyOrder {
-    /// Records a further version of a key that was added before.
-    pub fn record_overwrite(&mut self, key_index: usize) {
-        if !self.leaves.is_empty() && self.unsorted.last() != Some(&key_index) {
-            self.unsorted.push(key_index);
-        }
+    /// `id` is greater than every id added before. Returns the memory that this adds.
+    pub fn add_unsorted(&mut self, id: RowId) -> usize {
+        let capacity = self.unsorted.capacity();
+        self.unsorted.push_back(id);
+        (self.unsorted.capacity() - capacity) * size_of::<RowId>()
     }
 
-    /// Adds the key to its leaf if it is new, and discards the leaf's block.
-    pub fn sort_key(&mut self, key: TreeKey, key_index: usize) {
+    pub fn get_first_unsorted(&self) -> Option<RowId> {
+        self.unsorted.front().copied()
+    }
+
+    /// The caller passes the result to [`Self::sort_key`].
+    pub fn take_unsorted_below(&mut self, end_id: RowId) -> Option<RowId> {
+        self.unsorted.pop_front_if(|id| *id < end_id)
+    }
+
+    pub fn iter_unsorted(&self, first_id: RowId) -> impl Iterator<Item = RowId> {
+        self.unsorted.range(self.unsorted.partition_point(|id| *id < first_id)..).copied()
+    }
+
+    /// Makes `id` the row of `key` in its leaf, and discards the leaf's block.
+    pub fn sort_key(&mut self, key: TreeKey, id: RowId) -> MemoryChange {
         let leaf = match self.leaves.range_mut(..=&key).next_back() {
             Some((_, leaf)) => leaf,
             None => self.leaves.entry(TreeKey::default()).or_default(),
         };
-        leaf.block = OnceLock::new();
-        if let Err(index) = leaf.keys.binary_search_by(|(other, _)| other.cmp(&key)) {
-            leaf.keys.insert(index, (key, key_index));
+        (leaf.last_id, self.last_id) = (id, id);
+        let freed_bytes = leaf.block.take().flatten().map_or(0, |block| block.get_memory_bytes());
+        let (capacity, mut added_bytes) = (leaf.keys.capacity(), 0);
+        match leaf.keys.binary_search_by(|(other, _)| other.cmp(&key)) {
+            Ok(index) => leaf.keys[index].1 = id,
+            Err(index) => {
+                added_bytes += key.suffix.as_ref().map_or(0, |suffix| suffix.len());
+                leaf.keys.insert(index, (key, id));
+                added_bytes += (leaf.keys.capacity() - capacity) * size_of::<(TreeKey, RowId)>();
+            }
         }
         if leaf.keys.len() == MAX_LEAF_KEYS {
-            let keys = leaf.keys.split_off(MAX_LEAF_KEYS / 2);
-            self.leaves.insert(keys[0].0.clone(), Leaf { keys, block: OnceLock::new() });
+            let upper = Leaf::new(leaf.keys.split_off(MAX_LEAF_KEYS / 2));
+            *leaf = Leaf::new(std::mem::take(&mut leaf.keys));
+            added_bytes += size_of_val(&upper.keys[..]) + size_of::<(TreeKey, Leaf)>();
+            self.leaves.insert(upper.keys[0].0.clone(), upper);
         }
+        MemoryChange { added_bytes, freed_bytes }
     }
 
     /// The leaves whose bounds overlap `range`.
@@ -77,11 +112,15 @@ impl KeyOrder {
 }
 
 impl Leaf {
-    /// The indexes of the keys in `range`, or of all keys, in ascending key order.
-    pub fn iter_keys(&self, range: Option<&TreeRange>) -> impl DoubleEndedIterator<Item = usize> + use<'_> {
+    fn new(keys: Vec<(TreeKey, RowId)>) -> Self {
+        Self { last_id: keys.iter().map(|(_, id)| *id).max().unwrap_or_default(), keys, block: OnceLock::new() }
+    }
+
+    /// The rows of the keys in `range`, or of all keys, in ascending key order.
+    pub fn iter_ids(&self, range: Option<&TreeRange>) -> impl DoubleEndedIterator<Item = RowId> + use<'_> {
         let find_index = |bound: &TreeKey| self.keys.partition_point(|(key, _)| key < bound);
         let indexes = range.map_or(0..self.keys.len(), |range| find_index(&range.start)..find_index(&range.end));
-        self.keys[indexes].iter().map(|(_, key_index)| *key_index)
+        self.keys[indexes].iter().map(|(_, id)| *id)
     }
 }
 

@@ -1,0 +1,216 @@
+//! A memory layer: every version written by a run of consecutive positions.
+//!
+//! A layer adopts the buffers of its batches and adds a location and a hash slot for each row. One thread
+//! appends while others read at a position that is already fully applied. Appends and lookups by key share
+//! no lock, and appends take no part in the sorting that scans need. See `journal/flat-batches.md`.
+
+mod hash_index;
+mod ranges;
+mod rows;
+
+use std::hint::black_box;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use parking_lot::{Mutex, RwLock};
+use slotdb_format::block::{Record, RecordRef};
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::log::{Batch, EffectLocation, KeyHash, StateKey};
+
+use self::hash_index::HashIndex;
+use self::ranges::KeyOrders;
+pub use self::ranges::Unsorted;
+pub use self::rows::RowId;
+use self::rows::{Row, Rows};
+
+/// Keys whose cache misses overlap. Their buckets fit in the first-level cache.
+const KEYS_PER_GROUP: usize = 128;
+/// A row is prefetched up to this offset.
+const TYPICAL_KEY_BYTES: usize = 24;
+/// Bounds on the capacity of one hash index. The upper one bounds the time that allocating it takes.
+const MIN_INDEX_KEYS: usize = 24;
+const MAX_INDEX_KEYS: usize = 1 << 20;
+
+pub struct Layer {
+    /// The layer holds the positions after this one.
+    pub start_position: Position,
+    expected_key_count: usize,
+    rows: Rows,
+    /// A key is in exactly one index, and new keys go to the last. Adding an index replaces resizing.
+    indexes: boxcar::Vec<HashIndex>,
+    /// Every row below this id is indexed.
+    end_row_id: AtomicU64,
+    memory_bytes: AtomicUsize,
+    /// Locked only by the appending thread.
+    key_counts: Mutex<KeyCounts>,
+    orders: RwLock<KeyOrders>,
+}
+
+#[derive(Default)]
+struct KeyCounts {
+    used: usize,
+    /// The total capacity of the indexes.
+    capacity: usize,
+}
+
+impl Layer {
+    pub fn new(start_position: Position, expected_key_count: usize) -> Self {
+        Self {
+            start_position,
+            expected_key_count,
+            rows: Rows::default(),
+            indexes: boxcar::Vec::new(),
+            end_row_id: AtomicU64::new(RowId::new(0, 0).0),
+            memory_bytes: AtomicUsize::new(0),
+            key_counts: Mutex::default(),
+            orders: RwLock::default(),
+        }
+    }
+
+    /// The batches' buffers, the row locations, the hash indexes, and what scans have sorted and cached.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes.load(Relaxed)
+    }
+
+    pub fn get_key_count(&self) -> usize {
+        self.key_counts.lock().used
+    }
+
+    pub fn append_batch(&self, batch: &Batch) {
+        // A batch without effects counts too: the writer records keep its verdicts.
+        self.memory_bytes.fetch_add(batch.entries.get_buffer().len(), Relaxed);
+        let mut effects = batch.entries.get_effect_locations();
+        if effects.is_empty() {
+            return;
+        }
+        let mut key_counts = self.key_counts.lock();
+        let (batch_index, memory_bytes) = self.rows.append_batch(batch);
+        self.memory_bytes.fetch_add(memory_bytes, Relaxed);
+        let mut first_id = RowId::new(batch_index, 0);
+        while !effects.is_empty() {
+            if key_counts.used == key_counts.capacity {
+                key_counts.capacity += self.add_index(key_counts.used);
+            }
+            let group;
+            (group, effects) =
+                effects.split_at(effects.len().min(KEYS_PER_GROUP).min(key_counts.capacity - key_counts.used));
+            key_counts.used += self.index_rows(first_id, group);
+            first_id.0 += group.len() as u64;
+        }
+        self.end_row_id.store(RowId::new(batch_index + 1, 0).0, Release);
+    }
+
+    /// The state of `key` at `position`, or `None` if this layer does not write it by then.
+    pub fn get(&self, key: &StateKey, hash: KeyHash, position: Position) -> Option<Option<Record>> {
+        let is_match = |id| self.rows.get(id).has_key((key.keyspace, &key.key));
+        let newest_id = self.indexes.iter().find_map(|(_, index)| index.find_slot(hash, is_match).1)?;
+        self.rows.find_version(self.rows.get(newest_id), position).map(Row::to_record)
+    }
+
+    /// Sets the element of `is_present` for each of `hashes` that a key of this layer has, and for
+    /// about one in 10,000 of the others.
+    pub fn mark_present(&self, hashes: &[KeyHash], is_present: &mut [bool]) {
+        for (_, index) in &self.indexes {
+            for (hashes, is_present) in hashes.chunks(KEYS_PER_GROUP).zip(is_present.chunks_mut(KEYS_PER_GROUP)) {
+                index.prefetch_buckets(hashes.iter().copied());
+                for (hash, is_present) in hashes.iter().zip(is_present) {
+                    *is_present |= index.find_slot(*hash, |_| true).1.is_some();
+                }
+            }
+        }
+    }
+
+    /// The newest row of each key of a sealed layer, in log order.
+    pub fn iter_newest(&self) -> impl Iterator<Item = (RowId, KeyspaceId, &[u8], RecordRef<'_>)> {
+        self.iter_newest_after(self.start_position)
+    }
+
+    /// As [`Self::iter_newest`], for the keys written after `position`.
+    pub fn iter_newest_after(
+        &self,
+        position: Position,
+    ) -> impl Iterator<Item = (RowId, KeyspaceId, &[u8], RecordRef<'_>)> {
+        self.iter_newest_rows(position).map(|row| {
+            let (keyspace, key, record) = row.to_parts();
+            (row.id, keyspace, key, record)
+        })
+    }
+
+    #[inline]
+    pub fn get_row(&self, id: RowId) -> (KeyspaceId, &[u8], RecordRef<'_>) {
+        self.rows.get(id).to_parts()
+    }
+
+    /// The newest version of each key written after `position`.
+    pub fn collect_newest(&self, position: Position) -> Vec<(StateKey, Option<Record>)> {
+        self.iter_newest_rows(position).map(|row| (row.get_effect().to_state_key(), row.to_record())).collect()
+    }
+
+    fn iter_newest_rows(&self, position: Position) -> impl Iterator<Item = Row<'_>> {
+        let end_id = self.get_end_id();
+        self.rows.iter(self.rows.find_first_id_after(position, end_id), end_id).filter(|row| !row.is_overwritten())
+    }
+
+    fn get_end_id(&self) -> RowId {
+        RowId(self.end_row_id.load(Acquire))
+    }
+
+    /// Returns the capacity of the new index. A layer that is like its predecessor needs only one.
+    fn add_index(&self, key_count: usize) -> usize {
+        let capacity = if key_count == 0 { self.expected_key_count / 2 * 3 } else { 3 * key_count };
+        let capacity = capacity.clamp(MIN_INDEX_KEYS, MAX_INDEX_KEYS);
+        let index = HashIndex::new(capacity, self.start_position.0);
+        self.memory_bytes.fetch_add(index.get_memory_bytes(), Relaxed);
+        self.indexes.push(index);
+        capacity
+    }
+
+    /// Indexes the rows of `effects`, whose ids start at `first_id`. Returns the number of new keys.
+    fn index_rows(&self, first_id: RowId, effects: &[EffectLocation]) -> usize {
+        let iter_hashes = || effects.iter().map(|effect| effect.hash);
+        self.indexes.iter().for_each(|(_, index)| index.prefetch_buckets(iter_hashes()));
+        // A row whose tag no index has is a new key. The others are deferred, so that the misses of their
+        // key comparisons overlap too. Each later row of a deferred key has a matching tag as well.
+        let (mut deferred, mut deferred_count) = ([(0, RowId::default()); KEYS_PER_GROUP], 0);
+        let get_id = |effect_index: usize| RowId(first_id.0 + effect_index as u64);
+        for (effect_index, hash) in iter_hashes().enumerate() {
+            match self.find_slot(hash, |_| true) {
+                (slot, None) => slot.publish_row(get_id(effect_index)),
+                (_, Some(other_id)) => {
+                    deferred[deferred_count] = (effect_index, other_id);
+                    deferred_count += 1;
+                }
+            }
+        }
+        let deferred = &deferred[..deferred_count];
+        let get_rows = |&(effect_index, other_id)| [self.rows.get(get_id(effect_index)), self.rows.get(other_id)];
+        let rows: Vec<_> = deferred.iter().map(get_rows).collect();
+        let encoded_rows: Vec<_> = rows.as_flattened().iter().map(|row| row.get_bytes()).collect();
+        black_box(
+            encoded_rows.iter().fold(0, |sum, bytes| sum ^ bytes[0] ^ bytes.get(TYPICAL_KEY_BYTES).unwrap_or(&0)),
+        );
+        let mut new_key_count = effects.len();
+        for (&(effect_index, _), &[row, _]) in deferred.iter().zip(&rows) {
+            let key = (row.get_keyspace(), row.get_key());
+            let is_match = |id| self.rows.get(id).has_key(key);
+            let (slot, previous_id) = self.find_slot(effects[effect_index].hash, is_match);
+            if let Some(previous_id) = previous_id {
+                row.link_to_previous(self.rows.get(previous_id));
+                new_key_count -= 1;
+            }
+            slot.publish_row(row.id);
+        }
+        new_key_count
+    }
+
+    /// As [`HashIndex::find_slot`] over all indexes, of which there is at least one. An empty slot is in the last.
+    #[inline]
+    fn find_slot(&self, hash: KeyHash, is_match: impl Fn(RowId) -> bool) -> (hash_index::Slot<'_>, Option<RowId>) {
+        let last_index = self.indexes.count() - 1;
+        let mut older = (0..last_index).map(|index| self.indexes[index].find_slot(hash, &is_match));
+        older.find(|(_, id)| id.is_some()).unwrap_or_else(|| self.indexes[last_index].find_slot(hash, &is_match))
+    }
+}
+
+#[cfg(test)]
+mod tests;

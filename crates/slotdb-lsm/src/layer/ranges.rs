@@ -1,0 +1,230 @@
+//! Scans and range checks of a layer.
+//!
+//! Keys are put in order by the readers that need them, in steps of bounded cost, so a table that is only
+//! written and read by key is never sorted. A call that cannot finish in bounded time returns [`Unsorted`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
+use slotdb_format::block::{BlockSlice, RowBlock, RowBlockBuilder};
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::model::KeyRange;
+
+use super::Layer;
+use super::rows::{Row, RowId};
+use crate::order::{KeyOrder, Leaf, TreeKey, TreeRange};
+use crate::prefetch::prefetch_bytes;
+use crate::{Run, ScanRequest, yield_once};
+
+/// One sorting step assigns this many rows to their keyspaces and sorts this many keys: about 0.1 ms.
+const ASSIGNED_ROWS_PER_STEP: usize = 8192;
+const SORTED_KEYS_PER_STEP: usize = 256;
+/// The sorting steps of one [`Layer::try_scan`].
+const MAX_SCAN_STEPS: usize = 8;
+/// The unsorted rows that one [`Layer::try_find_change`] examines.
+const MAX_UNSORTED_ROWS: usize = 16_384;
+/// A leaf with more key and value bytes caches no block, and a block built for one scan ends past
+/// this size. Cached blocks add at most one copy of the scanned rows to the layer's size.
+const MAX_BLOCK_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct KeyOrders {
+    keyspaces: BTreeMap<KeyspaceId, KeyOrder>,
+    /// The rows below this id are in the order of their keyspace, sorted or not.
+    assigned_end: RowId,
+}
+
+/// Some keys were sorted, and more remain. The caller tries again, or lets [`Layer::sort_keyspace`] run first.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Unsorted;
+
+impl Layer {
+    /// Sorts the rows that `keyspace` has now, and yields between steps.
+    pub async fn sort_keyspace(&self, keyspace: KeyspaceId) {
+        let end_id = self.get_end_id();
+        while self.lock_sorted(keyspace, end_id).is_err() {
+            yield_once().await;
+        }
+    }
+
+    /// The first entries in `request.range` at `position`, in scan order, or `None` if there is none.
+    pub fn read_block(&self, request: &ScanRequest, position: Position) -> Result<Option<BlockSlice>, Unsorted> {
+        let end_id = self.rows.find_first_id_after(position, self.get_end_id());
+        let orders = self.lock_sorted(request.keyspace, end_id)?;
+        let Some((order, range)) = orders.keyspaces.get(&request.keyspace).zip(TreeRange::new(&request.range)) else {
+            return Ok(None);
+        };
+        let mut leaves = iter_in_scan_order(order.iter_leaves(&range), request.is_reverse).peekable();
+        while let Some(leaf) = leaves.next() {
+            let (block, is_complete) = match (leaf.last_id < end_id).then(|| self.get_leaf_block(leaf)).flatten() {
+                Some(block) => (block, true),
+                None => self.build_first_block(leaf.iter_ids(Some(&range)), request.is_reverse, position),
+            };
+            let is_last = is_complete && leaves.peek().is_none();
+            if let Some(slice) = BlockSlice::new(block, request.keyspace, &request.range, is_last) {
+                return Ok(Some(slice));
+            }
+        }
+        Ok(None)
+    }
+
+    /// As [`Self::try_scan`], and sorts for as long as that takes.
+    pub fn scan(&self, request: &ScanRequest, position: Position) -> Run {
+        loop {
+            if let Ok(run) = self.try_scan(request, position) {
+                return run;
+            }
+        }
+    }
+
+    /// As [`Self::try_find_change`], and sorts for as long as that takes.
+    pub fn find_change(&self, keyspace: KeyspaceId, range: &KeyRange, position: Position) -> Option<Bytes> {
+        loop {
+            if let Ok(key) = self.try_find_change(keyspace, range, position, &mut 0) {
+                return key;
+            }
+        }
+    }
+
+    /// A forward scan that examines at most `request.limit` keys, which is at least 1.
+    pub fn try_scan(&self, request: &ScanRequest, position: Position) -> Result<Run, Unsorted> {
+        let end_id = self.rows.find_first_id_after(position, self.get_end_id());
+        let orders =
+            (0..MAX_SCAN_STEPS).find_map(|_| self.lock_sorted(request.keyspace, end_id).ok()).ok_or(Unsorted)?;
+        let Some((order, range)) = orders.keyspaces.get(&request.keyspace).zip(TreeRange::new(&request.range)) else {
+            return Ok(Run::default());
+        };
+        let mut ids = order.iter_leaves(&range).flat_map(|leaf| leaf.iter_ids(Some(&range)));
+        let rows: Vec<_> = ids.by_ref().take(request.limit).map(|id| self.rows.get(id)).collect();
+        let copy_key = |row: &Row<'_>| Bytes::copy_from_slice(row.get_key());
+        let versions = rows.iter().filter_map(|row| self.rows.find_version(*row, position));
+        let records = versions.map(|row| (copy_key(&row), row.to_record())).collect();
+        Ok(Run { records, last_key: ids.next().and(rows.last()).map(copy_key) })
+    }
+
+    /// A key in `range` that was written after `position`. Adds the rows and leaves that it examines to `step_count`.
+    pub fn try_find_change(
+        &self,
+        keyspace: KeyspaceId,
+        range: &KeyRange,
+        position: Position,
+        step_count: &mut usize,
+    ) -> Result<Option<Bytes>, Unsorted> {
+        let end_id = self.get_end_id();
+        let first_id = self.rows.find_first_id_after(position, end_id);
+        let Some(tree_range) = TreeRange::new(range).filter(|_| first_id < end_id) else { return Ok(None) };
+        // The step makes a series of checks cheap. A single one rarely needs any sorted key.
+        let orders = self.lock_sorted(keyspace, end_id).unwrap_or_else(|Unsorted| {
+            *step_count += SORTED_KEYS_PER_STEP;
+            self.orders.read()
+        });
+        let order = orders.keyspaces.get(&keyspace);
+        let leaves = order.filter(|order| order.last_id >= first_id).map(|order| order.iter_leaves(&tree_range));
+        let mut newer_leaves =
+            leaves.into_iter().flatten().inspect(|_| *step_count += 1).filter(|leaf| leaf.last_id >= first_id);
+        if let Some(id) = newer_leaves.find_map(|leaf| leaf.iter_ids(Some(&tree_range)).find(|id| *id >= first_id)) {
+            return Ok(Some(Bytes::copy_from_slice(self.rows.get(id).get_key())));
+        }
+        let assigned = order.into_iter().flat_map(|order| order.iter_unsorted(first_id)).map(|id| self.rows.get(id));
+        let mut unsorted = assigned.chain(self.rows.iter(first_id.max(orders.assigned_end), end_id));
+        let mut examined = unsorted.by_ref().take(MAX_UNSORTED_ROWS).inspect(|_| *step_count += 1);
+        match examined.find(|row| row.get_keyspace() == keyspace && range.contains_encoded(row.get_key())) {
+            Some(row) => Ok(Some(Bytes::copy_from_slice(row.get_key()))),
+            None => unsorted.next().map_or(Ok(None), |_| Err(Unsorted)),
+        }
+    }
+
+    /// Locks the orders if at most one step sorts every row of `keyspace` below `end_id`.
+    fn lock_sorted(&self, keyspace: KeyspaceId, end_id: RowId) -> Result<RwLockReadGuard<'_, KeyOrders>, Unsorted> {
+        let orders = self.orders.read();
+        if orders.is_sorted(keyspace, end_id) {
+            return Ok(orders);
+        }
+        drop(orders);
+        let mut orders = self.orders.write();
+        self.run_sorting_step(&mut orders, keyspace, end_id);
+        if orders.is_sorted(keyspace, end_id) {
+            return Ok(RwLockWriteGuard::downgrade(orders));
+        }
+        RwLockWriteGuard::unlock_fair(orders);
+        Err(Unsorted)
+    }
+
+    fn run_sorting_step(&self, orders: &mut KeyOrders, keyspace: KeyspaceId, end_id: RowId) {
+        let (mut added_bytes, mut freed_bytes) = (0, 0);
+        let layer_end_id = self.get_end_id();
+        let mut unassigned = self.rows.iter(orders.assigned_end, layer_end_id);
+        for row in unassigned.by_ref().take(ASSIGNED_ROWS_PER_STEP) {
+            added_bytes += orders.keyspaces.entry(row.get_keyspace()).or_default().add_unsorted(row.id);
+        }
+        orders.assigned_end = unassigned.next().map_or(layer_end_id, |row| row.id);
+        if let Some(order) = orders.keyspaces.get_mut(&keyspace) {
+            let ids = std::iter::from_fn(|| order.take_unsorted_below(end_id)).take(SORTED_KEYS_PER_STEP);
+            let rows: Vec<_> = ids.map(|id| self.rows.get(id)).collect();
+            rows.iter().for_each(|row| prefetch_bytes(&row.get_bytes()[..1]));
+            for row in rows {
+                let change = order.sort_key(TreeKey::new(row.get_key()), row.id);
+                (added_bytes, freed_bytes) = (added_bytes + change.added_bytes, freed_bytes + change.freed_bytes);
+            }
+        }
+        self.memory_bytes.fetch_add(added_bytes, Relaxed);
+        self.memory_bytes.fetch_sub(freed_bytes, Relaxed);
+    }
+
+    /// The newest sorted row of each of the leaf's keys. `None` if they are too large to cache.
+    fn get_leaf_block(&self, leaf: &Leaf) -> Option<Arc<RowBlock>> {
+        let build_cached_block = || {
+            let rows: Vec<_> = leaf.iter_ids(None).map(|id| self.rows.get(id)).collect();
+            let payload_bytes = rows.iter().map(|row| row.get_effect().get_payload_bytes()).sum();
+            let block = (payload_bytes <= MAX_BLOCK_BYTES).then(|| build_block(&rows, payload_bytes))?;
+            self.memory_bytes.fetch_add(block.get_memory_bytes(), Relaxed);
+            Some(block)
+        };
+        leaf.block.get_or_init(build_cached_block).clone()
+    }
+
+    /// The first of the keys of `ids` in scan order, as of `position`, and whether that is all of them.
+    fn build_first_block(
+        &self,
+        ids: impl DoubleEndedIterator<Item = RowId>,
+        is_reverse: bool,
+        position: Position,
+    ) -> (Arc<RowBlock>, bool) {
+        let mut remaining =
+            iter_in_scan_order(ids, is_reverse).filter_map(|id| self.rows.find_version(self.rows.get(id), position));
+        let (mut rows, mut payload_bytes) = (Vec::new(), 0);
+        while payload_bytes <= MAX_BLOCK_BYTES
+            && let Some(row) = remaining.next()
+        {
+            payload_bytes += row.get_effect().get_payload_bytes();
+            rows.push(row);
+        }
+        if is_reverse {
+            rows.reverse();
+        }
+        (build_block(&rows, payload_bytes), remaining.next().is_none())
+    }
+}
+
+impl KeyOrders {
+    fn is_sorted(&self, keyspace: KeyspaceId, end_id: RowId) -> bool {
+        let first_unsorted = self.keyspaces.get(&keyspace).and_then(KeyOrder::get_first_unsorted);
+        self.assigned_end >= end_id && first_unsorted.is_none_or(|id| id >= end_id)
+    }
+}
+
+/// `rows` are in ascending key order, and their keys and values have `payload_bytes`.
+fn build_block(rows: &[Row<'_>], payload_bytes: usize) -> Arc<RowBlock> {
+    let mut builder = RowBlockBuilder::with_capacity(rows.len(), payload_bytes);
+    for (keyspace, key, record) in rows.iter().map(|row| row.to_parts()) {
+        builder.append_entry(keyspace, key, record);
+    }
+    Arc::new(builder.finish())
+}
+
+fn iter_in_scan_order<I: DoubleEndedIterator>(mut items: I, is_reverse: bool) -> impl Iterator<Item = I::Item> {
+    std::iter::from_fn(move || if is_reverse { items.next_back() } else { items.next() })
+}

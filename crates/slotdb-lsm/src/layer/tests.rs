@@ -1,0 +1,164 @@
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::executor::block_on;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use slotdb_format::log::{Effect, Entry, StoredValue};
+use slotdb_format::model::{KeyRange, Value};
+use slotdb_format::time::Timestamp;
+
+use super::*;
+use crate::ScanRequest;
+
+const TABLE: KeyspaceId = KeyspaceId(20);
+
+fn create_key(keyspace: KeyspaceId, number: u32) -> StateKey {
+    StateKey { keyspace, key: Bytes::copy_from_slice(&number.to_be_bytes()) }
+}
+
+fn create_range(start: u32, end: u32) -> KeyRange {
+    KeyRange { start: create_key(TABLE, start).key, end: create_key(TABLE, end).key }
+}
+
+fn create_record(position: u64) -> Record {
+    let value = StoredValue::Live { value: Value::Bytes(position.to_string().into()), expires_at: None };
+    Record { version: Position(position), value }
+}
+
+/// Each item of `entries` has the keys that one entry writes.
+fn create_batch(first_position: u64, entries: impl Iterator<Item = Vec<StateKey>>) -> Batch {
+    let create_entry = |(keys, position): (Vec<StateKey>, u64)| {
+        let effects = keys.into_iter().map(|key| Effect { key, value: Some(create_record(position).value) });
+        Entry { origin: None, effects: effects.collect() }
+    };
+    let entries: Vec<_> = entries.zip(first_position..).map(create_entry).collect();
+    Batch { first_position: Position(first_position), time: Timestamp(0), entries: entries.into() }
+}
+
+fn get_record(layer: &Layer, key: &StateKey, position: u64) -> Option<Record> {
+    layer.get(key, KeyHash::new(key.keyspace, &key.key), Position(position)).flatten()
+}
+
+/// Position `n` writes key `2 * n`.
+fn create_large_layer(row_count: u32) -> Layer {
+    let layer = Layer::new(Position(0), 0);
+    layer.append_batch(&create_batch(1, (1..=row_count).map(|number| vec![create_key(TABLE, 2 * number)])));
+    layer
+}
+
+proptest! {
+    #[test]
+    fn every_read_matches_a_list_of_the_writes(
+        batches in vec((vec(vec((20..22u64, 0..300u32), 0..4), 1..150), 0..300u32, 0..60u32, 0..100u64), 1..6),
+    ) {
+        let (layer, mut writes, mut last_position) = (Layer::new(Position(0), 0), Vec::new(), 0);
+        for (entries, start, length, percent) in batches {
+            let to_keys = |keys: &Vec<(u64, u32)>| keys.iter().map(|&(id, key)| create_key(KeyspaceId(id), key)).collect();
+            let entries: Vec<Vec<StateKey>> = entries.iter().map(to_keys).collect();
+            layer.append_batch(&create_batch(last_position + 1, entries.iter().cloned()));
+            for keys in entries {
+                last_position += 1;
+                writes.extend(keys.into_iter().map(|key| (key, last_position)));
+            }
+            let (range, position) = (create_range(start, start + length), last_position * percent / 99);
+            let is_in_range = |key: &StateKey| key.keyspace == TABLE && range.contains_encoded(&key.key);
+            let changed_keys: Vec<_> = writes.iter().filter(|(key, version)| *version > position && is_in_range(key)).collect();
+            match layer.try_find_change(TABLE, &range, Position(position), &mut 0).unwrap() {
+                Some(key) => prop_assert!(changed_keys.iter().any(|(changed, _)| changed.key == key)),
+                None => prop_assert!(changed_keys.is_empty()),
+            }
+            let visible: BTreeMap<_, _> = writes.iter().filter(|(_, version)| *version <= position).cloned().collect();
+            for (key, _) in &writes {
+                prop_assert_eq!(get_record(&layer, key, position), visible.get(key).copied().map(create_record));
+            }
+            let in_range = visible.iter().filter(|(key, _)| is_in_range(key));
+            let expected: Vec<_> = in_range.map(|(key, version)| (key.key.clone(), Some(create_record(*version)))).collect();
+            let mut request = ScanRequest { keyspace: TABLE, range: range.clone(), is_reverse: false, limit: 1000 };
+            prop_assert_eq!(&layer.try_scan(&request, Position(position)).unwrap().records, &expected);
+            let mut records = Vec::new();
+            while let Some(slice) = layer.read_block(&request, Position(position)).unwrap() {
+                records.extend(slice.indexes.map(|index| (slice.block.share_key(index), slice.block.get_record(index))));
+                request.range.start = crate::get_successor(&records.last().unwrap().0);
+            }
+            prop_assert_eq!(records, expected);
+            let mut newest: BTreeMap<_, _> = writes.iter().cloned().collect();
+            prop_assert_eq!(layer.get_key_count(), newest.len());
+            newest.retain(|_, version| *version > position);
+            let rows = layer.iter_newest_after(Position(position));
+            let mut keys: Vec<_> = rows.map(|(_, keyspace, key, _)| StateKey { keyspace, key: key.to_vec().into() }).collect();
+            keys.sort();
+            prop_assert_eq!(keys, Vec::from_iter(newest.into_keys()));
+        }
+    }
+}
+
+#[test]
+fn keys_with_equal_tags_stay_distinct() {
+    let row_count = 300_000;
+    let layer = create_large_layer(row_count);
+    assert_eq!(layer.get_key_count(), row_count as usize);
+    let absent_keys: Vec<_> = (0..row_count).map(|number| create_key(TABLE, 2 * number + 1)).collect();
+    let hashes: Vec<_> = absent_keys.iter().map(|key| KeyHash::new(TABLE, &key.key)).collect();
+    let mut is_present = vec![false; hashes.len()];
+    layer.mark_present(&hashes, &mut is_present);
+    let false_positive_count = is_present.iter().filter(|is_present| **is_present).count();
+    assert!((1..600).contains(&false_positive_count), "{false_positive_count} false positives");
+    assert!(absent_keys.iter().all(|key| get_record(&layer, key, u64::MAX).is_none()));
+    for number in 1..=row_count {
+        assert_eq!(get_record(&layer, &create_key(TABLE, 2 * number), u64::MAX), Some(create_record(number.into())));
+    }
+}
+
+#[test]
+fn a_range_check_of_a_large_unsorted_layer_does_bounded_work() {
+    let (layer, mut step_count) = (create_large_layer(200_000), 0);
+    let (unwritten, written) = (create_range(399_001, 399_002), create_range(399_001, 399_003));
+    assert_eq!(layer.try_find_change(TABLE, &unwritten, Position(199_000), &mut step_count), Ok(None));
+    assert_eq!(layer.try_find_change(TABLE, &unwritten, Position(0), &mut step_count), Err(Unsorted));
+    assert!(step_count < 20_000, "{step_count} steps");
+    let request = ScanRequest { keyspace: TABLE, range: written.clone(), is_reverse: false, limit: 1 };
+    assert!(layer.try_scan(&request, Position(200_000)).is_err());
+
+    block_on(layer.sort_keyspace(TABLE));
+    step_count = 0;
+    assert_eq!(layer.try_find_change(TABLE, &unwritten, Position(0), &mut step_count), Ok(None));
+    let changed_key = layer.try_find_change(TABLE, &written, Position(0), &mut step_count);
+    assert_eq!(changed_key, Ok(Some(create_key(TABLE, 399_002).key)));
+    assert!(step_count <= 4, "{step_count} steps");
+}
+
+#[test]
+fn a_reader_on_another_thread_sees_every_applied_position() {
+    const KEY_COUNT: u64 = 5000;
+    const LAST_POSITION: u64 = 100_000;
+    let (layer, applied_position) = (Layer::new(Position(0), 0), AtomicU64::new(0));
+    let get_key = |position: u64| create_key(TABLE, (position % KEY_COUNT) as u32);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for first in (1..=LAST_POSITION).step_by(100) {
+                layer.append_batch(&create_batch(first, (first..first + 100).map(|position| vec![get_key(position)])));
+                applied_position.store(first + 99, Release);
+            }
+        });
+        let mut position = 0;
+        while position < LAST_POSITION {
+            position = applied_position.load(Acquire);
+            // The oldest versions are those that the appending thread is overwriting.
+            for version in (position.saturating_sub(KEY_COUNT) + 1..=position).take(300) {
+                assert_eq!(get_record(&layer, &get_key(version), position), Some(create_record(version)));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_small_value_does_not_retain_its_batch() {
+    let layer = Layer::new(Position(0), 0);
+    let batch = create_batch(1, (0..100).map(|number| vec![create_key(TABLE, number)]));
+    layer.append_batch(&batch);
+    let record = get_record(&layer, &create_key(TABLE, 7), 100);
+    let buffer = batch.entries.get_buffer().clone();
+    drop((layer, batch));
+    assert!(record.is_some() && buffer.is_unique());
+}
