@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use slotdb_format::codec::{DecodeError, ObjectKind, decode_object, encode_object, get_format_version};
+use slotdb_format::codec::{DecodeError, ObjectKind, decode_object, get_format_version};
 use slotdb_format::ids::{IntentId, NodeId};
-use slotdb_format::model::{self, SizedSubmission};
+use slotdb_format::model::Submission;
 use slotdb_format::store::{InboxName, ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
+use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
 use slotdb_log::{Backoff, get_transfer_time};
 
 use super::effects::{Effects, Operation};
@@ -21,24 +22,21 @@ const MAX_OBJECTS_IN_FLIGHT: usize = 32;
 /// An inbox object or a forwarded message ends before the submission that would exceed this size.
 const GROUP_BYTES: usize = 1 << 20;
 
-pub(super) type Submissions = Vec<SizedSubmission>;
-
 /// Omits the aborts of a format 1 object. Its writer took later formats for empty objects, so it may have missed
 /// an acknowledged insert. No abort is acknowledged before it is logged, so none is lost.
-pub(super) fn decode_inbox_object(bytes: &[u8]) -> Result<Submissions, DecodeError> {
-    let mut submissions: Submissions = decode_object(ObjectKind::Inbox, bytes)?;
-    if get_format_version(bytes)? == 1 {
-        submissions.retain(|submission| submission.intent.operation != model::Operation::Abort);
-    }
-    Ok(submissions)
+pub(super) fn decode_inbox_object(bytes: &[u8]) -> Result<SubmissionGroup, DecodeError> {
+    let submissions: Vec<Submission> = decode_object(ObjectKind::Inbox, bytes)?;
+    let has_valid_aborts = get_format_version(bytes)? > 1;
+    let encoded = submissions.iter().map(EncodedSubmission::from);
+    Ok(encoded.filter(|submission| has_valid_aborts || !submission.is_abort()).collect())
 }
 
 /// Submissions in arrival order, taken in groups of bounded size.
 #[derive(Default)]
-pub(super) struct SubmissionQueue(std::collections::VecDeque<SizedSubmission>);
+pub(super) struct SubmissionQueue(std::collections::VecDeque<EncodedSubmission>);
 
 impl SubmissionQueue {
-    pub fn push(&mut self, submission: SizedSubmission) {
+    pub fn push(&mut self, submission: EncodedSubmission) {
         self.0.push_back(submission);
     }
 
@@ -46,12 +44,12 @@ impl SubmissionQueue {
         self.0.is_empty()
     }
 
-    pub fn take_group(&mut self) -> Option<Submissions> {
-        let first = self.0.pop_front()?;
-        let mut group_bytes = first.get_byte_count();
-        let mut group = vec![first];
-        while let Some(submission) = self.0.pop_front_if(|next| group_bytes + next.get_byte_count() <= GROUP_BYTES) {
-            group_bytes += submission.get_byte_count();
+    pub fn take_group(&mut self) -> Option<SubmissionGroup> {
+        let mut group = SubmissionGroup::default();
+        group.push(self.0.pop_front()?);
+        while let Some(submission) =
+            self.0.pop_front_if(|next| group.get_byte_count() + next.get_byte_count() <= GROUP_BYTES)
+        {
             group.push(submission);
         }
         Some(group)
@@ -66,7 +64,7 @@ pub(super) struct InboxTag {
 }
 
 struct UnstoredObject {
-    submissions: Submissions,
+    submissions: SubmissionGroup,
     bytes: Bytes,
     retry: Backoff,
 }
@@ -97,7 +95,7 @@ impl InboxWriter {
             && effects.is_due(now, self.next_object_at)
             && let Some(submissions) = self.queue.take_group()
         {
-            let bytes = encode_object(ObjectKind::Inbox, &submissions);
+            let bytes = submissions.encode_inbox_object();
             self.last_number += 1;
             self.unstored.insert(self.last_number, UnstoredObject { submissions, bytes, retry: Backoff::default() });
             self.next_object_at = now + object_interval;
@@ -121,7 +119,7 @@ impl InboxWriter {
         now: Instant,
         tag: InboxTag,
         response: &StoreResponse,
-    ) -> Option<(InboxName, Submissions)> {
+    ) -> Option<(InboxName, SubmissionGroup)> {
         if *response == StoreResponse::Done {
             return Some((tag.name, self.unstored.remove(&tag.first_number)?.submissions));
         }
@@ -131,8 +129,8 @@ impl InboxWriter {
 
     /// Stops working on submissions that nobody waits for, which bounds memory in an outage.
     pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
-        self.queue.0.retain(|submission| is_pending(&submission.intent.id));
-        self.unstored.retain(|_, object| object.submissions.iter().any(|submission| is_pending(&submission.intent.id)));
+        self.queue.0.retain(|submission| is_pending(&submission.get_id()));
+        self.unstored.retain(|_, object| object.submissions.iter().any(|submission| is_pending(&submission.get_id())));
     }
 }
 
@@ -141,8 +139,9 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
+    use slotdb_format::codec::encode_object;
     use slotdb_format::ids::{Sequence, WriterId};
-    use slotdb_format::model::{Insert, Intent, Submission};
+    use slotdb_format::model::{self, Insert, Intent};
 
     #[test]
     fn abort_in_a_format_1_object_is_omitted() {
@@ -158,7 +157,8 @@ mod tests {
             bytes[4] = version;
             bytes.extend(xxh3_64(&bytes).to_le_bytes());
             let decoded = decode_inbox_object(&bytes).unwrap();
-            assert!(decoded.iter().map(|submission| &submission.intent.operation).eq(expected), "format {version}");
+            let operations = decoded.iter().map(|submission| submission.decode().unwrap().intent.operation);
+            assert_eq!(Vec::from_iter(operations), expected, "format {version}");
         }
     }
 }

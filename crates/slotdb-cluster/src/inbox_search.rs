@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use slotdb_format::store::{InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::SubmissionGroup;
 use slotdb_log::{Backoff, LogError};
 
 use super::effects::{Effects, Operation};
-use super::inbox::{Submissions, decode_inbox_object};
+use super::inbox::decode_inbox_object;
 
 /// A write is decided, and a direct insert is acknowledged, only after a search that started less than
 /// this long before it arrived. So an acknowledged insert can lose only to a write that is this close in time.
@@ -41,7 +42,7 @@ pub(super) enum SearchError {
 pub(super) struct FoundObject {
     pub name: InboxName,
     pub modified_at: Timestamp,
-    pub submissions: Submissions,
+    pub submissions: SubmissionGroup,
 }
 
 #[derive(Default)]

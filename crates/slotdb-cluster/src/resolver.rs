@@ -6,14 +6,14 @@
 //! and then the leader ignores the abort. A search that could not decode an object releases no abort.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::ids::{IntentId, Sequence};
-use slotdb_format::model::{self, Intent, SizedSubmission, Submission};
+use slotdb_format::model::{self, Intent, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
+use slotdb_format::wire::EncodedSubmission;
 use slotdb_log::Backoff;
 use slotdb_txn::{IntentStatus, LoadedRecords};
 
@@ -35,11 +35,11 @@ pub(super) enum ResolverTag {
 }
 
 /// What to send for an id, or why the search could not rule out its insert.
-pub(super) type Resolution = (IntentId, Result<SizedSubmission, SearchError>);
+pub(super) type Resolution = (IntentId, Result<EncodedSubmission, SearchError>);
 
 struct Search {
     /// What to send for each id, unless the search finds otherwise.
-    submissions: BTreeMap<IntentId, SizedSubmission>,
+    submissions: BTreeMap<IntentId, EncodedSubmission>,
     inbox: InboxSearch,
 }
 
@@ -132,7 +132,7 @@ impl Resolver {
     fn start_search(&mut self, now: Instant, intent_ids: BTreeSet<IntentId>) {
         let create_abort = |id| {
             let intent = Intent { id, settled_below: Sequence(0), operation: model::Operation::Abort };
-            (id, Arc::new(Submission { unfolded: Vec::new(), intent }).into())
+            (id, EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent }))
         };
         self.search_number += 1;
         self.search = Some(Search {
@@ -160,8 +160,8 @@ impl Resolver {
             (ResolverTag::Search(tag), Some(search)) => {
                 let found = search.inbox.handle_response(now, tag, response, |_| false);
                 let stored = found.into_iter().flat_map(|object| object.submissions);
-                for insert in stored.filter(|stored| matches!(stored.intent.operation, model::Operation::Insert(_))) {
-                    search.submissions.entry(insert.intent.id).and_modify(|submission| *submission = insert);
+                for insert in stored.filter(EncodedSubmission::is_insert) {
+                    search.submissions.entry(insert.get_id()).and_modify(|submission| *submission = insert);
                 }
             }
             (ResolverTag::Search(_), None) => {}
@@ -175,8 +175,8 @@ impl Search {
     }
 
     fn into_resolutions(self) -> Vec<Resolution> {
-        let to_resolution = |(intent_id, submission): (IntentId, SizedSubmission)| match self.inbox.get_error() {
-            Some(error) if submission.intent.operation == model::Operation::Abort => (intent_id, Err(error.clone())),
+        let to_resolution = |(intent_id, submission): (IntentId, EncodedSubmission)| match self.inbox.get_error() {
+            Some(error) if submission.is_abort() => (intent_id, Err(error.clone())),
             _ => (intent_id, Ok(submission)),
         };
         self.submissions.into_iter().map(to_resolution).collect()
@@ -221,7 +221,7 @@ mod tests {
             resolver.handle_response(now, tag, response, &mut AbortListReader::default());
         }
         let (_, result) = resolver.search.unwrap().into_resolutions().remove(0);
-        result.map(|submission| submission.intent.operation.clone()).map_err(|error| error.to_string())
+        result.map(|submission| submission.decode().unwrap().intent.operation).map_err(|error| error.to_string())
     }
 
     #[test]

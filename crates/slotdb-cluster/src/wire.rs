@@ -8,9 +8,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use slotdb_format::ids::{KeyspaceId, Position, SlotNumber};
 use slotdb_format::log::{LogCursor, LogHead, SealedBatch};
-use slotdb_format::model::SizedSubmission;
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::SubmissionGroup;
 use slotdb_txn::{WriteSummary, WrittenKeys};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub enum PeerMessage {
     /// Not answered: the sender learns the verdicts from the log. `inbox_name` is the landed inbox
     /// object that holds exactly these submissions.
     Forward {
-        submissions: Vec<SizedSubmission>,
+        submissions: SubmissionGroup,
         inbox_name: Option<InboxName>,
     },
     RequestBarrier {

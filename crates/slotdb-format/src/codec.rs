@@ -7,9 +7,11 @@
 //! "SLDB" | format version: u16 LE | kind: u8 | body length: u32 LE | body | XXH3-64 of all before: u64 LE
 //! ```
 
+use std::cell::RefCell;
+
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The version of every object that this release writes, except a fence. It reads all earlier ones.
@@ -69,6 +71,27 @@ pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError>
     postcard::from_bytes_exact(bytes).map_err(|error| DecodeError::Malformed(format!("{error:?}")))
 }
 
+thread_local! {
+    /// The input of the running [`decode_shared`]. Serde cannot pass it to a field's deserializer.
+    static SHARED_INPUT: RefCell<Option<Bytes>> = const { RefCell::new(None) };
+}
+
+/// As [`decode_value`], but keys, values and encoded submissions in the result are slices of `bytes`.
+pub fn decode_shared<T: DeserializeOwned>(bytes: &Bytes) -> Result<T, DecodeError> {
+    let outer_input = SHARED_INPUT.replace(Some(bytes.clone()));
+    let result = decode_value(bytes);
+    SHARED_INPUT.set(outer_input);
+    result
+}
+
+/// Deserializes a field as a slice of the input of [`decode_shared`], or as a copy outside that function.
+pub(crate) fn deserialize_shared<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Bytes, D::Error> {
+    SHARED_INPUT.with_borrow(|input| match input {
+        Some(input) => <&[u8]>::deserialize(deserializer).map(|field| input.slice_ref(field)),
+        None => Bytes::deserialize(deserializer),
+    })
+}
+
 /// Decodes the value at the start of `bytes`. Returns it and the bytes after it.
 #[inline]
 pub fn take_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), DecodeError> {
@@ -77,11 +100,16 @@ pub fn take_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8
 
 /// Wraps `body` in an envelope.
 pub fn encode_object<T: Serialize>(kind: ObjectKind, body: &T) -> Bytes {
+    encode_object_with(kind, |buffer| append_value(body, buffer))
+}
+
+/// Wraps what `append_body` appends to its argument in an envelope.
+pub(crate) fn encode_object_with(kind: ObjectKind, append_body: impl FnOnce(Vec<u8>) -> Vec<u8>) -> Bytes {
     let mut buffer = Vec::with_capacity(256);
     buffer.extend_from_slice(MAGIC);
     buffer.extend_from_slice(&FORMAT_VERSION.to_le_bytes());
     buffer.extend_from_slice(&[kind as u8, 0, 0, 0, 0]);
-    let mut buffer = append_value(body, buffer);
+    let mut buffer = append_body(buffer);
     let body_length = u32::try_from(buffer.len() - PREFIX_BYTES).expect("object bodies are under 4 GiB");
     buffer[PREFIX_BYTES - 4..PREFIX_BYTES].copy_from_slice(&body_length.to_le_bytes());
     let checksum = xxh3_64(&buffer);

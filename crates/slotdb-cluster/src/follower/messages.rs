@@ -9,7 +9,6 @@ use super::election::Succession;
 use super::session::{Session, StoreAccess, get_round_trip};
 use crate::PeerLink;
 use crate::effects::Effects;
-use crate::inbox::Submissions;
 use crate::replica::Replica;
 use crate::timeouts::Timeouts;
 use crate::wire::{Barrier, BarrierKeys, ClusterView, PeerMessage};
@@ -22,7 +21,7 @@ pub(crate) enum FollowerEvent {
     LeaderChanged,
     Barrier(Barrier, BarrierKeys),
     /// A subscriber's submissions, for the leader.
-    Forward(Submissions),
+    Forward(slotdb_format::wire::SubmissionGroup),
 }
 
 impl Follower {

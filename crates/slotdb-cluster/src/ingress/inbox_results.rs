@@ -23,8 +23,8 @@ impl Ingress {
     pub fn handle_inbox_response(&mut self, now: Instant, tag: InboxTag, response: &StoreResponse) {
         let Some((name, submissions)) = self.inbox.handle_response(now, tag, response) else { return };
         let mut is_storing = false;
-        for submission in &submissions {
-            if let Some(pending) = self.pending.get_mut(&submission.intent.id).filter(|pending| !pending.is_withheld) {
+        for submission in submissions.iter() {
+            if let Some(pending) = self.pending.get_mut(&submission.get_id()).filter(|pending| !pending.is_withheld) {
                 if !std::mem::replace(&mut pending.is_forwarded, true) {
                     pending.flight.iter_mut().for_each(|flight| flight.started_at = now);
                 }
@@ -59,12 +59,12 @@ impl Ingress {
     pub(super) fn acknowledge_landed(&mut self, now: Instant, replica: &Replica, effects: &mut Effects) {
         let is_unchecked = is_planted(PlantedBug::AcknowledgeWithoutAbortList);
         while let Some((_, submissions)) = self.landed.pop_front_if(|(check, submissions)| {
-            let mut pending = submissions.iter().filter_map(|submission| self.pending.get(&submission.intent.id));
+            let mut pending = submissions.iter().filter_map(|submission| self.pending.get(&submission.get_id()));
             (self.abort_list.is_complete(*check) || is_unchecked)
                 && !pending.any(|pending| is_waiting_for_barrier(pending, replica.state.get_position()))
         }) {
             let list = self.abort_list.get_list();
-            for intent_id in submissions.iter().map(|submission| submission.intent.id) {
+            for intent_id in submissions.iter().map(|submission| submission.get_id()) {
                 let pending = self.pending.get_mut(&intent_id);
                 let Some(pending) = pending.filter(|pending| pending.inbox_state == InboxState::Storing) else {
                     continue;
@@ -82,7 +82,7 @@ impl Ingress {
                     pending.inbox_state = InboxState::Stored;
                     effects.counters.direct_insert_count += 1;
                     self.direct_path.record_acknowledgement(now, intent_id);
-                    self.key_checks.record_acknowledgement(&pending.submission.intent);
+                    self.key_checks.record_acknowledgement(&pending.submission);
                     pending.respond(ClientResponse::Stored { intent_id }, effects);
                 }
             }

@@ -14,15 +14,16 @@ use std::time::Duration;
 
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{IntentId, Sequence, WriterId};
-use slotdb_format::model::{self, Insert, Intent, Key, Name, Query};
+use slotdb_format::model::{Insert, Key, Name, Query};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
+use slotdb_format::wire::EncodedSubmission;
 use slotdb_log::{LogTail, ReaderTag};
 use slotdb_txn::{DirectAdmission, LoadedRecords, State};
 
 use super::LeaderHealth;
 use super::log_probe::LogProbe;
-use super::pending::{InboxState, Pending};
+use super::pending::{InboxState, Pending, decode_insert};
 use crate::effects::{Effects, Operation};
 use crate::inbox_search::{InboxSearch, MAX_SEARCH_AGE, SearchTag};
 use crate::wire::{Barrier, PeerMessage};
@@ -78,15 +79,15 @@ impl KeyChecks {
         self.unsearched.push_back((received_at, intent_id));
     }
 
-    pub(super) fn record_acknowledgement(&mut self, intent: &Intent) {
-        self.inbox_keys.extend(get_insert_key(intent));
+    pub(super) fn record_acknowledgement(&mut self, submission: &EncodedSubmission) {
+        self.inbox_keys.extend(get_insert_key(submission));
     }
 
     pub fn handle_search_response(&mut self, now: Instant, tag: SearchTag, response: StoreResponse) {
         if let Some((search, keys)) = &mut self.search
             && let Some(object) = search.handle_response(now, tag, response, |_| false)
         {
-            keys.extend(object.submissions.iter().filter_map(|submission| get_insert_key(&submission.intent)));
+            keys.extend(object.submissions.iter().filter_map(get_insert_key));
         }
     }
 
@@ -106,7 +107,7 @@ impl KeyChecks {
         let Some(result) = self.log_probe.handle_response(now, tag, response) else { return };
         for (_, intent_id) in self.without_barrier.iter().take_while(|(time, _)| *time < result.started_at) {
             if let Some(pending) = pending.get_mut(intent_id)
-                && let model::Operation::Insert(insert) = &pending.submission.intent.operation
+                && let Some(insert) = pending.decode_insert()
                 && result.written_keys.contains(&insert.key.as_bytes()[..])
             {
                 pending.inbox_state = InboxState::Queued;
@@ -165,9 +166,7 @@ impl KeyChecks {
             self.unsearched.pop_front_if(|(time, id)| *time < expires_at || !is_storing(pending, id))
         {
             match pending.get_mut(&id).filter(|pending| pending.inbox_state == InboxState::Storing) {
-                Some(pending) if self.has_other_insert(&pending.submission.intent) => {
-                    pending.inbox_state = InboxState::Queued
-                }
+                Some(pending) if self.has_other_insert(&pending.submission) => pending.inbox_state = InboxState::Queued,
                 Some(_) => self.without_barrier.push_back((now, id)),
                 None => {}
             }
@@ -188,25 +187,21 @@ impl KeyChecks {
 
     /// Step 3. `state` must have reached the committed position of the insert's barrier.
     pub(super) fn is_key_unused(&self, pending: &Pending, state: &State) -> bool {
-        let (model::Operation::Insert(insert), Some(barrier)) =
-            (&pending.submission.intent.operation, &pending.barrier)
-        else {
-            return false;
-        };
+        let (Some(insert), Some(barrier)) = (pending.decode_insert(), &pending.barrier) else { return false };
         let may_be_written = barrier.uncommitted.as_ref().is_some_and(|(head, summary)| {
             let create_query = || Query::Get { keys: vec![(insert.table.clone(), insert.key.clone())] };
             state.get_position() < head.position && summary.affects_query(state, &create_query())
         });
-        let is_absent = match state.admit_direct_insert(insert, &LoadedRecords::default()) {
+        let is_absent = match state.admit_direct_insert(&insert, &LoadedRecords::default()) {
             Ok(admission) => matches!(admission, DirectAdmission::Allowed),
             // Memory has no record, and the checkpoint has none unless it is later than the first lookup.
             Err(_) => state.get_checkpoint().cursor.head.position <= pending.admitted_position,
         };
-        is_absent && !may_be_written && !self.has_other_insert(&pending.submission.intent)
+        is_absent && !may_be_written && !self.has_other_insert(&pending.submission)
     }
 
-    fn has_other_insert(&self, intent: &Intent) -> bool {
-        let Some((table, key, intent_id)) = get_insert_key(intent) else { return false };
+    fn has_other_insert(&self, submission: &EncodedSubmission) -> bool {
+        let Some((table, key, intent_id)) = get_insert_key(submission) else { return false };
         let first = (table, key, IntentId { writer_id: WriterId(0), sequence: Sequence(0) });
         let mut same_key =
             self.inbox_keys.range(&first..).take_while(|(table, key, _)| (table, key) == (&first.0, &first.1));
@@ -214,9 +209,6 @@ impl KeyChecks {
     }
 }
 
-fn get_insert_key(intent: &Intent) -> Option<(Name, Key, IntentId)> {
-    match &intent.operation {
-        model::Operation::Insert(Insert { table, key, .. }) => Some((table.clone(), key.clone(), intent.id)),
-        _ => None,
-    }
+fn get_insert_key(submission: &EncodedSubmission) -> Option<(Name, Key, IntentId)> {
+    decode_insert(submission).map(|Insert { table, key, .. }| (table, key, submission.get_id()))
 }

@@ -24,9 +24,9 @@ use std::time::Duration;
 use slotdb_format::collections::{HashMap, HashSet};
 use slotdb_format::ids::{ConnectionId, IntentId, Position};
 use slotdb_format::log::{Batch, StoredVerdict};
-use slotdb_format::model::{self, Route, SizedSubmission, Submission};
+use slotdb_format::model::{self, Route, Submission};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, Refusal};
+use slotdb_format::wire::{ClientResponse, EncodedSubmission, Refusal, SubmissionGroup};
 use slotdb_txn::{LoadedRecords, Snapshot, State};
 
 use self::flow_control::FlowControl;
@@ -36,7 +36,7 @@ use self::shedding::Shedding;
 use super::abort_list::{AbortListReader, ListCheck};
 use super::direct_path::DirectPath;
 use super::effects::Effects;
-use super::inbox::{InboxWriter, SubmissionQueue, Submissions};
+use super::inbox::{InboxWriter, SubmissionQueue};
 use super::pacing::Pacing;
 use super::redirects::Redirects;
 use super::replica::Replica;
@@ -70,7 +70,7 @@ pub(super) struct Ingress {
     fold_requests: VecDeque<PeerMessage>,
     inbox: InboxWriter,
     /// Landed inbox objects, each with the check of the abort list that its acknowledgements wait for.
-    landed: VecDeque<(ListCheck, Submissions)>,
+    landed: VecDeque<(ListCheck, SubmissionGroup)>,
     direct_path: DirectPath,
     pub key_checks: KeyChecks,
     pub abort_list: AbortListReader,
@@ -163,7 +163,7 @@ impl Ingress {
                 effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
             }
             Entry::Vacant(vacant) => {
-                let submission = SizedSubmission::from(submission);
+                let submission = EncodedSubmission::from(&*submission);
                 self.pending_bytes += submission.get_byte_count();
                 let pending = vacant.insert(Pending {
                     submission,
@@ -234,7 +234,7 @@ impl Ingress {
     }
 
     /// Sends another node's submissions to the leader once, with this node's own.
-    pub fn relay_submissions(&mut self, submissions: Submissions) {
+    pub fn relay_submissions(&mut self, submissions: SubmissionGroup) {
         submissions.into_iter().for_each(|submission| self.forward_queue.push(submission));
     }
 
@@ -249,7 +249,7 @@ impl Ingress {
     /// Sends everything in the send window again.
     pub fn forward_pending(&mut self) {
         let mut forwarded: Vec<&Pending> = self.pending.values().filter(|pending| pending.is_forwarded).collect();
-        forwarded.sort_unstable_by_key(|pending| (pending.received_at, pending.submission.intent.id));
+        forwarded.sort_unstable_by_key(|pending| (pending.received_at, pending.submission.get_id()));
         for pending in forwarded {
             self.forward_queue.push(pending.submission.clone());
         }
@@ -305,7 +305,7 @@ impl Ingress {
             for pending in self.pending.values_mut().filter(|pending| pending.is_resend_due(now)) {
                 pending.sent_at = now;
                 // A writer can settle a refused id without any entry that would answer its resolver.
-                pending.is_checked &= pending.submission.intent.operation != model::Operation::Abort;
+                pending.is_checked &= !pending.submission.is_abort();
                 if pending.is_forwarded || pending.inbox_state == InboxState::Storing {
                     pending.is_forwarded = true;
                     self.forward_queue.push(pending.submission.clone());

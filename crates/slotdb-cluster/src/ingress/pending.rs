@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, Position};
-use slotdb_format::model::{Route, SizedSubmission};
+use slotdb_format::model::{self, Insert, Route};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::ClientResponse;
+use slotdb_format::wire::{ClientResponse, EncodedSubmission};
 
 use crate::effects::Effects;
 use crate::wire::Barrier;
@@ -33,7 +33,7 @@ pub(super) struct Flight {
 }
 
 pub(super) struct Pending {
-    pub submission: SizedSubmission,
+    pub submission: EncodedSubmission,
     pub route: Route,
     pub connection_id: ConnectionId,
     /// Further connections that sent the same id: a resend, or a process that resolves it.
@@ -57,6 +57,10 @@ pub(super) struct Pending {
 }
 
 impl Pending {
+    pub fn decode_insert(&self) -> Option<Insert> {
+        decode_insert(&self.submission)
+    }
+
     pub fn is_resend_due(&self, now: Instant) -> bool {
         now - self.sent_at >= ((self.sent_at - self.received_at) * 2).clamp(MIN_RESEND_INTERVAL, MAX_RESEND_INTERVAL)
     }
@@ -66,5 +70,12 @@ impl Pending {
             effects.respond(connection_id, response.clone());
         }
         effects.respond(self.connection_id, response);
+    }
+}
+
+pub(super) fn decode_insert(submission: &EncodedSubmission) -> Option<Insert> {
+    match submission.is_insert().then(|| submission.decode())?.ok()?.intent.operation {
+        model::Operation::Insert(insert) => Some(insert),
+        _ => None,
     }
 }

@@ -2,7 +2,7 @@
 
 use slotdb_format::ids::IntentId;
 use slotdb_format::log::StoredVerdict;
-use slotdb_format::model::{self, InvalidInput, Route};
+use slotdb_format::model::{InvalidInput, Route};
 use slotdb_format::wire::{ClientResponse, RequestError};
 use slotdb_txn::{DirectAdmission, IntentStatus, LoadRequest, LoadedRecords};
 
@@ -68,11 +68,8 @@ impl Ingress {
             return Ok(None);
         };
         let submission = pending.submission.clone();
-        let direct_insert = match (&submission.intent.operation, pending.route) {
-            (model::Operation::Insert(insert), Route::Direct) => Some(insert),
-            (model::Operation::Insert(insert), Route::Auto) if self.direct_path.is_open(Route::Auto) => Some(insert),
-            _ => None,
-        };
+        let is_direct = pending.route == Route::Direct || self.direct_path.is_open(pending.route);
+        let direct_insert = if is_direct { pending.decode_insert() } else { None };
         let is_direct_only = direct_insert.is_some() && pending.route == Route::Direct;
         let mut forward_once = |pending: &mut Pending| {
             if !std::mem::replace(&mut pending.is_forwarded, true) {
@@ -107,7 +104,7 @@ impl Ingress {
         if pending.inbox_state != InboxState::Unused {
             return Ok(None);
         }
-        match direct_insert.map(|insert| replica.state.admit_direct_insert(insert, loaded)).transpose()? {
+        match direct_insert.map(|insert| replica.state.admit_direct_insert(&insert, loaded)).transpose()? {
             Some(DirectAdmission::Allowed) if self.direct_path.is_open(pending.route) => {
                 (pending.inbox_state, pending.admitted_position) = (InboxState::Storing, replica.state.get_position());
                 self.key_checks.add_insert(pending.received_at, intent_id);

@@ -14,12 +14,12 @@ use slotdb_format::model::{self, Check, Name, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{InboxName, ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
+use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
 use slotdb_txn::Catalog;
 
 use super::LeaderTag;
 use super::queue::WorkQueue;
 use crate::effects::{Effects, Operation};
-use crate::inbox::Submissions;
 use crate::inbox_search::{FoundObject, InboxSearch, MAX_SEARCH_AGE, SearchError, SearchTag};
 
 /// Finds the objects of nodes that died or cannot reach the leader, within a second in all.
@@ -38,7 +38,7 @@ pub(crate) enum FoldTag {
 
 struct HeldSubmissions {
     received_at: Instant,
-    submissions: Submissions,
+    submissions: SubmissionGroup,
     inbox_name: Option<InboxName>,
 }
 
@@ -66,7 +66,7 @@ impl FoldTask {
     pub fn handle_forward(
         &mut self,
         now: Instant,
-        submissions: Submissions,
+        submissions: SubmissionGroup,
         inbox_name: Option<InboxName>,
         catalog: &Catalog,
         queue: &mut WorkQueue,
@@ -78,10 +78,15 @@ impl FoldTask {
             return self.queue_submissions(submissions, inbox_name, queue);
         }
         // An object is held whole. Its other submissions get a second entry in the queue, which is ignored.
-        let is_held = |submission: &Submission| may_use_direct_table(submission, catalog);
-        let (held, unrelated): (Submissions, Submissions) = match inbox_name {
+        let is_held = |submission: &EncodedSubmission| {
+            submission.decode().is_ok_and(|decoded| may_use_direct_table(&decoded, catalog))
+        };
+        let (held, unrelated): (SubmissionGroup, SubmissionGroup) = match inbox_name {
             Some(_) => (submissions.clone(), submissions.into_iter().filter(|queued| !is_held(queued)).collect()),
-            None => submissions.into_iter().partition(|submission| is_held(submission)),
+            None => {
+                let (held, unrelated): (Vec<_>, Vec<_>) = submissions.into_iter().partition(is_held);
+                (held.into(), unrelated.into())
+            }
         };
         self.queue_submissions(unrelated, None, queue);
         if !held.is_empty() && self.held_bytes < MAX_BUFFERED_BYTES {
@@ -90,7 +95,12 @@ impl FoldTask {
         }
     }
 
-    fn queue_submissions(&mut self, submissions: Submissions, inbox_name: Option<InboxName>, queue: &mut WorkQueue) {
+    fn queue_submissions(
+        &mut self,
+        submissions: SubmissionGroup,
+        inbox_name: Option<InboxName>,
+        queue: &mut WorkQueue,
+    ) {
         if inbox_name.is_none_or(|name| !self.unsequenced_counts.contains_key(&name)) {
             inbox_name.into_iter().for_each(|name| self.start_object(name, submissions.len()));
             submissions.into_iter().for_each(|submission| queue.push_submission(submission, inbox_name));
@@ -150,7 +160,7 @@ impl FoldTask {
             self.start_object(object.name, object.submissions.len());
             submissions.extend(object.submissions.into_iter().map(|submission| (submission, object.name)));
         }
-        submissions.sort_by_key(|(submission, _)| !matches!(submission.intent.operation, model::Operation::Insert(_)));
+        submissions.sort_by_key(|(submission, _)| !submission.is_insert());
         submissions.into_iter().for_each(|(submission, name)| queue.push_submission(submission, Some(name)));
     }
 
@@ -198,8 +208,8 @@ fn is_search_recent(searched_at: Option<Instant>, received_at: Instant) -> bool 
     searched_at.is_some_and(|searched_at| received_at < searched_at + MAX_SEARCH_AGE)
 }
 
-fn count_bytes(submissions: &Submissions) -> usize {
-    submissions.iter().map(|submission| submission.get_byte_count()).sum()
+fn count_bytes(submissions: &SubmissionGroup) -> usize {
+    submissions.get_byte_count()
 }
 
 fn may_use_direct_table(submission: &Submission, catalog: &Catalog) -> bool {

@@ -9,9 +9,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use slotdb_format::collections::HashMap;
-use slotdb_format::model::{self, Key, Name, SizedSubmission, Submission};
+use slotdb_format::model::{self, Key, Name, Submission};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::EncodedSubmission;
 use slotdb_txn::{LoadedRecords, Probe, Prober, Sequencer, State};
 
 use super::compute::{ComputeJob, Computed};
@@ -39,7 +40,8 @@ const INDEX_DELAY_PER_SUBMISSION: Duration = Duration::from_micros(100);
 const LOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Work {
-    submission: SizedSubmission,
+    submission: Box<Submission>,
+    byte_count: usize,
     inbox_name: Option<InboxName>,
     /// Its key is in `WorkQueue::reserved_keys`.
     has_reserved_key: bool,
@@ -79,7 +81,7 @@ pub(super) struct WorkQueue {
     min_job_submissions: usize,
     ready: VecDeque<ProbedWork>,
     /// Sequenced submissions, which the next job frees.
-    sequenced: Vec<SizedSubmission>,
+    sequenced: Vec<Submission>,
     failed: VecDeque<(Instant, Work)>,
     /// The keys of inbox inserts that wait for a load, each with the later work that writes it.
     reserved_keys: HashMap<(Name, Key), Vec<Work>>,
@@ -116,9 +118,15 @@ impl WorkQueue {
         has_work && sequencer.get_open_bytes() < MAX_BATCH_BYTES
     }
 
-    pub fn push_submission(&mut self, submission: SizedSubmission, inbox_name: Option<InboxName>) {
-        self.byte_count += submission.get_byte_count();
-        self.unprobed.push_back(Work { submission, inbox_name, has_reserved_key: false });
+    pub fn push_submission(&mut self, submission: EncodedSubmission, inbox_name: Option<InboxName>) {
+        let (byte_count, Ok(submission)) = (submission.get_byte_count(), submission.decode()) else { return };
+        self.byte_count += byte_count;
+        self.unprobed.push_back(Work {
+            submission: Box::new(submission),
+            byte_count,
+            inbox_name,
+            has_reserved_key: false,
+        });
     }
 
     /// `work` is `None` for the background step, and `loaded` is `None` if the load failed.
@@ -184,13 +192,13 @@ impl WorkQueue {
             }
             match sequencer.sequence_submission(&work.submission, probe, &loaded, time) {
                 Ok(()) => {
-                    self.byte_count -= work.submission.get_byte_count();
+                    self.byte_count -= work.byte_count;
                     work.inbox_name.into_iter().for_each(|name| fold.record_sequenced(name));
                     if work.has_reserved_key {
                         self.release_key(&work);
                         refreshed_count = 0;
                     }
-                    self.sequenced.push(work.submission);
+                    self.sequenced.push(*work.submission);
                 }
                 Err(request) => {
                     if let Some(key) = work.get_stored_key() {

@@ -1,11 +1,8 @@
 //! Intents: the requests that get a position in the log.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 use super::{Key, Name, Transaction, Value};
-use crate::codec::get_encoded_size;
 use crate::ids::{IntentId, Sequence};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,34 +79,4 @@ pub struct Submission {
     /// The writer's acknowledged inserts whose fold it has not seen yet.
     pub unfolded: Vec<Intent>,
     pub intent: Intent,
-}
-
-/// A shared submission with its encoded size. It is encoded as the submission alone, and measured
-/// by the task that decodes it, so that the node's thread queues it without reading it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Arc<Submission>")]
-pub struct SizedSubmission {
-    submission: Arc<Submission>,
-    #[serde(skip)]
-    byte_count: usize,
-}
-
-impl SizedSubmission {
-    pub fn get_byte_count(&self) -> usize {
-        self.byte_count
-    }
-}
-
-impl From<Arc<Submission>> for SizedSubmission {
-    fn from(submission: Arc<Submission>) -> Self {
-        Self { byte_count: get_encoded_size(&submission), submission }
-    }
-}
-
-impl std::ops::Deref for SizedSubmission {
-    type Target = Submission;
-
-    fn deref(&self) -> &Submission {
-        &self.submission
-    }
 }

@@ -86,7 +86,7 @@ impl From<KeyPartRef<'_>> for KeyPart {
 
 /// An encoded tuple of [`KeyPart`]s.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Key(Bytes);
+pub struct Key(#[serde(deserialize_with = "crate::codec::deserialize_shared")] Bytes);
 
 impl Key {
     pub fn from_parts(parts: impl IntoIterator<Item = KeyPart>) -> Self {

@@ -13,7 +13,7 @@ mod verdict;
 
 pub use decimal::Decimal;
 pub use index_key::encode_entry_key;
-pub use intent::{Insert, Intent, Operation, Route, SizedSubmission, Submission, TableOptions};
+pub use intent::{Insert, Intent, Operation, Route, Submission, TableOptions};
 pub use key::split_parts;
 pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
 pub use query::{

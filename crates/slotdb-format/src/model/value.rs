@@ -4,14 +4,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Key;
+use crate::codec::deserialize_shared;
 use crate::ids::Position;
 use crate::time::Timestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Value {
     /// UTF-8 JSON text, stored as given.
-    Json(Bytes),
-    Bytes(Bytes),
+    Json(#[serde(deserialize_with = "deserialize_shared")] Bytes),
+    Bytes(#[serde(deserialize_with = "deserialize_shared")] Bytes),
 }
 
 impl Value {

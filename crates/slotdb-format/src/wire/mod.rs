@@ -5,6 +5,7 @@
 
 mod client;
 mod page;
+mod submission;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,7 @@ pub use client::{ClientRequest, ClientResponse, NodeRole, NodeStatus, Refusal, R
 
 pub use page::EncodedPage;
 pub use page::{EncodedResponse, decode_client_response};
+pub use submission::{EncodedSubmission, MAX_SMALL_SUBMISSION_BYTES, SubmissionGroup};
 
 use crate::ids::DatabaseId;
 use crate::log::DatabaseSeal;

@@ -1,0 +1,191 @@
+//! Submissions as bytes. A node validates a submission once, and then keeps, forwards and stores the bytes that
+//! the client sent.
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::codec::{
+    DecodeError, ObjectKind, append_value, decode_shared, deserialize_shared, encode_object_with, encode_value,
+    take_value,
+};
+use crate::ids::{IntentId, Sequence};
+use crate::model::{Intent, Submission};
+
+/// Larger submissions have their own queues, so that they delay no smaller one.
+pub const MAX_SMALL_SUBMISSION_BYTES: usize = 16 << 10;
+
+/// Variant indexes of [`crate::model::Operation`].
+const INSERT_TAG: u32 = 1;
+const ABORT_TAG: u32 = 4;
+
+/// The encoding of a [`Submission`], with the fields that route it. A clone shares the bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncodedSubmission {
+    bytes: Bytes,
+    id: IntentId,
+    operation_tag: u32,
+}
+
+impl EncodedSubmission {
+    /// Decodes `bytes` only up to the variant of the intent's operation.
+    pub fn from_bytes(bytes: Bytes) -> Result<Self, DecodeError> {
+        let ((_unfolded, id, _settled_below, operation_tag), _) =
+            take_value::<(Vec<Intent>, IntentId, Sequence, u32)>(&bytes)?;
+        Ok(Self { bytes, id, operation_tag })
+    }
+
+    pub fn get_id(&self) -> IntentId {
+        self.id
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.bytes.len() > MAX_SMALL_SUBMISSION_BYTES
+    }
+
+    pub fn is_insert(&self) -> bool {
+        self.operation_tag == INSERT_TAG
+    }
+
+    pub fn is_abort(&self) -> bool {
+        self.operation_tag == ABORT_TAG
+    }
+
+    /// The result's keys and values are slices of the encoding, and keep its whole buffer allocated.
+    /// It fails only for bytes that no node has validated.
+    pub fn decode(&self) -> Result<Submission, DecodeError> {
+        decode_shared(&self.bytes)
+    }
+}
+
+impl From<&Submission> for EncodedSubmission {
+    fn from(submission: &Submission) -> Self {
+        Self::from_bytes(encode_value(submission).into()).expect("an encoded submission has a header")
+    }
+}
+
+impl Serialize for EncodedSubmission {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.bytes)
+    }
+}
+
+impl<'a> Deserialize<'a> for EncodedSubmission {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::from_bytes(deserialize_shared(deserializer)?).map_err(de::Error::custom)
+    }
+}
+
+/// The submissions of one forwarded message or inbox object. It dereferences to a slice of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<EncodedSubmission>")]
+pub struct SubmissionGroup {
+    submissions: Vec<EncodedSubmission>,
+    #[serde(skip)]
+    byte_count: usize,
+}
+
+impl SubmissionGroup {
+    pub fn push(&mut self, submission: EncodedSubmission) {
+        self.byte_count += submission.get_byte_count();
+        self.submissions.push(submission);
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// An inbox object whose body is a `Vec<Submission>`.
+    pub fn encode_inbox_object(&self) -> Bytes {
+        encode_object_with(ObjectKind::Inbox, |buffer| {
+            let mut buffer = append_value(&self.len(), buffer);
+            self.iter().for_each(|submission| buffer.extend_from_slice(&submission.bytes));
+            buffer
+        })
+    }
+}
+
+impl From<Vec<EncodedSubmission>> for SubmissionGroup {
+    fn from(submissions: Vec<EncodedSubmission>) -> Self {
+        Self { byte_count: submissions.iter().map(EncodedSubmission::get_byte_count).sum(), submissions }
+    }
+}
+
+impl FromIterator<EncodedSubmission> for SubmissionGroup {
+    fn from_iter<I: IntoIterator<Item = EncodedSubmission>>(submissions: I) -> Self {
+        Vec::from_iter(submissions).into()
+    }
+}
+
+impl IntoIterator for SubmissionGroup {
+    type Item = EncodedSubmission;
+    type IntoIter = std::vec::IntoIter<EncodedSubmission>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.submissions.into_iter()
+    }
+}
+
+impl std::ops::Deref for SubmissionGroup {
+    type Target = [EncodedSubmission];
+
+    fn deref(&self) -> &[EncodedSubmission] {
+        &self.submissions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode_object, decode_value};
+    use crate::ids::WriterId;
+    use crate::model::{Insert, Operation, Transaction};
+
+    fn create_submissions() -> Vec<Submission> {
+        let insert = Operation::Insert(Insert { table: "orders".into(), key: 1.into(), value: vec![7; 300].into() });
+        let create_intent = |sequence, operation| Intent {
+            id: IntentId { writer_id: WriterId(9), sequence: Sequence(sequence) },
+            settled_below: Sequence(1),
+            operation,
+        };
+        vec![
+            Submission { unfolded: Vec::new(), intent: create_intent(1, insert.clone()) },
+            Submission { unfolded: Vec::new(), intent: create_intent(2, Operation::Abort) },
+            Submission {
+                unfolded: vec![create_intent(1, insert)],
+                intent: create_intent(300, Operation::Transaction(Transaction::default())),
+            },
+        ]
+    }
+
+    #[test]
+    fn header_has_the_id_and_kind_of_the_last_intent() {
+        let headers = create_submissions().into_iter().map(|submission| {
+            let encoded = EncodedSubmission::from(&submission);
+            (encoded.get_id().sequence.0, encoded.is_insert(), encoded.is_abort())
+        });
+        assert_eq!(Vec::from_iter(headers), [(1, true, false), (2, false, true), (300, false, false)]);
+    }
+
+    #[test]
+    fn group_survives_a_message_and_an_inbox_object() {
+        let submissions = create_submissions();
+        let group: SubmissionGroup = submissions.iter().map(EncodedSubmission::from).collect();
+        assert_eq!(decode_value::<SubmissionGroup>(&encode_value(&group)).unwrap(), group);
+        assert_eq!(decode_object(ObjectKind::Inbox, &group.encode_inbox_object()), Ok(submissions));
+    }
+
+    #[test]
+    fn decoded_key_and_value_are_slices_of_the_frame() {
+        let group: SubmissionGroup = create_submissions().iter().map(EncodedSubmission::from).collect();
+        let frame = Bytes::from(encode_value(&group));
+        let received: SubmissionGroup = decode_shared(&frame).unwrap();
+        let Operation::Insert(insert) = received[0].decode().unwrap().intent.operation else { panic!("no insert") };
+        for bytes in [insert.key.as_bytes(), insert.value.as_bytes()] {
+            assert!(frame.as_ptr_range().contains(&bytes.as_ptr()));
+        }
+    }
+}
