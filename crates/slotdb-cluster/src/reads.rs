@@ -9,6 +9,7 @@
 //! has found a row overdue for expiry, therefore asks the leader for a commit and waits for it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, KeyspaceId, Position, RequestId};
@@ -16,7 +17,7 @@ use slotdb_format::model::{Consistency, InvalidInput, Query, ReadRequest};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::Refusal;
-use slotdb_txn::{Snapshot, State};
+use slotdb_txn::{Catalog, Snapshot, State};
 
 use super::clock::LogClock;
 use super::effects::Effects;
@@ -38,6 +39,7 @@ const MAX_WAITING_READS: usize = 65_536;
 #[derive(PartialEq, Eq)]
 pub struct ReadView {
     snapshot: Snapshot,
+    catalog: Arc<Catalog>,
     fresh_until: Instant,
     clock: LogClock,
 }
@@ -53,14 +55,15 @@ pub struct LocalSnapshot {
 impl ReadView {
     pub(super) fn new(replica: &Replica, clock: LogClock) -> Option<Self> {
         let fresh_until = replica.get_fresh_until().filter(|_| !clock.is_provisional())?;
-        Some(Self { fresh_until, snapshot: replica.state.get_snapshot(), clock })
+        let (snapshot, catalog) = (replica.state.get_snapshot(), replica.state.get_catalog().clone());
+        Some(Self { fresh_until, snapshot, catalog, clock })
     }
 
     /// The snapshot that answers `request`, or `None` if the request must be given to the node.
     pub fn find_snapshot(&self, now: Instant, request: &ReadRequest) -> Option<LocalSnapshot> {
         let is_local = request.consistency == Consistency::Local && !matches!(request.query, Query::Changes { .. });
         let is_usable = now <= self.fresh_until && self.snapshot.get_position() >= request.min_position;
-        (is_local && is_usable).then(|| LocalSnapshot {
+        (is_local && is_usable && !is_index_rebuilding(request, &self.catalog)).then(|| LocalSnapshot {
             snapshot: self.snapshot.clone(),
             found_at: now,
             log_time: self.clock.get_time(now),
@@ -281,6 +284,11 @@ fn find_page_keyspace(request: &ReadRequest, state: &State) -> Option<KeyspaceId
     }
 }
 
+/// Whether `request` scans an index that its program could use before the upgrade, and can again after the rebuild.
+fn is_index_rebuilding(request: &ReadRequest, catalog: &Catalog) -> bool {
+    matches!(&request.query, Query::Scan { table, index: Some(index), .. } if catalog.is_index_rebuilding(table, index))
+}
+
 fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: bool, replica: &Replica) -> Plan {
     const BEHIND: &str = "it has not reached the requested position";
     const STALE: &str = "it cannot confirm that its state is current";
@@ -303,6 +311,7 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
         Consistency::AtPosition(position) if position <= state.get_position() => plan_at(Some(position)),
         Consistency::AtPosition(_) => Plan::Wait(BEHIND),
         _ if state.get_position() < request.min_position => Plan::Wait(BEHIND),
+        _ if is_index_rebuilding(request, state.get_catalog()) => Plan::Wait("it is rebuilding the index from format 1"),
         _ if clock.is_provisional() => Plan::Wait("it does not know the present log time yet"),
         Consistency::AtTime(time) if get_time_lead(read) > MAX_TIME_LEAD => Plan::Reject(InvalidInput(format!(
             "time {} is more than {} ms after the present log time, {}; both are in ms since the Unix epoch",

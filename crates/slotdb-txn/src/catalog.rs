@@ -60,6 +60,12 @@ impl Catalog {
         index.map_or(Some(table.keyspace), |index| Some(table.get_ready_index(index).ok()?.keyspace))
     }
 
+    /// Whether `index` of `table` was ready in format 1 and is not ready yet.
+    pub fn is_index_rebuilding(&self, table: &Name, index: &Name) -> bool {
+        let is_rebuilding = |candidate: &Index| candidate.name == *index && candidate.is_rebuilding();
+        self.get_table(table).is_ok_and(|table| table.indexes.iter().any(is_rebuilding))
+    }
+
     pub fn list_tables(&self) -> Vec<TableInfo> {
         let describe_table = |table: &Table| TableInfo {
             name: table.name.clone(),
@@ -118,9 +124,7 @@ impl Table {
         let problem = match self.indexes.iter().find(|index| &*index.name == name) {
             Some(index) if index.is_ready() => return Ok(index),
             Some(Index { status: IndexStatus::Failed(error), .. }) => format!("failed to build: {error}"),
-            Some(Index { status: IndexStatus::Format1Ready, .. }) => {
-                "is not yet rebuilt from format 1 at this position".to_owned()
-            }
+            Some(index) if index.is_rebuilding() => "is not yet rebuilt from format 1 at this position".to_owned(),
             Some(_) => "is still being built".to_owned(),
             None => "does not exist".to_owned(),
         };

@@ -36,6 +36,10 @@ pub(super) enum IndexStatus {
         next_key: Bytes,
     },
     Ready,
+    /// As `Building`, for an index that was ready in format 1. Programs use it already, so its scans wait.
+    Rebuilding {
+        next_key: Bytes,
+    },
 }
 
 impl Index {
@@ -44,10 +48,15 @@ impl Index {
         self.status == IndexStatus::Ready || (self.status == IndexStatus::Format1Ready && self.is_unique)
     }
 
+    /// Whether the index was ready in format 1 and is not ready yet.
+    pub fn is_rebuilding(&self) -> bool {
+        matches!(self.status, IndexStatus::Format1Ready | IndexStatus::Rebuilding { .. }) && !self.is_ready()
+    }
+
     /// The row key at which the next build step starts. `None` if the index is ready or its build has failed.
     pub fn get_next_build_key(&self) -> Option<Bytes> {
         match &self.status {
-            IndexStatus::Building { next_key } => Some(next_key.clone()),
+            IndexStatus::Building { next_key } | IndexStatus::Rebuilding { next_key } => Some(next_key.clone()),
             IndexStatus::Format1Building { .. } | IndexStatus::Format1Ready if !self.is_ready() => Some(Bytes::new()),
             _ => None,
         }

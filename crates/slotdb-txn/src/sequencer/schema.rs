@@ -99,6 +99,9 @@ fn build_index(
     next_key: &Bytes,
 ) -> Result<Vec<Effect>, Missing> {
     let (status, mut effects) = match create_entries(view, &table, &table.indexes[index_number], next_key) {
+        Ok((effects, Some(next_key))) if table.indexes[index_number].is_rebuilding() => {
+            (IndexStatus::Rebuilding { next_key }, effects)
+        }
         Ok((effects, Some(next_key))) => (IndexStatus::Building { next_key }, effects),
         Ok((effects, None)) => (IndexStatus::Ready, effects),
         Err(BuildStop::Missing) => return Err(Missing),
