@@ -32,10 +32,11 @@ pub fn decode_complete_below(bytes: &[u8]) -> Result<SlotNumber, DecodeError> {
     Ok(decode_body(bytes)?.0.resume_slot)
 }
 
-/// A lease without a holder, which only records that every slot below `resume_slot` has landed.
-pub fn encode_vacant_lease(resume_slot: SlotNumber) -> Bytes {
+/// A lease without a holder, for a copy of a database. It records that every slot below `resume_slot` has
+/// landed, and continues the log time of `source_lease`.
+pub fn encode_vacant_lease(resume_slot: SlotNumber, source_lease: Option<&[u8]>) -> Bytes {
     let (node_id, address, renewed_at) = (NodeId(0), String::new(), Instant(0));
-    Lease { node_id, address, renewed_at, has_followers: false, resume_slot }.encode(None)
+    Lease { node_id, address, renewed_at, has_followers: false, resume_slot }.encode(source_lease.and_then(decode_clock_reading))
 }
 
 /// The reading from which log time continues after a restart of all nodes.

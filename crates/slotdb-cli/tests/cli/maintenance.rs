@@ -164,6 +164,22 @@ fn a_live_database_is_backed_up_and_restored_to_before_a_bad_write() {
 }
 
 #[test]
+fn a_copy_continues_a_log_time_that_is_behind() {
+    let store = Store::start();
+    store.emulator.set_clock_offset_ms(-86_400_000).unwrap();
+    let mut node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "seats"]);
+    let position = put_row(&node, &["seats", "1", "\"held\"", "--ttl-ms", "3600000"]).to_string();
+    node.stop(Signal::TERM);
+    store.emulator.set_clock_offset_ms(0).unwrap();
+    let copies: [(_, &[&str]); 2] = [("s3://test/a", &["backup"]), ("s3://test/b", &["restore", "--position", &position])];
+    for (url, arguments) in copies {
+        store.run_command(LIVE, &[arguments, &["--to", url]].concat()).expect_exit_code(0);
+        assert_eq!(scan_values(&store.start_node(url, "100"), &["seats"]), json!(["held"]));
+    }
+}
+
+#[test]
 fn the_format_1_fixture_is_read_and_extended() {
     let (store, directory) = (Store::start(), get_fixture_directory(1));
     store.upload_directory(&directory, &directory);
@@ -200,7 +216,6 @@ fn an_ordinary_format_1_index_is_rebuilt() {
         // `serde_json` cannot decode every value of the fixture.
         output.stdout.lines().map(|line| line.split(['[', ']']).nth(1).unwrap().to_owned()).collect()
     };
-    run_client(&node, &["create-index", "offers", "by_price", "price"]);
     let expected_keys = [2000, 2001].into_iter().chain(0..1100).chain([2002]).map(|key| key.to_string());
     assert_eq!(scan_keys(&[]), expected_keys.collect::<Vec<_>>());
     assert_eq!(scan_keys(&["--start", "48.5", "--end", "5e1"]), ["97", "98", "99"]);

@@ -168,7 +168,7 @@ mod tests {
         let now = Now { instant: Instant(1), wall_clock: Timestamp(1) };
         let (mut watch, clock) =
             (LeaseWatch::new(now.instant, NodeId(1)), LogClock::new(now, (now.instant, now.wall_clock), Timestamp(0)));
-        let intact = encode_vacant_lease(SlotNumber(7));
+        let intact = encode_vacant_lease(SlotNumber(7), None);
         for (bytes, is_replaceable) in [(intact.clone(), true), (intact.slice(1..), false), (intact, true)] {
             let object = StoredObject { bytes, version: ObjectVersion::default(), modified_at: Timestamp(0) };
             watch.handle_response(

@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use slotdb_checkpoint::{
     CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, StorageError, TABLE_DIRECTORY, publish_record, read_floor,
 };
+use slotdb_cluster::encode_vacant_lease;
 use slotdb_format::ids::{CheckpointNumber, Position};
-use slotdb_format::log::Floor;
+use slotdb_format::log::{Floor, LogCursor};
 use slotdb_format::store::{ObjectName, PutCondition};
 
 use crate::ObjectClient;
@@ -98,8 +99,13 @@ impl<'a> DatabaseCopy<'a> {
         self.destination.delete_objects(paths).await
     }
 
-    /// Publishes `record` as the copy's only checkpoint.
-    pub async fn finish(self, record: CheckpointRecord, last_position: Position) -> Result<CopySummary, StorageError> {
+    /// Publishes `record` as the copy's only checkpoint. The copy's log reaches `end`.
+    pub async fn finish(self, record: CheckpointRecord, end: LogCursor) -> Result<CopySummary, StorageError> {
+        // The lease lets every reader detect the loss of the last slots, and keeps log time from jumping to real time.
+        let lease_path = ObjectName::Lease.to_string();
+        let source_lease = self.source.get_object(&lease_path).await?;
+        let lease = encode_vacant_lease(end.resume_slot, source_lease.as_ref().map(|object| &object.bytes[..]));
+        self.destination.overwrite_object(&lease_path, lease.into()).await?;
         let record = CheckpointRecord {
             // An empty database has no checkpoint object, but the floor must name one to replace the marker.
             number: record.number.max(CheckpointNumber(1)),
@@ -115,7 +121,7 @@ impl<'a> DatabaseCopy<'a> {
             return Err(StorageError::Unavailable("the destination's floor was not written".to_owned()));
         }
         let copied_bytes = self.copied_bytes.into_inner();
-        Ok(CopySummary { first_position: record.cursor.head.position, last_position, copied_bytes })
+        Ok(CopySummary { first_position: record.cursor.head.position, last_position: end.head.position, copied_bytes })
     }
 
     /// Returns `false` if the source has no such object.

@@ -29,8 +29,8 @@ pub async fn restore_database(
     let record = retry_if_collected(source, |_| write_state(source, destination, point, start_copy())).await?;
     let copy = copy.into_inner().expect("a successful attempt has started the copy");
     copy.retain_tables(&record).await?;
-    let last_position = record.cursor.head.position;
-    copy.finish(record, last_position).await
+    let end = record.cursor;
+    copy.finish(record, end).await
 }
 
 /// Writes the tables of the state at `point` and returns its checkpoint. `start_copy` is awaited
