@@ -3,7 +3,7 @@
 use serde_json::json;
 use slotdb::model::{Insert, Mutation, MutationKind, Operation, Transaction, Verdict};
 use slotdb::{
-    Change, ChangeKind, ChangeSet, Consistency, IntentId, Key, KeyRange, Outcome, Position, Row, Timestamp, Value,
+    Change, ChangeKind, ChangeSet, Consistency, FailedCheck, FailureReason, IntentId, Key, KeyRange, Outcome, Position, Row, Timestamp, Value,
 };
 use slotdb_audit::history::{
     Backup, Call, Delivery, FaultWindow, Filter, History, Read, Selection, Write, WriteResult,
@@ -102,6 +102,28 @@ fn a_hold_one_millisecond_before_the_expiry_is_a_double_booking() {
     assert_detected(Promise::NoDoubleBooking, history.clone(), |history| history.reads[1].time = Some(Timestamp(199)));
     assert_detected(Promise::LogTime, history.clone(), |history| history.reads[0].time = Some(Timestamp(201)));
     assert_detected(Promise::LogTime, history, |history| history.reads[1].time = Some(Timestamp(3_600_000)));
+}
+
+#[test]
+fn a_rejection_must_show_its_row_until_that_is_replaced_or_expires() {
+    let create_hold = |position| {
+        create_write(position, SEATS, 0, MutationKind::Create { value: create_value(position), ttl_ms: Some(250) })
+    };
+    let failed_check = FailedCheck { table: SEATS.into(), key: 0.into(), reason: FailureReason::RowExists, row: None };
+    let verdict = Verdict { position: Position(2), outcome: Outcome::Rejected(failed_check.into()) };
+    let mut rejected = Write { result: WriteResult::Decided(verdict), ..create_hold(2) };
+    rejected.call.end_us = 450_000;
+    let reads = [1, 2, 3].map(|position| {
+        let mut read = create_read(0, 1000 + 100 * position, position, SEATS, []);
+        (read.time, read.selection.filter) = (Some(Timestamp(100 * position)), Filter::Keys(Vec::new()));
+        read.consistency = Consistency::AtPosition(Position(position));
+        read
+    });
+    // The row is replaced at 300 ms, or expires at 350 ms.
+    for later_write in [create_put(3, SEATS, 0), create_put(3, SEATS, 1)] {
+        let history = create_history([create_hold(1), rejected.clone(), later_write], reads.clone());
+        assert_detected(Promise::NoDoubleBooking, history, |history| history.writes[1].call.end_us = 210_000);
+    }
 }
 
 #[test]

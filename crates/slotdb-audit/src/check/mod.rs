@@ -10,6 +10,7 @@ mod model;
 mod real_time;
 mod replay;
 mod report;
+mod row_omissions;
 mod timeline;
 
 pub use report::{Promise, Report, Violation};

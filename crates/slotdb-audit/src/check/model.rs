@@ -50,12 +50,11 @@ pub struct Rejection {
 }
 
 impl Rejection {
-    /// A resent intent's rejection omits a row that is gone. `is_replaced_later` says that a later write does that.
-    pub fn matches_failed_check(&self, failed_check: &FailedCheck, is_replaced_later: bool) -> bool {
+    /// Whether `failed_check` may omit its row is checked separately, for each answer.
+    pub fn matches_failed_check(&self, failed_check: &FailedCheck) -> bool {
         let has_same_row = match (&self.row, &failed_check.row) {
             (Some(expected), Some(row)) => expected.matches_row(row),
-            (Some(expected), None) => is_replaced_later || !expected.must_be_live(TimeBounds::create_exact(u64::MAX)),
-            (None, row) => row.is_none(),
+            (_, row) => row.is_none(),
         };
         // A version check on an absent row fits two of the documented reasons.
         let is_absent = self.row.is_none() && failed_check.reason == FailureReason::RowAbsent;

@@ -8,6 +8,7 @@ use slotdb::{ChangeKind, Check, Condition, Consistency, FailureReason, Key, Outc
 
 use super::log_time::{LogTimes, TimeBounds};
 use super::model::{Effects, Model, ModelRow};
+use super::row_omissions::RowOmissions;
 use super::real_time::FreshnessCheck;
 use super::timeline::{Entry, Timeline};
 use super::{Promise, Report};
@@ -24,8 +25,7 @@ enum Step<'a> {
 struct Replay<'a> {
     model: Model,
     report: &'a mut Report,
-    /// The position of the last committed mutation of each row.
-    last_mutations: HashMap<(&'a Name, &'a Key), Position>,
+    omissions: RowOmissions<'a>,
     /// The inserts that may have taken effect, by client index and key.
     inserts: BTreeMap<(usize, Key), Vec<OwnInsert<'a>>>,
     /// The keys that a watch must report, by table and position.
@@ -45,15 +45,9 @@ pub fn replay_history<'a>(
     freshness_checks: Vec<FreshnessCheck<'a>>,
     report: &'a mut Report,
 ) {
-    let mut last_mutations = HashMap::new();
-    for (position, entry) in &timeline.entries {
-        if let (Operation::Transaction(transaction), Outcome::Committed) = (&entry.write.operation, entry.outcome) {
-            let rows = transaction.mutations.iter().map(|mutation| (&mutation.table, &mutation.key));
-            last_mutations.extend(rows.map(|row| (row, *position)));
-        }
-    }
+    let omissions = RowOmissions::build(history, timeline, log_times);
     let mut replay =
-        Replay { model: Model::default(), report, last_mutations, inserts: BTreeMap::new(), changes: HashMap::new() };
+        Replay { model: Model::default(), report, omissions, inserts: BTreeMap::new(), changes: HashMap::new() };
     for write in &history.writes {
         if let Operation::Insert(insert) = &write.operation
             && !matches!(write.result, WriteResult::NotApplied(_))
@@ -128,8 +122,8 @@ impl Replay<'_> {
         let is_expected = match (&expected, outcome) {
             (Ok(_), Outcome::Committed) => true,
             (Err(rejection), Outcome::Rejected(failed_check)) => {
-                let last_mutation = self.last_mutations.get(&(&failed_check.table, &failed_check.key));
-                rejection.matches_failed_check(failed_check, last_mutation > Some(&position))
+                rejection.matches_failed_check(failed_check)
+                    && (rejection.row.as_ref()).is_none_or(|row| self.omissions.is_justified(position, failed_check, row))
             }
             _ => false,
         };
