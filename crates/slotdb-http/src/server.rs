@@ -56,6 +56,8 @@ pub struct HttpOptions {
     /// A connection is closed if it is idle, takes to send its headers or its body, or accepts no
     /// output, for this long.
     pub stall_timeout: Duration,
+    /// A watch whose position does not advance repeats it this often, which keeps proxies from closing it.
+    pub keep_alive_interval: Duration,
 }
 
 impl HttpOptions {
@@ -65,6 +67,7 @@ impl HttpOptions {
             max_connections: 4096,
             max_buffered_bytes: 256 << 20,
             stall_timeout: Duration::from_secs(30),
+            keep_alive_interval: Duration::from_secs(15),
         }
     }
 }
@@ -76,6 +79,7 @@ pub(crate) struct Context {
     /// Set before the first insert that may take the direct path.
     pub has_direct_inserts: AtomicBool,
     pub stall_timeout: Duration,
+    pub keep_alive_interval: Duration,
     pub request_budget: ByteBudget,
     pub response_budget: ByteBudget,
     pub bulk_reads: Semaphore,
@@ -106,6 +110,7 @@ impl HttpServer {
             node,
             has_direct_inserts: AtomicBool::new(false),
             stall_timeout: options.stall_timeout,
+            keep_alive_interval: options.keep_alive_interval,
             request_budget: ByteBudget::new(options.max_buffered_bytes),
             response_budget: ByteBudget::new(options.max_buffered_bytes),
             bulk_reads: Semaphore::new(MAX_BULK_READS),

@@ -5,7 +5,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::HeaderName;
@@ -22,9 +21,6 @@ use super::read::parse_range;
 use crate::call::{Call, CallResult, LAST_EVENT_ID};
 use crate::error::ApiError;
 use crate::server::Context;
-
-/// A stream whose position does not advance repeats it this often, which keeps proxies from closing it.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
 struct Feed {
     context: Arc<Context>,
@@ -68,7 +64,7 @@ pub async fn watch_changes(call: Call) -> CallResult {
 
 impl Feed {
     async fn read_event(&mut self) -> Result<Bytes, ApiError> {
-        let result = tokio::time::timeout(KEEP_ALIVE_INTERVAL, self.wait_for_advance()).await;
+        let result = tokio::time::timeout(self.context.keep_alive_interval, self.wait_for_advance()).await;
         let Some(change_set) = result.unwrap_or(Ok(None))? else {
             self.sent_position = self.watch.get_resume_position();
             return Ok(format_progress(self.sent_position));

@@ -57,7 +57,8 @@ async fn watch_resumes_on_another_node_without_a_gap_or_a_repeat() {
 
 #[tokio::test]
 async fn a_quiet_watch_reports_each_position_that_it_reaches() {
-    let cluster = Cluster::start().await;
+    // A keep-alive event would report the position too.
+    let cluster = Cluster::start_with_options(|options| options.keep_alive_interval = std::time::Duration::MAX).await;
     let mut response = cluster.create_request(0, "GET /v1/tables/t/watch?prefix=a").send().await.unwrap();
     let verdict = expect_status(cluster.create_request(0, "PUT /v1/tables/t/rows/b").body("0"), 200).await;
     let position = verdict["position"].as_u64().unwrap();

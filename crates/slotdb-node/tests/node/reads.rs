@@ -87,6 +87,24 @@ async fn reads_beyond_the_permits_of_one_connection_wait_for_as_long_as_their_ca
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_beyond_the_capacity_of_one_connection_are_refused_while_other_connections_are_served() {
+    let emulator = start_emulator();
+    let nodes = start_uncached_node(&emulator).await;
+    let (database, other) = (connect_client(&nodes).await, connect_client(&nodes).await);
+    assert!(other.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
+    block_table_reads(&emulator);
+    let database = database.with_consistency(Consistency::Local).with_timeout(Duration::from_secs(120));
+    // Each counts as over 4 KiB of the connection's 64 MiB, and they exceed the node's queue.
+    let mut reads: JoinSet<_> = (0..16_384).map(|_| count_rows(database.clone())).collect();
+    let result = reads.join_next().await.unwrap().unwrap();
+    assert!(matches!(result, Err(Error::Refused(RefusalReason::Overloaded))), "{result:?}");
+    assert!(other.get(TABLE, -1).await.unwrap().row.is_some());
+    emulator.clear_faults();
+    let success_count = reads.join_all().await.iter().filter(|result| result.is_ok()).count();
+    assert!(success_count >= 15_000, "{success_count}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_local_read_is_refused_once_the_node_is_stale() {
     let emulator = start_emulator();
     let nodes = start_nodes(&emulator, 1).await;
