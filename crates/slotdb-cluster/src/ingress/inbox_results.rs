@@ -11,6 +11,7 @@ use slotdb_format::wire::{ClientResponse, Refusal};
 use slotdb_log::ReaderTag;
 use slotdb_txn::LoadedRecords;
 
+use super::key_checks::is_without_barrier;
 use super::{InboxState, Ingress, Pending};
 use crate::Output;
 use crate::effects::Effects;
@@ -22,19 +23,20 @@ use crate::wire::{Barrier, PeerMessage};
 impl Ingress {
     pub fn handle_inbox_response(&mut self, now: Instant, tag: InboxTag, response: &StoreResponse) {
         let Some((name, submissions)) = self.inbox.handle_response(now, tag, response) else { return };
-        let mut is_storing = false;
+        let (mut is_storing, mut unchecked_ids) = (false, Vec::new());
         for submission in submissions.iter() {
             if let Some(pending) = self.pending.get_mut(&submission.get_id()).filter(|pending| !pending.is_withheld) {
                 if !std::mem::replace(&mut pending.is_forwarded, true) {
                     pending.flight.iter_mut().for_each(|flight| flight.started_at = now);
                 }
                 is_storing |= pending.inbox_state == InboxState::Storing;
+                unchecked_ids.extend(is_without_barrier(pending).then(|| submission.get_id()));
             }
         }
         if is_storing {
             self.landed.push_back((self.abort_list.request_check(), submissions.clone()));
         }
-        self.fold_requests.push_back(PeerMessage::Forward { submissions, inbox_name: Some(name) });
+        self.key_checks.add_fold_request(unchecked_ids, PeerMessage::Forward { submissions, inbox_name: Some(name) });
     }
 
     pub fn handle_barrier(&mut self, barrier: &Barrier) {
@@ -57,6 +59,7 @@ impl Ingress {
     /// Acknowledges the landed inserts that no resolver can abort and whose keys are unused. The others wait
     /// for their verdict.
     pub(super) fn acknowledge_landed(&mut self, now: Instant, replica: &Replica, effects: &mut Effects) {
+        self.fold_requests.extend(std::iter::from_fn(|| self.key_checks.poll_fold_request(&self.pending)));
         let is_unchecked = is_planted(PlantedBug::AcknowledgeWithoutAbortList);
         while let Some((_, submissions)) = self.landed.pop_front_if(|(check, submissions)| {
             let mut pending = submissions.iter().filter_map(|submission| self.pending.get(&submission.get_id()));

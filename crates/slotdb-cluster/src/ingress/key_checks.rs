@@ -54,6 +54,8 @@ pub(crate) struct KeyChecks {
     searched_at: Option<Instant>,
     /// The inserts that it found, and those that this node has acknowledged and not seen folded.
     inbox_keys: InsertKeys,
+    /// Requests to fold landed inbox objects, each with its inserts that had no barrier yet.
+    fold_requests: VecDeque<(Vec<IntentId>, PeerMessage)>,
     barrier_requested_at: Instant,
     log_probe: LogProbe,
     source: BarrierSource,
@@ -81,6 +83,19 @@ impl KeyChecks {
 
     pub(super) fn record_acknowledgement(&mut self, submission: &EncodedSubmission) {
         self.inbox_keys.extend(get_insert_key(submission));
+    }
+
+    pub(super) fn add_fold_request(&mut self, unchecked_ids: Vec<IntentId>, request: PeerMessage) {
+        self.fold_requests.push_back((unchecked_ids, request));
+    }
+
+    /// A fold request follows the leader's barrier, which would otherwise show an insert's own fold as a write of its key.
+    pub(super) fn poll_fold_request(&mut self, pending: &PendingMap) -> Option<PeerMessage> {
+        let lacks_barrier = |intent_id: &IntentId| pending.get(intent_id).is_some_and(is_without_barrier);
+        let is_due = |(intent_ids, _): &mut (Vec<IntentId>, _)| {
+            self.source != BarrierSource::Leader || !intent_ids.iter().any(lacks_barrier)
+        };
+        self.fold_requests.pop_front_if(is_due).map(|(_, request)| request)
     }
 
     pub fn handle_search_response(&mut self, now: Instant, tag: SearchTag, response: StoreResponse) {
@@ -207,6 +222,10 @@ impl KeyChecks {
             self.inbox_keys.range(&first..).take_while(|(table, key, _)| (table, key) == (&first.0, &first.1));
         same_key.any(|(.., other_id)| *other_id != intent_id)
     }
+}
+
+pub(super) fn is_without_barrier(pending: &Pending) -> bool {
+    pending.inbox_state == InboxState::Storing && pending.barrier.is_none()
 }
 
 fn get_insert_key(submission: &EncodedSubmission) -> Option<(Name, Key, IntentId)> {
