@@ -95,13 +95,15 @@ fn direct_row_is_folded_within_a_second_after_its_node_dies() {
         let follower_index = (simulation.list_nodes(NodeRole::Leader)[0] + 1) % 3;
         let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
         simulation.inject_fault(Fault::Node(Target::Node(follower_index), partition));
-        // An insert whose fold is quicker than its acknowledgement gets its verdict instead.
+        // A row that is folded before its acknowledgement arrives tests nothing.
+        let has_unfolded_row =
+            |simulation: &Simulation| simulation.get_oracle().check_folded(Instant(0), Duration::ZERO).is_err();
         for order_id in 0..10 {
-            if simulation.get_statistics().direct_insert_count == 0 {
+            if !has_unfolded_row(&simulation) {
                 simulation.run_scripts([follower_index], |_| vec![create_order(order_id, 0, Route::Direct)]).unwrap();
             }
         }
-        assert_eq!(simulation.get_statistics().direct_insert_count, 1, "seed {seed}");
+        assert!(has_unfolded_row(&simulation), "seed {seed}");
         let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: false };
         simulation.inject_fault(Fault::Node(Target::Node(follower_index), kill));
         simulation.run_for(Duration::from_millis(680)).unwrap();
