@@ -3,7 +3,8 @@
 use serde_json::json;
 use slotdb::model::{Insert, Mutation, MutationKind, Operation, Transaction, Verdict};
 use slotdb::{
-    Change, ChangeKind, ChangeSet, Consistency, FailedCheck, FailureReason, IntentId, Key, KeyRange, Outcome, Position, Row, Timestamp, Value,
+    Change, ChangeKind, ChangeSet, Consistency, FailedCheck, FailureReason, IntentId, Key, KeyRange, Outcome, Position,
+    Row, Timestamp, Value,
 };
 use slotdb_audit::history::{
     Backup, Call, Delivery, FaultWindow, Filter, History, Read, Selection, Write, WriteResult,

@@ -36,7 +36,8 @@ pub fn decode_complete_below(bytes: &[u8]) -> Result<SlotNumber, DecodeError> {
 /// landed, and continues the log time of `source_lease`.
 pub fn encode_vacant_lease(resume_slot: SlotNumber, source_lease: Option<&[u8]>) -> Bytes {
     let (node_id, address, renewed_at) = (NodeId(0), String::new(), Instant(0));
-    Lease { node_id, address, renewed_at, has_followers: false, resume_slot }.encode(source_lease.and_then(decode_clock_reading))
+    Lease { node_id, address, renewed_at, has_followers: false, resume_slot }
+        .encode(source_lease.and_then(decode_clock_reading))
 }
 
 /// The reading from which log time continues after a restart of all nodes.

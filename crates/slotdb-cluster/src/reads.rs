@@ -311,7 +311,9 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
         Consistency::AtPosition(position) if position <= state.get_position() => plan_at(Some(position)),
         Consistency::AtPosition(_) => Plan::Wait(BEHIND),
         _ if state.get_position() < request.min_position => Plan::Wait(BEHIND),
-        _ if is_index_rebuilding(request, state.get_catalog()) => Plan::Wait("it is rebuilding the index from format 1"),
+        _ if is_index_rebuilding(request, state.get_catalog()) => {
+            Plan::Wait("it is rebuilding the index from format 1")
+        }
         _ if clock.is_provisional() => Plan::Wait("it does not know the present log time yet"),
         Consistency::AtTime(time) if get_time_lead(read) > MAX_TIME_LEAD => Plan::Reject(InvalidInput(format!(
             "time {} is more than {} ms after the present log time, {}; both are in ms since the Unix epoch",

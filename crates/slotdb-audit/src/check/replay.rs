@@ -8,8 +8,8 @@ use slotdb::{ChangeKind, Check, Condition, Consistency, FailureReason, Key, Outc
 
 use super::log_time::{LogTimes, TimeBounds};
 use super::model::{Effects, Model, ModelRow};
-use super::row_omissions::RowOmissions;
 use super::real_time::FreshnessCheck;
+use super::row_omissions::RowOmissions;
 use super::timeline::{Entry, Timeline};
 use super::{Promise, Report};
 use crate::history::{Call, Delivery, Filter, History, Read, Selection, WriteResult};
@@ -123,7 +123,8 @@ impl Replay<'_> {
             (Ok(_), Outcome::Committed) => true,
             (Err(rejection), Outcome::Rejected(failed_check)) => {
                 rejection.matches_failed_check(failed_check)
-                    && (rejection.row.as_ref()).is_none_or(|row| self.omissions.is_justified(position, failed_check, row))
+                    && (rejection.row.as_ref())
+                        .is_none_or(|row| self.omissions.is_justified(position, failed_check, row))
             }
             _ => false,
         };

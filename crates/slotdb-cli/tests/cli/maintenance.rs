@@ -172,7 +172,8 @@ fn a_copy_continues_a_log_time_that_is_behind() {
     let position = put_row(&node, &["seats", "1", "\"held\"", "--ttl-ms", "3600000"]).to_string();
     node.stop(Signal::TERM);
     store.emulator.set_clock_offset_ms(0).unwrap();
-    let copies: [(_, &[&str]); 2] = [("s3://test/a", &["backup"]), ("s3://test/b", &["restore", "--position", &position])];
+    let copies: [(_, &[&str]); 2] =
+        [("s3://test/a", &["backup"]), ("s3://test/b", &["restore", "--position", &position])];
     for (url, arguments) in copies {
         store.run_command(LIVE, &[arguments, &["--to", url]].concat()).expect_exit_code(0);
         assert_eq!(scan_values(&store.start_node(url, "100"), &["seats"]), json!(["held"]));
