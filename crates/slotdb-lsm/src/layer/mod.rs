@@ -9,19 +9,20 @@ mod ranges;
 mod rows;
 
 use std::hint::black_box;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::{Mutex, RwLock};
-use slotdb_format::block::{Record, RecordRef};
+use slotdb_format::block::Record;
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::{Batch, EffectLocation, KeyHash, StateKey};
+use slotdb_format::log::{Batch, EffectLocation, EffectRef, KeyHash, StateKey};
 
 use self::hash_index::HashIndex;
 use self::ranges::KeyOrders;
 pub use self::ranges::Unsorted;
-pub use self::rows::RowId;
-use self::rows::{Row, Rows};
+pub(crate) use self::rows::RowId;
+use self::rows::{BatchSpan, Row, Rows};
 
 /// Keys whose cache misses overlap. Their buckets fit in the first-level cache.
 const KEYS_PER_GROUP: usize = 128;
@@ -44,6 +45,12 @@ pub struct Layer {
     /// Locked only by the appending thread.
     key_counts: Mutex<KeyCounts>,
     orders: RwLock<KeyOrders>,
+}
+
+/// The rows of one batch in a layer, by reference. It has at least one.
+pub struct LayerBatch {
+    layer: Arc<Layer>,
+    span: BatchSpan,
 }
 
 #[derive(Default)]
@@ -120,35 +127,18 @@ impl Layer {
         }
     }
 
-    /// The newest row of each key of a sealed layer, in log order.
-    pub fn iter_newest(&self) -> impl Iterator<Item = (RowId, KeyspaceId, &[u8], RecordRef<'_>)> {
-        self.iter_newest_after(self.start_position)
-    }
-
-    /// As [`Self::iter_newest`], for the keys written after `position`.
-    pub fn iter_newest_after(
-        &self,
-        position: Position,
-    ) -> impl Iterator<Item = (RowId, KeyspaceId, &[u8], RecordRef<'_>)> {
-        self.iter_newest_rows(position).map(|row| {
-            let (keyspace, key, record) = row.to_parts();
-            (row.id, keyspace, key, record)
-        })
-    }
-
-    #[inline]
-    pub fn get_row(&self, id: RowId) -> (KeyspaceId, &[u8], RecordRef<'_>) {
-        self.rows.get(id).to_parts()
+    /// The rows after `position` of a sealed layer, by batch, in log order.
+    pub fn list_batches(self: &Arc<Self>, position: Position) -> Vec<LayerBatch> {
+        let end_id = self.get_end_id();
+        let spans = self.rows.iter_batches(self.rows.find_first_id_after(position, end_id), end_id);
+        spans.map(|span| LayerBatch { layer: self.clone(), span }).collect()
     }
 
     /// The newest version of each key written after `position`.
     pub fn collect_newest(&self, position: Position) -> Vec<(StateKey, Option<Record>)> {
-        self.iter_newest_rows(position).map(|row| (row.get_effect().to_state_key(), row.to_record())).collect()
-    }
-
-    fn iter_newest_rows(&self, position: Position) -> impl Iterator<Item = Row<'_>> {
         let end_id = self.get_end_id();
-        self.rows.iter(self.rows.find_first_id_after(position, end_id), end_id).filter(|row| !row.is_overwritten())
+        let rows = self.rows.iter(self.rows.find_first_id_after(position, end_id), end_id);
+        rows.filter(|row| !row.is_overwritten()).map(|row| (row.get_effect().to_state_key(), row.to_record())).collect()
     }
 
     fn get_end_id(&self) -> RowId {
@@ -209,6 +199,46 @@ impl Layer {
         let last_index = self.indexes.count() - 1;
         let mut older = (0..last_index).map(|index| self.indexes[index].find_slot(hash, &is_match));
         older.find(|(_, id)| id.is_some()).unwrap_or_else(|| self.indexes[last_index].find_slot(hash, &is_match))
+    }
+}
+
+impl LayerBatch {
+    pub fn get_row_count(&self) -> usize {
+        self.span.row_count
+    }
+
+    /// The size of the batch's buffer.
+    pub fn get_byte_count(&self) -> usize {
+        self.span.byte_count
+    }
+
+    /// Does not read the row's bytes, nor does [`Self::is_overwritten`].
+    #[inline]
+    pub fn get_keyspace(&self, index: usize) -> KeyspaceId {
+        self.get_row(index).get_keyspace()
+    }
+
+    /// Whether the layer has a newer row of the same key.
+    #[inline]
+    pub fn is_overwritten(&self, index: usize) -> bool {
+        self.get_row(index).is_overwritten()
+    }
+
+    #[inline]
+    pub fn get_key(&self, index: usize) -> (KeyspaceId, &[u8]) {
+        EffectRef::decode_key(self.get_row(index).get_bytes())
+    }
+
+    /// The row's version and its effect.
+    #[inline]
+    pub fn get_effect(&self, index: usize) -> (Position, EffectRef<'_>) {
+        let row = self.get_row(index);
+        (row.get_position(), row.get_effect())
+    }
+
+    #[inline]
+    fn get_row(&self, index: usize) -> Row<'_> {
+        self.layer.rows.get(RowId(self.span.first_id.0 + index as u64))
     }
 }
 

@@ -45,6 +45,14 @@ pub(super) struct Row<'a> {
     location: &'a RowLocation,
 }
 
+/// The rows from one row to the end of its batch.
+pub(super) struct BatchSpan {
+    pub first_id: RowId,
+    pub row_count: usize,
+    /// The size of the whole batch.
+    pub byte_count: usize,
+}
+
 impl RowId {
     pub(super) fn new(batch_index: usize, effect_index: usize) -> Self {
         Self((((batch_index + 1) << EFFECT_INDEX_BITS) | effect_index) as u64)
@@ -111,17 +119,28 @@ impl Rows {
 
     /// The rows from `start` up to `end`, which is the id that follows some batch.
     pub fn iter(&self, start: RowId, end: RowId) -> impl Iterator<Item = Row<'_>> {
-        let (first_batch_index, first_effect_index) = start.split();
-        (first_batch_index..end.split().0).flat_map(move |batch_index| {
+        self.iter_batches(start, end).flat_map(|BatchSpan { first_id, .. }| {
+            let (batch_index, first_effect_index) = first_id.split();
             let batch = &self.batches[batch_index];
+            let locations = batch.locations[first_effect_index..].iter().zip(first_id.0..);
+            locations.map(move |(location, id)| Row { id: RowId(id), batch, location })
+        })
+    }
+
+    /// The rows of [`Self::iter`] by batch.
+    pub fn iter_batches(&self, start: RowId, end: RowId) -> impl Iterator<Item = BatchSpan> {
+        let (first_batch_index, first_effect_index) = start.split();
+        (first_batch_index..end.split().0).map(move |batch_index| {
+            let BatchRows { buffer, locations, .. } = &self.batches[batch_index];
             let skipped_count = if batch_index == first_batch_index { first_effect_index } else { 0 };
-            let locations = batch.locations.iter().enumerate().skip(skipped_count);
-            locations.map(move |(index, location)| Row { id: RowId::new(batch_index, index), batch, location })
+            let first_id = RowId::new(batch_index, skipped_count);
+            BatchSpan { first_id, row_count: locations.len() - skipped_count, byte_count: buffer.len() }
         })
     }
 }
 
 impl<'a> Row<'a> {
+    #[inline]
     pub fn get_position(self) -> Position {
         self.batch.first_position + self.location.entry_index.into()
     }

@@ -52,7 +52,7 @@ proptest! {
     fn every_read_matches_a_list_of_the_writes(
         batches in vec((vec(vec((20..22u64, 0..300u32), 0..4), 1..150), 0..300u32, 0..60u32, 0..100u64), 1..6),
     ) {
-        let (layer, mut writes, mut last_position) = (Layer::new(Position(0), 0), Vec::new(), 0);
+        let (layer, mut writes, mut last_position) = (Arc::new(Layer::new(Position(0), 0)), Vec::new(), 0);
         for (entries, start, length, percent) in batches {
             let to_keys = |keys: &Vec<(u64, u32)>| keys.iter().map(|&(id, key)| create_key(KeyspaceId(id), key)).collect();
             let entries: Vec<Vec<StateKey>> = entries.iter().map(to_keys).collect();
@@ -85,10 +85,13 @@ proptest! {
             let mut newest: BTreeMap<_, _> = writes.iter().cloned().collect();
             prop_assert_eq!(layer.get_key_count(), newest.len());
             newest.retain(|_, version| *version > position);
-            let rows = layer.iter_newest_after(Position(position));
-            let mut keys: Vec<_> = rows.map(|(_, keyspace, key, _)| StateKey { keyspace, key: key.to_vec().into() }).collect();
-            keys.sort();
-            prop_assert_eq!(keys, Vec::from_iter(newest.into_keys()));
+            let batches = layer.list_batches(Position(position));
+            let rows = batches.iter().flat_map(|batch| (0..batch.get_row_count()).map(move |index| (batch, index)));
+            let newest_rows = rows.filter(|(batch, index)| !batch.is_overwritten(*index));
+            let effects = newest_rows.map(|(batch, index)| batch.get_effect(index));
+            let mut versions: Vec<_> = effects.map(|(version, effect)| (effect.to_state_key(), version.0)).collect();
+            versions.sort();
+            prop_assert_eq!(versions, Vec::from_iter(newest));
         }
     }
 }
