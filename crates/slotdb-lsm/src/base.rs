@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use slotdb_format::block::{BlockSlice, Record};
+use slotdb_format::block::{BlockSlice, Record, RecordHeader};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
 use slotdb_format::wire::{Refusal, RequestError};
+
+use crate::table::ReadPriority;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ScanRequest {
@@ -31,11 +34,23 @@ pub struct ScanPage {
 #[error("cannot read the checkpoint: {0}")]
 pub struct LoadError(pub String);
 
+/// How much of each record a read needs. Large values are stored apart from their headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ReadDepth {
+    Headers,
+    Values,
+}
+
 /// The immutable state at one checkpoint. A read returns that state or an error, never other data.
 pub trait BaseReader: Send + Sync {
     /// Answers from memory without blocking, or returns `None` if the answer needs I/O. The
     /// sequencer calls this for every row, and most keys are absent.
     fn get_cached(&self, key: &StateKey) -> Option<Option<Record>>;
+
+    /// As `get_cached`, but a large value need not be in memory.
+    fn get_cached_header(&self, key: &StateKey) -> Option<Option<RecordHeader>> {
+        Some(self.get_cached(key)?.as_ref().map(Record::get_header))
+    }
 
     /// For each of `keys`, `false` only if it is absent. Never blocks.
     fn probe_keys(&self, keys: &[(KeyspaceId, &[u8])]) -> Vec<bool> {
@@ -44,6 +59,24 @@ pub trait BaseReader: Send + Sync {
     }
 
     fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>>;
+
+    /// As `get`. A request with many keys passes [`ReadPriority::Bulk`], so that it does not delay small ones.
+    fn get_with_priority<'a>(
+        &'a self,
+        key: &'a StateKey,
+        _priority: ReadPriority,
+    ) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+        self.get(key)
+    }
+
+    /// As `get_with_priority`, but does not read a large value.
+    fn get_header<'a>(
+        &'a self,
+        key: &'a StateKey,
+        priority: ReadPriority,
+    ) -> BoxFuture<'a, Result<Option<RecordHeader>, LoadError>> {
+        async move { Ok(self.get_with_priority(key, priority).await?.as_ref().map(Record::get_header)) }.boxed()
+    }
 
     /// The number of sorted runs. Run 0 is the newest, and its entries hide those of later runs.
     fn get_run_count(&self) -> usize;
@@ -57,6 +90,16 @@ pub trait BaseReader: Send + Sync {
         is_sequential: bool,
     ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>>;
 
+    /// As `read_block`, but the block may hold separated records in place of large values.
+    fn read_header_block<'a>(
+        &'a self,
+        run_index: usize,
+        request: &'a ScanRequest,
+        is_sequential: bool,
+    ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>> {
+        self.read_block(run_index, request, is_sequential)
+    }
+
     /// The most records that one load of a range holds for the sequencer.
     fn get_load_page_limit(&self) -> usize {
         4096
@@ -64,6 +107,40 @@ pub trait BaseReader: Send + Sync {
 
     /// Reports the keys that a scan covered, so that the engine can keep them cached.
     fn record_scan(&self, _keyspace: KeyspaceId, _first_key: &[u8], _last_key: &[u8]) {}
+
+    /// As `record_scan`, for a scan that read only headers.
+    fn record_header_scan(&self, _keyspace: KeyspaceId, _first_key: &[u8], _last_key: &[u8]) {}
+}
+
+/// Makes a [`Scanner`](crate::Scanner) skip large values. Its visitor may then use an entry's key, header
+/// and visibility, but not its record or its encoded bytes.
+pub struct HeaderReader<'a>(pub &'a dyn BaseReader);
+
+impl BaseReader for HeaderReader<'_> {
+    fn get_cached(&self, key: &StateKey) -> Option<Option<Record>> {
+        self.0.get_cached(key)
+    }
+
+    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+        self.0.get(key)
+    }
+
+    fn get_run_count(&self) -> usize {
+        self.0.get_run_count()
+    }
+
+    fn read_block<'a>(
+        &'a self,
+        run_index: usize,
+        request: &'a ScanRequest,
+        is_sequential: bool,
+    ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>> {
+        self.0.read_header_block(run_index, request, is_sequential)
+    }
+
+    fn record_scan(&self, keyspace: KeyspaceId, first_key: &[u8], last_key: &[u8]) {
+        self.0.record_header_scan(keyspace, first_key, last_key);
+    }
 }
 
 pub type SharedBase = Arc<dyn BaseReader>;

@@ -10,6 +10,7 @@ pub mod maintenance;
 mod object_client;
 mod seal;
 mod service;
+mod tables;
 
 pub use background::lower_thread_priority;
 pub use bucket::{Bucket, BucketError, BucketOptions, ClockSample, Credentials, RequestCounts};
@@ -19,3 +20,4 @@ pub use object_client::ObjectClient;
 pub use seal::seal_database;
 pub use service::CheckpointService;
 pub use slotdb_checkpoint::StorageError;
+pub use tables::create_table_cache;

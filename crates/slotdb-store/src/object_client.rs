@@ -25,6 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::BucketError;
 use crate::bucket::retry::{Backoff, attempt_put, retry_transient_errors};
 use crate::bucket::to_stored_object;
+use crate::tables::ReadBudgets;
 
 /// Some stores accept one write a second to one object.
 const FLOOR_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,6 +40,7 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 pub struct ObjectClient {
     store: Arc<dyn ObjectStore>,
     runtime: Handle,
+    read_budgets: Arc<ReadBudgets>,
     /// If set, when the floor may next be written.
     floor_due_at: Option<Arc<Mutex<Instant>>>,
 }
@@ -46,7 +48,7 @@ pub struct ObjectClient {
 impl ObjectClient {
     /// Must be called within a Tokio runtime.
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, runtime: Handle::current(), floor_due_at: None }
+        Self { store, runtime: Handle::current(), read_budgets: Arc::default(), floor_due_at: None }
     }
 
     /// Delays a write of the floor until `FLOOR_INTERVAL` after the end of the previous one.
@@ -54,22 +56,26 @@ impl ObjectClient {
         Self { floor_due_at: Some(Arc::new(Mutex::new(Instant::now()))), ..self }
     }
 
-    pub(crate) async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, StorageError> {
-        let (store, path) = (self.store.clone(), Path::from(path));
-        self.run_request(async move {
-            let expected_length = range.end - range.start;
-            let delay = HEDGE_DELAY + Duration::from_secs_f64(expected_length as f64 / HEDGE_BYTES_PER_SECOND);
-            match retry_transient_errors(|| run_hedged(delay, || store.get_range(&path, range.clone()))).await {
-                Ok(bytes) if bytes.len() as u64 == expected_length => Ok(bytes),
-                Ok(_) => Err(StorageError::Damaged {
-                    path: path.into(),
-                    source: slotdb_format::codec::DecodeError::Truncated,
-                }),
-                Err(BucketError::Store(Error::NotFound { .. })) => Err(StorageError::Missing { path: path.into() }),
-                Err(error) => Err(to_storage_error(error)),
-            }
+    pub(crate) fn get_read_budgets(&self) -> &ReadBudgets {
+        &self.read_budgets
+    }
+
+    /// The result is shorter than `range` if the object ends within it. Runs on the caller's runtime.
+    pub(crate) async fn get_object_range(&self, path: &str, range: Range<u64>) -> Result<Bytes, StorageError> {
+        let path = Path::from(path);
+        let delay = HEDGE_DELAY + Duration::from_secs_f64((range.end - range.start) as f64 / HEDGE_BYTES_PER_SECOND);
+        let get = || run_hedged(delay, || self.store.get_range(&path, range.clone()));
+        retry_transient_errors(get).await.map_err(|error| match error {
+            BucketError::Store(Error::NotFound { .. }) => StorageError::Missing { path: path.to_string() },
+            error => to_storage_error(error),
         })
-        .await
+    }
+
+    pub(crate) fn spawn_request<T: Send + 'static>(
+        &self,
+        request: impl Future<Output = T> + Send + 'static,
+    ) -> AbortOnDropHandle<T> {
+        AbortOnDropHandle::new(self.runtime.spawn(request))
     }
 
     /// For a name to which every attempt writes the same bytes.
@@ -95,7 +101,7 @@ impl ObjectClient {
         &self,
         request: impl Future<Output = Result<T, StorageError>> + Send + 'static,
     ) -> Result<T, StorageError> {
-        AbortOnDropHandle::new(self.runtime.spawn(request)).await.map_err(to_storage_error)?
+        self.spawn_request(request).await.map_err(to_storage_error)?
     }
 }
 

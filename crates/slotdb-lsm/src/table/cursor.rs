@@ -28,18 +28,19 @@ pub struct TableCursor {
     unopened_tables: VecDeque<(TableName, TableInfo)>,
     /// The index of the first unopened table.
     next_index: Option<Response>,
-    table: Option<OpenTable>,
+    table: Option<TablePosition>,
 }
 
 /// The entries `indexes` of `rows`, at least one. Every record holds its value.
 pub struct CursorBlock {
     pub rows: Arc<RowBlock>,
     pub indexes: Range<usize>,
+    pub(super) block_index: usize,
     /// The stored form of `rows`, if a new table can take it unchanged.
     pub(super) stored: Option<Bytes>,
 }
 
-struct OpenTable {
+struct TablePosition {
     name: TableName,
     format: TableFormat,
     index: TableIndex,
@@ -98,7 +99,7 @@ impl TableCursor {
         self.next_index = self.unopened_tables.front().map(request_index);
     }
 
-    async fn open_next_table(&mut self) -> Result<Option<OpenTable>, TableError> {
+    async fn open_next_table(&mut self) -> Result<Option<TablePosition>, TableError> {
         let (Some((name, info)), Some(response)) = (self.unopened_tables.pop_front(), self.next_index.take()) else {
             return Ok(None);
         };
@@ -117,11 +118,11 @@ impl TableCursor {
             responses: VecDeque::new(),
             unrequested,
         };
-        Ok(Some(OpenTable { name, format: info.format, index, unread_blocks, split_block: None, bytes }))
+        Ok(Some(TablePosition { name, format: info.format, index, unread_blocks, split_block: None, bytes }))
     }
 }
 
-impl OpenTable {
+impl TablePosition {
     async fn read_block(
         &mut self,
         start: Option<&StateKey>,
@@ -141,7 +142,12 @@ impl OpenTable {
                 self.split_block = Some((rows, block_index, indexes));
             } else if !indexes.is_empty() {
                 let is_reusable = self.format == TableFormat::Format2 && indexes.len() == rows.get_entry_count();
-                return Ok(Some(CursorBlock { rows: Arc::new(rows), indexes, stored: is_reusable.then_some(stored) }));
+                return Ok(Some(CursorBlock {
+                    rows: Arc::new(rows),
+                    indexes,
+                    block_index,
+                    stored: is_reusable.then_some(stored),
+                }));
             }
         }
     }
@@ -162,6 +168,7 @@ impl OpenTable {
         Ok(Some(CursorBlock {
             indexes: 0..indexes.len(),
             rows: Arc::new(join_values(block, indexes, &values)),
+            block_index: *block_index,
             stored: None,
         }))
     }

@@ -8,8 +8,8 @@ use slotdb_format::codec::{BorrowedBytes, DecodeError, take_value};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::key_prefix::KeyPrefix;
 
-use super::TableInfo;
 use super::section::decode_section;
+use super::{TableFormat, TableInfo, format1};
 
 /// The index section is a sequence of these, one for each block.
 #[derive(Serialize, Deserialize)]
@@ -22,6 +22,7 @@ pub struct IndexEntry<'a> {
 }
 
 pub struct TableIndex {
+    format: TableFormat,
     /// These order most keys without reading `lower_bounds`.
     prefixes: Box<[KeyPrefix]>,
     /// Each keyspace and the index of its first block, in ascending order.
@@ -37,6 +38,9 @@ pub struct TableIndex {
 impl TableIndex {
     /// `stored` is the extent `info.index` of the object.
     pub fn decode(info: &TableInfo, stored: &[u8]) -> Result<Self, DecodeError> {
+        if info.format == TableFormat::Format1 {
+            return format1::decode_index(info, stored);
+        }
         let section = decode_section(stored, info.index.checksum)?;
         let (mut entries, mut rest) = (Vec::new(), &section[..]);
         while !rest.is_empty() {
@@ -44,10 +48,10 @@ impl TableIndex {
             (entry, rest) = take_value(rest)?;
             entries.push(entry);
         }
-        Ok(Self::new(&entries, info.index.offset))
+        Ok(Self::new(TableFormat::Format2, &entries, info.index.offset))
     }
 
-    fn new(entries: &[IndexEntry<'_>], data_end: u64) -> Self {
+    pub fn new(format: TableFormat, entries: &[IndexEntry<'_>], data_end: u64) -> Self {
         let (mut keyspaces, mut bound_offsets, mut lower_bounds) = (Vec::new(), vec![0], Vec::new());
         for (block_index, entry) in entries.iter().enumerate() {
             if keyspaces.last().is_none_or(|(keyspace, _)| *keyspace != entry.keyspace) {
@@ -57,6 +61,7 @@ impl TableIndex {
             bound_offsets.push(lower_bounds.len() as u32);
         }
         Self {
+            format,
             prefixes: entries.iter().map(|entry| KeyPrefix::new(entry.lower_bound.0)).collect(),
             keyspaces: keyspaces.into(),
             bound_offsets: bound_offsets.into(),
@@ -86,6 +91,16 @@ impl TableIndex {
         start.saturating_sub(1)
     }
 
+    /// The blocks that can hold the keys of `keyspace` from `first_key` to `last_key`.
+    pub fn find_blocks(&self, keyspace: KeyspaceId, first_key: &[u8], last_key: &[u8]) -> Range<usize> {
+        self.find_block(keyspace, first_key)..self.find_block(keyspace, last_key) + 1
+    }
+
+    /// Whether separated values follow the block.
+    pub fn has_values(&self, block_index: usize) -> bool {
+        self.get_byte_range(block_index..block_index + 1) != self.extents[block_index].get_range()
+    }
+
     pub fn get_extent(&self, block_index: usize) -> Extent {
         self.extents[block_index]
     }
@@ -98,6 +113,9 @@ impl TableIndex {
 
     /// `stored` is the block's extent of the object.
     pub fn decode_block(&self, block_index: usize, stored: &[u8]) -> Result<RowBlock, DecodeError> {
+        if self.format == TableFormat::Format1 {
+            return format1::decode_block(stored);
+        }
         let keyspace = self.keyspaces[self.keyspaces.partition_point(|(_, first)| *first <= block_index) - 1].0;
         RowBlock::decode(keyspace, decode_section(stored, self.extents[block_index].checksum)?.into())
     }

@@ -1,6 +1,7 @@
 //! Which tables hold a checkpoint's records, and what is known of each without reading it.
 
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,8 @@ use slotdb_format::codec::{DecodeError, append_value, decode_value};
 use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::log::StateKey;
 use slotdb_format::time::Timestamp;
+
+use super::format1;
 
 pub const TABLE_DIRECTORY: &str = "tables";
 
@@ -70,8 +73,15 @@ impl Manifest {
         match bytes.strip_prefix(&MANIFEST_PREFIX) {
             Some(body) => decode_value(body),
             None if bytes.is_empty() => Ok(Self::default()),
-            None => Err(DecodeError::Malformed("the manifest has an unknown format".to_owned())),
+            None => Ok(Self { runs: format1::decode_runs(bytes)? }),
         }
+    }
+}
+
+impl TableInfo {
+    /// The end of the object, which holds the filter and the index.
+    pub(super) fn get_metadata_range(&self) -> Range<u64> {
+        self.index.offset.min(self.filter.offset)..self.byte_count
     }
 }
 

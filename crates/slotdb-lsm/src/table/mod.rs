@@ -11,15 +11,29 @@
 //! Nothing here needs a runtime. All I/O goes through [`TableStore`].
 
 mod builder;
+mod cache;
 mod cursor;
 mod filter;
+mod format1;
 mod index;
 mod manifest;
+mod open_table;
+mod readahead;
+mod reader;
+mod run;
+mod scan;
 mod section;
 mod store;
 mod values;
+mod verify;
+mod warming;
 
 pub use builder::TableBuilder;
+pub use cache::TableCache;
 pub use cursor::{CursorBlock, TableCursor};
 pub use manifest::{Manifest, TABLE_DIRECTORY, TableFormat, TableInfo, TableName};
+pub use reader::TableReader;
 pub use store::{MemoryTableStore, ReadPriority, TableError, TableStore};
+pub use verify::verify_table;
+
+pub use crate::base::HeaderReader;

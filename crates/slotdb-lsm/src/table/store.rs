@@ -48,6 +48,9 @@ pub trait TableStore: Send + Sync {
 
     /// The object is the concatenation of `chunks`. A name is never written with other contents.
     fn put(&self, name: TableName, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), TableError>>;
+
+    /// Reports that `range` failed its checksum. A store that keeps a copy of it must not return that copy again.
+    fn discard_range(&self, _name: TableName, _range: Range<u64>) {}
 }
 
 /// Tables in memory.

@@ -15,12 +15,15 @@ pub fn take_entries(block: &RowBlock, indexes: Range<usize>, is_reverse: bool, m
     if is_reverse { indexes.end - entry_count..indexes.end } else { indexes.start..indexes.start + entry_count }
 }
 
-/// Where the separated values of `indexes` are in the object, in ascending order. `block_extent` is that of `block`.
+/// Where the value of an entry is in the object, if it is separated. `block_extent` is that of `block`.
+pub fn locate_value(block: &RowBlock, block_extent: Extent, index: usize) -> Option<Extent> {
+    let extent = block.get_separated_record(index)?.extent;
+    Some(Extent { offset: block_extent.get_range().end + extent.offset, ..extent })
+}
+
+/// The results of [`locate_value`] for `indexes`, in ascending order.
 pub fn locate_values(block: &RowBlock, block_extent: Extent, indexes: Range<usize>) -> Vec<Extent> {
-    let records = indexes.filter_map(|index| block.get_separated_record(index));
-    records
-        .map(|record| Extent { offset: block_extent.get_range().end + record.extent.offset, ..record.extent })
-        .collect()
+    indexes.filter_map(|index| locate_value(block, block_extent, index)).collect()
 }
 
 /// A block of the entries `indexes`. `values` are their separated values, in order.

@@ -95,9 +95,10 @@ impl TableCache {
 
     /// Reads in parts, so that a hedged request repeats little. Only a large writer record makes such a block.
     async fn read_long_range(&self, table: &TableDescriptor, range: Range<u64>) -> Result<Bytes, StorageError> {
-        let (path, mut buffer) = (table.name.to_string(), Vec::with_capacity((range.end - range.start) as usize));
+        let mut buffer = Vec::with_capacity((range.end - range.start) as usize);
         let starts = range.clone().step_by(MAX_CACHED_RANGE_BYTES as usize);
-        let read_part = |start: u64| self.client.get_range(&path, start..range.end.min(start + MAX_CACHED_RANGE_BYTES));
+        let read_part =
+            |start: u64| read_table(&self.client, table.name, start..range.end.min(start + MAX_CACHED_RANGE_BYTES));
         let mut parts = stream::iter(starts).map(read_part).buffered(CONCURRENT_UNCACHED_READS);
         while let Some(part) = parts.try_next().await? {
             buffer.extend_from_slice(&part);
@@ -147,7 +148,7 @@ impl TableCache {
             return Ok(chunks);
         }
         let range = indexes.start * CHUNK_BYTES..(indexes.end * CHUNK_BYTES).min(table.byte_count);
-        let bytes = self.client.get_range(&table.name.to_string(), range).await?;
+        let bytes = read_table(&self.client, table.name, range).await?;
         // A response can be a slice of a larger receive buffer, which a cached chunk must not retain.
         let bytes = if bytes.len() as u64 <= CHUNK_BYTES { Bytes::copy_from_slice(&bytes) } else { bytes };
         let chunks: Vec<Bytes> = bytes.chunks(CHUNK_BYTES as usize).map(|chunk| bytes.slice_ref(chunk)).collect();
@@ -185,4 +186,19 @@ impl Weighter<CacheKey, Arc<RowBlock>> for ByteWeighter {
     fn weight(&self, _key: &CacheKey, block: &Arc<RowBlock>) -> u64 {
         block.get_memory_bytes() as u64
     }
+}
+
+pub(super) async fn read_table(
+    client: &ObjectClient,
+    name: slotdb_checkpoint::TableName,
+    range: Range<u64>,
+) -> Result<Bytes, StorageError> {
+    use slotdb_lsm::table::{ReadPriority, TableError, TableName, TableStore};
+    let result =
+        client.get_range(TableName { generation: name.generation, id: name.id }, range, ReadPriority::Background).await;
+    result.map_err(|error| match error {
+        TableError::Unavailable(message) => StorageError::Unavailable(message),
+        TableError::Missing(name) => StorageError::Missing { path: name.to_string() },
+        TableError::Damaged(name, source) => StorageError::Damaged { path: name.to_string(), source },
+    })
 }

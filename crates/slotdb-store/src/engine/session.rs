@@ -308,7 +308,7 @@ impl TableStorage for SessionTables {
         if self.closing.is_cancelled() {
             return std::future::pending().await;
         }
-        self.client.get_range(&self.find_table(table_id)?.0.to_string(), range).await
+        super::cache::read_table(&self.client, self.find_table(table_id)?.0, range).await
     }
 
     async fn write_table(&self, table_id: u128, payload: PutPayload) -> Result<(), StorageError> {

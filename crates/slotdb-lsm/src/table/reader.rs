@@ -1,0 +1,213 @@
+//! The state at one checkpoint. It reads a fixed set of immutable tables, so it returns that state
+//! or, once a table is deleted or damaged, an error.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use slotdb_format::block::{BlockSlice, Extent, Record, RecordHeader, RowBlock};
+use slotdb_format::ids::KeyspaceId;
+use slotdb_format::log::StateKey;
+
+use super::open_table::{OpenTable, PartLocation};
+use super::run::{SearchKey, SortedRun};
+use super::scan::read_first_block;
+use super::values::locate_value;
+use super::warming::{load_all_metadata, warm_runs};
+use super::{ReadPriority, TableCache, TableError};
+use crate::base::ReadDepth;
+use crate::{BaseReader, KeyHash, LoadError, ScanRequest};
+
+/// `probe_keys` takes this many keys at a time, so that its arrays stay in the processor's cache.
+const PROBE_GROUP_KEYS: usize = 256;
+
+pub struct TableReader {
+    cache: Arc<TableCache>,
+    /// Newest first.
+    runs: Vec<SortedRun>,
+}
+
+/// The newest entry of a key.
+struct FoundEntry<'a> {
+    table: &'a OpenTable,
+    block: Arc<RowBlock>,
+    block_extent: Extent,
+    index: usize,
+}
+
+impl TableReader {
+    pub(super) fn new(cache: Arc<TableCache>, runs: Vec<Vec<Arc<OpenTable>>>) -> Self {
+        Self { cache, runs: runs.into_iter().map(SortedRun::new).collect() }
+    }
+
+    /// Loads every filter and index, then the data that the node's recent reads would need.
+    pub async fn warm_caches(&self) -> Result<(), TableError> {
+        warm_runs(&self.cache, &self.runs).await
+    }
+
+    /// Loads every filter and index, after which `probe_keys` rules out almost all absent keys.
+    pub async fn load_metadata(&self) -> Result<(), TableError> {
+        load_all_metadata(self.runs.iter().flat_map(|run| &run.tables).map(|table| &**table).collect()).await.map(drop)
+    }
+
+    pub fn has_all_metadata(&self) -> bool {
+        self.runs.iter().flat_map(|run| &run.tables).all(|table| table.get_metadata().is_some())
+    }
+
+    /// The table of each run whose key range may include `key`, newest first.
+    fn find_tables<'a>(&'a self, key: &StateKey) -> impl Iterator<Item = &'a OpenTable> {
+        let key = SearchKey::new(key.keyspace, &key.key);
+        self.runs.iter().filter_map(move |run| run.find_table(key))
+    }
+
+    /// `None` if the answer needs I/O.
+    fn find_cached_entry(&self, state_key: &StateKey, depth: ReadDepth) -> Option<Option<FoundEntry<'_>>> {
+        let StateKey { keyspace, ref key } = *state_key;
+        let hash = KeyHash::new(keyspace, key);
+        for table in self.find_tables(state_key) {
+            let metadata = table.get_metadata()?;
+            if metadata.filter.may_contain(keyspace, key, hash) {
+                let block_extent = metadata.index.get_extent(metadata.index.find_block(keyspace, key));
+                let block = table.get_cached_part(block_extent)?.into_block();
+                if let Some(index) = block.find_entry(keyspace, key) {
+                    self.cache.recent_reads.record_key(keyspace, key, hash, depth);
+                    return Some(Some(FoundEntry { table, block, block_extent, index }));
+                }
+            }
+        }
+        Some(None)
+    }
+
+    async fn load_entry(
+        &self,
+        state_key: &StateKey,
+        depth: ReadDepth,
+        priority: ReadPriority,
+    ) -> Result<Option<FoundEntry<'_>>, TableError> {
+        let StateKey { keyspace, ref key } = *state_key;
+        let hash = KeyHash::new(keyspace, key);
+        let tables: Vec<_> = self.find_tables(state_key).collect();
+        let all_metadata = try_join_all(tables.iter().map(|table| table.load_metadata(ReadPriority::Bulk))).await?;
+        for (table, metadata) in tables.into_iter().zip(all_metadata) {
+            if metadata.filter.may_contain(keyspace, key, hash) {
+                let location = metadata.locate_block(metadata.index.find_block(keyspace, key));
+                let block = table.load_part(location, priority).await?.into_block();
+                if let Some(index) = block.find_entry(keyspace, key) {
+                    self.cache.recent_reads.record_key(keyspace, key, hash, depth);
+                    return Ok(Some(FoundEntry { table, block, block_extent: location.extent, index }));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn load_record(&self, key: &StateKey, priority: ReadPriority) -> Result<Option<Record>, TableError> {
+        let Some(entry) = self.load_entry(key, ReadDepth::Values, priority).await? else { return Ok(None) };
+        let Some(extent) = entry.locate_value() else { return Ok(entry.block.get_record(entry.index)) };
+        let value = entry.table.load_part(PartLocation::from_value(extent), priority).await?.into_value();
+        Ok(entry.join_value(&value))
+    }
+}
+
+impl FoundEntry<'_> {
+    /// `None` unless the record is separated.
+    fn locate_value(&self) -> Option<Extent> {
+        locate_value(&self.block, self.block_extent, self.index)
+    }
+
+    fn join_value(&self, value: &Bytes) -> Option<Record> {
+        self.block.get_separated_record(self.index)?.with_value(value).to_record(value)
+    }
+
+    fn get_header(&self) -> Option<RecordHeader> {
+        self.block.get_header(self.index)
+    }
+}
+
+impl BaseReader for TableReader {
+    fn get_cached(&self, key: &StateKey) -> Option<Option<Record>> {
+        let Some(entry) = self.find_cached_entry(key, ReadDepth::Values)? else { return Some(None) };
+        Some(match entry.locate_value() {
+            Some(extent) => entry.join_value(&entry.table.get_cached_part(extent)?.into_value()),
+            None => entry.block.get_record(entry.index),
+        })
+    }
+
+    fn get_cached_header(&self, key: &StateKey) -> Option<Option<RecordHeader>> {
+        Some(self.find_cached_entry(key, ReadDepth::Headers)?.and_then(|entry| entry.get_header()))
+    }
+
+    fn probe_keys(&self, keys: &[(KeyspaceId, &[u8])]) -> Vec<bool> {
+        let mut may_exist = vec![false; keys.len()];
+        let mut lookups = Vec::with_capacity(keys.len().min(PROBE_GROUP_KEYS) * self.runs.len());
+        for (keys, may_exist) in keys.chunks(PROBE_GROUP_KEYS).zip(may_exist.chunks_mut(PROBE_GROUP_KEYS)) {
+            for (index, &(keyspace, key)) in keys.iter().enumerate() {
+                let (search_key, hash) = (SearchKey::new(keyspace, key), KeyHash::new(keyspace, key));
+                for table in self.runs.iter().filter_map(|run| run.find_table(search_key)) {
+                    match table.get_metadata().map(|metadata| &metadata.filter) {
+                        Some(filter) => lookups.push((index, filter, filter.convert_hash(keyspace, key, hash))),
+                        None => may_exist[index] = true,
+                    }
+                }
+            }
+            // This loop has no unpredictable branch, so the cache misses of many keys overlap.
+            for (index, filter, hash) in lookups.drain(..) {
+                may_exist[index] |= filter.may_contain_hash(hash);
+            }
+        }
+        may_exist
+    }
+
+    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+        self.get_with_priority(key, ReadPriority::Interactive)
+    }
+
+    fn get_with_priority<'a>(
+        &'a self,
+        key: &'a StateKey,
+        priority: ReadPriority,
+    ) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+        async move { Ok(self.load_record(key, priority).await?) }.boxed()
+    }
+
+    fn get_header<'a>(
+        &'a self,
+        key: &'a StateKey,
+        priority: ReadPriority,
+    ) -> BoxFuture<'a, Result<Option<RecordHeader>, LoadError>> {
+        async move { Ok(self.load_entry(key, ReadDepth::Headers, priority).await?.and_then(|entry| entry.get_header())) }.boxed()
+    }
+
+    fn get_run_count(&self) -> usize {
+        self.runs.len()
+    }
+
+    fn read_block<'a>(
+        &'a self,
+        run_index: usize,
+        request: &'a ScanRequest,
+        is_sequential: bool,
+    ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>> {
+        async move { Ok(read_first_block(&self.runs[run_index], request, is_sequential, ReadDepth::Values).await?) }
+            .boxed()
+    }
+
+    fn read_header_block<'a>(
+        &'a self,
+        run_index: usize,
+        request: &'a ScanRequest,
+        is_sequential: bool,
+    ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>> {
+        async move { Ok(read_first_block(&self.runs[run_index], request, is_sequential, ReadDepth::Headers).await?) }
+            .boxed()
+    }
+
+    fn record_scan(&self, keyspace: KeyspaceId, first_key: &[u8], last_key: &[u8]) {
+        self.cache.recent_reads.record_scan(keyspace, first_key, last_key, ReadDepth::Values);
+    }
+
+    fn record_header_scan(&self, keyspace: KeyspaceId, first_key: &[u8], last_key: &[u8]) {
+        self.cache.recent_reads.record_scan(keyspace, first_key, last_key, ReadDepth::Headers);
+    }
+}

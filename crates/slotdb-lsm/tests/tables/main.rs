@@ -1,0 +1,5 @@
+//! Tables return exactly what was written, at a bounded cost in requests and bytes.
+
+mod contents;
+mod costs;
+mod fixture;

@@ -1,0 +1,144 @@
+//! Tables in the bucket. Each priority of read has its own budget of bytes in flight, and its own queue.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use slotdb_checkpoint::StorageError;
+use slotdb_format::codec::DecodeError;
+use slotdb_lsm::table::{ReadPriority, TableError, TableName, TableStore};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::ObjectClient;
+
+/// A longer read counts as bulk, whoever waits for it.
+const MAX_INTERACTIVE_BYTES: u64 = 256 << 10;
+/// A longer read is made in parts, so that it fits a budget and a hedged request repeats little.
+const MAX_REQUEST_BYTES: u64 = 4 << 20;
+const MAX_CONCURRENT_PARTS: usize = 8;
+
+#[derive(Debug)]
+pub(crate) struct ReadBudgets {
+    interactive: Budget,
+    bulk: Budget,
+    warming: Budget,
+    background: Budget,
+}
+
+#[derive(Debug)]
+struct Budget {
+    bytes: Semaphore,
+    /// What the shortest request is charged, which bounds the number of requests.
+    min_request_bytes: u64,
+}
+
+impl Default for ReadBudgets {
+    fn default() -> Self {
+        Self {
+            interactive: Budget::new(64 << 20, 512),
+            bulk: Budget::new(32 << 20, 256),
+            warming: Budget::new(64 << 20, 64),
+            background: Budget::new(128 << 20, 128),
+        }
+    }
+}
+
+impl ReadBudgets {
+    fn get_budget(&self, priority: ReadPriority, byte_count: u64) -> &Budget {
+        match priority {
+            ReadPriority::Interactive if byte_count <= MAX_INTERACTIVE_BYTES => &self.interactive,
+            ReadPriority::Interactive | ReadPriority::Bulk => &self.bulk,
+            ReadPriority::Warming => &self.warming,
+            ReadPriority::Background => &self.background,
+        }
+    }
+}
+
+impl Budget {
+    fn new(max_bytes: u64, max_request_count: u64) -> Self {
+        Self { bytes: Semaphore::new(max_bytes as usize), min_request_bytes: max_bytes / max_request_count }
+    }
+
+    /// `byte_count` is at most `MAX_REQUEST_BYTES`.
+    async fn reserve_bytes(&self, byte_count: u64) -> SemaphorePermit<'_> {
+        self.bytes.acquire_many(byte_count.max(self.min_request_bytes) as u32).await.expect("it is never closed")
+    }
+}
+
+impl TableStore for ObjectClient {
+    fn get_range(
+        &self,
+        name: TableName,
+        range: Range<u64>,
+        priority: ReadPriority,
+    ) -> BoxFuture<'static, Result<Bytes, TableError>> {
+        let client = self.clone();
+        start_request(self, async move {
+            let bytes = read_available_bytes(&client, name, range.clone(), priority).await?;
+            select_bytes(name, &bytes, 0..range.end - range.start)
+        })
+    }
+
+    fn put(&self, name: TableName, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), TableError>> {
+        let client = self.clone();
+        start_request(self, async move {
+            let result = client.overwrite_object(&name.to_string(), chunks.into_iter().collect()).await;
+            result.map_err(|error| to_table_error(name, error))
+        })
+    }
+}
+
+/// Runs `request` on the runtime of `client` until it ends or the result is dropped.
+pub fn start_request<T: Send + 'static>(
+    client: &ObjectClient,
+    request: impl Future<Output = Result<T, TableError>> + Send + 'static,
+) -> BoxFuture<'static, Result<T, TableError>> {
+    client
+        .spawn_request(request)
+        .map(|result| result.map_err(|error| TableError::Unavailable(error.to_string()))?)
+        .boxed()
+}
+
+/// The result is shorter than `range` if the object ends within it. Must run within [`start_request`].
+pub async fn read_available_bytes(
+    client: &ObjectClient,
+    name: TableName,
+    range: Range<u64>,
+    priority: ReadPriority,
+) -> Result<Bytes, TableError> {
+    let (path, byte_count) = (&name.to_string(), range.end - range.start);
+    let budget = client.get_read_budgets().get_budget(priority, byte_count);
+    let read_part = |start: u64| async move {
+        let end = range.end.min(start + MAX_REQUEST_BYTES);
+        let _permit = budget.reserve_bytes(end - start).await;
+        client.get_object_range(path, start..end).await.map_err(|error| to_table_error(name, error))
+    };
+    if byte_count <= MAX_REQUEST_BYTES {
+        return read_part(range.start).await;
+    }
+    let starts = (range.start..range.end).step_by(MAX_REQUEST_BYTES as usize);
+    let mut parts = stream::iter(starts).map(read_part).buffered(MAX_CONCURRENT_PARTS);
+    let mut buffer = Vec::with_capacity(byte_count as usize);
+    while let Some(part) = parts.try_next().await? {
+        buffer.extend_from_slice(&part);
+    }
+    Ok(buffer.into())
+}
+
+/// Fails if `bytes`, which were read from table `name`, end before `range` does.
+pub fn select_bytes(name: TableName, bytes: &Bytes, range: Range<u64>) -> Result<Bytes, TableError> {
+    match range.end <= bytes.len() as u64 {
+        true => Ok(bytes.slice(range.start as usize..range.end as usize)),
+        false => Err(TableError::Damaged(name, DecodeError::Truncated)),
+    }
+}
+
+fn to_table_error(name: TableName, error: StorageError) -> TableError {
+    match error {
+        StorageError::Missing { .. } => TableError::Missing(name),
+        StorageError::Damaged { source, .. } => TableError::Damaged(name, source),
+        StorageError::Unavailable(message) => TableError::Unavailable(message),
+        error => TableError::Unavailable(error.to_string()),
+    }
+}

@@ -1,0 +1,143 @@
+//! A direct-mapped cache of table pages in one sparse file.
+//!
+//! An entry's checksum is seeded with its table and page index, so a lost, stale, torn, shared or full
+//! file gives misses and never wrong data. There is no index to recover. Every I/O error is a miss.
+//!
+//! ```text
+//! entry = XXH3-128 of the page: u128 LE | page length: u32 LE | page
+//! ```
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use futures::future::BoxFuture;
+use slotdb_lsm::table::{ReadPriority, TableError, TableName, TableStore};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+
+use super::bucket::{read_available_bytes, select_bytes, start_request};
+use crate::ObjectClient;
+
+const FILE_NAME: &str = "table-chunks";
+const HEADER_BYTES: usize = 20;
+/// A multiple of the file system's block size.
+const ENTRY_BYTES: usize = 4096;
+const PAGE_BYTES: u64 = (ENTRY_BYTES - HEADER_BYTES) as u64;
+/// Further writes are skipped, so a slow disk holds a bounded amount of memory.
+const MAX_PENDING_WRITE_BYTES: usize = 64 << 20;
+
+pub struct DiskCache {
+    client: ObjectClient,
+    file: Arc<PageFile>,
+}
+
+struct PageFile {
+    file: File,
+    entry_count: u64,
+    write_permits: Arc<Semaphore>,
+}
+
+impl DiskCache {
+    pub fn open(client: ObjectClient, directory: &Path, capacity_bytes: u64) -> io::Result<Self> {
+        std::fs::create_dir_all(directory)?;
+        let mut options = File::options();
+        let file =
+            options.read(true).write(true).create(true).truncate(false).mode(0o600).open(directory.join(FILE_NAME))?;
+        let entry_count = (capacity_bytes / ENTRY_BYTES as u64).max(1);
+        file.set_len(entry_count * ENTRY_BYTES as u64)?;
+        let write_permits = Arc::new(Semaphore::new(MAX_PENDING_WRITE_BYTES));
+        Ok(Self { client, file: Arc::new(PageFile { file, entry_count, write_permits }) })
+    }
+}
+
+impl TableStore for DiskCache {
+    fn get_range(
+        &self,
+        name: TableName,
+        range: Range<u64>,
+        priority: ReadPriority,
+    ) -> BoxFuture<'static, Result<Bytes, TableError>> {
+        if priority == ReadPriority::Background {
+            return self.client.get_range(name, range, priority);
+        }
+        let (client, file, pages) = (self.client.clone(), self.file.clone(), to_page_indexes(&range));
+        let page_bytes = pages.start * PAGE_BYTES..pages.end * PAGE_BYTES;
+        let within_pages = range.start - page_bytes.start..range.end - page_bytes.start;
+        start_request(&self.client, async move {
+            let (task_file, task_pages) = (file.clone(), pages.clone());
+            if let Ok(Some(bytes)) = spawn_blocking(move || task_file.read_pages(name, task_pages)).await
+                && let Ok(selected) = select_bytes(name, &bytes, within_pages.clone())
+            {
+                return Ok(selected);
+            }
+            let bytes = read_available_bytes(&client, name, page_bytes, priority).await?;
+            let selected = select_bytes(name, &bytes, within_pages)?;
+            file.start_write(name, pages.start, bytes);
+            Ok(selected)
+        })
+    }
+
+    fn put(&self, name: TableName, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), TableError>> {
+        self.client.put(name, chunks)
+    }
+
+    /// A write that is still pending may restore the pages. Their next read then fails and discards them again.
+    fn discard_range(&self, name: TableName, range: Range<u64>) {
+        for page_index in to_page_indexes(&range) {
+            let _ = self.file.file.write_all_at(&[0; HEADER_BYTES], self.file.locate_entry(name, page_index).0);
+        }
+    }
+}
+
+impl PageFile {
+    /// `None` unless every page is cached. Only the last may be short.
+    fn read_pages(&self, name: TableName, page_indexes: Range<u64>) -> Option<Bytes> {
+        let (mut bytes, mut entry) = (Vec::new(), [0; ENTRY_BYTES]);
+        for page_index in page_indexes.clone() {
+            let (offset, seed) = self.locate_entry(name, page_index);
+            self.file.read_exact_at(&mut entry, offset).ok()?;
+            let (mut header, page) = entry.split_at(HEADER_BYTES);
+            let (checksum, page) = (header.get_u128_le(), page.get(..header.get_u32_le() as usize)?);
+            let is_complete = page.len() as u64 == PAGE_BYTES || page_index + 1 == page_indexes.end;
+            if !is_complete || xxh3_128_with_seed(page, seed) != checksum {
+                return None;
+            }
+            bytes.extend_from_slice(page);
+        }
+        Some(bytes.into())
+    }
+
+    fn start_write(self: Arc<Self>, name: TableName, first_index: u64, bytes: Bytes) {
+        let byte_count = u32::try_from(bytes.len()).unwrap_or(u32::MAX);
+        let Ok(permit) = self.write_permits.clone().try_acquire_many_owned(byte_count) else { return };
+        spawn_blocking(move || {
+            let _permit = permit;
+            let mut pages = (first_index..).zip(bytes.chunks(PAGE_BYTES as usize));
+            if let Err(error) = pages.try_for_each(|(page_index, page)| self.write_page(name, page_index, page)) {
+                tracing::debug!(%error, "cannot write to the disk cache");
+            }
+        });
+    }
+
+    fn write_page(&self, name: TableName, page_index: u64, page: &[u8]) -> io::Result<()> {
+        let (offset, seed) = self.locate_entry(name, page_index);
+        let checksum = xxh3_128_with_seed(page, seed).to_le_bytes();
+        self.file.write_all_at(&[&checksum[..], &(page.len() as u32).to_le_bytes(), page].concat(), offset)
+    }
+
+    /// The entry's offset and checksum seed. The pages of one table are adjacent.
+    fn locate_entry(&self, name: TableName, page_index: u64) -> (u64, u64) {
+        let seed = xxh3_64(&name.id.to_le_bytes()).wrapping_add(page_index);
+        (seed % self.entry_count * ENTRY_BYTES as u64, seed)
+    }
+}
+
+fn to_page_indexes(range: &Range<u64>) -> Range<u64> {
+    range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES)
+}
