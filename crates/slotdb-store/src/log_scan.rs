@@ -1,5 +1,6 @@
 //! Reads committed batches from the bucket without joining the cluster. It writes nothing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use slotdb_txn::State;
 use crate::engine::TableCache;
 use crate::{ObjectClient, StorageConfig};
 
-type Response = (ReaderTag, Result<Option<StoredObject>, StorageError>);
+type Response = (ReaderTag, ObjectName, Result<Option<StoredObject>, StorageError>);
 
 /// The slot below which the lease shows every slot to have landed.
 pub async fn read_complete_below(client: &ObjectClient) -> Result<SlotNumber, StorageError> {
@@ -48,6 +49,8 @@ pub struct LogScanner {
     reader: LogReader,
     requests: FuturesUnordered<BoxFuture<'static, Response>>,
     origin: tokio::time::Instant,
+    /// The size of each slot that was read, from the cursor on.
+    slot_bytes: BTreeMap<SlotNumber, usize>,
     /// A round has ended, and the caller has not yet been told.
     is_current: bool,
     has_read_lease: bool,
@@ -69,6 +72,7 @@ impl LogScanner {
             reader,
             requests: FuturesUnordered::new(),
             origin,
+            slot_bytes: BTreeMap::new(),
             is_current: false,
             has_read_lease: false,
             lease_damage: None,
@@ -86,6 +90,11 @@ impl LogScanner {
         self.reader.tail.get_seal().map_or(self.reader.tail.get_end_slot(), |(slot_number, _)| *slot_number)
     }
 
+    /// The size of the slots that were read ahead of the cursor.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.slot_bytes.range(self.get_cursor().resume_slot..).map(|(_, byte_count)| byte_count).sum()
+    }
+
     pub fn into_tail(self) -> LogTail {
         self.reader.tail
     }
@@ -94,6 +103,7 @@ impl LogScanner {
     pub(crate) fn forget_end(&mut self) {
         self.is_current = false;
         self.reader.cancel_round();
+        self.requests.clear();
     }
 
     /// Returns `None` at the end of the log; a later call continues from there. So does a call
@@ -140,13 +150,24 @@ impl LogScanner {
         while let Some((tag, request)) = self.reader.poll_request(self.get_now()) {
             let StoreRequest::Get(name) = request else { unreachable!("a log reader only issues GETs") };
             let client = self.client.clone();
-            self.requests.push(async move { (tag, client.get_object(&name.to_string()).await) }.boxed());
+            self.requests.push(
+                async move {
+                    let result = client.get_object(&name.to_string()).await;
+                    (tag, name, result)
+                }
+                .boxed(),
+            );
         }
         let retry_delay = (self.reader.get_deadline() - self.get_now()).min(Duration::from_secs(1));
         tokio::select! {
             biased;
-            Some((tag, result)) = self.requests.next() => {
-                let response = result?.map_or(StoreResponse::NotFound, StoreResponse::Found);
+            Some((tag, name, result)) = self.requests.next() => {
+                let object = result?;
+                if let (ObjectName::Slot(slot_number), Some(object)) = (name, &object) {
+                    self.slot_bytes = self.slot_bytes.split_off(&self.get_cursor().resume_slot);
+                    self.slot_bytes.insert(slot_number, object.bytes.len());
+                }
+                let response = object.map_or(StoreResponse::NotFound, StoreResponse::Found);
                 self.handle_response(tag, response)?;
             }
             () = tokio::time::sleep(retry_delay) => {}
