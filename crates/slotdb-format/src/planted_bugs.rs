@@ -15,6 +15,12 @@ pub enum PlantedBug {
     /// A `StrongPage` scan does not wait for uncommitted writes of its own keys.
     StrongPageIgnoresWrites,
     DeleteFences,
+    /// A compaction omits removals although an older run may have their keys.
+    DropRemovalAboveOlderRun,
+    /// A checkpoint declares the generation of a running compaction settled.
+    CollectCompactionOutput,
+    /// A compaction of a key span forgets the entries that its newer tables have outside the span.
+    DropEntriesOutsideSpan,
     SkipFloorCheckOnClaimRead,
     SkipFloorCheckAfterFencing,
     SkipFloorCheckAfterClaim,

@@ -11,7 +11,7 @@ use slotdb_format::log::StateKey;
 use super::filter::encode_filter;
 use super::index::IndexEntry;
 use super::section::{Compressor, create_extent};
-use super::{CursorBlock, TableFormat, TableInfo};
+use super::{CursorBlock, TableFormat, TableInfo, TableSummary};
 use crate::KeyHash;
 
 /// A block ends with the entry that takes it to this size before compression. One GET reads it.
@@ -57,6 +57,7 @@ impl TableBuilder {
             highest_version: Position(0),
             earliest_expiry: None,
             latest_expiry: None,
+            summary: TableSummary::default(),
             index: Extent::default(),
             filter: Extent::default(),
         };

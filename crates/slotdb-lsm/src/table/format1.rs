@@ -87,6 +87,7 @@ fn convert_descriptor(table: Descriptor) -> Result<(TableName, TableInfo), Decod
         highest_version: Position(u64::MAX),
         earliest_expiry: None,
         latest_expiry: None,
+        summary: Default::default(),
         index: to_extent(table.filter_range.end..table.byte_count)?,
         filter,
     };

@@ -50,6 +50,7 @@ pub struct TableInfo {
     pub highest_version: Position,
     pub earliest_expiry: Option<Timestamp>,
     pub latest_expiry: Option<Timestamp>,
+    pub summary: TableSummary,
     /// The filter is followed by the index in format 1, and preceded by it in format 2.
     pub(super) index: Extent,
     pub(super) filter: Extent,
@@ -61,6 +62,27 @@ pub enum TableFormat {
     /// reports no removal or expiry.
     Format1,
     Format2,
+}
+
+/// What compaction records of a table. A table of format 1 has the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableSummary {
+    /// The time of the first checkpoint with an entry of this table that may still hide another. For
+    /// a table that was written into the oldest run, the time of that compaction.
+    pub written_at: Timestamp,
+    /// The table has no record that a range tombstone up to this position deletes.
+    pub filtered_through: Position,
+    /// The table is left over from a step of a merge with the next older run, which is to be continued.
+    pub is_draining: bool,
+    /// Entries in key order, at equal intervals of weight. A large entry may appear several times.
+    pub samples: Vec<Sample>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    pub key: StateKey,
+    /// `None` for a removal.
+    pub version: Option<Position>,
 }
 
 impl Manifest {

@@ -31,7 +31,7 @@ mod warming;
 pub use builder::TableBuilder;
 pub use cache::TableCache;
 pub use cursor::{CursorBlock, TableCursor};
-pub use manifest::{Manifest, TABLE_DIRECTORY, TableFormat, TableInfo, TableName};
+pub use manifest::{Manifest, Sample, TABLE_DIRECTORY, TableFormat, TableInfo, TableName, TableSummary};
 pub use reader::TableReader;
 pub use store::{MemoryTableStore, ReadPriority, TableError, TableStore};
 pub use verify::verify_table;
