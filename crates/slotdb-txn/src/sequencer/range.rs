@@ -26,6 +26,10 @@ pub(super) fn check_range(
     range: &KeyRange,
     position: Position,
 ) -> Result<(), Stop> {
+    // The page precedes the upgrade. Reading it again waits for the rebuild.
+    if table.indexes.iter().any(|candidate| Some(&*candidate.name) == index && candidate.is_rebuilding()) {
+        return Err(view.create_rejection(table, &Bytes::new(), FailureReason::RangeChanged, None));
+    }
     let index = index.map(|name| table.get_ready_index(name)).transpose()?;
     if position >= view.position {
         return Err(InvalidInput(format!("the range check's position {position} is past the end of the log")).into());

@@ -226,6 +226,14 @@ fn a_format_1_index_is_rebuilt_across_a_failover_and_never_scanned_incomplete() 
         for _ in 0..2 {
             assert!(database.sequencer.has_index_work() && !get_index_info(&database).is_ready);
             assert!(database.execute_query(&scan).is_err());
+            let is_rebuilding = database.state.get_catalog().is_index_rebuilding(&"seats".into(), &"n".into());
+            assert_eq!(is_rebuilding, status == ready_status);
+            if is_rebuilding {
+                let (range, position) = (KeyRange::all(), database.state.get_position());
+                let check = Check::RangeUnchanged { table: "seats".into(), index: Some("n".into()), range, position };
+                let verdict = database.execute(create_transaction(vec![check], []));
+                assert_eq!(expect_rejection(verdict).reason, FailureReason::RangeChanged);
+            }
             database.run_background_step();
             database.commit_all();
             database.replace_leader();
