@@ -191,6 +191,11 @@ impl State {
         status.map_err(|Missing| loader.into_request(&stack.checkpoint))
     }
 
+    /// Whether no further id of the writer may be aborted. Valid after `get_intent_status` has returned `NotApplied`.
+    pub fn is_writer_record_full(&self, intent_id: IntentId) -> bool {
+        self.writers.is_record_full(intent_id.writer_id)
+    }
+
     /// Merges the checkpoint's records into those of the writers seen in the log, so that their
     /// first intents after a takeover need no load. A follower calls it about once a second.
     pub fn warm_writer_records(&mut self, loaded: &LoadedRecords) -> Result<(), LoadRequest> {

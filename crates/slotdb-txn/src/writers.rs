@@ -72,6 +72,10 @@ impl WriterRecords {
         Ok(writer.record.get_status(sequence))
     }
 
+    pub fn is_record_full(&self, writer_id: WriterId) -> bool {
+        self.writers.get(&writer_id).is_some_and(|writer| writer.record.is_full())
+    }
+
     /// Completes a bounded number of records. `loader` collects those that need I/O.
     pub fn complete_records(&mut self, checkpoint: &Checkpoint, loader: &mut Loader<'_>) -> Result<(), Missing> {
         let incomplete = self.writers.iter_mut().filter(|(_, writer)| !writer.is_complete).take(MAX_WARMUP_WRITERS);

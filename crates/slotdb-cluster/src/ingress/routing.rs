@@ -1,6 +1,7 @@
 //! Starts each path that a pending submission should be on: to the leader, to the inbox, or to the resolver.
 
 use slotdb_format::ids::IntentId;
+use slotdb_format::limits::MAX_UNSETTLED_INTENTS;
 use slotdb_format::log::StoredVerdict;
 use slotdb_format::model::{InvalidInput, Route};
 use slotdb_format::wire::{ClientResponse, RequestError};
@@ -83,6 +84,12 @@ impl Ingress {
         let fail = |error: InvalidInput| Ok(Some(Err(error)));
         if !pending.is_checked {
             match replica.state.get_intent_status(intent_id, loaded)? {
+                IntentStatus::NotApplied if pending.is_withheld && replica.state.is_writer_record_full(intent_id) => {
+                    return fail(InvalidInput::new(format!(
+                        "intent {intent_id} was not resolved, because its writer has over {MAX_UNSETTLED_INTENTS} \
+                         unconfirmed ids; resolve only ids that an unknown outcome reported"
+                    )));
+                }
                 IntentStatus::NotApplied => pending.is_checked = true,
                 IntentStatus::Decided(verdict) => return Ok(Some(Ok(verdict))),
                 IntentStatus::Discarded => {

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 
 use slotdb_format::codec::{decode_value, take_value};
 use slotdb_format::ids::Sequence;
-use slotdb_format::limits::{MAX_RETAINED_FAILURE_BYTES, VERDICT_RETENTION_MS};
+use slotdb_format::limits::{MAX_RETAINED_FAILURE_BYTES, MAX_UNSETTLED_INTENTS, VERDICT_RETENTION_MS};
 use slotdb_format::log::{StoredValue, StoredVerdict};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
@@ -77,6 +77,12 @@ impl WriterRecord {
             }
             None => IntentStatus::NotApplied,
         }
+    }
+
+    /// Whether the record has more entries than a writer's own intents can give it. Only aborts of ids that
+    /// the writer never used cause that.
+    pub fn is_full(&self) -> bool {
+        (self.verdicts.count_verdicts() + self.discarded.len()) as u64 > MAX_UNSETTLED_INTENTS
     }
 
     #[inline]
@@ -151,5 +157,29 @@ impl WriterRecord {
     fn is_discarded(&self, sequence: Sequence) -> bool {
         let index = self.discarded.partition_point(|range| *range.end() < sequence);
         self.discarded.get(index).is_some_and(|range| range.contains(&sequence))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::ids::Position;
+    use slotdb_format::log::StoredOutcome;
+
+    use super::*;
+
+    #[test]
+    fn aborts_of_scattered_ids_fill_a_record_even_after_their_verdicts_expire() {
+        let mut record = WriterRecord::default();
+        for index in 0..=MAX_UNSETTLED_INTENTS {
+            assert!(index < MAX_UNSETTLED_INTENTS || !record.is_full());
+            let verdict = StoredVerdict { position: Position(index + 1), outcome: StoredOutcome::Aborted };
+            record.insert_verdict(Sequence(2 * index), verdict);
+        }
+        assert!(record.is_full());
+        record.expire_verdicts(Timestamp(0));
+        record.expire_verdicts(Timestamp(VERDICT_RETENTION_MS));
+        assert!(record.verdicts.count_verdicts() == 0 && record.is_full());
+        record.settle(Sequence(1));
+        assert!(!record.is_full());
     }
 }

@@ -46,6 +46,10 @@ impl VerdictList {
         self.failure_bytes
     }
 
+    pub fn count_verdicts(&self) -> usize {
+        self.closed.iter().map(|chunk| chunk.items.len()).sum::<usize>() + self.open.items.len()
+    }
+
     pub fn get_last_sequence(&self) -> Option<Sequence> {
         self.open.get_last_sequence()
     }
