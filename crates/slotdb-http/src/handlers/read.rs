@@ -17,6 +17,8 @@ use slotdb::{Check, Consistency, Database, KeyRange, Position, Row, Scan, create
 use crate::call::{Call, CallResult};
 use crate::error::ApiError;
 
+/// No range token contains a dot.
+const REVERSE_CURSOR_PREFIX: &str = "r.";
 const DEFAULT_PAGE_ROWS: u32 = 1000;
 
 #[derive(Deserialize)]
@@ -112,7 +114,11 @@ pub fn parse_range(call: &Call) -> Result<KeyRange, ApiError> {
 }
 
 fn parse_cursor(call: &Call, cursor: &str) -> Result<(KeyRange, Position), ApiError> {
-    match decode_range_token(cursor) {
+    let token = cursor.strip_prefix(REVERSE_CURSOR_PREFIX);
+    if token.is_some() != call.parse_parameter("reverse")?.unwrap_or(false) {
+        return Err(ApiError::for_invalid_input("the cursor is not from a scan with this value of reverse"));
+    }
+    match decode_range_token(token.unwrap_or(cursor)) {
         Ok(Check::RangeUnchanged { table, index, range, position })
             if *table == *call.get_table() && index.as_deref() == call.get_parameter("index") =>
         {
@@ -146,8 +152,10 @@ async fn read_page(call: &Call, database: &Database, range: &KeyRange) -> Result
         true => KeyRange { start: range.start.clone(), end: covered.start },
         false => KeyRange { start: covered.end, end: range.end.clone() },
     };
-    let cursor = (!remaining.is_empty())
-        .then(|| encode_range_token(&Check::RangeUnchanged { table, index, range: remaining, position }));
+    let cursor = (!remaining.is_empty()).then(|| {
+        let token = encode_range_token(&Check::RangeUnchanged { table, index, range: remaining, position });
+        if is_reverse { format!("{REVERSE_CURSOR_PREFIX}{token}") } else { token }
+    });
     Ok(ScanResult { rows: page.rows, position, cursor, range_check })
 }
 

@@ -160,6 +160,22 @@ async fn invalid_requests_name_the_cause_and_write_nothing() {
     assert_eq!(expect_status(cluster.create_request(0, "GET /v1/tables/t/rows"), 200).await["rows"], json!([]));
 }
 
+#[tokio::test]
+async fn a_cursor_is_refused_in_the_other_direction() {
+    let cluster = Cluster::start().await;
+    for key in 0..3 {
+        expect_status(cluster.create_request(0, &format!("PUT /v1/tables/t/rows/{key}")).body("0"), 200).await;
+    }
+    for is_reverse in [false, true] {
+        let request = |query: String| cluster.create_request(0, &format!("GET /v1/tables/t/rows?limit=1&{query}"));
+        let page = expect_status(request(format!("reverse={is_reverse}")), 200).await;
+        let cursor = page["cursor"].as_str().unwrap();
+        let page = expect_status(request(format!("reverse={is_reverse}&cursor={cursor}")), 200).await;
+        assert_eq!(page["rows"][0]["key"], json!([1]));
+        expect_status(request(format!("reverse={}&cursor={cursor}", !is_reverse)), 400).await;
+    }
+}
+
 /// Returns the keys of all pages. It alternates between the nodes and calls `after_page` after each page.
 async fn collect_pages(cluster: &Cluster, mut node_index: usize, query: &str, after_page: impl AsyncFn()) -> Vec<i64> {
     let (mut keys, mut cursor) = (Vec::new(), String::new());
