@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Seek, Write};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 
 pub const SECRET_ACCESS_KEY: &str = "dummy-secret-access-key";
@@ -86,7 +86,12 @@ impl Server {
     }
 
     pub fn send_signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        let process_id = Pid::from_child(&self.child);
+        kill_process(process_id, signal).unwrap();
+        // The other threads keep running until the one that takes the signal is scheduled.
+        if signal == Signal::STOP {
+            waitid(WaitId::Pid(process_id), WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT).unwrap();
+        }
     }
 
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {

@@ -22,6 +22,8 @@ pub enum ClockId {
 pub struct TimeModel {
     /// Every clock that has been wrong in this run.
     wrong_clocks: BTreeSet<ClockId>,
+    /// Every offset that the store's clock has had, besides 0.
+    store_offsets_ms: BTreeSet<i64>,
     /// How far log time started ahead of true time. It is 0 unless the store's clock was wrong by then.
     origin_offset_ms: Option<i64>,
 }
@@ -31,13 +33,20 @@ impl TimeModel {
         self.wrong_clocks.insert(clock_id);
     }
 
+    pub fn record_store_offset(&mut self, offset_ms: i64) {
+        self.record_wrong_clock(ClockId::Store);
+        self.store_offsets_ms.insert(offset_ms);
+    }
+
     /// A log time that is ahead has expired rows early.
     pub(super) fn check_batch_time(&mut self, now: Instant, time: Timestamp) -> CheckResult {
-        let is_store_wrong = self.wrong_clocks.contains(&ClockId::Store);
-        let offset_ms = time.get_offset_ms(get_true_timestamp(now));
-        // The first batch may have been in flight for long, so an offset within the error says nothing.
-        let is_offset = is_store_wrong && offset_ms.abs() > self.get_max_error_ms();
-        self.origin_offset_ms.get_or_insert(if is_offset { offset_ms } else { 0 });
+        if self.origin_offset_ms.is_none() {
+            // The first batch may have been in flight for long, so its offset is only a lower bound of the origin's.
+            let offset_ms = time.get_offset_ms(get_true_timestamp(now));
+            let origins_ms = self.store_offsets_ms.iter().copied().chain([0]);
+            let possible_ms = origins_ms.filter(|origin_ms| offset_ms - origin_ms <= self.get_max_error_ms());
+            self.origin_offset_ms = possible_ms.min_by_key(|origin_ms| origin_ms.abs_diff(offset_ms)).or(Some(0));
+        }
         let lead_ms = -self.get_lag_ms(now, time);
         require!(lead_ms <= self.get_max_error_ms(), Expiry, "log time is {lead_ms} ms ahead of true time");
         Ok(())

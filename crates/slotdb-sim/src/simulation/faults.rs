@@ -215,7 +215,7 @@ impl Simulation {
                 }
             }
             Fault::SetStoreClockOffset { offset_ms } => {
-                self.context.oracle.time_model.record_wrong_clock(ClockId::Store);
+                self.context.oracle.time_model.record_store_offset(offset_ms);
                 self.context.environment.store.clock_offset_ms = offset_ms;
             }
             Fault::HealNetwork => {
