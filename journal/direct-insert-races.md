@@ -30,6 +30,21 @@ the inbox after each write's arrival, which adds a LIST and a GET to every order
 Two details came from reading the queue. An inbox insert that steps aside for a load could be overtaken, so it reserves its key.
 And after a restart the later write is itself often queued in the inbox, so a search's results are sorted: inserts first, oldest first.
 
+## An insert's own fold cancelled its acknowledgement
+
+With log PUTs held, an API test sometimes got no acknowledgement: 1 of 240 runs on 32 cores, 39 of 500 with 24 at once on 4 cores. In all 39, the
+barrier's uncommitted head was the insert's own position. The PUT had landed, and its fold was in a started slot, before the paced barrier request.
+
+| Option | Result |
+|---|---|
+| Start the PUT after the barrier request | Not tried: it adds a LIST to the latency of an isolated insert |
+| Retry such an insert with a log probe | Not tried: it also acknowledges inserts that are about to lose |
+| Send the fold request after the barrier has arrived | Chosen: 0 of 600 runs on 4 cores |
+
+The leader's own listing can still fold an object before its barrier is requested, and the barrier's filter has false positives. Such an insert waits for its verdict.
+
+The test of the one-second fold had its row folded before the kill in 10 of 50 seeds. Each seed now inserts until one is unfolded.
+
 ## Costs
 
 - A node that stops hearing its leader acknowledges only after the 100 ms that show the silence, plus a search and a probe. If it still hears the

@@ -49,3 +49,8 @@ Minimum of 30 alternating rounds, release build, on a machine with a load averag
 A visitor cannot tell `0.0` from a number whose exponent is too long to compare. At first every zero float caused a scan
 of the tokens (88 ns became 240 ns on 81 bytes); now only a text that also has `e-` does. A hand-written validator could
 be faster than either column, and was not tried.
+
+## Scans during the rebuild
+
+The first version refused them as invalid input, which no program retries, so an upgrade broke programs that used the index. The status
+`Rebuilding` now tells this build from a requested one. Its scans wait within the caller's timeout, and its range checks fail as changed.

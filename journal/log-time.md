@@ -46,3 +46,8 @@ An as-of read uses the same wait, until the log has a batch after its time. It n
 The first version fixed a read's estimate of log time at its arrival. The directed simulation test showed a row returned
 8.6 s late: the log was a day ahead, and the read arrived before the node had read the lease. Reads now wait until the node
 has the lease or the leader's estimate.
+
+## Found in review
+
+- A backup or restored copy had no clock reading, so a log time that was behind jumped to real time and expired rows. The copy's lease now has the source's.
+- Seed 9113 was a fault of the oracle. It took the origin from the first batch, which a pause had held for 7 s. It now picks one of the store clock's offsets.

@@ -61,3 +61,9 @@ the node peaked at 9,177 MiB and wrote no checkpoint in 95 s.
 
 With both, which were not measured apart, the node was ready after 26 s, had published a checkpoint after 47 s, and peaked at 4,063 MiB. That is about four times
 the stored record, presumably from the copies made while its block is decoded. A larger record of format 1 needs correspondingly more, once.
+
+## Aborts of unused ids
+
+A resolver does not know the writer's watermark, so its sequence number has no limit, and each scattered one left a range for good. Letting such an abort
+raise the watermark was rejected: one mistyped id would settle a live writer's stored inserts. A node now refuses to resolve an undecided id
+while the record has more entries than the writer's own intents can give it.
