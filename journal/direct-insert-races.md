@@ -45,6 +45,12 @@ The leader's own listing can still fold an object before its barrier is requeste
 
 The test of the one-second fold had its row folded before the kill in 10 of 50 seeds. Each seed now inserts until one is unfolded.
 
+## Open: a store clock that steps back
+
+Seed 12281 failed `DirectInsertRace`, the only failure in seeds 9000 to 14999. An insert was acknowledged at 5.7 s, the store's clock went back a day at
+6.4 s, and another row with the key started at 8.1 s, still without a leader. The inferred cause is the sort by modification time. Not tried: sorting by the
+writing node's estimate of log time, stored in the inbox object.
+
 ## Costs
 
 - A node that stops hearing its leader acknowledges only after the 100 ms that show the silence, plus a search and a probe. If it still hears the
