@@ -5,6 +5,7 @@ use std::time::Duration;
 use slotdb_format::ids::NodeId;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_log::SlotPolicy;
+use slotdb_txn::scheduler::OffloadLimits;
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -37,10 +38,7 @@ pub struct NodeTuning {
     pub max_fold_delay: Duration,
     /// The leader streams to at least this many followers itself, and they relay to the rest. At least 2.
     pub min_direct_followers: usize,
-    /// A leader with this many waiting submissions looks their rows up on other threads, and compresses
-    /// a batch of this size there. For less work, the handover costs more latency than it saves.
-    pub min_offloaded_submissions: usize,
-    pub min_offloaded_batch_bytes: usize,
+    pub offload_limits: OffloadLimits,
 }
 
 impl Default for NodeTuning {
@@ -56,8 +54,7 @@ impl Default for NodeTuning {
             max_staleness: Duration::from_millis(300),
             max_fold_delay: Duration::from_millis(800),
             min_direct_followers: 4,
-            min_offloaded_submissions: 32,
-            min_offloaded_batch_bytes: 128 << 10,
+            offload_limits: OffloadLimits::default(),
         }
     }
 }

@@ -14,7 +14,7 @@ use super::abort_list::AbortListTag;
 use super::follower::LeaseTag;
 use super::inbox::InboxTag;
 use super::inbox_search::SearchTag;
-use super::leader::{ComputeJob, LeaderTag, Work};
+use super::leader::LeaderTag;
 use super::resolver::ResolverTag;
 use super::{OperationId, Output, PeerLink};
 use crate::wire::PeerMessage;
@@ -30,9 +30,6 @@ pub(super) enum Operation {
     LoadWriterRecords,
     Lease(LeaseTag),
     Lead(LeaderTag),
-    /// `None` is the sequencer's background step.
-    LoadForLeader(Option<Work>),
-    ComputeForLeader,
 }
 
 #[derive(Default)]
@@ -75,15 +72,15 @@ impl Effects {
         self.push(Output::Load { operation_id, request });
     }
 
-    pub fn start_computation(&mut self, job: ComputeJob) {
-        let operation_id = self.start_operation(Operation::ComputeForLeader);
-        self.push(Output::Compute { operation_id, job });
+    pub fn allocate_operation_id(&mut self) -> OperationId {
+        self.last_id += 1;
+        OperationId(self.last_id)
     }
 
     fn start_operation(&mut self, operation: Operation) -> OperationId {
-        self.last_id += 1;
-        self.operations.insert(OperationId(self.last_id), operation);
-        OperationId(self.last_id)
+        let operation_id = self.allocate_operation_id();
+        self.operations.insert(operation_id, operation);
+        operation_id
     }
 
     pub fn finish_operation(&mut self, operation_id: OperationId) -> Option<Operation> {
@@ -92,12 +89,7 @@ impl Effects {
 
     /// Forgets the operations of the current role, so that a later role never sees their results.
     pub fn cancel_role_operations(&mut self) {
-        self.operations.retain(|_, operation| {
-            !matches!(
-                operation,
-                Operation::Lease(_) | Operation::Lead(_) | Operation::LoadForLeader(_) | Operation::ComputeForLeader
-            )
-        });
+        self.operations.retain(|_, operation| !matches!(operation, Operation::Lease(_) | Operation::Lead(_)));
     }
 
     pub fn wake_at(&mut self, deadline: Instant) {

@@ -7,12 +7,13 @@ use slotdb_format::store::{StoreRequest, StoreResponse};
 use slotdb_format::wire::{ClientRequest, ClientResponse};
 use slotdb_log::LogError;
 use slotdb_lsm::LoadError;
+use slotdb_txn::scheduler::{Command, Report, Scheduler};
 use slotdb_txn::{Checkpoint, LoadRequest, LoadedRecords, SealedLayer};
 
-use super::{ComputeJob, ComputeResult, ReadJob, ReadRetry, VerdictJob};
+use super::{ReadJob, ReadRetry, VerdictJob};
 use crate::wire::PeerMessage;
 
-/// Matches the completion of a store request, a load or a computation to its start.
+/// Matches the completion of a store request or a load, or the report of a scheduler, to its start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct OperationId(pub u64);
 
@@ -50,9 +51,9 @@ pub enum Input {
         operation_id: OperationId,
         result: Result<LoadedRecords, LoadError>,
     },
-    Computed {
+    Scheduled {
         operation_id: OperationId,
-        result: ComputeResult,
+        report: Report,
     },
     RetryRead(Box<ReadRetry>),
     /// A published checkpoint, opened. The node ignores one that is not newer than its own.
@@ -88,11 +89,14 @@ pub enum Output {
         operation_id: OperationId,
         request: LoadRequest,
     },
-    /// Run [`ComputeJob::execute`] off the node's thread, without delay: commits wait for it.
-    Compute {
+    /// Run the scheduler on another thread, and give its reports as [`Input::Scheduled`].
+    StartScheduler {
         operation_id: OperationId,
-        job: ComputeJob,
+        scheduler: Box<Scheduler>,
     },
+    /// For the running scheduler, in order.
+    Schedule(Vec<Command>),
+    StopScheduler,
     /// Run [`ReadJob::execute`] off the node's thread and act on its [`super::ReadOutcome`].
     ExecuteRead(Box<ReadJob>),
     /// Once the connection has room for a row, run [`VerdictJob::execute`] off the node's thread and send its result.

@@ -44,7 +44,6 @@ use slotdb_txn::{Checkpoint, LoadedRecords};
 pub use abort_list::create_closing_request;
 pub use config::{NodeConfig, NodeTuning};
 pub use io::{Input, OperationId, Output, PeerLink};
-pub use leader::{ComputeJob, ComputeResult};
 pub use lease::{decode_complete_below, encode_vacant_lease};
 pub use read_job::{ReadJob, ReadOutcome, ReadRetry};
 pub use reads::{LocalSnapshot, ReadView};
@@ -194,9 +193,9 @@ impl Node {
             },
             Input::Store { operation_id, response } => self.handle_store_response(now, operation_id, response)?,
             Input::Loaded { operation_id, result } => self.handle_loaded(now, operation_id, result),
-            Input::Computed { operation_id, result } => {
-                if let (Some(_), Role::Leader(leader)) = (self.effects.finish_operation(operation_id), &mut self.role) {
-                    leader.handle_computed(result);
+            Input::Scheduled { operation_id, report } => {
+                if let Role::Leader(leader) = &mut self.role {
+                    leader.handle_report(instant, (operation_id, report), &mut self.replica, &mut self.effects);
                 }
             }
             Input::RetryRead(retry) => {
@@ -296,14 +295,11 @@ impl Node {
         if loaded.is_none() {
             replica.handle_failed_load(now.instant, effects);
         }
-        match (effects.finish_operation(operation_id), &mut self.role) {
-            (Some(Operation::LoadForIngress(intent_id)), _) => {
+        match effects.finish_operation(operation_id) {
+            Some(Operation::LoadForIngress(intent_id)) => {
                 self.ingress.handle_loaded(intent_id, loaded, replica, effects)
             }
-            (Some(Operation::LoadWriterRecords), _) => replica.warm_writer_records(now.instant, loaded, effects),
-            (Some(Operation::LoadForLeader(work)), Role::Leader(leader)) => {
-                leader.handle_loaded(now.instant, work, loaded)
-            }
+            Some(Operation::LoadWriterRecords) => replica.warm_writer_records(now.instant, loaded, effects),
             _ => {}
         }
     }
@@ -339,7 +335,8 @@ impl Node {
             {
                 tracing::info!(reason = plan.reason, margin = ?self.timeouts.get_margin(), "taking over the log");
                 self.effects.cancel_role_operations();
-                self.role = Role::Leader(Box::new(Leader::new(instant, &self.config, plan, &mut self.replica)));
+                let leader = Leader::new(instant, &self.config, plan, &mut self.replica, &mut self.effects);
+                self.role = Role::Leader(Box::new(leader));
                 self.handle_leader_change(instant);
             } else if follower.take_relay_loss() {
                 self.ingress.forward_pending();
@@ -386,7 +383,7 @@ impl Node {
         let messages = std::iter::from_fn(|| self.ingress.poll_forward()).chain(requests);
         match &mut self.role {
             Role::Leader(leader) => {
-                messages.for_each(|message| leader.handle_request(instant, None, message, replica));
+                messages.for_each(|message| leader.handle_request(instant, None, message));
                 let context =
                     LeaderContext { now, replica, clock: &mut self.clock, timeouts: &mut self.timeouts, effects };
                 for (barrier, keys) in leader.run_due_work(context) {

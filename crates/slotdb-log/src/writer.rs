@@ -11,9 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use slotdb_format::ids::{EpochId, Position, SlotNumber};
-use slotdb_format::log::{
-    CompressedEntries, EncodedBatch, Entries, EpochHeader, LogCursor, LogHead, SealedBatch, Slot,
-};
+use slotdb_format::log::{CompressedEntries, EncodedBatch, EpochHeader, LogCursor, LogHead, SealedBatch, Slot};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::time::{Instant, Timestamp};
@@ -100,7 +98,7 @@ impl LogWriter {
         policy: SlotPolicy,
         start: LogHead,
         leader_address: String,
-        first_batch: Option<(Timestamp, Entries)>,
+        first_batch: Option<(Timestamp, CompressedEntries)>,
     ) -> Self {
         assert!(policy.window > 0, "a window of 0 allows no slot");
         let mut writer = Self {
@@ -117,8 +115,7 @@ impl LogWriter {
             current_at: None,
             follower_seen_at: now,
         };
-        let batches =
-            first_batch.map(|(time, entries)| writer.append_batch(now, time, entries.into())).into_iter().collect();
+        let batches = first_batch.map(|(time, entries)| writer.append_batch(now, time, entries)).into_iter().collect();
         writer.add_slot(now, &Slot::Claim { header: writer.make_header(), start, leader_address, batches });
         writer
     }

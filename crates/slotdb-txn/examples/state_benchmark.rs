@@ -118,7 +118,7 @@ fn measure_writes(description: &str, intent_count: u64, create_operation: impl F
 
 fn commit_batch(state: &mut State, sequencer: &mut Sequencer, batch: Arc<Batch>) {
     state.apply_batch(&batch);
-    sequencer.advance_state(state.get_view());
+    sequencer.advance_state(state.get_view(), None);
     let position = state.get_position();
     if state.get_unsealed_bytes() >= LAYER_BYTES {
         let head = LogHead { position, time: batch.time, ..LogHead::default() };

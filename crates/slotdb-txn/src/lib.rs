@@ -13,6 +13,7 @@ pub mod keyspace;
 mod load;
 mod query;
 mod rejected_row;
+pub mod scheduler;
 mod sequencer;
 mod snapshot;
 mod state_view;

@@ -75,29 +75,11 @@ impl Snapshot {
         self.stack.layers.iter().find_map(|layer| layer.get(key, hash, self.position))
     }
 
-    /// The layers up to this position no longer change.
-    pub(super) fn get_sealed_position(&self) -> Position {
-        self.stack.layers[0].start_position
-    }
-
-    /// For each of `keys`, `false` only if neither a sealed layer nor the checkpoint has it.
-    pub(super) fn probe_sealed_keys(&self, keys: &[(KeyspaceId, &[u8])], hashes: &[KeyHash]) -> Vec<bool> {
+    /// For each of `keys`, `false` only if neither a layer nor the checkpoint has it.
+    pub(super) fn probe_keys(&self, keys: &[(KeyspaceId, &[u8])], hashes: &[KeyHash]) -> Vec<bool> {
         let mut may_exist = self.stack.checkpoint.reader.probe_keys(keys);
-        self.stack.layers[1..].iter().for_each(|layer| layer.mark_present(hashes, &mut may_exist));
+        self.stack.layers.iter().for_each(|layer| layer.mark_present(hashes, &mut may_exist));
         may_exist
-    }
-
-    /// Searches the layers that hold a position after `position`. Returns where they start, which is
-    /// later if some were released, and for each of `hashes` whether they have it.
-    pub(super) fn probe_keys_after(&self, position: Position, hashes: &[KeyHash]) -> (Position, Vec<bool>) {
-        let (mut start_position, mut is_written) = (self.position, vec![false; hashes.len()]);
-        for layer in &self.stack.layers {
-            if start_position > position {
-                layer.mark_present(hashes, &mut is_written);
-                start_position = layer.start_position;
-            }
-        }
-        (start_position, is_written)
     }
 
     /// `request` is a forward scan.

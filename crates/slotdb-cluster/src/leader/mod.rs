@@ -1,30 +1,27 @@
 //! A node that leads, from the first fence of its takeover until it is deposed.
 
 mod barriers;
-mod compute;
 mod fold;
 mod followers;
 mod link_delay;
-mod queue;
 mod relays;
+mod scheduler_link;
 mod store_watch;
 
 use std::time::Duration;
 
 use slotdb_format::ids::{EpochId, SlotNumber};
+use slotdb_format::log::{CompressedEntries, LogHead};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::time::{Instant, Now, Timestamp};
 use slotdb_log::{LogError, LogWriter, Takeover, TakeoverEvent, TakeoverTag, WriterEvent, WriterTag};
-use slotdb_txn::{LoadedRecords, Sequencer};
+use slotdb_txn::scheduler::Report;
 
 use self::barriers::Barriers;
-use self::compute::Computed;
-pub use self::compute::{ComputeJob, ComputeResult};
 use self::fold::{FoldTag, FoldTask};
 use self::followers::{Followers, Progress};
 use self::link_delay::MAX_LINK_DELAY;
-pub(super) use self::queue::Work;
-use self::queue::{MAX_STEP_SUBMISSIONS, WorkQueue};
+use self::scheduler_link::SchedulerLink;
 use self::store_watch::StoreWatch;
 use super::clock::{ClockReading, LogClock};
 use super::effects::{Effects, Operation};
@@ -33,7 +30,7 @@ use super::ingress::LeaderHealth;
 use super::lease::{Lease, RENEWAL_INTERVAL};
 use super::replica::Replica;
 use super::timeouts::Timeouts;
-use super::{NodeConfig, PeerLink};
+use super::{NodeConfig, OperationId, Output, PeerLink};
 use crate::wire::{Barrier, BarrierKeys, PeerMessage};
 
 /// No slot starts while this much is written and not committed.
@@ -65,8 +62,19 @@ pub(super) struct LeaderContext<'a> {
 }
 
 enum Phase {
-    Fencing { takeover: Takeover, started_below: SlotNumber },
-    Writing { writer: Box<LogWriter>, sequencer: Box<Sequencer> },
+    Fencing {
+        takeover: Takeover,
+        started_below: SlotNumber,
+    },
+    /// The log is fenced and ends at `start`. The scheduler is filling the claim's batch.
+    Claiming {
+        claim_slot: SlotNumber,
+        start: LogHead,
+        started_below: SlotNumber,
+    },
+    Writing {
+        writer: Box<LogWriter>,
+    },
 }
 
 pub(super) struct Leader {
@@ -75,22 +83,27 @@ pub(super) struct Leader {
     /// When the store last completed a step of the takeover.
     takeover_progress_at: Instant,
     phase: Phase,
-    queue: WorkQueue,
+    scheduler: SchedulerLink,
     fold: FoldTask,
     followers: Followers,
     barriers: Barriers,
     store_watch: StoreWatch,
     log_time: Timestamp,
+    /// When the last slot started, or an entry was requested to start one.
     slot_started_at: Instant,
-    /// A closed batch is being compressed on another thread. The next slot is reserved for it.
-    is_compressing: bool,
     /// `Instant::NEVER` while a renewal is in flight.
     renew_lease_at: Instant,
     committed_at: Instant,
 }
 
 impl Leader {
-    pub fn new(now: Instant, config: &NodeConfig, plan: TakeoverPlan, replica: &mut Replica) -> Self {
+    pub fn new(
+        now: Instant,
+        config: &NodeConfig,
+        plan: TakeoverPlan,
+        replica: &mut Replica,
+        effects: &mut Effects,
+    ) -> Self {
         replica.reader.cancel_round();
         let (tail, started_below) = (&replica.reader.tail, plan.started_below);
         // A dead leader started few slots after its last message; a live one can start a window more.
@@ -101,14 +114,13 @@ impl Leader {
             started_at: now,
             takeover_progress_at: now,
             phase: Phase::Fencing { takeover: Takeover::new(tail, started_below, margin), started_below },
-            queue: WorkQueue::new(&config.tuning),
+            scheduler: SchedulerLink::start_scheduler(config.tuning.offload_limits, effects),
             fold: FoldTask::default(),
             followers: Followers::new(now, config.tuning.min_direct_followers),
             store_watch: StoreWatch::default(),
             barriers: Barriers::default(),
             log_time: Timestamp(0),
             slot_started_at: now,
-            is_compressing: false,
             renew_lease_at: now + RENEWAL_INTERVAL,
             committed_at: Instant(0),
         }
@@ -116,8 +128,8 @@ impl Leader {
 
     fn get_writer(&self) -> Option<&LogWriter> {
         match &self.phase {
-            Phase::Fencing { .. } => None,
-            Phase::Writing { writer, .. } => Some(writer),
+            Phase::Fencing { .. } | Phase::Claiming { .. } => None,
+            Phase::Writing { writer } => Some(writer),
         }
     }
 
@@ -161,14 +173,14 @@ impl Leader {
 
     fn get_progress(&self, now: Instant) -> Progress {
         match &self.phase {
-            Phase::Fencing { started_below, .. } => Progress {
+            Phase::Fencing { started_below, .. } | Phase::Claiming { started_below, .. } => Progress {
                 cursor: None,
                 current_at: None,
                 stall: now - self.takeover_progress_at,
                 next_slot: *started_below,
                 store_silence: Duration::ZERO,
             },
-            Phase::Writing { writer, .. } => {
+            Phase::Writing { writer } => {
                 let current_at = writer.get_complete_at();
                 Progress {
                     cursor: writer.get_cursor(),
@@ -192,7 +204,7 @@ impl Leader {
         let (address, position, sent_at) = match message {
             PeerMessage::Ping { address, position, sent_at } => (address, position, sent_at),
             PeerMessage::NotLeader => return self.followers.record_extension(link),
-            request => return self.handle_request(now, Some(link), request, replica),
+            request => return self.handle_request(now, Some(link), request),
         };
         let progress = self.get_progress(now);
         self.followers.record_ping(now, link, address, position, replica.state.get_position());
@@ -201,13 +213,13 @@ impl Leader {
     }
 
     /// Takes submissions or a barrier request from a follower, or from this node if `link` is `None`.
-    pub fn handle_request(&mut self, now: Instant, link: Option<PeerLink>, message: PeerMessage, replica: &Replica) {
+    pub fn handle_request(&mut self, now: Instant, link: Option<PeerLink>, message: PeerMessage) {
         match (message, &self.phase) {
             (PeerMessage::Forward { submissions, inbox_name }, _) => {
-                self.fold.handle_forward(now, submissions, inbox_name, replica.state.get_catalog(), &mut self.queue)
+                self.fold.handle_forward(now, submissions, inbox_name, &mut self.scheduler)
             }
-            (message, Phase::Writing { writer, .. }) => self.barriers.add_request(now, link, message, Some(writer)),
-            (message, Phase::Fencing { .. }) => self.barriers.add_request(now, link, message, None),
+            (message, Phase::Writing { writer }) => self.barriers.add_request(now, link, message, Some(writer)),
+            (message, _) => self.barriers.add_request(now, link, message, None),
         }
     }
 
@@ -233,21 +245,44 @@ impl Leader {
         self.followers.discount_own_stall(stall);
     }
 
-    pub fn handle_loaded(&mut self, now: Instant, work: Option<Work>, loaded: Option<LoadedRecords>) {
-        self.queue.handle_loaded(now, work, loaded);
+    /// Ignores a report from the scheduler of an earlier candidacy.
+    pub fn handle_report(
+        &mut self,
+        now: Instant,
+        (operation_id, report): (OperationId, Report),
+        replica: &mut Replica,
+        effects: &mut Effects,
+    ) {
+        match report {
+            _ if operation_id != self.scheduler.operation_id => {}
+            Report::Batch { closed_at, time, entries } => self.start_slot(now, closed_at, Some((time, entries))),
+            Report::EmptyClaim => self.start_slot(now, now, None),
+            Report::Progress { byte_count, objects, position } => {
+                self.scheduler.record_progress(byte_count);
+                self.fold.record_sequenced(objects, position);
+            }
+            Report::LoadFailed => replica.handle_failed_load(now, effects),
+        }
     }
 
-    pub fn handle_computed(&mut self, ComputeResult(computed): ComputeResult) {
-        match (computed, &mut self.phase) {
-            (Computed::Probed { job_number, group }, _) => self.queue.handle_probed(job_number, group),
-            (Computed::Compressed { closed_at, time, entries }, Phase::Writing { writer, .. }) => {
-                self.is_compressing = false;
+    /// Only a claim may have no `batch`.
+    fn start_slot(&mut self, now: Instant, closed_at: Instant, batch: Option<(Timestamp, CompressedEntries)>) {
+        self.scheduler.record_batch();
+        self.slot_started_at = now;
+        match (&mut self.phase, batch) {
+            (&mut Phase::Claiming { claim_slot, start, .. }, batch) => {
+                let epoch_id = EpochId { claim_slot, node_id: self.config.node_id };
+                let (policy, address) = (self.config.tuning.slot_policy, self.config.address.clone());
+                self.phase =
+                    Phase::Writing { writer: Box::new(LogWriter::new(now, epoch_id, policy, start, address, batch)) };
+            }
+            (Phase::Writing { writer }, Some((time, entries))) => {
+                writer.set_link_queueing(self.followers.get_link_delay(now) > MAX_LINK_DELAY);
+                writer.follower_seen_at = self.followers.seen_at;
                 // The writer needs only a lower bound of the time at which a slot is sent.
                 writer.start_slot(closed_at, time, entries);
             }
-            (Computed::Compressed { .. }, Phase::Fencing { .. }) => {
-                unreachable!("only a writing leader closes batches")
-            }
+            _ => unreachable!("the scheduler closes a batch only on request"),
         }
     }
 
@@ -260,7 +295,7 @@ impl Leader {
     ) -> Result<Option<WriterEvent>, LogError> {
         let now = context.now.instant;
         if self.store_watch.record_response(now, &response) >= MAX_LEADER_STALL
-            && let Phase::Writing { writer, .. } = &mut self.phase
+            && let Phase::Writing { writer } = &mut self.phase
         {
             writer.cancel_backoff();
         }
@@ -275,14 +310,16 @@ impl Leader {
             }
         }
         match (tag, &mut self.phase) {
-            (LeaderTag::Takeover(tag), Phase::Fencing { takeover, .. }) => {
+            (LeaderTag::Takeover(tag), &mut Phase::Fencing { ref mut takeover, started_below }) => {
                 match takeover.handle_response(now, &mut context.replica.reader.tail, tag, response)? {
-                    Some(TakeoverEvent::Fenced { claim_slot }) => self.start_epoch(claim_slot, context)?,
+                    Some(TakeoverEvent::Fenced { claim_slot }) => {
+                        self.start_epoch(claim_slot, started_below, context.replica)?
+                    }
                     Some(TakeoverEvent::BelowFloor) => return Ok(Some(WriterEvent::BelowFloor)),
                     None => {}
                 }
             }
-            (LeaderTag::Writer(tag), Phase::Writing { writer, .. }) => {
+            (LeaderTag::Writer(tag), Phase::Writing { writer }) => {
                 let was_active = writer.is_active();
                 let event = writer.handle_response(now, tag, response)?;
                 if writer.is_active() && !was_active {
@@ -292,7 +329,7 @@ impl Leader {
                 self.apply_committed(context);
                 return Ok(event);
             }
-            (LeaderTag::Fold(tag), _) => self.fold.handle_response(now, tag, response, &mut self.queue),
+            (LeaderTag::Fold(tag), _) => self.fold.handle_response(now, tag, response, &mut self.scheduler),
             (LeaderTag::RenewLease { sent_at }, _) => {
                 self.renew_lease_at = now + RENEWAL_INTERVAL;
                 if response == StoreResponse::Done && context.clock.needs_sample(context.now) {
@@ -312,34 +349,27 @@ impl Leader {
         Ok(None)
     }
 
-    /// Writes the claim, with everything that queued up during the takeover as its first batch.
-    fn start_epoch(&mut self, claim_slot: SlotNumber, context: LeaderContext<'_>) -> Result<(), LogError> {
-        let LeaderContext { now, replica, clock, effects, .. } = context;
+    /// The claim is the only slot for the length of a PUT, so it takes everything that queued up during the takeover.
+    fn start_epoch(
+        &mut self,
+        claim_slot: SlotNumber,
+        started_below: SlotNumber,
+        replica: &mut Replica,
+    ) -> Result<(), LogError> {
         replica.apply_from_tail()?;
         let start = replica.get_cursor().head;
-        self.log_time = clock.get_time(now.instant).max(start.time);
-        let mut sequencer = Box::new(Sequencer::new(&replica.state));
-        // The claim is the only slot for the length of a PUT, so it takes the whole queue.
-        self.queue.fill_batch(
-            (now.instant, self.log_time),
-            usize::MAX,
-            &mut sequencer,
-            &mut replica.state,
-            &mut self.fold,
-            effects,
-        );
-        let epoch_id = EpochId { claim_slot, node_id: self.config.node_id };
-        let (policy, address) = (self.config.tuning.slot_policy, self.config.address.clone());
-        let writer = Box::new(LogWriter::new(now.instant, epoch_id, policy, start, address, sequencer.take_batch()));
-        self.phase = Phase::Writing { writer, sequencer };
+        self.log_time = self.log_time.max(start.time);
+        self.scheduler.start_sequencer(&replica.state);
+        self.phase = Phase::Claiming { claim_slot, start, started_below };
         Ok(())
     }
 
     fn apply_committed(&mut self, context: LeaderContext<'_>) {
         let LeaderContext { now: Now { instant: now, .. }, replica, timeouts, effects, .. } = context;
-        let Phase::Writing { writer, .. } = &mut self.phase else { return };
+        let Phase::Writing { writer } = &mut self.phase else { return };
         let position = replica.state.get_position();
         while let Some(sealed) = writer.poll_committed() {
+            self.scheduler.record_commit(sealed.get_head().position);
             replica.accept_committed(sealed);
         }
         if let Some(cursor) = writer.get_cursor() {
@@ -365,8 +395,8 @@ impl Leader {
         self.followers.run_due_work(now, timeouts.get_margin(), replica, effects);
         self.renew_lease(now, replica.get_cursor().resume_slot, clock.get_reading(), effects);
         self.log_time = self.log_time.max(clock.get_time(now));
-        self.write_slot(now, replica, effects);
-        self.fold.run_due_work(now, replica.state.get_position(), self.queue.has_capacity(), effects);
+        self.update_scheduler(now, replica, effects);
+        self.fold.run_due_work(now, replica.state.get_position(), self.scheduler.has_capacity(), effects);
         match &mut self.phase {
             Phase::Fencing { takeover, .. } => {
                 while let Some((tag, request)) = takeover.poll_request(now, &mut replica.reader.tail) {
@@ -375,7 +405,8 @@ impl Leader {
                 effects.wake_at(takeover.get_deadline());
                 Vec::new()
             }
-            Phase::Writing { writer, .. } => {
+            Phase::Claiming { .. } => Vec::new(),
+            Phase::Writing { writer } => {
                 let barriers = self.barriers.run_due_work(now, writer, &replica.state, effects);
                 while let Some((tag, request)) = writer.poll_request(now) {
                     if writer.is_active() {
@@ -390,49 +421,27 @@ impl Leader {
         }
     }
 
-    fn write_slot(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
-        let Phase::Writing { writer, sequencer } = &mut self.phase else { return };
-        sequencer.advance_state(replica.state.get_view());
-        self.queue.fill_batch(
-            (now, self.log_time),
-            MAX_STEP_SUBMISSIONS,
-            sequencer,
-            &mut replica.state,
-            &mut self.fold,
-            effects,
-        );
-        if sequencer.get_open_bytes() == 0
-            && now - self.slot_started_at >= PRESENCE_INTERVAL
-            && self.followers.needs_presence(now)
-        {
-            sequencer.append_tick(self.log_time);
-        }
-        sequencer.advance_time(self.barriers.take_awaited_time(), self.log_time);
-        let get_uncommitted_bytes = |writer: &LogWriter| -> usize {
-            writer.iter_uncommitted().map(|batch| batch.encoded.header.uncompressed_bytes as usize).sum()
-        };
-        let open_bytes = sequencer.get_open_bytes();
-        if open_bytes > 0
-            && !self.is_compressing
-            && effects.is_due(now, writer.get_next_slot_time())
-            && get_uncommitted_bytes(writer) < MAX_UNCOMMITTED_BYTES
-            && let Some((time, entries)) = sequencer.take_batch()
-        {
-            writer.set_link_queueing(self.followers.get_link_delay(now) > MAX_LINK_DELAY);
-            writer.follower_seen_at = self.followers.seen_at;
-            self.slot_started_at = now;
-            self.is_compressing = open_bytes >= self.config.tuning.min_offloaded_batch_bytes;
-            if self.is_compressing {
-                let compress = move || Computed::Compressed { closed_at: now, time, entries: entries.into() };
-                effects.start_computation(ComputeJob::new(compress));
-            } else {
-                writer.start_slot(now, time, entries.into());
+    fn update_scheduler(&mut self, now: Instant, replica: &Replica, effects: &mut Effects) {
+        let is_congested = replica.state.get_memory_bytes() > self.config.tuning.max_memory_state_bytes / 4
+            || self.followers.get_link_delay(now) > MAX_LINK_DELAY;
+        self.scheduler.update_state(&replica.state, is_congested);
+        let mut awaited_time = Timestamp(0);
+        if let Phase::Writing { writer } = &self.phase {
+            awaited_time = self.barriers.take_awaited_time();
+            if now - self.slot_started_at >= PRESENCE_INTERVAL && self.followers.needs_presence(now) {
+                self.slot_started_at = now;
+                self.scheduler.append_tick();
+            }
+            let uncommitted_bytes =
+                writer.iter_uncommitted().map(|batch| batch.encoded.header.uncompressed_bytes as usize);
+            if !self.scheduler.is_batch_requested()
+                && effects.is_due(now, writer.get_next_slot_time())
+                && uncommitted_bytes.sum::<usize>() < MAX_UNCOMMITTED_BYTES
+            {
+                self.scheduler.request_batch();
             }
         }
-        if self.queue.can_fill_batch(sequencer) {
-            effects.wake_at(now + Duration::from_micros(1));
-        }
-        self.fold.record_position(sequencer.get_last_position());
+        self.scheduler.send_commands(now, self.log_time, awaited_time, effects);
     }
 
     /// The first renewal waits a full interval, since the previous holder may just have written.
@@ -459,5 +468,6 @@ impl Leader {
     /// Tells the followers, so that the standby takes over at once, unless another node has.
     pub fn resign(&self, is_deposed: bool, effects: &mut Effects) {
         self.followers.resign(is_deposed, effects);
+        effects.push(Output::StopScheduler);
     }
 }

@@ -6,6 +6,7 @@
 mod clock;
 mod outputs;
 mod queue;
+mod scheduler_thread;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

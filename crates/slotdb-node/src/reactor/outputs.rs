@@ -1,18 +1,17 @@
 //! Turns the state machine's outputs into work for Tokio tasks. Nothing here blocks or encodes.
 
-use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use slotdb_cluster::wire::PeerMessage;
-use slotdb_cluster::{ComputeJob, Input, Node, OperationId, Output, PeerLink};
+use slotdb_cluster::{Input, Node, OperationId, Output, PeerLink};
 use slotdb_format::collections::HashMap;
 use slotdb_format::store::StoreRequest;
 use slotdb_txn::LoadRequest;
 use tokio::sync::mpsc;
 use tokio::sync::mpsc::error::TrySendError;
 
+use super::scheduler_thread::SchedulerThread;
 use super::{Clock, Event};
-use crate::NodeError;
 use crate::checkpoints::Checkpoints;
 use crate::connections::{self, ResponseBatcher};
 use crate::context::Context;
@@ -24,12 +23,20 @@ pub struct Outputs {
     responses: ResponseBatcher,
     /// Dropping a sender closes its link after the queued messages.
     links: HashMap<PeerLink, mpsc::Sender<PeerMessage>>,
+    scheduler: Option<SchedulerThread>,
     clock: Clock,
 }
 
 impl Outputs {
     pub fn new(context: Arc<Context>, clock: Clock, checkpoints: Checkpoints) -> Self {
-        Self { responses: ResponseBatcher::start(&context), context, checkpoints, links: HashMap::default(), clock }
+        Self {
+            responses: ResponseBatcher::start(&context),
+            context,
+            checkpoints,
+            links: HashMap::default(),
+            scheduler: None,
+            clock,
+        }
     }
 
     pub fn add_link(&mut self, link: PeerLink, sender: mpsc::Sender<PeerMessage>) {
@@ -60,7 +67,13 @@ impl Outputs {
                 Output::Disconnect(link) => drop(self.remove_link(link)),
                 Output::Store { operation_id, request } => self.start_store_request(operation_id, request),
                 Output::Load { operation_id, request } => self.start_load(operation_id, request),
-                Output::Compute { operation_id, job } => self.start_computation(operation_id, job),
+                Output::StartScheduler { operation_id, scheduler } => {
+                    self.scheduler = Some(SchedulerThread::start(&self.context, self.clock, operation_id, scheduler));
+                }
+                Output::Schedule(commands) => {
+                    self.scheduler.as_ref().expect("a scheduler runs").send_commands(commands)
+                }
+                Output::StopScheduler => self.scheduler = None,
                 Output::ExecuteRead(job) => reads.push(*job),
                 Output::CompleteVerdict(job) => connections::start_verdict_job(&self.context, *job),
                 Output::ReadHistory { connection_id, request_id, request } => {
@@ -95,17 +108,6 @@ impl Outputs {
             context.inputs.push_completion(Event::Input(Input::Store { operation_id, response }));
         });
         self.context.spawn_essential_task(&self.context.runtimes.commit, "store request", task);
-    }
-
-    /// A blocking thread keeps the job from delaying the commit runtime's tasks.
-    fn start_computation(&self, operation_id: OperationId, job: ComputeJob) {
-        let context = self.context.clone();
-        self.context.runtimes.commit.spawn_blocking(move || {
-            match std::panic::catch_unwind(AssertUnwindSafe(|| job.execute())) {
-                Ok(result) => context.inputs.push_completion(Event::Input(Input::Computed { operation_id, result })),
-                Err(_) => context.stop(Err(NodeError::Internal("a compute job panicked".to_owned()))),
-            }
-        });
     }
 
     fn start_load(&self, operation_id: OperationId, request: LoadRequest) {

@@ -198,7 +198,7 @@ impl Process {
         };
         let (epoch_id, start) = (EpochId { claim_slot, node_id: self.node_id }, self.get_cursor().head);
         let writer =
-            LogWriter::new(NOW, epoch_id, policy, start, String::new(), Some((Timestamp(0), create_entries())));
+            LogWriter::new(NOW, epoch_id, policy, start, String::new(), Some((Timestamp(0), create_entries().into())));
         self.set_role(Role::Leading { writer: Box::new(writer), probed_log: None });
         Ok(())
     }

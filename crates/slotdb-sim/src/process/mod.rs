@@ -2,6 +2,7 @@
 
 mod client;
 mod node;
+mod scheduler;
 mod storage;
 mod tasks;
 mod trigger;

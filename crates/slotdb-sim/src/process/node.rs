@@ -13,6 +13,7 @@ use slotdb_format::store::{ObjectName, StoreRequest};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, NodeRole, Refusal};
 
+use super::scheduler::SchedulerThread;
 use super::storage::{BucketClient, MemoryEngine};
 use super::tasks::{TaskResult, Tasks};
 use super::{CommandKind, Context, Interruption, RowsByTable};
@@ -50,8 +51,7 @@ struct Process {
     unsent_commands: VecDeque<(Command, Waiter)>,
     /// Results that arrived during a pause.
     unread_results: Vec<(u64, CommandResult)>,
-    /// Results of compute jobs, each with the true time at which the node gets it.
-    computed_inputs: Vec<(Instant, Input)>,
+    scheduler: Option<SchedulerThread>,
 }
 
 /// An accepted connection has its socket's number as its [`ConnectionId`].
@@ -231,8 +231,11 @@ impl Machine {
         }
         let mut deadline = process.next_poll_time;
         if let Some(node) = &mut process.node {
-            for (_, input) in process.computed_inputs.extract_if(.., |(due_at, _)| *due_at <= true_time) {
-                node.handle_input(now, input);
+            if let Some(scheduler) = &mut process.scheduler {
+                let random = &mut context.environment.random;
+                let (reports, step_at) = scheduler.run_step(now.instant, true_time, &process.tasks, random);
+                reports.into_iter().for_each(|report| node.handle_input(now, report));
+                deadline = deadline.min(self.clock.to_true_time(step_at.min(now.instant + Duration::from_secs(1))));
             }
             deadline = deadline.min(self.clock.to_true_time(node.handle_timeout(now)));
             context.oracle.check_applied_head(self.index, node.get_log_head())?;
@@ -262,6 +265,10 @@ impl Machine {
                 }
                 TaskResult::Read(ReadOutcome::Retry(retry)) => Input::RetryRead(retry),
                 TaskResult::Input(input) => input,
+                TaskResult::Wake => {
+                    deadline = true_time;
+                    continue;
+                }
             };
             deadline = true_time;
             match (&mut process.node, input) {
@@ -278,7 +285,7 @@ impl Machine {
                 (None, _) => unreachable!("only a checkpoint is opened before the node starts"),
             }
         }
-        deadline = process.computed_inputs.iter().map(|(due_at, _)| *due_at).fold(deadline, Instant::min);
+        deadline = process.scheduler.iter().map(SchedulerThread::get_next_arrival).fold(deadline, Instant::min);
         let commands = process.tasks.engine.bucket.take_commands();
         process.unsent_commands.extend(commands.into_iter().map(|(command, sender)| (command, Waiter::Task(sender))));
         self.timer.set_deadline(deadline, &mut context.environment);
@@ -320,7 +327,7 @@ impl Process {
             waiters: BTreeMap::new(),
             unsent_commands: VecDeque::new(),
             unread_results: Vec::new(),
-            computed_inputs: Vec::new(),
+            scheduler: None,
         }
     }
 
@@ -348,13 +355,14 @@ impl Process {
             Output::Load { operation_id, request } => self.tasks.start_task(async move {
                 TaskResult::Input(Input::Loaded { operation_id, result: request.execute().await })
             }),
-            Output::Compute { operation_id, job } => {
-                let random = &mut context.environment.random;
-                let max_delay_us = if random.draw_bool(0.05) { 30_000 } else { 1000 };
-                let delay = Duration::from_micros(random.draw_integer(0..=max_delay_us));
-                let input = Input::Computed { operation_id, result: job.execute() };
-                self.computed_inputs.push((context.environment.get_time() + delay, input));
+            Output::StartScheduler { operation_id, scheduler } => {
+                self.scheduler = Some(SchedulerThread::new(operation_id, scheduler));
             }
+            Output::Schedule(commands) => {
+                let (true_time, random) = (context.environment.get_time(), &mut context.environment.random);
+                self.scheduler.as_mut().expect("a scheduler runs").send_commands(commands, true_time, random);
+            }
+            Output::StopScheduler => self.scheduler = None,
             Output::ExecuteRead(job) => self.tasks.start_task(async move { TaskResult::Read(job.execute().await) }),
             Output::CompleteVerdict(job) => {
                 self.tasks.start_task(async move { TaskResult::Verdict(job.get_connection_id(), job.execute().await) })

@@ -21,6 +21,8 @@ use super::storage::MemoryEngine;
 use crate::oracle::{CheckResult, fail};
 
 pub enum TaskResult {
+    /// The scheduler has the result of a load.
+    Wake,
     Input(Input),
     Read(ReadOutcome),
     Verdict(ConnectionId, Result<ClientResponse, LoadError>),

@@ -9,6 +9,7 @@ use slotdb_checkpoint::Retention;
 use slotdb_client::ClientLimits;
 use slotdb_cluster::NodeTuning;
 use slotdb_log::SlotPolicy;
+use slotdb_txn::scheduler::OffloadLimits;
 
 use super::faults::{FAULT_KIND_COUNT, Fault, NodeFault, draw_faults, draw_lasting_fault, draw_stale_takeover};
 use crate::environment::{NetworkFaults, Random, StoreFaults};
@@ -180,8 +181,10 @@ fn draw_node_settings(random: &mut Random) -> NodeSettings {
         max_memory_state_bytes: if random.draw_bool(0.1) { 20_000 } else { defaults.max_memory_state_bytes },
         backlog_bytes: random.choose(&[500, 8000, defaults.backlog_bytes]),
         min_direct_followers: 2,
-        min_offloaded_submissions: random.choose(&[1, 3, defaults.min_offloaded_submissions]),
-        min_offloaded_batch_bytes: random.choose(&[0, 200, defaults.min_offloaded_batch_bytes]),
+        offload_limits: OffloadLimits {
+            min_prepared_bytes: random.choose(&[0, 300, defaults.offload_limits.min_prepared_bytes]),
+            min_compressed_bytes: random.choose(&[0, 200, defaults.offload_limits.min_compressed_bytes]),
+        },
         ..defaults
     };
     NodeSettings {

@@ -24,7 +24,7 @@ use crate::{LoadRequest, LoadedRecords};
 pub(super) const MAX_STEP_KEYS: usize = 512;
 pub(super) const MAX_STEP_BYTES: usize = 512 << 10;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct BackgroundWork {
     pub expiries: QueueCursor,
     key_times: QueueCursor,
@@ -33,7 +33,7 @@ pub(super) struct BackgroundWork {
 }
 
 /// What is known about the start of a keyspace that is ordered by time.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct QueueCursor {
     /// No lower key exists.
     pub next_key: Bytes,
@@ -92,7 +92,7 @@ impl Sequencer {
 
     /// Appends an entry at log time `time` unless one has reached `min_time`, or the open batch has a time already.
     pub fn advance_time(&mut self, min_time: Timestamp, time: Timestamp) {
-        if self.open_bytes == 0 && self.last_time < min_time.min(time) {
+        if self.get_open_bytes() == 0 && self.last_time < min_time.min(time) {
             self.append_tick(time);
         }
     }

@@ -5,9 +5,9 @@
 //! the only mutation, so an evaluation that needs a load can be repeated from the start.
 
 mod background;
+mod budget;
 mod idempotency;
 mod insert;
-#[allow(dead_code, reason = "the scheduler does not set a budget or a memo yet")]
 mod json_evaluator;
 mod overlay;
 mod payload_hash;
@@ -27,8 +27,10 @@ use slotdb_format::model::{Intent, Operation, Outcome, Submission};
 use slotdb_format::time::Timestamp;
 
 use self::background::BackgroundWork;
+pub(crate) use self::budget::{Budget, Deferral};
 pub(super) use self::idempotency::remove_row_copy;
 use self::json_evaluator::JsonEvaluator;
+pub(crate) use self::json_evaluator::JsonMemo;
 use self::overlay::Overlay;
 pub use self::probe::{Probe, Prober};
 use self::view::{Stop, View};
@@ -36,9 +38,6 @@ use super::keyspace::CATALOG;
 use super::load::{Loader, Missing};
 use super::writers::WriterRecords;
 use super::{Catalog, IntentStatus, LoadRequest, LoadedRecords, State, StateView};
-
-const ENTRY_FRAMING_BYTES: usize = 28;
-const EFFECT_FRAMING_BYTES: usize = 12;
 
 /// A leader's evaluator: committed state plus its own uncommitted entries. Dropped on step-down.
 pub struct Sequencer {
@@ -52,7 +51,6 @@ pub struct Sequencer {
     background: BackgroundWork,
     /// The log time of the last entry appended.
     last_time: Timestamp,
-    open_bytes: usize,
 }
 
 /// The result of evaluating an intent.
@@ -74,7 +72,6 @@ impl Sequencer {
             catalog_position: Position(0),
             background: BackgroundWork::default(),
             last_time: state.head.time,
-            open_bytes: 0,
             state,
         }
     }
@@ -88,33 +85,48 @@ impl Sequencer {
     pub fn sequence_submission(
         &mut self,
         submission: &Submission,
-        mut probe: Probe,
+        probe: Probe,
         loaded: &LoadedRecords,
         time: Timestamp,
     ) -> Result<(), LoadRequest> {
-        let mut loader = Loader::new(loaded);
-        if let Some(prepared) = self.take_prepared_insert(&mut probe)
-            && let Some(origin) = &prepared.entry.origin
-            && let Ok(true) = self.is_new_intent(origin.intent_id, &mut loader)
-        {
-            self.last_time = self.get_batch_time(time);
-            self.record_origin(origin);
-            self.open_bytes += ENTRY_FRAMING_BYTES + EFFECT_FRAMING_BYTES + prepared.payload_bytes;
-            self.overlay.append_hashed_entry(prepared.entry, prepared.keyspace, prepared.hash);
-            return Ok(());
+        match self.sequence_within_budget(
+            submission,
+            probe,
+            loaded,
+            time,
+            &mut Budget::new(usize::MAX, usize::MAX, None),
+        ) {
+            Ok(()) => Ok(()),
+            Err(Deferral::Load(request)) => Err(request),
+            Err(Deferral::OverBudget(_)) => unreachable!("the budget is unlimited"),
         }
-        let max_open_bytes = self.open_bytes + MAX_INTENT_BYTES;
-        let unfolded = submission.unfolded.iter().map(|intent| (intent, None));
-        let mut intents = unfolded.chain([(&submission.intent, Some(&probe))]);
+    }
+
+    /// As [`Self::sequence_submission`], but stops at the intent that exceeds `budget`.
+    pub(crate) fn sequence_within_budget(
+        &mut self,
+        submission: &Submission,
+        probe: Probe,
+        loaded: &LoadedRecords,
+        time: Timestamp,
+        budget: &mut Budget,
+    ) -> Result<(), Deferral> {
+        let (mut loader, max_open_bytes) = (Loader::new(loaded), self.get_open_bytes() + MAX_INTENT_BYTES);
+        let unfolded = submission.unfolded.iter().map(|intent| (intent, Probe::default()));
+        let mut intents = unfolded.chain([(&submission.intent, probe)]);
         while let Some((intent, probe)) = intents.next() {
-            if self.open_bytes > max_open_bytes {
-                return Err(loader.into_request(self.state.get_checkpoint()));
+            if self.get_open_bytes() > max_open_bytes {
+                return Err(Deferral::Load(loader.into_request(self.state.get_checkpoint())));
             }
-            if self.sequence_intent(intent, probe, &mut loader, time).is_err() {
-                let mut view = self.create_view(&mut loader, time);
-                view.request_rows(&intent.operation);
-                intents.for_each(|(intent, _)| view.request_rows(&intent.operation));
-                return Err(loader.into_request(self.state.get_checkpoint()));
+            match self.sequence_intent(intent, probe, &mut loader, time, budget) {
+                Ok(()) => {}
+                Err(Missing) if budget.is_exceeded() => return Err(Deferral::OverBudget(budget.get_spent_bytes())),
+                Err(Missing) => {
+                    let mut view = self.create_view(&mut loader, time);
+                    view.request_rows(&intent.operation);
+                    intents.for_each(|(intent, _)| view.request_rows(&intent.operation));
+                    return Err(Deferral::Load(loader.into_request(self.state.get_checkpoint())));
+                }
             }
         }
         Ok(())
@@ -125,9 +137,14 @@ impl Sequencer {
         self.append_entry(Entry { origin: None, effects: Vec::new() }, time);
     }
 
-    /// Approximate encoded size of the open batch; 0 if and only if it is empty.
+    /// Encoded size of the open batch; 0 if and only if it is empty.
     pub fn get_open_bytes(&self) -> usize {
-        self.open_bytes
+        self.overlay.get_open_bytes()
+    }
+
+    /// Includes the uncommitted changes.
+    pub fn get_catalog(&self) -> &Catalog {
+        &self.catalog
     }
 
     /// The position of the last entry appended, which may be in the open batch.
@@ -135,52 +152,50 @@ impl Sequencer {
         Position(self.overlay.get_next_position().0 - 1)
     }
 
+    /// The `probed_position` of [`Self::advance_state`] that keeps everything that is kept now.
+    pub(crate) fn get_released_position(&self) -> Position {
+        self.overlay.get_released_position()
+    }
+
     /// Closes the open batch and returns its time and entries.
     pub fn take_batch(&mut self) -> Option<(Timestamp, Entries)> {
-        self.open_bytes = 0;
         Some((self.last_time, self.overlay.close_batch()?))
     }
 
     /// Moves to a later committed state, which ends with one of this sequencer's batches or has a newer checkpoint.
-    pub fn advance_state(&mut self, state: StateView) {
+    /// Probes from `probed_position` on stay usable.
+    pub fn advance_state(&mut self, state: StateView, probed_position: Option<Position>) {
         let checkpoint_position = state.get_checkpoint().get_position();
         if checkpoint_position > self.state.get_checkpoint().get_position() {
             self.writers.evict_idle(checkpoint_position, self.last_time);
         }
-        self.overlay.remove_batches(state.get_position());
+        self.overlay.release_batches(probed_position.unwrap_or(state.get_position()));
         self.state = state;
     }
 
     fn sequence_intent(
         &mut self,
         intent: &Intent,
-        probe: Option<&Probe>,
+        probe: Probe,
         loader: &mut Loader<'_>,
         time: Timestamp,
+        budget: &mut Budget,
     ) -> Result<(), Missing> {
         if !self.is_new_intent(intent.id, loader)? {
             return Ok(());
         }
+        let are_written_rows_absent = self.are_written_rows_absent(probe);
         let view = &mut self.create_view(loader, time);
-        view.are_written_rows_absent = probe.is_some_and(|probe| probe.are_written_rows_absent(view.state));
-        let decision = match &intent.operation {
-            Operation::Transaction(transaction) => match &transaction.idempotency_key {
-                Some(key) => idempotency::evaluate_with_key(view, key, Some(transaction)),
-                None => Decision::from_result(transaction::evaluate_transaction(view, transaction)),
-            },
-            Operation::Insert(insert) => insert::evaluate_insert(view, intent.id, insert),
-            Operation::CreateTable { name, options } => {
-                Decision::from_result(schema::create_table(view, name, *options))
-            }
-            Operation::CreateIndex { table, name, paths, is_unique } => {
-                Decision::from_result(schema::create_index(view, table, name, paths, *is_unique))
-            }
-            Operation::Abort => Ok(Outcome::Aborted.into()),
-            Operation::ResolveKey(key) => idempotency::evaluate_with_key(view, key, None),
-            Operation::SetRetention { history_ms, idempotency_key_ms } => {
-                Decision::from_result(Ok(vec![schema::set_retention(view, *history_ms, *idempotency_key_ms)]))
-            }
-        }?;
+        view.are_written_rows_absent = are_written_rows_absent;
+        std::mem::swap(&mut view.json, &mut budget.json);
+        let decision = evaluate_intent(view, intent);
+        std::mem::swap(&mut view.json, &mut budget.json);
+        let decision = decision?;
+        let written_bytes = decision.effects.iter().map(Effect::get_payload_bytes).sum();
+        if written_bytes > budget.max_written_bytes {
+            budget.refused_bytes = written_bytes;
+            return Err(Missing);
+        }
         self.append_entry(decision.into_entry(intent), time);
         Ok(())
     }
@@ -198,21 +213,19 @@ impl Sequencer {
     fn append_entry(&mut self, entry: Entry, time: Timestamp) {
         self.last_time = self.get_batch_time(time);
         entry.origin.iter().for_each(|origin| self.record_origin(origin));
-        self.open_bytes += ENTRY_FRAMING_BYTES + entry.get_outcome_bytes();
         for effect in &entry.effects {
-            self.open_bytes += EFFECT_FRAMING_BYTES + effect.get_payload_bytes();
             self.background.observe_effect(effect);
             if effect.key.keyspace == CATALOG {
                 Arc::make_mut(&mut self.catalog).apply_effect(effect);
                 self.catalog_position = self.overlay.get_next_position();
             }
         }
-        self.overlay.append_entry(entry);
+        self.overlay.append_entry(&entry);
     }
 
     /// The log time that the next entry gets if the caller's time is `time`.
     fn get_batch_time(&self, time: Timestamp) -> Timestamp {
-        if self.open_bytes == 0 { self.last_time.max(time) } else { self.last_time }
+        if self.get_open_bytes() == 0 { self.last_time.max(time) } else { self.last_time }
     }
 
     fn create_view<'a, 'b>(&'a self, loader: &'a mut Loader<'b>, time: Timestamp) -> View<'a, 'b> {
@@ -227,6 +240,25 @@ impl Sequencer {
             evaluated_bytes: 0,
             json: JsonEvaluator::default(),
             are_written_rows_absent: false,
+        }
+    }
+}
+
+fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision, Missing> {
+    match &intent.operation {
+        Operation::Transaction(transaction) => match &transaction.idempotency_key {
+            Some(key) => idempotency::evaluate_with_key(view, key, Some(transaction)),
+            None => Decision::from_result(transaction::evaluate_transaction(view, transaction)),
+        },
+        Operation::Insert(insert) => insert::evaluate_insert(view, intent.id, insert),
+        Operation::CreateTable { name, options } => Decision::from_result(schema::create_table(view, name, *options)),
+        Operation::CreateIndex { table, name, paths, is_unique } => {
+            Decision::from_result(schema::create_index(view, table, name, paths, *is_unique))
+        }
+        Operation::Abort => Ok(Outcome::Aborted.into()),
+        Operation::ResolveKey(key) => idempotency::evaluate_with_key(view, key, None),
+        Operation::SetRetention { history_ms, idempotency_key_ms } => {
+            Decision::from_result(Ok(vec![schema::set_retention(view, *history_ms, *idempotency_key_ms)]))
         }
     }
 }

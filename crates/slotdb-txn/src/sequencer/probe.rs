@@ -1,42 +1,31 @@
-//! Looks up the rows of many submissions together, before they are sequenced one by one.
+//! Looks up the rows of many submissions together, and encodes the entries of new inserts, on any thread.
 //!
-//! A [`Prober`] reads only immutable data, the checkpoint and the sealed layers, so any thread may
-//! run it. The sequencer then refreshes the result against the layers that have been written since.
+//! A [`Prober`] reads a snapshot. Its results hold for as long as the overlay has every later write.
 //! A probe only saves work: without one, or with an outdated one, an intent gets the same entry.
-//! See `journal/sequencer-throughput.md`.
+//! See `journal/sequencer-thread.md`.
 
 use std::hint::black_box;
 use std::sync::Arc;
 
-use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::Entry;
-use slotdb_format::model::{Intent, Key, Name, Operation, Submission};
-use slotdb_lsm::{KeyHash, prefetch_bytes};
+use slotdb_format::ids::Position;
+use slotdb_format::log::{EntriesBuilder, KeyHash};
+use slotdb_format::model::{Key, Name, Operation, Submission};
+use slotdb_format::time::Timestamp;
 
 use super::Sequencer;
 use super::insert::create_insert_entry;
-use crate::{Catalog, Snapshot, StateView};
+use crate::load::Loader;
+use crate::{Catalog, LoadedRecords, Snapshot};
 
 /// A larger transaction is not probed, which bounds the work that a probe can waste.
 const MAX_PROBED_MUTATIONS: usize = 16;
 
-/// What a probe found for one submission.
-#[derive(Debug, Default)]
+/// What a probe found for one submission. The default is that nothing is known.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Probe {
     /// None of the rows that the submission's own intent writes is stored, unless a later position wrote it.
     absent_at: Option<Position>,
-    prepared: Option<PreparedInsert>,
-}
-
-/// The entry of a lone insert whose row is absent, with all that the sequencer needs to know of its
-/// one effect. Appending it reads neither the submission nor the effect.
-#[derive(Debug)]
-pub(super) struct PreparedInsert {
-    pub entry: Entry,
-    pub keyspace: KeyspaceId,
-    pub hash: KeyHash,
-    pub payload_bytes: usize,
-    /// The `Sequencer::catalog_position` that the entry assumes.
+    /// The `Sequencer::catalog_position` by which the tables were resolved.
     catalog_position: Position,
 }
 
@@ -47,52 +36,38 @@ pub struct Prober {
 }
 
 impl Prober {
+    pub fn get_position(&self) -> Position {
+        self.snapshot.get_position()
+    }
+
     /// One result for each of `submissions`, in order.
-    pub fn probe_rows<'a>(&self, submissions: impl Iterator<Item = &'a Submission> + Clone) -> Vec<Probe> {
-        let mut probes = Vec::with_capacity(submissions.size_hint().0);
-        let mut rows = Vec::with_capacity(2 * probes.capacity());
-        for (index, submission) in submissions.clone().enumerate() {
-            let row_count = rows.len();
-            rows.extend(iter_written_rows(submission).map(|row| (index, row)));
-            let absent_at = (rows.len() > row_count).then(|| self.snapshot.get_sealed_position());
-            probes.push(Probe { absent_at, ..Probe::default() });
-        }
-        rows.iter().for_each(|(_, row)| prefetch_row(*row));
-        let (mut keys, mut probe_indexes) = (Vec::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
-        for (index, (table, key)) in rows {
-            match self.catalog.get_table(table) {
-                Ok(table) => {
-                    keys.push((table.keyspace, &key.as_bytes()[..]));
-                    probe_indexes.push(index);
+    pub fn probe_rows<'a>(&self, submissions: impl Iterator<Item = &'a Submission>) -> Vec<Probe> {
+        let (mut probes, mut keys, mut probe_indexes) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, submission) in submissions.enumerate() {
+            let (key_count, mut are_tables_known) = (keys.len(), true);
+            for (table, key) in iter_written_rows(submission) {
+                match self.catalog.get_table(table) {
+                    Ok(table) => keys.push((table.keyspace, &key.as_bytes()[..])),
+                    Err(_) => are_tables_known = false,
                 }
-                Err(_) => probes[index].absent_at = None,
             }
+            probe_indexes.resize(keys.len(), index);
+            let absent_at = (are_tables_known && keys.len() > key_count).then(|| self.get_position());
+            probes.push(Probe { absent_at, catalog_position: self.catalog_position });
         }
         let hashes: Vec<KeyHash> = keys.iter().map(|(keyspace, key)| KeyHash::new(*keyspace, key)).collect();
-        let may_exist = self.snapshot.probe_sealed_keys(&keys, &hashes);
-        for (index, may_exist) in probe_indexes.into_iter().zip(may_exist) {
+        for (index, may_exist) in probe_indexes.into_iter().zip(self.snapshot.probe_keys(&keys, &hashes)) {
             probes[index].absent_at.take_if(|_| may_exist);
-        }
-        for (probe, submission) in probes.iter_mut().zip(submissions) {
-            if probe.absent_at.is_some() && submission.unfolded.is_empty() {
-                probe.prepared = self.prepare_insert(&submission.intent);
-            }
         }
         probes
     }
 
-    fn prepare_insert(&self, intent: &Intent) -> Option<PreparedInsert> {
-        let entry = create_insert_entry(&self.catalog, intent)?;
-        let effect = entry.effects.first()?;
-        let (keyspace, payload_bytes) = (effect.key.keyspace, effect.get_payload_bytes());
-        let hash = KeyHash::new(keyspace, &effect.key.key);
-        Some(PreparedInsert { entry, keyspace, hash, payload_bytes, catalog_position: self.catalog_position })
-    }
-}
-
-impl Probe {
-    pub(super) fn are_written_rows_absent(&self, state: &StateView) -> bool {
-        self.absent_at == Some(state.get_position())
+    /// Appends the entry of `submission` to `entries` if it is a lone insert that `probe` found absent,
+    /// into a table without indexes. Returns whether it did.
+    pub fn prepare_insert(&self, submission: &Submission, probe: Probe, entries: &mut EntriesBuilder) -> bool {
+        let is_new = probe.absent_at.is_some() && submission.unfolded.is_empty();
+        let entry = is_new.then(|| create_insert_entry(&self.catalog, &submission.intent)).flatten();
+        entry.inspect(|entry| entries.append(entry)).is_some()
     }
 }
 
@@ -105,42 +80,32 @@ impl Sequencer {
         }
     }
 
-    /// Advances each probe to the state's position, and prefetches what sequencing its submission reads.
-    pub fn refresh_probes(&self, group: &mut [(&Submission, &mut Probe)]) {
-        let unprepared = group.iter().filter(|(_, probe)| probe.prepared.is_none());
-        let rows: Vec<_> = unprepared.flat_map(|(submission, _)| iter_written_rows(submission)).collect();
-        rows.into_iter().for_each(prefetch_row);
-        let (mut hashes, mut probe_indexes) =
-            (Vec::with_capacity(2 * group.len()), Vec::with_capacity(2 * group.len()));
-        for (index, (submission, probe)) in group.iter().enumerate().filter(|(_, (_, probe))| probe.absent_at.is_some())
-        {
-            match &probe.prepared {
-                Some(prepared) => hashes.push(prepared.hash),
-                None => hashes.extend(iter_written_rows(submission).map(|(table, key)| {
-                    let table = self.catalog.get_table(table).expect("a probed table exists, and none is ever dropped");
-                    KeyHash::new(table.keyspace, key.as_bytes())
-                })),
-            }
-            probe_indexes.resize(hashes.len(), index);
-        }
-        black_box(hashes.iter().filter(|hash| self.overlay.contains_hash(**hash)).count());
-        let Some(oldest_position) = group.iter().filter_map(|(_, probe)| probe.absent_at).min() else { return };
-        let (covered_position, is_written) = self.state.head.probe_keys_after(oldest_position, &hashes);
-        for (index, is_written) in probe_indexes.into_iter().zip(is_written) {
-            let probe = &mut group[index].1;
-            let is_absent = probe.absent_at >= Some(covered_position) && !is_written;
-            probe.absent_at = is_absent.then(|| self.state.get_position());
-        }
+    /// Loads the overlay's slots for `entries` into the cache. A short loop of independent loads overlaps their misses.
+    pub fn prefetch_entries(&self, entries: &EntriesBuilder) {
+        black_box(
+            entries.get_effect_locations().iter().filter(|effect| self.overlay.contains_hash(effect.hash)).count(),
+        );
     }
 
-    /// The prepared insert, if evaluating it now would give the same entry.
-    pub(super) fn take_prepared_insert(&self, probe: &mut Probe) -> Option<PreparedInsert> {
-        let is_absent = probe.are_written_rows_absent(&self.state);
-        probe.prepared.take_if(|prepared| {
-            is_absent
-                && prepared.catalog_position == self.catalog_position
-                && !self.overlay.contains_hash(prepared.hash)
-        })
+    /// Appends an entry of [`Prober::prepare_insert`], without decoding it, if evaluating its submission now
+    /// would give the same. Otherwise it returns `false`, and the caller sequences that submission.
+    pub fn append_prepared(&mut self, entries: &EntriesBuilder, index: usize, probe: Probe, time: Timestamp) -> bool {
+        let (entry, loaded) = (entries.get_entry(index), LoadedRecords::default());
+        let origin = entry.get_origin().expect("the entry of an insert has an origin");
+        let is_current = self.are_written_rows_absent(probe)
+            && entry.get_effect_locations().iter().all(|effect| !self.overlay.contains_hash(effect.hash))
+            && matches!(self.is_new_intent(origin.intent_id, &mut Loader::new(&loaded)), Ok(true));
+        if is_current {
+            self.last_time = self.get_batch_time(time);
+            self.record_origin(&origin);
+            self.overlay.append_encoded_entry(entries, index);
+        }
+        is_current
+    }
+
+    /// Whether the probed rows are absent, unless the overlay has them.
+    pub(super) fn are_written_rows_absent(&self, probe: Probe) -> bool {
+        probe.absent_at >= Some(self.overlay.get_released_position()) && probe.catalog_position == self.catalog_position
     }
 }
 
@@ -154,9 +119,4 @@ fn iter_written_rows(submission: &Submission) -> impl Iterator<Item = (&Name, &K
     };
     let inserted_row = insert.map(|insert| (&insert.table, &insert.key));
     inserted_row.into_iter().chain(mutations.iter().map(|mutation| (&mutation.table, &mutation.key)))
-}
-
-fn prefetch_row((table, key): (&Name, &Key)) {
-    prefetch_bytes(table.as_bytes());
-    prefetch_bytes(key.as_bytes());
 }

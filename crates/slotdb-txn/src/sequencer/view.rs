@@ -65,8 +65,12 @@ impl View<'_, '_> {
         if !self.are_written_rows_absent {
             return self.get(key);
         }
-        debug_assert!(!matches!(self.state.get_record(key, self.loader), Ok(Some(_))), "a probe missed {key:?}");
-        Ok(self.overlay.get(key.keyspace, &key.key).and_then(|write| write.to_record()))
+        let write = self.overlay.get(key.keyspace, &key.key).map(|write| write.to_record());
+        debug_assert!(
+            write.is_some() || !matches!(self.state.get_record(key, self.loader), Ok(Some(_))),
+            "a probe missed {key:?}"
+        );
+        Ok(write.flatten())
     }
 
     /// Like [`Self::get`] for each key, but requests all missing records in one load.

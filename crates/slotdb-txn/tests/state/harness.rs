@@ -173,7 +173,7 @@ impl TestDatabase {
         if let Some(batch) = self.uncommitted.pop_front() {
             self.state.apply_batch(&batch);
             self.follower.apply_batch(&batch);
-            self.sequencer.advance_state(self.state.get_view());
+            self.sequencer.advance_state(self.state.get_view(), None);
             self.committed.push(batch);
         }
     }
@@ -191,7 +191,7 @@ impl TestDatabase {
         };
         let state = if is_leader { &mut self.state } else { &mut self.follower };
         state.seal_layer(LogCursor { head, ..LogCursor::default() });
-        self.sequencer.advance_state(self.state.get_view());
+        self.sequencer.advance_state(self.state.get_view(), None);
     }
 
     /// Writes a checkpoint from one node's sealed layers. Only the follower installs it.
@@ -215,7 +215,7 @@ impl TestDatabase {
 
     pub fn install_checkpoint(&mut self) {
         self.state.install_checkpoint(self.follower.get_checkpoint().clone());
-        self.sequencer.advance_state(self.state.get_view());
+        self.sequencer.advance_state(self.state.get_view(), None);
     }
 
     /// Moves all committed state out of the leader's layers.

@@ -1,5 +1,6 @@
 //! A probe is computed on another thread, so the state may change before its submission is sequenced.
 
+use slotdb_format::log::EntriesBuilder;
 use slotdb_format::model::*;
 use slotdb_txn::Probe;
 
@@ -8,22 +9,25 @@ use crate::harness::*;
 struct ProbedSubmission {
     submission: Submission,
     probe: Probe,
+    entries: EntriesBuilder,
 }
 
 impl ProbedSubmission {
     fn new(database: &TestDatabase, operation: Operation) -> Self {
         let submission = Submission { unfolded: Vec::new(), intent: create_intent(1, 1, 0, operation) };
-        let probe = database.sequencer.create_prober().probe_rows([&submission].into_iter()).remove(0);
-        Self { submission, probe }
+        let (prober, mut entries) = (database.sequencer.create_prober(), EntriesBuilder::default());
+        let probe = prober.probe_rows([&submission].into_iter()).remove(0);
+        prober.prepare_insert(&submission, probe, &mut entries);
+        Self { submission, probe, entries }
     }
 
     fn execute(self, database: &mut TestDatabase) -> Verdict {
-        let Self { submission, mut probe } = self;
-        database.sequencer.refresh_probes(&mut [(&submission, &mut probe)]);
-        database.run_with_loads(|database, loaded| {
-            let probe = std::mem::take(&mut probe);
-            database.sequencer.sequence_submission(&submission, probe, loaded, database.time)
-        });
+        let Self { submission, probe, entries } = self;
+        if entries.is_empty() || !database.sequencer.append_prepared(&entries, 0, probe, database.time) {
+            database.run_with_loads(|database, loaded| {
+                database.sequencer.sequence_submission(&submission, probe, loaded, database.time)
+            });
+        }
         database.commit_all();
         database.get_verdict(submission.intent.id)
     }

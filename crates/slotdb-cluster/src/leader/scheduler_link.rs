@@ -1,0 +1,117 @@
+//! The leader's end of the messages to and from its scheduler, which runs on another thread.
+
+use slotdb_format::ids::Position;
+use slotdb_format::store::InboxName;
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::SubmissionGroup;
+use slotdb_txn::scheduler::{BACKGROUND_INTERVAL, Command, OffloadLimits, Scheduler};
+use slotdb_txn::{Sequencer, Snapshot, State};
+
+use crate::effects::Effects;
+use crate::{OperationId, Output};
+
+/// Past this size, forwarded submissions are dropped; their nodes send them again.
+const MAX_QUEUED_BYTES: usize = 192 << 20;
+
+pub(super) struct SchedulerLink {
+    pub operation_id: OperationId,
+    /// Sent by the next [`Self::send_commands`], after the log time.
+    commands: Vec<Command>,
+    queued_bytes: usize,
+    /// The state that the scheduler has, and the end of this leader's committed batches. `None` before the start.
+    sent_state: Option<(Snapshot, Position)>,
+    sent_at: Instant,
+    is_congested: bool,
+    is_batch_requested: bool,
+}
+
+impl SchedulerLink {
+    pub fn start_scheduler(limits: OffloadLimits, effects: &mut Effects) -> Self {
+        let operation_id = effects.allocate_operation_id();
+        effects.push(Output::StartScheduler { operation_id, scheduler: Box::new(Scheduler::new(limits)) });
+        Self {
+            operation_id,
+            commands: Vec::new(),
+            queued_bytes: 0,
+            sent_state: None,
+            sent_at: Instant(0),
+            is_congested: false,
+            is_batch_requested: false,
+        }
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.queued_bytes < MAX_QUEUED_BYTES
+    }
+
+    pub fn submit_group(&mut self, now: Instant, submissions: SubmissionGroup, inbox_name: Option<InboxName>) {
+        self.queued_bytes += submissions.get_byte_count();
+        self.commands.push(Command::Submit { submissions, inbox_name, received_at: now });
+    }
+
+    pub fn fold_objects(&mut self, objects: Vec<(InboxName, SubmissionGroup)>) {
+        if !objects.is_empty() {
+            self.queued_bytes += objects.iter().map(|(_, submissions)| submissions.get_byte_count()).sum::<usize>();
+            self.commands.push(Command::Fold(objects));
+        }
+    }
+
+    pub fn finish_search(&mut self, covered_until: Instant) {
+        self.commands.push(Command::FinishSearch { covered_until });
+    }
+
+    /// `state` is at the end of the fenced log.
+    pub fn start_sequencer(&mut self, state: &State) {
+        self.sent_state = Some((state.get_snapshot(), state.get_position()));
+        self.is_batch_requested = true;
+        self.commands.push(Command::Start(Box::new(Sequencer::new(state))));
+    }
+
+    pub fn append_tick(&mut self) {
+        self.commands.push(Command::AppendTick);
+    }
+
+    pub fn is_batch_requested(&self) -> bool {
+        self.is_batch_requested
+    }
+
+    pub fn request_batch(&mut self) {
+        self.is_batch_requested = true;
+        self.commands.push(Command::CloseBatch);
+    }
+
+    pub fn record_batch(&mut self) {
+        self.is_batch_requested = false;
+    }
+
+    pub fn record_commit(&mut self, position: Position) {
+        self.sent_state.iter_mut().for_each(|(_, committed_position)| *committed_position = position);
+    }
+
+    pub fn record_progress(&mut self, byte_count: usize) {
+        self.queued_bytes -= byte_count;
+    }
+
+    pub fn update_state(&mut self, state: &State, is_congested: bool) {
+        if let Some((sent, committed_position)) = &mut self.sent_state
+            && state.get_position() == *committed_position
+            && *sent != state.get_snapshot()
+        {
+            *sent = state.get_snapshot();
+            self.commands.push(Command::AdvanceState(state.get_view()));
+        }
+        if is_congested != self.is_congested {
+            self.is_congested = is_congested;
+            self.commands.push(Command::SetCongested(is_congested));
+        }
+    }
+
+    /// `time` is the log time, and `awaited_time` the latest one that a read has asked for since the last call.
+    pub fn send_commands(&mut self, now: Instant, time: Timestamp, awaited_time: Timestamp, effects: &mut Effects) {
+        if !self.commands.is_empty() || awaited_time > Timestamp(0) || now - self.sent_at >= BACKGROUND_INTERVAL {
+            self.sent_at = now;
+            self.commands.insert(0, Command::AdvanceTime { time, awaited_time });
+            effects.push(Output::Schedule(std::mem::take(&mut self.commands)));
+        }
+    }
+}

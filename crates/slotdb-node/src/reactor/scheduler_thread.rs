@@ -1,0 +1,108 @@
+//! The thread that runs a leader's scheduler, from the start of its takeover until it steps down.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use slotdb_cluster::{Input, OperationId};
+use slotdb_txn::scheduler::{Command, Job, JobResult, Report, Scheduler, SchedulerInput, SchedulerOutput};
+
+use super::{Clock, Event};
+use crate::NodeError;
+use crate::context::Context;
+
+/// Dropping it ends the thread, which frees the scheduler.
+pub struct SchedulerThread(Arc<Channels>);
+
+struct Channels {
+    context: Arc<Context>,
+    operation_id: OperationId,
+    /// `None` ends the thread. The node bounds the submissions that it sends.
+    inputs: Sender<Option<SchedulerInput>>,
+}
+
+impl SchedulerThread {
+    pub fn start(context: &Arc<Context>, clock: Clock, operation_id: OperationId, scheduler: Box<Scheduler>) -> Self {
+        let (inputs, receiver) = mpsc::channel();
+        let channels = Arc::new(Channels { context: context.clone(), operation_id, inputs });
+        let thread_channels = channels.clone();
+        let run_thread = move || {
+            // The storage engine's calls may spawn tasks.
+            let _runtime = thread_channels.context.runtimes.background.enter();
+            thread_channels
+                .run_essential("the scheduler", || thread_channels.run_scheduler(scheduler, clock, &receiver));
+        };
+        if let Err(error) = std::thread::Builder::new().name("slotdb-sequence".to_owned()).spawn(run_thread) {
+            context.stop(Err(NodeError::Internal(format!("cannot start the scheduler's thread: {error}"))));
+        }
+        Self(channels)
+    }
+
+    pub fn send_commands(&self, commands: Vec<Command>) {
+        self.0.send_input(SchedulerInput::Commands(commands));
+    }
+}
+
+impl Drop for SchedulerThread {
+    fn drop(&mut self) {
+        _ = self.0.inputs.send(None);
+    }
+}
+
+impl Channels {
+    fn run_scheduler(
+        self: &Arc<Self>,
+        mut scheduler: Box<Scheduler>,
+        clock: Clock,
+        inputs: &Receiver<Option<SchedulerInput>>,
+    ) {
+        loop {
+            let deadline = clock.convert_deadline(scheduler.run_step(clock.get_now().instant));
+            while let Some(output) = scheduler.poll_output() {
+                self.dispatch_output(output);
+            }
+            let timeout = deadline.saturating_duration_since(std::time::Instant::now());
+            let first_input = if timeout.is_zero() { None } else { inputs.recv_timeout(timeout).ok() };
+            for input in first_input.into_iter().chain(inputs.try_iter()) {
+                let Some(input) = input else { return };
+                scheduler.handle_input(clock.get_now().instant, input);
+            }
+        }
+    }
+
+    fn dispatch_output(self: &Arc<Self>, output: SchedulerOutput) {
+        let (context, channels) = (&self.context, self.clone());
+        match output {
+            SchedulerOutput::Report(report) => self.send_report(report),
+            // A blocking thread keeps the job from delaying the commit runtime's tasks.
+            SchedulerOutput::Compute(job) => {
+                drop(context.runtimes.commit.spawn_blocking(move || channels.run_job(job)))
+            }
+            SchedulerOutput::Load(load) => context.spawn_essential_task(&context.runtimes.client, "load", async move {
+                channels.send_input(SchedulerInput::Completion(load.execute().await));
+            }),
+        }
+    }
+
+    fn run_job(&self, job: Job) {
+        self.run_essential("a job of the scheduler", || match job.execute() {
+            JobResult::Completion(completion) => self.send_input(SchedulerInput::Completion(completion)),
+            JobResult::Report(report) => self.send_report(report),
+        });
+    }
+
+    /// A panic of `run` stops the node.
+    fn run_essential(&self, name: &str, run: impl FnOnce()) {
+        if std::panic::catch_unwind(AssertUnwindSafe(run)).is_err() {
+            self.context.stop(Err(NodeError::Internal(format!("{name} panicked"))));
+        }
+    }
+
+    fn send_input(&self, input: SchedulerInput) {
+        _ = self.inputs.send(Some(input));
+    }
+
+    fn send_report(&self, report: Report) {
+        self.context.inputs.push_completion(Event::Input(Input::Scheduled { operation_id: self.operation_id, report }));
+    }
+}

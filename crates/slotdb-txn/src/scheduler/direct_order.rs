@@ -1,0 +1,125 @@
+//! Keeps later writes from overtaking an insert in the inbox, which may have been acknowledged.
+//!
+//! A submission that uses a direct table is held until a recent search of the inbox has been sequenced.
+//! An insert from the inbox that must wait reserves its key, and later writes of that key wait for it.
+
+use std::collections::VecDeque;
+
+use slotdb_format::collections::HashMap;
+use slotdb_format::model::{Check, Key, Name, Operation, Submission};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::time::Instant;
+
+use super::work::Work;
+use crate::Catalog;
+
+/// Past this size, forwarded submissions that would be held are dropped; their nodes send them again.
+const MAX_HELD_BYTES: usize = 64 << 20;
+
+#[derive(Default)]
+pub(super) struct DirectOrder {
+    covered_until: Instant,
+    held: VecDeque<Box<Work>>,
+    held_bytes: usize,
+    /// Each reserved key with the later work that writes it.
+    reserved_keys: HashMap<(Name, Key), VecDeque<Box<Work>>>,
+}
+
+/// What a submission must wait for.
+pub(super) enum Obstacle {
+    Search,
+    ReservedKey((Name, Key)),
+}
+
+impl DirectOrder {
+    /// Whether everything that was received at `received_at` would be admitted.
+    pub fn is_open(&self, received_at: Option<Instant>) -> bool {
+        self.reserved_keys.is_empty() && self.is_covered(received_at)
+    }
+
+    fn is_covered(&self, received_at: Option<Instant>) -> bool {
+        received_at.is_none_or(|received_at| received_at < self.covered_until)
+            || is_planted(PlantedBug::DecideBeforeInboxSearch)
+    }
+
+    pub fn find_obstacle(&self, work: &Work, catalog: &Catalog) -> Option<Obstacle> {
+        if self.is_open(work.received_at) || work.has_reserved_key {
+            return None;
+        }
+        if !self.is_covered(work.received_at) && may_use_direct_table(&work.submission, catalog) {
+            return Some(Obstacle::Search);
+        }
+        let mut keys = list_written_keys(&work.submission).into_iter();
+        keys.find(|key| self.reserved_keys.contains_key(key)).map(Obstacle::ReservedKey)
+    }
+
+    /// Returns `work` if it is dropped instead.
+    pub fn hold_work(&mut self, work: Box<Work>, obstacle: Obstacle) -> Option<Box<Work>> {
+        match obstacle {
+            Obstacle::Search if self.held_bytes >= MAX_HELD_BYTES && work.inbox_name.is_none() => return Some(work),
+            Obstacle::Search => {
+                self.held_bytes += work.byte_count;
+                self.held.push_back(work);
+            }
+            Obstacle::ReservedKey(key) => self.reserved_keys.entry(key).or_default().push_back(work),
+        }
+        None
+    }
+
+    /// Returns the held work, to be admitted again.
+    pub fn finish_search(&mut self, covered_until: Instant) -> VecDeque<Box<Work>> {
+        (self.covered_until, self.held_bytes) = (covered_until, 0);
+        std::mem::take(&mut self.held)
+    }
+
+    /// Call it before `work`, which has no obstacle, waits for anything else.
+    pub fn reserve_key(&mut self, work: &mut Work) {
+        if let Some(key) = get_stored_key(work) {
+            work.has_reserved_key = true;
+            self.reserved_keys.entry(key).or_default();
+        }
+    }
+
+    /// Returns the work that has waited for the key of `sequenced`.
+    pub fn release_key(&mut self, sequenced: &Work) -> VecDeque<Box<Work>> {
+        get_stored_key(sequenced).and_then(|key| self.reserved_keys.remove(&key)).unwrap_or_default()
+    }
+}
+
+fn get_stored_key(work: &Work) -> Option<(Name, Key)> {
+    match (&work.submission.intent.operation, work.inbox_name) {
+        (Operation::Insert(insert), Some(_)) => Some((insert.table.clone(), insert.key.clone())),
+        _ => None,
+    }
+}
+
+fn list_written_keys(submission: &Submission) -> Vec<(Name, Key)> {
+    let mut keys = Vec::new();
+    for intent in submission.unfolded.iter().chain([&submission.intent]) {
+        match &intent.operation {
+            Operation::Insert(insert) => keys.push((insert.table.clone(), insert.key.clone())),
+            Operation::Transaction(transaction) => {
+                keys.extend(
+                    transaction.mutations.iter().map(|mutation| (mutation.table.clone(), mutation.key.clone())),
+                );
+            }
+            _ => {}
+        }
+    }
+    keys
+}
+
+fn may_use_direct_table(submission: &Submission, catalog: &Catalog) -> bool {
+    let may_be_direct = |name: &Name| catalog.may_be_direct(name);
+    let is_checked = |(Check::Row { table, .. } | Check::RangeUnchanged { table, .. }): &Check| may_be_direct(table);
+    !submission.unfolded.is_empty()
+        || match &submission.intent.operation {
+            Operation::Insert(insert) => may_be_direct(&insert.table),
+            Operation::CreateIndex { table, .. } => may_be_direct(table),
+            Operation::Transaction(transaction) => {
+                transaction.checks.iter().any(is_checked)
+                    || transaction.mutations.iter().any(|mutation| may_be_direct(&mutation.table))
+            }
+            _ => false,
+        }
+}
