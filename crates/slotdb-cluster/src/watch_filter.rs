@@ -6,13 +6,12 @@ use std::collections::BTreeMap;
 
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::model::Query;
-use slotdb_txn::{BatchWrites, WrittenKeys, iter_written_keys};
+use slotdb_txn::{BatchWrites, SortBudget, WrittenKeys, iter_written_keys};
 
 use super::replica::Replica;
 
-/// These bound the work on the node's thread. Past either, the watches are executed.
-const MAX_POSITIONS: u64 = 16_384;
-const MAX_KEY_BYTES: usize = 512 << 10;
+/// With the [`SortBudget`], this bounds the work on the node's thread. Past either, the watches are executed.
+const MAX_EFFECTS: usize = 65_536;
 
 pub(super) struct WatchFilter<'a> {
     replica: &'a Replica,
@@ -21,11 +20,12 @@ pub(super) struct WatchFilter<'a> {
     /// Built for the first watch. Empty if the batches are too many or are not all in memory.
     batches: Option<Vec<BatchWrites>>,
     keys: BTreeMap<KeyspaceId, Option<WrittenKeys>>,
+    budget: SortBudget,
 }
 
 impl<'a> WatchFilter<'a> {
     pub fn new(replica: &'a Replica, start: Position) -> Self {
-        Self { replica, start, batches: None, keys: BTreeMap::new() }
+        Self { replica, start, batches: None, keys: BTreeMap::new(), budget: SortBudget::default() }
     }
 
     /// Leaves every other query unchanged.
@@ -40,8 +40,10 @@ impl<'a> WatchFilter<'a> {
         let is_first_key_watched =
             iter_written_keys(batches, keyspace).next().is_some_and(|key| range.contains_encoded(key));
         if let Some(last_batch) = batches.last().filter(|_| !is_first_key_watched)
-            && let Some(keys) =
-                self.keys.entry(keyspace).or_insert_with(|| WrittenKeys::new(batches, keyspace, MAX_KEY_BYTES))
+            && let Some(keys) = self
+                .keys
+                .entry(keyspace)
+                .or_insert_with(|| WrittenKeys::new(batches, keyspace, usize::MAX, &mut self.budget))
             && !keys.has_key_in(range, None)
         {
             *after = last_batch.get_batch().get_last_position().max(*after);
@@ -51,6 +53,7 @@ impl<'a> WatchFilter<'a> {
 
 fn collect_batches(replica: &Replica, start: Position) -> Vec<BatchWrites> {
     let has_no_gap = replica.iter_backlog(start).next().is_some_and(|first| first.batch.first_position <= start.next());
-    let is_usable = has_no_gap && replica.state.get_position() <= start + MAX_POSITIONS;
+    let effect_counts = replica.iter_backlog(start).map(|sealed| sealed.batch.entries.get_effect_locations().len());
+    let is_usable = has_no_gap && effect_counts.sum::<usize>() <= MAX_EFFECTS;
     replica.iter_backlog(start).take_while(|_| is_usable).map(|sealed| BatchWrites::new(sealed.batch.clone())).collect()
 }

@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::SlotNumber;
-use slotdb_format::log::{DatabaseSeal, EpochHeader, Floor, LogCursor, SealedBatch, Slot};
+use slotdb_format::log::{DatabaseSeal, EncodedBatch, EpochHeader, Floor, LogCursor, LogHead, SealedBatch, Slot};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, StoreResponse, StoredObject};
 
@@ -83,25 +84,46 @@ impl LogTail {
 
     /// Returns the next committed batch in the held slots. Call it until it returns `None`.
     pub fn poll_committed(&mut self) -> Result<Option<SealedBatch>, LogError> {
+        self.poll_committed_with(|encoded| encoded.clone().decode())
+    }
+
+    /// As [`Self::poll_committed`]. `decode` gives the result of decoding the first of [`Self::iter_committed`].
+    pub fn poll_committed_with(
+        &mut self,
+        decode: impl FnOnce(&EncodedBatch) -> Result<SealedBatch, DecodeError>,
+    ) -> Result<Option<SealedBatch>, LogError> {
         if self.has_diverged {
             return Err(LogError::Diverged { position: self.cursor.head.position });
         }
-        for (&slot_number, held) in &self.slots {
+        let Some((slot_number, encoded)) = self.find_batch_after(self.cursor.head) else {
+            self.advance_resume_slot(true)?;
+            return Ok(None);
+        };
+        let batch =
+            decode(encoded).map_err(|source| LogError::Damaged { name: ObjectName::Slot(slot_number), source })?;
+        self.cursor.head = batch.get_head();
+        self.advance_resume_slot(false)?;
+        Ok(Some(batch))
+    }
+
+    /// The batches that [`Self::poll_committed`] would return now, not decoded.
+    pub fn iter_committed(&self) -> impl Iterator<Item = &EncodedBatch> {
+        let mut head = self.cursor.head;
+        std::iter::from_fn(move || {
+            let (_, batch) = self.find_batch_after(head)?;
+            head = batch.header.head;
+            Some(batch)
+        })
+    }
+
+    fn find_batch_after(&self, head: LogHead) -> Option<(SlotNumber, &EncodedBatch)> {
+        let is_readable = |held: &HeldSlot| {
             let is_unverified_claim = matches!(*held.slot, Slot::Claim { .. }) && !self.is_verified(held);
-            if is_unverified_claim && !is_planted(PlantedBug::SkipFloorCheckOnClaimRead) {
-                continue;
-            }
-            if let Some(encoded) = held.slot.get_batches().iter().find(|batch| batch.header.extends(&self.cursor.head))
-            {
-                let name = ObjectName::Slot(slot_number);
-                let batch = encoded.clone().decode().map_err(|source| LogError::Damaged { name, source })?;
-                self.cursor.head = batch.get_head();
-                self.advance_resume_slot(false)?;
-                return Ok(Some(batch));
-            }
-        }
-        self.advance_resume_slot(true)?;
-        Ok(None)
+            !is_unverified_claim || is_planted(PlantedBug::SkipFloorCheckOnClaimRead)
+        };
+        self.slots.iter().filter(|(_, held)| is_readable(held)).find_map(|(&slot_number, held)| {
+            Some((slot_number, held.slot.get_batches().iter().find(|batch| batch.header.extends(&head))?))
+        })
     }
 
     /// Passes the verified slots that have nothing more to give. `is_drained` says that no held
@@ -257,7 +279,7 @@ pub(super) fn parse_floor(response: &StoreResponse) -> Result<Option<Floor>, Log
 mod tests {
     use super::*;
     use slotdb_format::ids::{EpochId, NodeId};
-    use slotdb_format::log::{Entry, LogHead};
+    use slotdb_format::log::Entry;
     use slotdb_format::time::Timestamp;
 
     fn create_batch(claim_slot: u64, previous: LogHead, entry_count: usize) -> SealedBatch {

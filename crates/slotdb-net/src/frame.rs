@@ -3,10 +3,12 @@
 //! The read buffer grows with the bytes that have arrived, not with the announced length, and both
 //! buffers shrink after a large frame.
 
+use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
+use bytes::{Buf, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotdb_format::codec::{DecodeError, append_value, decode_value};
@@ -19,6 +21,8 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 const MIN_READ_BYTES: usize = 4 << 10;
 /// An empty buffer with a larger capacity is released.
 const RETAINED_CAPACITY_BYTES: usize = 512 << 10;
+/// Shorter trailing bytes are copied, which costs less than the system call that sharing them adds.
+const MIN_SHARED_BYTES: usize = 64 << 10;
 
 pub struct FrameReader {
     source: Box<dyn AsyncRead + Send + Sync + Unpin>,
@@ -101,6 +105,9 @@ impl FrameReader {
 /// The caller bounds the queue with [`FrameWriter::get_queued_bytes`].
 pub struct FrameWriter {
     sink: Box<dyn AsyncWrite + Send + Sync + Unpin>,
+    /// Sent before `buffer`, and their total size.
+    chunks: VecDeque<Bytes>,
+    chunk_bytes: usize,
     buffer: Vec<u8>,
     /// The first byte of `buffer` that `sink` has not accepted.
     offset: usize,
@@ -108,7 +115,7 @@ pub struct FrameWriter {
 
 impl FrameWriter {
     pub(crate) fn new(sink: impl AsyncWrite + Send + Sync + Unpin + 'static) -> Self {
-        Self { sink: Box::new(sink), buffer: Vec::new(), offset: 0 }
+        Self { sink: Box::new(sink), chunks: VecDeque::new(), chunk_bytes: 0, buffer: Vec::new(), offset: 0 }
     }
 
     /// Queues `message` and flushes. If cancelled, the message stays queued.
@@ -120,6 +127,32 @@ impl FrameWriter {
     /// Queues nothing if the frame would exceed [`MAX_FRAME_BYTES`].
     pub fn queue_message<T: Serialize>(&mut self, message: &T) -> Result<(), NetError> {
         append_frame(message, &mut self.buffer)
+    }
+
+    /// Queues `message`, whose encoding ends with an empty byte string, as if that held `trailing_bytes`.
+    /// Large ones are sent from their own buffer.
+    pub fn queue_message_with_trailing_bytes<T: Serialize>(
+        &mut self,
+        message: &T,
+        trailing_bytes: Bytes,
+    ) -> Result<(), NetError> {
+        let mut head = append_value(message, Vec::new());
+        assert_eq!(head.pop(), Some(0), "the message ends with an empty byte string");
+        let head = append_value(&trailing_bytes.len(), head);
+        let size_bytes = head.len() + trailing_bytes.len();
+        if size_bytes > MAX_FRAME_BYTES {
+            return Err(NetError::FrameTooLarge { size_bytes, limit_bytes: MAX_FRAME_BYTES });
+        }
+        self.queue_frames(&(size_bytes as u32).to_le_bytes());
+        self.queue_frames(&head);
+        if trailing_bytes.len() < MIN_SHARED_BYTES {
+            self.queue_frames(&trailing_bytes);
+        } else {
+            let preceding = Bytes::from(std::mem::take(&mut self.buffer)).split_off(std::mem::take(&mut self.offset));
+            self.chunk_bytes += preceding.len() + trailing_bytes.len();
+            self.chunks.extend([preceding, trailing_bytes]);
+        }
+        Ok(())
     }
 
     /// Queues the output of [`append_frame`].
@@ -135,7 +168,7 @@ impl FrameWriter {
     }
 
     pub fn get_queued_bytes(&self) -> usize {
-        self.buffer.len() - self.offset
+        self.chunk_bytes + self.buffer.len() - self.offset
     }
 
     pub async fn flush(&mut self) -> Result<(), NetError> {
@@ -143,6 +176,16 @@ impl FrameWriter {
     }
 
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Result<(), NetError>> {
+        while let Some(chunk) = self.chunks.front_mut() {
+            match ready!(Pin::new(&mut self.sink).poll_write(context, chunk))? {
+                0 => return Poll::Ready(Err(NetError::Closed)),
+                written_bytes => {
+                    chunk.advance(written_bytes);
+                    self.chunk_bytes -= written_bytes;
+                }
+            }
+            self.chunks.pop_front_if(|chunk| chunk.is_empty());
+        }
         if self.offset > self.buffer.len() / 2 {
             self.buffer.drain(..std::mem::take(&mut self.offset));
         }

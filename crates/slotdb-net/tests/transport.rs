@@ -1,5 +1,6 @@
 //! Framing, the handshake and TLS, over in-memory streams and loopback sockets.
 
+use bytes::Bytes;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::wire::{Hello, PROTOCOL_VERSION};
@@ -36,6 +37,30 @@ async fn run_handshake(
         connection.receive_hello(DATABASE_ID, authorize).await
     });
     Connection::connect(&address, client_tls.as_ref()).await?.send_hello(&hello).await
+}
+
+#[tokio::test]
+async fn trailing_bytes_arrive_in_order_with_other_messages() {
+    let (near, far) = duplex(1000);
+    let (mut sender, mut receiver) = (Connection::from_stream(near), Connection::from_stream(far));
+    let messages = [0, 5, 70_000, 700_000, 200, 70_000]
+        .map(|length| (length, Bytes::from_iter((0..length).map(|index: u32| index as u8))));
+    for (number, bytes) in &messages {
+        sender.writer.queue_message_with_trailing_bytes(&(number, Bytes::new()), bytes.clone()).unwrap();
+        sender.writer.queue_message(number).unwrap();
+        // Leaves the next message behind a partial write.
+        futures::FutureExt::now_or_never(sender.writer.flush()).transpose().unwrap();
+    }
+    assert!(sender.writer.get_queued_bytes() > 800_000);
+    let receive_all = async {
+        for message in &messages {
+            assert!(receiver.reader.read_message::<(u32, Bytes)>().await.unwrap() == *message);
+            assert_eq!(receiver.reader.read_message::<u32>().await.unwrap(), message.0);
+        }
+    };
+    tokio::join!(sender.writer.flush(), receive_all).0.unwrap();
+    let result = sender.writer.queue_message_with_trailing_bytes(&Bytes::new(), vec![0; MAX_FRAME_BYTES].into());
+    assert!(matches!(result, Err(NetError::FrameTooLarge { .. })) && sender.writer.get_queued_bytes() == 0);
 }
 
 #[tokio::test]

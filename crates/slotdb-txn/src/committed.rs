@@ -94,16 +94,14 @@ impl State {
         assert_eq!(batch.first_position, self.view.head.position.next(), "batches are applied without gaps");
         assert!(batch.time >= self.view.head.time, "log time never decreases");
         self.view.get_unsealed_layer().append_batch(batch);
-        for (position, entry) in batch.iter_entries() {
-            if let Some(origin) = &entry.origin {
-                self.writers.apply_origin(origin, position, batch.time);
-            }
-            for effect in &entry.effects {
-                self.conflict_count += u64::from(effect.key.keyspace == CONFLICTS);
-                if effect.key.keyspace == CATALOG {
-                    Arc::make_mut(&mut self.view.head.catalog).apply_effect(effect);
-                    self.catalogs.push_back((position, self.view.head.catalog.clone()));
-                }
+        self.writers.apply_batch(batch);
+        for (effect_index, location) in batch.entries.get_effect_locations().iter().enumerate() {
+            self.conflict_count += u64::from(location.keyspace == CONFLICTS);
+            if location.keyspace == CATALOG {
+                let position = batch.first_position + u64::from(location.entry_index);
+                let effect = &batch.entries.get_effect(effect_index).to_effect();
+                Arc::make_mut(&mut self.view.head.catalog).apply_effect(effect);
+                self.catalogs.push_back((position, self.view.head.catalog.clone()));
             }
         }
         (self.view.head.position, self.view.head.time) = (batch.get_last_position(), batch.time);

@@ -32,4 +32,4 @@ pub use snapshot::Snapshot;
 pub use state_view::StateView;
 pub use summary::WriteSummary;
 pub use writers::IntentStatus;
-pub use written_keys::{BatchWrites, WrittenKeys, iter_written_keys};
+pub use written_keys::{BatchWrites, SortBudget, WrittenKeys, iter_written_keys};

@@ -12,7 +12,7 @@ use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
-use slotdb_lsm::{BaseReader, LoadError, Run, ScanPage, ScanRequest, scan_records};
+use slotdb_lsm::{BaseReader, Layer, LoadError, Run, ScanPage, ScanRequest, scan_records};
 
 use super::Checkpoint;
 
@@ -27,6 +27,7 @@ struct PendingReads {
     previous: LoadedRecords,
     keys: Vec<StateKey>,
     scans: Vec<ScanRequest>,
+    sorts: Vec<(Arc<Layer>, KeyspaceId)>,
     byte_limit: usize,
 }
 
@@ -52,11 +53,12 @@ pub(super) struct Loader<'a> {
     loaded: &'a LoadedRecords,
     missing_keys: Vec<StateKey>,
     missing_scans: Vec<ScanRequest>,
+    sorts: Vec<(Arc<Layer>, KeyspaceId)>,
 }
 
 impl<'a> Loader<'a> {
     pub fn new(loaded: &'a LoadedRecords) -> Self {
-        Self { loaded, missing_keys: Vec::new(), missing_scans: Vec::new() }
+        Self { loaded, missing_keys: Vec::new(), missing_scans: Vec::new(), sorts: Vec::new() }
     }
 
     pub fn get(&mut self, checkpoint: &Checkpoint, key: &StateKey) -> Result<Option<Record>, Missing> {
@@ -96,6 +98,16 @@ impl<'a> Loader<'a> {
         Err(Missing)
     }
 
+    /// Adds the sorting of `keyspace` in `layers` to the load, because it would take too long on this thread.
+    pub fn request_sort<'b>(
+        &mut self,
+        layers: impl IntoIterator<Item = &'b Arc<Layer>>,
+        keyspace: KeyspaceId,
+    ) -> Missing {
+        self.sorts.extend(layers.into_iter().map(|layer| (layer.clone(), keyspace)));
+        Missing
+    }
+
     pub fn into_request(mut self, checkpoint: &Checkpoint) -> LoadRequest {
         self.missing_keys.sort_unstable();
         self.missing_keys.dedup();
@@ -104,6 +116,7 @@ impl<'a> Loader<'a> {
             previous: self.loaded.clone(),
             keys: self.missing_keys,
             scans: self.missing_scans,
+            sorts: self.sorts,
             byte_limit: usize::MAX,
         }))
     }
@@ -124,7 +137,10 @@ impl LoadRequest {
 
     /// Performs the reads concurrently. The result includes the records loaded for earlier attempts.
     pub async fn execute(self) -> Result<LoadedRecords, LoadError> {
-        let PendingReads { checkpoint, previous, keys, scans, byte_limit } = *self.0;
+        let PendingReads { checkpoint, previous, keys, scans, sorts, byte_limit } = *self.0;
+        for (layer, keyspace) in sorts {
+            layer.sort_keyspace(keyspace).await;
+        }
         let reader = &*checkpoint.reader;
         let pages = futures::future::try_join_all(scans.iter().map(|request| scan_records(reader, request))).await?;
         let mut data = previous.get_data(&checkpoint).cloned().unwrap_or_default();

@@ -8,7 +8,7 @@ use slotdb_format::log::StateKey;
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::{KeyHash, Layer, LoadError, Run, ScanRequest, Scanner};
 
-use super::load::load_records;
+use super::load::{Loader, Missing, load_records};
 use super::{Catalog, Checkpoint};
 
 pub(super) struct LayerStack {
@@ -83,12 +83,13 @@ impl Snapshot {
     }
 
     /// `request` is a forward scan.
-    pub(super) fn scan_memory(&self, request: &ScanRequest) -> Run {
-        self.get_visible_layers().iter().fold(Run::default(), |newer, layer| {
+    pub(super) fn scan_memory(&self, request: &ScanRequest, loader: &mut Loader<'_>) -> Result<Run, Missing> {
+        let layers = self.get_visible_layers();
+        layers.iter().try_fold(Run::default(), |newer, layer| {
             let older = layer.scan(&newer.narrow_request(request), self.position);
-            let mut run = newer.merge(older);
+            let mut run = newer.merge(older.map_err(|_| loader.request_sort(layers, request.keyspace))?);
             run.truncate(request.limit);
-            run
+            Ok(run)
         })
     }
 

@@ -46,11 +46,19 @@ impl StateView {
     }
 
     /// A key in `range` that was written after `position`, which is at least the history start.
-    pub(super) fn find_change(&self, keyspace: KeyspaceId, range: &KeyRange, position: Position) -> Option<Bytes> {
+    /// Adds the rows and leaves that it examines to `step_count`.
+    pub(super) fn find_change(
+        &self,
+        (keyspace, range): (KeyspaceId, &KeyRange),
+        position: Position,
+        step_count: &mut usize,
+        loader: &mut Loader<'_>,
+    ) -> Result<Option<Bytes>, Missing> {
         let sealed_layers = self.retired_layers.iter().chain(&self.sealed_layers);
         let newer_layers = sealed_layers.filter(|sealed| sealed.cursor.head.position > position);
-        let mut layers = newer_layers.map(|sealed| &sealed.layer).chain([self.get_unsealed_layer()]);
-        layers.find_map(|layer| layer.find_change(keyspace, range, position))
+        let layers = newer_layers.map(|sealed| &sealed.layer).chain([self.get_unsealed_layer()]);
+        let mut results = layers.clone().map(|layer| layer.find_change(keyspace, range, position, step_count));
+        results.find_map(Result::transpose).transpose().map_err(|_| loader.request_sort(layers, keyspace))
     }
 
     /// The log time at `position`, which is at least the history start; past the state, its latest time.

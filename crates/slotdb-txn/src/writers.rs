@@ -5,7 +5,7 @@
 
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{IntentId, Position, WriterId};
-use slotdb_format::log::{Origin, StoredOutcome, StoredVerdict};
+use slotdb_format::log::{Batch, Origin, StoredOutcome, StoredVerdict};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
@@ -45,14 +45,21 @@ struct CachedWriter {
 }
 
 impl WriterRecords {
-    pub fn apply_origin(&mut self, origin: &Origin, position: Position, time: Timestamp) {
-        let writer = self.writers.entry(origin.intent_id.writer_id).or_default();
-        (writer.last_position, writer.last_time) = (position, time);
-        writer.record.written_at = Some(time);
-        writer.record.settle(origin.settled_below);
-        if !(is_planted(PlantedBug::ForgetRejection) && matches!(origin.outcome, StoredOutcome::Rejected(_))) {
-            writer.record.insert_verdict(origin.intent_id.sequence, origin.to_stored_verdict(position));
+    /// Looks each record up once for a run of its writer's entries.
+    pub fn apply_batch(&mut self, batch: &Batch) {
+        let mut origins = batch.iter_entry_refs().filter_map(|(position, entry)| Some((position, entry.get_origin()?)));
+        let mut next = origins.next();
+        while let Some(writer_id) = next.as_ref().map(|(_, origin)| origin.intent_id.writer_id) {
+            let writer = self.writers.entry(writer_id).or_default();
+            while let Some((position, origin)) = next.take_if(|(_, origin)| origin.intent_id.writer_id == writer_id) {
+                writer.apply_origin(origin, position, batch.time);
+                next = origins.next();
+            }
         }
+    }
+
+    pub fn apply_origin(&mut self, origin: &Origin, position: Position, time: Timestamp) {
+        self.writers.entry(origin.intent_id.writer_id).or_default().apply_origin(origin.clone(), position, time);
     }
 
     pub fn get_status(
@@ -98,6 +105,18 @@ impl WriterRecords {
 }
 
 impl CachedWriter {
+    #[inline]
+    fn apply_origin(&mut self, origin: Origin, position: Position, time: Timestamp) {
+        let Origin { intent_id, settled_below, outcome, first_position } = origin;
+        (self.last_position, self.last_time) = (position, time);
+        self.record.written_at = Some(time);
+        self.record.settle(settled_below);
+        if !(is_planted(PlantedBug::ForgetRejection) && matches!(outcome, StoredOutcome::Rejected(_))) {
+            let verdict = StoredVerdict { position: first_position.unwrap_or(position), outcome };
+            self.record.insert_verdict(intent_id.sequence, verdict);
+        }
+    }
+
     fn merge_stored_record(
         &mut self,
         writer_id: WriterId,

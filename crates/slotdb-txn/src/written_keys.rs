@@ -33,6 +33,18 @@ struct KeyspaceWrites {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WrittenKeys(Vec<Bytes>);
 
+/// Bounds the keys that one step of the node's thread copies and sorts, over all keyspaces: about 1 ms.
+pub struct SortBudget {
+    key_count: usize,
+    byte_count: usize,
+}
+
+impl Default for SortBudget {
+    fn default() -> Self {
+        Self { key_count: 16_384, byte_count: 512 << 10 }
+    }
+}
+
 impl BatchWrites {
     pub fn new(batch: Arc<Batch>) -> Self {
         let mut keyspaces: BTreeMap<KeyspaceId, KeyspaceWrites> = BTreeMap::new();
@@ -69,19 +81,32 @@ pub fn iter_written_keys(batches: &[BatchWrites], keyspace: KeyspaceId) -> impl 
 }
 
 impl WrittenKeys {
-    /// `None` if the keys have more than `limit_bytes`, or if the batches change the catalog.
-    pub fn new(batches: &[BatchWrites], keyspace: KeyspaceId, limit_bytes: usize) -> Option<Self> {
-        let mut available_bytes = limit_bytes;
-        for key in iter_written_keys(batches, keyspace) {
-            available_bytes = available_bytes.checked_sub(key.len() + 1)?;
-        }
-        if iter_written_keys(batches, CATALOG).next().is_some() {
+    /// `None` if the keys have more than `limit_bytes` or exceed `budget`, or if the batches change the catalog.
+    pub fn new(
+        batches: &[BatchWrites],
+        keyspace: KeyspaceId,
+        limit_bytes: usize,
+        budget: &mut SortBudget,
+    ) -> Option<Self> {
+        let count_keys = |keyspace| -> usize {
+            batches.iter().filter_map(|batch| batch.keyspaces.get(&keyspace)).map(|writes| writes.indexes.len()).sum()
+        };
+        let key_count = count_keys(keyspace);
+        if key_count > limit_bytes.min(budget.key_count) || count_keys(CATALOG) > 0 {
             return None;
         }
-        let mut keys: Vec<Bytes> = iter_written_keys(batches, keyspace).map(Bytes::copy_from_slice).collect();
+        let mut available_bytes = limit_bytes.min(budget.byte_count);
+        let mut keys = Vec::with_capacity(key_count);
+        for key in iter_written_keys(batches, keyspace) {
+            available_bytes = available_bytes.checked_sub(key.len() + 1)?;
+            budget.key_count -= 1;
+            keys.push(key);
+        }
         keys.sort_unstable();
         keys.dedup();
-        Some(Self(keys))
+        let mut buffer = Bytes::from(keys.concat());
+        budget.byte_count -= buffer.len();
+        Some(Self(keys.iter().map(|key| buffer.split_to(key.len())).collect()))
     }
 
     /// Whether a key lies in `range` but not in `excluded`, which is a part of `range`.
@@ -90,5 +115,31 @@ impl WrittenKeys {
             self.0.partition_point(|key| key < end).saturating_sub(self.0.partition_point(|key| key < start))
         };
         count_keys(range) > excluded.map_or(0, count_keys)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::ids::Position;
+    use slotdb_format::log::{Effect, Entry, StateKey};
+    use slotdb_format::time::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn one_budget_covers_all_keyspaces() {
+        let keyspaces = [0, 1, 2].map(|offset| FIRST_USER_KEYSPACE + offset);
+        let keys = keyspaces.iter().zip([10_000u32, 10_000, 100]).flat_map(|(&keyspace, key_count)| {
+            (0..key_count).rev().map(move |number| StateKey { keyspace, key: number.to_be_bytes().to_vec().into() })
+        });
+        let entries = [Entry { origin: None, effects: keys.map(|key| Effect { key, value: None }).collect() }].into();
+        let batches = [BatchWrites::new(Arc::new(Batch { first_position: Position(1), time: Timestamp(0), entries }))];
+        let mut budget = SortBudget::default();
+        let lists = keyspaces.map(|keyspace| WrittenKeys::new(&batches, keyspace, usize::MAX, &mut budget));
+        assert_eq!(
+            lists.each_ref().map(|keys| keys.as_ref().map(|keys| keys.0.len())),
+            [Some(10_000), None, Some(100)]
+        );
+        assert!(lists.iter().flatten().all(|keys| keys.0.is_sorted()));
     }
 }

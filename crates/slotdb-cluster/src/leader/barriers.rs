@@ -7,7 +7,7 @@ use std::time::Duration;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_log::LogWriter;
-use slotdb_txn::{BatchWrites, State, WriteSummary, WrittenKeys};
+use slotdb_txn::{BatchWrites, SortBudget, State, WriteSummary, WrittenKeys};
 
 use crate::PeerLink;
 use crate::effects::Effects;
@@ -87,7 +87,7 @@ impl Barriers {
     ) -> Vec<(Barrier, BarrierKeys)> {
         let Some(current_at) = writer.get_current_at() else { return Vec::new() };
         let mut own_barriers = Vec::new();
-        let (mut uncommitted, mut listed_keys) = (None, BTreeMap::new());
+        let (mut uncommitted, mut listed_keys, mut budget) = (None, BTreeMap::new(), SortBudget::default());
         let first_uncommitted = writer.iter_uncommitted().next().map(|sealed| &sealed.batch);
         let is_committed =
             |writes: &&BatchWrites| first_uncommitted.is_none_or(|first| !Arc::ptr_eq(first, writes.get_batch()));
@@ -105,7 +105,8 @@ impl Barriers {
                 listed_keys.clear();
             }
             let list_keys = |&keyspace: &KeyspaceId| {
-                let create_keys = || WrittenKeys::new(writes, keyspace, MAX_LISTED_KEY_BYTES).map(Arc::new);
+                let create_keys =
+                    || WrittenKeys::new(writes, keyspace, MAX_LISTED_KEY_BYTES, &mut budget).map(Arc::new);
                 Some((keyspace, listed_keys.entry(keyspace).or_insert_with(create_keys).clone()?))
             };
             let keys: BarrierKeys = request.keyspaces.iter().filter_map(list_keys).collect();

@@ -142,6 +142,11 @@ impl SealedBatch {
     pub fn get_head(&self) -> LogHead {
         self.encoded.header.head
     }
+
+    /// Of both forms.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.encoded.payload.len() + self.batch.entries.get_memory_bytes()
+    }
 }
 
 impl std::hash::Hash for SealedBatch {

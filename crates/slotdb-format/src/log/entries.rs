@@ -220,6 +220,13 @@ impl Entries {
         &self.bytes[self.bytes.len() - self.get_byte_count() - get_encoded_size(&self.len())..]
     }
 
+    /// The buffer and its arrays.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.bytes.len()
+            + self.entries.capacity() * size_of::<EntryLocation>()
+            + self.effects.capacity() * size_of::<EffectLocation>()
+    }
+
     /// A copy of the entries at `entry_indexes`.
     pub fn copy_range(&self, entry_indexes: Range<usize>) -> Self {
         let mut builder = EntriesBuilder::default();
@@ -313,4 +320,70 @@ impl<'a> EntryRef<'a> {
 
 fn to_offset(byte_count: usize) -> u32 {
     u32::try_from(byte_count).expect("a batch is under 4 GiB")
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::option;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::ids::{Position, WriterId};
+    use crate::log::{Effect, StateKey, StoredValue};
+    use crate::model::Value;
+    use crate::time::Timestamp;
+
+    fn generate_entry() -> impl Strategy<Value = Entry> {
+        let generate_bytes = || vec(any::<u8>(), 0..200).prop_map(Bytes::from);
+        let value = prop_oneof![generate_bytes().prop_map(Value::Json), generate_bytes().prop_map(Value::Bytes)];
+        let live = (value, option::of(any::<u64>()))
+            .prop_map(|(value, expires_at)| StoredValue::Live { value, expires_at: expires_at.map(Timestamp) });
+        let effect = (any::<u64>(), generate_bytes(), option::of(prop_oneof![live, Just(StoredValue::Tombstone)]))
+            .prop_map(|(id, key, value)| Effect { key: StateKey { keyspace: KeyspaceId(id), key }, value });
+        let outcome = prop_oneof![Just(StoredOutcome::Committed), ".{0,9}".prop_map(StoredOutcome::Invalid)];
+        let origin = (any::<(u128, u64, u64, Option<u64>)>(), outcome).prop_map(|(numbers, outcome)| Origin {
+            intent_id: IntentId { writer_id: WriterId(numbers.0), sequence: Sequence(numbers.1) },
+            settled_below: Sequence(numbers.2),
+            outcome,
+            first_position: numbers.3.map(Position),
+        });
+        (option::of(origin), vec(effect, 0..3)).prop_map(|(origin, effects)| Entry { origin, effects })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        #[test]
+        fn built_decoded_and_copied_entries_agree_with_their_owned_form(owned in vec(generate_entry(), 1..160)) {
+            let built = Entries::from(&owned);
+            prop_assert_eq!(built.as_encoded(), encode_value(&owned));
+            let decoded = Entries::decode(encode_value(&owned).into()).unwrap();
+            let (start, end) = (owned.len() / 2, owned.len());
+            let copied = decoded.copy_range(start..end);
+            for (entries, expected) in [(built, &owned[..]), (decoded, &owned[..]), (copied, &owned[start..])] {
+                prop_assert_eq!(entries.as_encoded(), encode_value(expected));
+                prop_assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.to_entry())), expected);
+                for (effect_index, location) in entries.get_effect_locations().iter().enumerate() {
+                    let effect = entries.get_effect(effect_index);
+                    prop_assert_eq!(location.keyspace, effect.keyspace);
+                    prop_assert_eq!(location.hash, KeyHash::new(effect.keyspace, effect.key));
+                    prop_assert!(entries.get_effect_indexes(location.entry_index as usize).contains(&effect_index));
+                }
+            }
+        }
+
+        #[test]
+        fn damaged_bytes_decode_only_if_the_owned_form_does(
+            owned in vec(generate_entry(), 1..4),
+            (index, byte, length_change) in (any::<prop::sample::Index>(), any::<u8>(), -1..2isize),
+        ) {
+            let mut bytes = encode_value(&owned);
+            *index.get_mut(&mut bytes) = byte;
+            bytes.resize(bytes.len().saturating_add_signed(length_change), 0);
+            let expected = crate::codec::decode_value::<Vec<Entry>>(&bytes).ok();
+            let entries = Entries::decode(bytes.into()).ok();
+            prop_assert_eq!(entries.map(|entries| Vec::from_iter(entries.iter().map(|entry| entry.to_entry()))), expected);
+        }
+    }
 }

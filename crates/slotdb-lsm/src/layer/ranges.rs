@@ -22,9 +22,9 @@ use crate::{Run, ScanRequest, yield_once};
 /// One sorting step assigns this many rows to their keyspaces and sorts this many keys: about 0.1 ms.
 const ASSIGNED_ROWS_PER_STEP: usize = 8192;
 const SORTED_KEYS_PER_STEP: usize = 256;
-/// The sorting steps of one [`Layer::try_scan`].
+/// The sorting steps of one [`Layer::scan`].
 const MAX_SCAN_STEPS: usize = 8;
-/// The unsorted rows that one [`Layer::try_find_change`] examines.
+/// The unsorted rows that one [`Layer::find_change`] examines.
 const MAX_UNSORTED_ROWS: usize = 16_384;
 /// A leaf with more key and value bytes caches no block, and a block built for one scan ends past
 /// this size. Cached blocks add at most one copy of the scanned rows to the layer's size.
@@ -71,26 +71,8 @@ impl Layer {
         Ok(None)
     }
 
-    /// As [`Self::try_scan`], and sorts for as long as that takes.
-    pub fn scan(&self, request: &ScanRequest, position: Position) -> Run {
-        loop {
-            if let Ok(run) = self.try_scan(request, position) {
-                return run;
-            }
-        }
-    }
-
-    /// As [`Self::try_find_change`], and sorts for as long as that takes.
-    pub fn find_change(&self, keyspace: KeyspaceId, range: &KeyRange, position: Position) -> Option<Bytes> {
-        loop {
-            if let Ok(key) = self.try_find_change(keyspace, range, position, &mut 0) {
-                return key;
-            }
-        }
-    }
-
     /// A forward scan that examines at most `request.limit` keys, which is at least 1.
-    pub fn try_scan(&self, request: &ScanRequest, position: Position) -> Result<Run, Unsorted> {
+    pub fn scan(&self, request: &ScanRequest, position: Position) -> Result<Run, Unsorted> {
         let end_id = self.rows.find_first_id_after(position, self.get_end_id());
         let orders =
             (0..MAX_SCAN_STEPS).find_map(|_| self.lock_sorted(request.keyspace, end_id).ok()).ok_or(Unsorted)?;
@@ -106,7 +88,7 @@ impl Layer {
     }
 
     /// A key in `range` that was written after `position`. Adds the rows and leaves that it examines to `step_count`.
-    pub fn try_find_change(
+    pub fn find_change(
         &self,
         keyspace: KeyspaceId,
         range: &KeyRange,

@@ -64,7 +64,7 @@ proptest! {
             let (range, position) = (create_range(start, start + length), last_position * percent / 99);
             let is_in_range = |key: &StateKey| key.keyspace == TABLE && range.contains_encoded(&key.key);
             let changed_keys: Vec<_> = writes.iter().filter(|(key, version)| *version > position && is_in_range(key)).collect();
-            match layer.try_find_change(TABLE, &range, Position(position), &mut 0).unwrap() {
+            match layer.find_change(TABLE, &range, Position(position), &mut 0).unwrap() {
                 Some(key) => prop_assert!(changed_keys.iter().any(|(changed, _)| changed.key == key)),
                 None => prop_assert!(changed_keys.is_empty()),
             }
@@ -75,7 +75,7 @@ proptest! {
             let in_range = visible.iter().filter(|(key, _)| is_in_range(key));
             let expected: Vec<_> = in_range.map(|(key, version)| (key.key.clone(), Some(create_record(*version)))).collect();
             let mut request = ScanRequest { keyspace: TABLE, range: range.clone(), is_reverse: false, limit: 1000 };
-            prop_assert_eq!(&layer.try_scan(&request, Position(position)).unwrap().records, &expected);
+            prop_assert_eq!(&layer.scan(&request, Position(position)).unwrap().records, &expected);
             let mut records = Vec::new();
             while let Some(slice) = layer.read_block(&request, Position(position)).unwrap() {
                 records.extend(slice.indexes.map(|index| (slice.block.share_key(index), slice.block.get_record(index))));
@@ -117,16 +117,16 @@ fn keys_with_equal_tags_stay_distinct() {
 fn a_range_check_of_a_large_unsorted_layer_does_bounded_work() {
     let (layer, mut step_count) = (create_large_layer(200_000), 0);
     let (unwritten, written) = (create_range(399_001, 399_002), create_range(399_001, 399_003));
-    assert_eq!(layer.try_find_change(TABLE, &unwritten, Position(199_000), &mut step_count), Ok(None));
-    assert_eq!(layer.try_find_change(TABLE, &unwritten, Position(0), &mut step_count), Err(Unsorted));
+    assert_eq!(layer.find_change(TABLE, &unwritten, Position(199_000), &mut step_count), Ok(None));
+    assert_eq!(layer.find_change(TABLE, &unwritten, Position(0), &mut step_count), Err(Unsorted));
     assert!(step_count < 20_000, "{step_count} steps");
     let request = ScanRequest { keyspace: TABLE, range: written.clone(), is_reverse: false, limit: 1 };
-    assert!(layer.try_scan(&request, Position(200_000)).is_err());
+    assert!(layer.scan(&request, Position(200_000)).is_err());
 
     block_on(layer.sort_keyspace(TABLE));
     step_count = 0;
-    assert_eq!(layer.try_find_change(TABLE, &unwritten, Position(0), &mut step_count), Ok(None));
-    let changed_key = layer.try_find_change(TABLE, &written, Position(0), &mut step_count);
+    assert_eq!(layer.find_change(TABLE, &unwritten, Position(0), &mut step_count), Ok(None));
+    let changed_key = layer.find_change(TABLE, &written, Position(0), &mut step_count);
     assert_eq!(changed_key, Ok(Some(create_key(TABLE, 399_002).key)));
     assert!(step_count <= 4, "{step_count} steps");
 }

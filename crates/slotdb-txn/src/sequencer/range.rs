@@ -4,7 +4,7 @@
 //! write, so it is found in the expiry index. Where either search is inconclusive, the check fails.
 
 use bytes::Bytes;
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::StoredValue;
 use slotdb_format::model::{FailureReason, InvalidInput, KeyRange};
 use slotdb_lsm::get_successor;
@@ -18,6 +18,8 @@ const EXPIRIES_PER_ROUND: usize = 64;
 const MAX_EXPIRY_ROUNDS: usize = 256;
 /// What one expiry entry adds to the transaction's evaluation limit.
 const EXPIRY_EVALUATION_BYTES: usize = 64;
+/// The same for one row or leaf that a memory layer examines.
+const STEP_EVALUATION_BYTES: usize = 64;
 
 pub(super) fn check_range(
     view: &mut View<'_, '_>,
@@ -39,12 +41,32 @@ pub(super) fn check_range(
         Some(Bytes::new())
     } else {
         let uncommitted = view.overlay.iter_range(keyspace, range).find(|(_, write)| write.position > position);
-        match uncommitted.map(|(key, _)| key.clone()).or_else(|| view.state.find_change(keyspace, range, position)) {
+        let written_key = match uncommitted.map(|(key, _)| key.clone()) {
+            Some(key) => Some(key),
+            None => find_committed_write(view, (keyspace, range), position)?,
+        };
+        match written_key {
             Some(key) => Some(if index.is_some() { Bytes::new() } else { key }),
             None => find_expired_row(view, table, index, range, position)?,
         }
     };
     changed_key.map_or(Ok(()), |key| Err(view.create_rejection(table, &key, FailureReason::RangeChanged, None)))
+}
+
+/// A key in `range` that a committed entry after `position` wrote; an empty key if the transaction's
+/// earlier checks have used up its evaluation limit.
+fn find_committed_write(
+    view: &mut View<'_, '_>,
+    range: (KeyspaceId, &KeyRange),
+    position: Position,
+) -> Result<Option<Bytes>, Stop> {
+    if view.check_evaluation_limit().is_err() {
+        return Ok(Some(Bytes::new()));
+    }
+    let mut step_count = 0;
+    let written_key = view.state.find_change(range, position, &mut step_count, view.loader)?;
+    view.evaluated_bytes += step_count * STEP_EVALUATION_BYTES;
+    Ok(written_key)
 }
 
 /// The key of a stored row in the range that expired after `position`; an empty key if there are

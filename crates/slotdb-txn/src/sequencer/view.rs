@@ -87,7 +87,7 @@ impl View<'_, '_> {
         let request = ScanRequest { keyspace, range, is_reverse: false, limit };
         let writes = self.overlay.iter_range(keyspace, &request.range);
         let uncommitted = Run::collect(writes.map(|(key, write)| (key.clone(), write.to_record())), limit);
-        Ok(uncommitted.merge(self.state.head.scan_memory(&request)).merge(stored))
+        Ok(uncommitted.merge(self.state.head.scan_memory(&request, self.loader)?).merge(stored))
     }
 
     /// Adds every missing row that `operation` names to the pending load.

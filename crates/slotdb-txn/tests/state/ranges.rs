@@ -77,3 +77,25 @@ fn a_future_position_is_invalid() {
         Check::RangeUnchanged { table: "seats".into(), index: None, range: KeyRange::all(), position: position + 1 };
     assert_invalid(database.execute(create_transaction(vec![check], [])), "past the end of the log");
 }
+
+#[test]
+fn many_unsorted_rows_are_sorted_by_a_load_and_a_recent_position_needs_none() {
+    let mut database = TestDatabase::new();
+    let old_position = database.state.get_position();
+    let mut recent_position = old_position;
+    for event in 0..40 {
+        recent_position = database.state.get_position();
+        database.commit(write_rows((0..1000).map(|seat| put_seat((2 * event, seat), "{}"))));
+    }
+    let mut check_event = |event: i64, position| {
+        let check =
+            Check::RangeUnchanged { table: "seats".into(), index: None, range: KeyRange::prefix(event), position };
+        let load_count = database.load_count;
+        let verdict = database.execute(create_transaction(vec![check], []));
+        (verdict.outcome == Outcome::Committed, database.load_count - load_count)
+    };
+    assert_eq!(check_event(77, recent_position), (true, 0));
+    assert_eq!(check_event(78, recent_position), (false, 0));
+    assert_eq!(check_event(77, old_position), (true, 1));
+    assert_eq!(check_event(76, old_position), (false, 0));
+}
