@@ -97,6 +97,10 @@ fn submissions_that_a_relay_drops_are_sent_again_at_once() {
         if reset_index != leader_index {
             simulation.inject_fault(Fault::Node(Target::Node(reset_index), NodeFault::BlockPathTo(leader_index)));
             simulation.run_for(Duration::from_millis(60)).unwrap();
+            // One batch can answer every client at once.
+            while simulation.get_oracle().list_open_inserts().is_empty() {
+                simulation.run_for(Duration::from_millis(1)).unwrap();
+            }
             simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::ResetConnections));
             simulation.inject_fault(Fault::HealNetwork);
             let open_inserts = simulation.get_oracle().list_open_inserts();
