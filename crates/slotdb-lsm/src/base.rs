@@ -13,6 +13,8 @@ use slotdb_format::wire::{Refusal, RequestError};
 
 use crate::table::ReadPriority;
 
+pub const DEFAULT_LOAD_PAGE_LIMIT: usize = 4096;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ScanRequest {
     pub keyspace: KeyspaceId,
@@ -102,7 +104,7 @@ pub trait BaseReader: Send + Sync {
 
     /// The most records that one load of a range holds for the sequencer.
     fn get_load_page_limit(&self) -> usize {
-        4096
+        DEFAULT_LOAD_PAGE_LIMIT
     }
 
     /// Reports the keys that a scan covered, so that the engine can keep them cached.

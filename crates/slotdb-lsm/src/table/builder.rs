@@ -14,14 +14,12 @@ use super::section::{Compressor, create_extent};
 use super::{CursorBlock, TableFormat, TableInfo, TableSummary};
 use crate::KeyHash;
 
-/// A block ends with the entry that takes it to this size before compression. One GET reads it.
-const BLOCK_BYTES: usize = 16 << 10;
-/// A longer value is stored after its block, so a block is never much larger than `BLOCK_BYTES`.
-const MAX_INLINE_VALUE_BYTES: usize = 4 << 10;
+const DEFAULT_BLOCK_BYTES: usize = 16 << 10;
 /// The object is collected in buffers of this size, which are never reallocated.
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub struct TableBuilder {
+    block_bytes: usize,
     output: Output,
     compressor: Compressor,
     /// The entries of the open block, its lower bound and its separated values.
@@ -44,6 +42,12 @@ struct Output {
 
 impl TableBuilder {
     pub fn new() -> Self {
+        Self::with_block_bytes(DEFAULT_BLOCK_BYTES)
+    }
+
+    /// A block ends with the entry that takes it to `block_bytes` before compression. A value of more
+    /// than a quarter of that is stored after its block.
+    pub fn with_block_bytes(block_bytes: usize) -> Self {
         let no_key = StateKey { keyspace: KeyspaceId(0), key: Bytes::new() };
         let info = TableInfo {
             format: TableFormat::Format2,
@@ -62,6 +66,7 @@ impl TableBuilder {
             filter: Extent::default(),
         };
         Self {
+            block_bytes,
             output: Output::default(),
             compressor: Compressor::default(),
             block: Vec::new(),
@@ -86,7 +91,7 @@ impl TableBuilder {
 
     /// Panics unless `keyspace` and `key` are above those of the previous entry.
     pub fn append(&mut self, keyspace: KeyspaceId, key: &[u8], record: RecordRef<'_>) {
-        if self.block.len() >= BLOCK_BYTES || keyspace != self.info.last_key.keyspace {
+        if self.block.len() >= self.block_bytes || keyspace != self.info.last_key.keyspace {
             self.finish_block();
         }
         if self.block.is_empty() {
@@ -95,7 +100,7 @@ impl TableBuilder {
         self.count_entry(keyspace, key, record);
         self.block = match record {
             RecordRef::Json { value, version, expires_at } | RecordRef::Bytes { value, version, expires_at }
-                if value.0.len() > MAX_INLINE_VALUE_BYTES =>
+                if value.0.len() > self.block_bytes / 4 =>
             {
                 let stored = self.compressor.compress(value.0);
                 let extent = create_extent(self.values.len() as u64, stored);
@@ -111,7 +116,7 @@ impl TableBuilder {
     /// Appends all entries of `block`. A whole block that is at least half full is copied without compressing it again.
     pub fn append_block(&mut self, block: &CursorBlock) {
         let rows = &block.rows;
-        let Some(stored) = block.stored.as_ref().filter(|_| rows.get_memory_bytes() >= BLOCK_BYTES / 2) else {
+        let Some(stored) = block.stored.as_ref().filter(|_| rows.get_memory_bytes() >= self.block_bytes / 2) else {
             for index in block.indexes.clone() {
                 self.append(rows.get_keyspace(index), rows.get_key(index), rows.get_record_ref(index));
             }

@@ -17,6 +17,7 @@ use super::open_table::OpenTable;
 use super::readahead::Readahead;
 use super::warming::RecentReads;
 use super::{Manifest, TableInfo, TableName, TableReader, TableStore};
+use crate::base::DEFAULT_LOAD_PAGE_LIMIT;
 
 /// An entry must fit in one shard, so a small cache has fewer of them.
 const MIN_SHARD_BYTES: u64 = 16 << 20;
@@ -39,12 +40,18 @@ pub struct TableCache {
     pub(super) parts: Cache<PartKey, Part, ByteWeighter, FixedState>,
     pub(super) recent_reads: RecentReads,
     pub(super) readahead: Readahead,
+    pub(super) load_page_limit: usize,
     open_tables: Mutex<HashMap<TableName, Weak<OpenTable>>>,
 }
 
 impl TableCache {
     /// `capacity_bytes` covers blocks, values and readahead. Filters and indexes are held in addition.
     pub fn new(store: Arc<dyn TableStore>, capacity_bytes: u64) -> Arc<Self> {
+        Self::with_load_page_limit(store, capacity_bytes, DEFAULT_LOAD_PAGE_LIMIT)
+    }
+
+    /// Its readers return `load_page_limit` from [`crate::BaseReader::get_load_page_limit`].
+    pub fn with_load_page_limit(store: Arc<dyn TableStore>, capacity_bytes: u64, load_page_limit: usize) -> Arc<Self> {
         let readahead = Readahead::new(capacity_bytes / 8);
         let part_bytes = capacity_bytes - capacity_bytes / 8;
         let options = OptionsBuilder::new()
@@ -55,7 +62,14 @@ impl TableCache {
             .build()
             .expect("the capacity is set");
         let parts = Cache::with_options(options, ByteWeighter, FixedState::default(), DefaultLifecycle::default());
-        Arc::new(Self { store, parts, recent_reads: RecentReads::default(), readahead, open_tables: Mutex::default() })
+        Arc::new(Self {
+            store,
+            parts,
+            recent_reads: RecentReads::default(),
+            readahead,
+            load_page_limit,
+            open_tables: Mutex::default(),
+        })
     }
 
     pub fn get_store(&self) -> &Arc<dyn TableStore> {

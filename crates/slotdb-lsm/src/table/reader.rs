@@ -56,15 +56,18 @@ impl TableReader {
     }
 
     /// The table of each run whose key range may include `key`, newest first.
-    fn find_tables<'a>(&'a self, key: &StateKey) -> impl Iterator<Item = &'a OpenTable> {
+    fn find_tables(&self, key: &StateKey) -> Vec<&OpenTable> {
         let key = SearchKey::new(key.keyspace, &key.key);
-        self.runs.iter().filter_map(move |run| run.find_table(key))
+        let mut tables = Vec::with_capacity(self.runs.len());
+        tables.extend(self.runs.iter().filter_map(|run| run.find_table(key)));
+        tables
     }
 
     /// `None` if the answer needs I/O.
     fn find_cached_entry(&self, state_key: &StateKey, depth: ReadDepth) -> Option<Option<FoundEntry<'_>>> {
         let StateKey { keyspace, ref key } = *state_key;
         let hash = KeyHash::new(keyspace, key);
+        // The searches run first, so no mispredicted branch separates the filters' cache misses.
         for table in self.find_tables(state_key) {
             let metadata = table.get_metadata()?;
             if metadata.filter.may_contain(keyspace, key, hash) {
@@ -87,7 +90,7 @@ impl TableReader {
     ) -> Result<Option<FoundEntry<'_>>, TableError> {
         let StateKey { keyspace, ref key } = *state_key;
         let hash = KeyHash::new(keyspace, key);
-        let tables: Vec<_> = self.find_tables(state_key).collect();
+        let tables = self.find_tables(state_key);
         let all_metadata = try_join_all(tables.iter().map(|table| table.load_metadata(ReadPriority::Bulk))).await?;
         for (table, metadata) in tables.into_iter().zip(all_metadata) {
             if metadata.filter.may_contain(keyspace, key, hash) {
@@ -201,6 +204,10 @@ impl BaseReader for TableReader {
     ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>> {
         async move { Ok(read_first_block(&self.runs[run_index], request, is_sequential, ReadDepth::Headers).await?) }
             .boxed()
+    }
+
+    fn get_load_page_limit(&self) -> usize {
+        self.cache.load_page_limit
     }
 
     fn record_scan(&self, keyspace: KeyspaceId, first_key: &[u8], last_key: &[u8]) {
