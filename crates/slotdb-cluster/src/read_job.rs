@@ -1,14 +1,15 @@
 //! The part of a read that runs off the node's thread, on a snapshot.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::log::{Batch, LogHead};
-use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse};
+use slotdb_format::model::{ChangeKind, Consistency, Query, QueryResult, ReadRequest, ReadResponse};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::{Instant, Timestamp};
-use slotdb_format::wire::{ClientResponse, EncodedPage, EncodedResponse, RequestError};
+use slotdb_format::wire::{ClientResponse, EncodedPage, EncodedResponse, Refusal, RequestError};
 use slotdb_txn::{Snapshot, WrittenKeys};
 
 use super::LocalSnapshot;
@@ -32,6 +33,8 @@ pub struct ReadRetry {
     /// nothing that this read covers, but their log time could expire a row that it returns.
     pub(super) skipped_head: Option<LogHead>,
     pub(super) skipped_keys: Option<Arc<WrittenKeys>>,
+    /// The driver's permits for the next [`ReadJob`] of this read. They are dropped if the read must wait.
+    pub permits: Option<Box<dyn Any + Send>>,
 }
 
 impl ReadRetry {
@@ -58,6 +61,7 @@ impl ReadRetry {
             needs_barrier: false,
             skipped_head: None,
             skipped_keys: None,
+            permits: None,
         }
     }
 
@@ -115,8 +119,23 @@ impl ReadJob {
         self.read.request.timeouts.total
     }
 
+    /// See [`ReadRetry::permits`].
+    pub fn take_permits(&mut self) -> Option<Box<dyn Any + Send>> {
+        self.read.permits.take()
+    }
+
+    /// Releases the snapshot, which keeps memory layers alive, for a read that has to wait.
+    pub fn into_retry(self) -> Box<ReadRetry> {
+        Box::new(self.read)
+    }
+
     /// Yields at intervals, so the first poll takes a bounded time.
     pub async fn execute(self) -> ReadOutcome {
+        self.execute_bounded(&mut |_| true).await
+    }
+
+    /// Calls `reserve_bytes` with the total that the read is about to hold. If that returns `false`, the outcome is `Retry`.
+    pub async fn execute_bounded(self, reserve_bytes: &mut (dyn FnMut(usize) -> bool + Send)) -> ReadOutcome {
         let Self { mut read, snapshot, batches, may_wait } = self;
         let mut covers_skipped_key = false;
         let (request_id, unfolded) = (read.request_id, &read.request.unfolded);
@@ -132,14 +151,15 @@ impl ReadJob {
                     *after = response.position.max(*after);
                     return ReadOutcome::Retry(Box::new(read));
                 }
-                result.map(encode_response)
+                let is_reserved = result.as_ref().map_or(true, |response| reserve_bytes(count_change_bytes(response)));
+                if is_reserved { result.map(encode_response) } else { Err(Refusal::Overloaded.into()) }
             }
-            query @ Query::Scan { .. } => snapshot.execute_scan(query, unfolded).await.map(|page| {
+            query @ Query::Scan { .. } => snapshot.execute_scan(query, unfolded, reserve_bytes).await.map(|page| {
                 covers_skipped_key =
                     read.skipped_keys.as_ref().is_some_and(|keys| covers_written_key(query, &page, keys));
                 (page.visible_until, page.into_response(request_id, snapshot.get_position(), snapshot.get_time()))
             }),
-            query => snapshot.execute_query(query, unfolded).await.map(encode_response),
+            query => snapshot.execute_bounded_query(query, unfolded, reserve_bytes).await.map(encode_response),
         };
         let response = match result {
             Ok((visible_until, response)) => {
@@ -156,6 +176,7 @@ impl ReadJob {
                 }
                 response
             }
+            Err(RequestError::Refused(Refusal::Overloaded)) => return ReadOutcome::Retry(Box::new(read)),
             Err(error) => EncodedResponse::new(request_id, Err(error)),
         };
         ReadOutcome::Respond { connection_id: read.connection_id, response }
@@ -167,6 +188,14 @@ fn covers_written_key(query: &Query, page: &EncodedPage, keys: &WrittenKeys) -> 
     let Query::Scan { range, limit, .. } = query else { return true };
     let unread_range = page.remaining.as_ref().filter(|_| page.get_row_count() == *limit as usize);
     keys.has_key_in(range, unread_range) && !is_planted(PlantedBug::StrongPageIgnoresWrites)
+}
+
+fn count_change_bytes(response: &ReadResponse) -> usize {
+    let change_sets = if let QueryResult::Changes(change_sets) = &response.result { &change_sets[..] } else { &[] };
+    let changes = change_sets.iter().flat_map(|change_set| &change_set.changes);
+    let get_value_bytes =
+        |kind: &ChangeKind| if let ChangeKind::Put { value, .. } = kind { value.as_bytes().len() } else { 0 };
+    changes.map(|change| change.key.as_bytes().len() + get_value_bytes(&change.kind)).sum()
 }
 
 /// The log time at which the first row of a get expires.

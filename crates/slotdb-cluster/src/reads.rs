@@ -38,7 +38,7 @@ const MAX_WAITING_READS: usize = 65_536;
 /// A snapshot that `local` reads may use until `fresh_until`, however far the node has moved on.
 #[derive(PartialEq, Eq)]
 pub struct ReadView {
-    snapshot: Snapshot,
+    pub(super) snapshot: Snapshot,
     catalog: Arc<Catalog>,
     fresh_until: Instant,
     clock: LogClock,
@@ -146,6 +146,7 @@ impl Reads {
                     self.awaited_time = self.awaited_time.max(Some(read.min_time));
                     effects.wake_at(now + BARRIER_INTERVAL);
                 }
+                read.permits = None;
                 self.waiting.push(read);
             }
             Plan::Wait(reason) => {

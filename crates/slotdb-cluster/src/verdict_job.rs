@@ -11,8 +11,8 @@ use slotdb_format::wire::ClientResponse;
 use slotdb_lsm::LoadError;
 use slotdb_txn::Snapshot;
 
-use super::Output;
 use super::effects::Effects;
+use super::{Output, ReadView};
 
 /// A response is about this large anyway if its key is, so such a row needs no flow control.
 const MAX_INLINE_VALUE_BYTES: usize = MAX_KEY_BYTES;
@@ -27,6 +27,14 @@ pub struct VerdictJob {
 impl VerdictJob {
     pub fn get_connection_id(&self) -> ConnectionId {
         self.connection_id
+    }
+
+    /// Moves a job that has waited long to `view`'s snapshot, so that it keeps no released memory layer alive.
+    /// The verdict then has no row if that row has since been written.
+    pub fn advance_snapshot(&mut self, view: &ReadView) {
+        if view.snapshot.get_position() >= self.snapshot.get_position() {
+            self.snapshot = view.snapshot.clone();
+        }
     }
 
     /// After an error the driver closes the connection, and the client sends the intent again.

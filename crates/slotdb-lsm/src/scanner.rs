@@ -36,6 +36,8 @@ pub struct Scanner<'a> {
     /// The sources whose next block must be read before the merge continues.
     seeks: Vec<Seek>,
     bytes_since_yield: usize,
+    /// How much more of its sources' blocks the scan may cross.
+    remaining_bytes: usize,
 }
 
 struct Seek {
@@ -79,7 +81,16 @@ impl<'a> Scanner<'a> {
         let create_seek = |source_index| Seek { source_index, crossed_block_count: 0, request: request.clone() };
         let seeks = (0..source_count).map(create_seek).collect();
         let cursors = Vec::with_capacity(source_count);
-        Self { layers, position, reader, request, cursors, seeks, bytes_since_yield: 0 }
+        Self { layers, position, reader, request, cursors, seeks, bytes_since_yield: 0, remaining_bytes: usize::MAX }
+    }
+
+    /// Makes every visit break once the scan has crossed blocks of `byte_limit`, hidden entries included.
+    pub fn with_byte_limit(self, byte_limit: usize) -> Self {
+        Self { remaining_bytes: byte_limit, ..self }
+    }
+
+    pub fn has_reached_byte_limit(&self) -> bool {
+        self.remaining_bytes == 0
     }
 
     /// Adds a source that is older than all others.
@@ -151,7 +162,8 @@ impl<'a> Scanner<'a> {
         while self.seeks.is_empty()
             && let [first, others @ ..] = &self.cursors[..]
         {
-            let flow = visit(&first.slice.block, first.index).map_break(|()| Bytes::copy_from_slice(first.get_key()));
+            let is_last = visit(&first.slice.block, first.index).is_break() || self.has_reached_byte_limit();
+            let flow = break_if(is_last).map_break(|()| Bytes::copy_from_slice(first.get_key()));
             let hidden_count = others.iter().take_while(|other| first.compare_key(other).is_eq()).count();
             (0..hidden_count + 1).rev().for_each(|index| self.advance_cursor(index));
             flow?;
@@ -180,6 +192,7 @@ impl<'a> Scanner<'a> {
                 false => request.range.start = get_successor(cursor.get_key()),
             }
             self.bytes_since_yield += cursor.slice.block.get_memory_bytes();
+            self.remaining_bytes = self.remaining_bytes.saturating_sub(cursor.slice.block.get_memory_bytes());
             let (source_index, crossed_block_count) = (cursor.source_index, cursor.crossed_block_count + 1);
             self.seeks.extend((!request.range.is_empty()).then_some(Seek {
                 source_index,

@@ -12,6 +12,7 @@ use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
+use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{BaseReader, Layer, LoadError, Run, ScanPage, ScanRequest, scan_records};
 
 use super::Checkpoint;
@@ -198,6 +199,12 @@ impl LoadedRecords {
     fn get_data(&self, checkpoint: &Checkpoint) -> Option<&LoadedData> {
         self.0.as_deref().filter(|data| data.checkpoint_position == checkpoint.get_position())
     }
+}
+
+/// An operation that reads many keys waits for the bucket behind those that read few.
+pub(super) fn select_priority(key_count: usize) -> ReadPriority {
+    const MAX_INTERACTIVE_KEYS: usize = 16;
+    if key_count > MAX_INTERACTIVE_KEYS { ReadPriority::Bulk } else { ReadPriority::Interactive }
 }
 
 /// One result for each of `keys`, in order.

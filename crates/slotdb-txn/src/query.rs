@@ -3,22 +3,27 @@
 //! A reader's unfolded insert is visible, with version 0, if its table is direct and the snapshot
 //! has neither a row nor a tombstone under its key. That is the state its fold will produce.
 
+mod rows;
+
 use std::collections::BTreeMap;
 
+use futures::future::try_join_all;
 use slotdb_format::block::{Record, RowBlock};
 use slotdb_format::codec::decode_value;
 use slotdb_format::ids::Position;
 use slotdb_format::limits::{MAX_GET_BYTES, MAX_PAGE_BYTES};
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::{Insert, InvalidInput, Key, KeyRange, Name, Query, QueryResult, ReadResponse, Row};
-use slotdb_format::wire::{EncodedPage, RequestError};
+use slotdb_format::wire::{EncodedPage, Refusal, RequestError};
+use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{LoadError, ScanRequest, Scanner, break_if, yield_once};
 
+use self::rows::{FoundRow, ReserveBytes, RowReader, detach_row};
 use super::Snapshot;
 use super::catalog::Table;
 use super::index::{Index, create_entry_value};
 use super::keyspace::{CONFLICTS, create_ordered_key};
-use super::load::MAX_CONCURRENT_READS;
+use super::load::{MAX_CONCURRENT_READS, select_priority};
 
 /// The initial size of a page's buffer is this much for each row of its limit, up to `MAX_INITIAL_ROWS`.
 const INITIAL_ROW_BYTES: usize = 64;
@@ -27,6 +32,8 @@ const MAX_INITIAL_ROWS: usize = 256;
 const MAX_RESOLVED_ENTRIES: usize = 2 * MAX_CONCURRENT_READS;
 /// A page ends early once it has skipped this many deleted or expired keys.
 const MAX_SKIPPED_KEYS: usize = 100_000;
+/// It also ends once it has crossed this much stored data, which includes overwritten and deleted rows.
+const MAX_SCANNED_BYTES: usize = 8 * MAX_PAGE_BYTES;
 
 type UnfoldedRecords = BTreeMap<StateKey, Record>;
 
@@ -40,19 +47,30 @@ struct RowSource<'a> {
 impl Snapshot {
     /// Answers every query but `Changes`. A `LoadError` becomes `Refusal::Unavailable`.
     pub async fn execute_query(&self, query: &Query, unfolded: &[Insert]) -> Result<ReadResponse, RequestError> {
+        self.execute_bounded_query(query, unfolded, &mut |_| true).await
+    }
+
+    /// Like [`Self::execute_query`]. Calls `reserve_bytes` with the total that it is about to hold, and ends
+    /// as `Overloaded` if that returns `false`.
+    pub async fn execute_bounded_query(
+        &self,
+        query: &Query,
+        unfolded: &[Insert],
+        reserve_bytes: ReserveBytes<'_>,
+    ) -> Result<ReadResponse, RequestError> {
         let result = match query {
-            Query::Get { keys } => {
-                QueryResult::Rows(self.execute_get(keys, &self.collect_unfolded_records(unfolded)).await?)
-            }
+            Query::Get { keys } => QueryResult::Rows(
+                self.execute_get(keys, &self.collect_unfolded_records(unfolded), reserve_bytes).await?,
+            ),
             Query::Scan { .. } => {
-                let (rows, remaining) = self.execute_scan(query, unfolded).await?.into_rows();
+                let (rows, remaining) = self.execute_scan(query, unfolded, reserve_bytes).await?.into_rows();
                 QueryResult::Page { rows, remaining }
             }
             Query::Tables => QueryResult::Tables(self.catalog.list_tables()),
             Query::Conflicts { after, limit } => {
                 let range = KeyRange { start: create_ordered_key((*after + 1).0, &[]), ..KeyRange::all() };
                 let request = ScanRequest { keyspace: CONFLICTS, range, is_reverse: false, limit: *limit as usize };
-                let (rows, _) = self.scan_rows(&request, &UnfoldedRecords::new()).await?.into_rows();
+                let (rows, _) = self.scan_rows(&request, &UnfoldedRecords::new(), reserve_bytes).await?.into_rows();
                 let conflicts = rows.iter().map(|row| decode_value(row.value.as_bytes())).collect::<Result<_, _>>();
                 QueryResult::Conflicts(conflicts.map_err(|error| LoadError(error.to_string()))?)
             }
@@ -61,8 +79,13 @@ impl Snapshot {
         Ok(ReadResponse { position: self.position, time: self.time, result })
     }
 
-    /// Answers `Query::Scan` without decoding its rows.
-    pub async fn execute_scan(&self, query: &Query, unfolded: &[Insert]) -> Result<EncodedPage, RequestError> {
+    /// Answers `Query::Scan` without decoding its rows. `reserve_bytes` is as for [`Self::execute_bounded_query`].
+    pub async fn execute_scan(
+        &self,
+        query: &Query,
+        unfolded: &[Insert],
+        reserve_bytes: ReserveBytes<'_>,
+    ) -> Result<EncodedPage, RequestError> {
         let Query::Scan { table, index, range, is_reverse, limit } = query else {
             return Err(InvalidInput::new("the query is not a scan").into());
         };
@@ -72,8 +95,11 @@ impl Snapshot {
         let request = ScanRequest { keyspace, range: range.clone(), is_reverse: *is_reverse, limit: *limit as usize };
         let unfolded = self.collect_unfolded_records(unfolded);
         Ok(match index {
-            None => self.scan_rows(&request, &unfolded).await?,
-            Some(index) => Box::pin(self.scan_index(&request, index, RowSource { table, unfolded: &unfolded })).await?,
+            None => self.scan_rows(&request, &unfolded, reserve_bytes).await?,
+            Some(index) => {
+                Box::pin(self.scan_index(&request, index, RowSource { table, unfolded: &unfolded }, reserve_bytes))
+                    .await?
+            }
         })
     }
 
@@ -81,46 +107,52 @@ impl Snapshot {
         &self,
         keys: &[(Name, Key)],
         unfolded: &UnfoldedRecords,
+        reserve_bytes: ReserveBytes<'_>,
     ) -> Result<Vec<Option<Row>>, RequestError> {
         let keys = keys.iter().map(|(table, key)| Ok(self.catalog.get_table(table)?.create_row_key(key)));
         let keys: Vec<StateKey> = keys.collect::<Result<_, InvalidInput>>()?;
+        let mut reader = RowReader { snapshot: self, unfolded, priority: select_priority(keys.len()), reserve_bytes };
         let (mut rows, mut result_bytes) = (Vec::with_capacity(keys.len()), 0);
-        for keys in keys.chunks(MAX_CONCURRENT_READS) {
+        for chunk_keys in keys.chunks(MAX_CONCURRENT_READS) {
             if !rows.is_empty() {
                 yield_once().await;
             }
-            let chunk = self.get_rows(keys, unfolded).await?;
-            result_bytes += chunk.iter().flatten().map(get_row_bytes).sum::<usize>();
-            if result_bytes > MAX_GET_BYTES {
+            let found_rows = reader.find_rows(chunk_keys, result_bytes).await?;
+            let chunk_bytes: usize = found_rows.iter().map(FoundRow::get_byte_count).sum();
+            if result_bytes + chunk_bytes > MAX_GET_BYTES {
                 let message = format!("the rows of one get exceed the limit of {MAX_GET_BYTES} bytes; get fewer keys");
                 return Err(InvalidInput(message).into());
             }
-            rows.extend(chunk);
+            let chunk = reader.read_values(chunk_keys, found_rows, result_bytes).await?;
+            result_bytes += chunk_bytes;
+            let is_last_chunk = rows.len() + chunk_keys.len() == keys.len();
+            rows.extend(chunk.map(|row| if is_last_chunk { row } else { row.map(detach_row) }));
         }
         Ok(rows)
     }
 
-    async fn get_rows(&self, keys: &[StateKey], unfolded: &UnfoldedRecords) -> Result<Vec<Option<Row>>, LoadError> {
-        let rows =
-            self.get_records(keys).await?.into_iter().zip(keys).map(|(record, key)| {
-                record.or_else(|| unfolded.get(key).cloned())?.into_row(key.key.clone(), self.time)
-            });
-        Ok(rows.collect())
-    }
-
-    async fn scan_rows(&self, request: &ScanRequest, unfolded: &UnfoldedRecords) -> Result<EncodedPage, LoadError> {
+    async fn scan_rows(
+        &self,
+        request: &ScanRequest,
+        unfolded: &UnfoldedRecords,
+        reserve_bytes: ReserveBytes<'_>,
+    ) -> Result<EncodedPage, RequestError> {
         let mut scanner = self.create_merging_scanner(request, unfolded);
-        let (mut page, mut skipped_count) = (create_page(request), 0);
+        let (mut page, mut skipped_count, mut is_reserved) = (create_page(request), 0, true);
         let visit = |block: &RowBlock, index| {
-            let visible_until = block.get_visible_until(index);
-            if self.time >= visible_until {
+            let (visible_until, encoded) = (block.get_visible_until(index), block.get_encoded_entry(index));
+            is_reserved = reserve_bytes(page.get_size_bytes() + encoded.len());
+            if !is_reserved || self.time >= visible_until {
                 skipped_count += 1;
-                return break_if(skipped_count >= MAX_SKIPPED_KEYS);
+                return break_if(!is_reserved || skipped_count >= MAX_SKIPPED_KEYS);
             }
-            page.append_encoded_row(block.get_encoded_entry(index), visible_until);
+            page.append_encoded_row(encoded, visible_until);
             break_if(is_page_full(&page, request))
         };
         let last_key = scanner.visit_entries(visit).await?;
+        if !is_reserved {
+            return Err(Refusal::Overloaded.into());
+        }
         page.remaining = scanner.finish(last_key.as_ref());
         Ok(page)
     }
@@ -131,7 +163,10 @@ impl Snapshot {
         request: &ScanRequest,
         index: &Index,
         source: RowSource<'_>,
-    ) -> Result<EncodedPage, LoadError> {
+        reserve_bytes: ReserveBytes<'_>,
+    ) -> Result<EncodedPage, RequestError> {
+        let priority = select_priority(request.limit);
+        let mut reader = RowReader { snapshot: self, unfolded: source.unfolded, priority, reserve_bytes };
         let mut scanner = self.create_merging_scanner(request, &self.collect_unfolded_entries(index, source).await?);
         let (mut page, mut skipped_count) = (create_page(request), 0);
         let last_key = 'page: loop {
@@ -148,13 +183,23 @@ impl Snapshot {
                 break_if(row_keys.len() >= entry_limit || skipped_count >= MAX_SKIPPED_KEYS)
             };
             let last_key = scanner.visit_entries(visit).await?;
-            for (entry_key, row) in entry_keys.iter().zip(self.get_rows(&row_keys, source.unfolded).await?) {
+            let mut found_rows = reader.find_rows(&row_keys, page.get_size_bytes()).await?;
+            let mut page_bytes = page.get_size_bytes();
+            let fitting_rows = found_rows.iter().take_while(|row| {
+                page_bytes += row.get_byte_count();
+                page_bytes <= MAX_PAGE_BYTES
+            });
+            // An encoded row is larger than its key and value, so the page ends with one of these.
+            found_rows.truncate(fitting_rows.count() + 1);
+            let rows = reader.read_values(&row_keys, found_rows, page.get_size_bytes()).await?;
+            for (entry_key, row) in entry_keys.iter().zip(rows) {
                 page.append_row(&row.ok_or_else(|| LoadError(format!("index entry {entry_key} has no row")))?);
                 if page.get_size_bytes() > MAX_PAGE_BYTES {
                     break 'page Some(entry_key.as_bytes().clone());
                 }
             }
-            if last_key.is_none() || is_page_full(&page, request) || skipped_count >= MAX_SKIPPED_KEYS {
+            let is_too_costly = skipped_count >= MAX_SKIPPED_KEYS || scanner.has_reached_byte_limit();
+            if last_key.is_none() || is_page_full(&page, request) || is_too_costly {
                 break last_key;
             }
             yield_once().await;
@@ -165,7 +210,7 @@ impl Snapshot {
 
     /// `unfolded` is merged in as the oldest source.
     fn create_merging_scanner<'a>(&'a self, request: &'a ScanRequest, unfolded: &UnfoldedRecords) -> Scanner<'a> {
-        let mut scanner = self.create_scanner(request);
+        let mut scanner = self.create_scanner(request).with_byte_limit(MAX_SCANNED_BYTES);
         if !unfolded.is_empty() {
             let records = unfolded.iter().filter(|(key, _)| key.keyspace == request.keyspace);
             let records = records.map(|(key, record)| (&key.key, record));
@@ -191,14 +236,32 @@ impl Snapshot {
         index: &Index,
         source: RowSource<'_>,
     ) -> Result<UnfoldedRecords, LoadError> {
-        let keys: Vec<StateKey> =
-            source.unfolded.keys().filter(|key| key.keyspace == source.table.keyspace).cloned().collect();
-        let rows = self.get_rows(&keys, source.unfolded).await?;
-        let entries = rows.into_iter().flatten().filter(|row| row.version == Position(0)).filter_map(|row| {
-            let entry_key = index.create_entry_key(row.key.as_bytes(), &row.value).ok()??;
-            Some((entry_key, Record { version: row.version, value: create_entry_value(row.key.as_bytes(), None) }))
-        });
-        Ok(entries.collect())
+        let unfolded: Vec<_> =
+            source.unfolded.iter().filter(|(key, _)| key.keyspace == source.table.keyspace).collect();
+        let mut entries = UnfoldedRecords::new();
+        for chunk in unfolded.chunks(MAX_CONCURRENT_READS) {
+            let priority = select_priority(unfolded.len());
+            let lookups: Vec<_> = chunk.iter().map(|(key, _)| self.has_record(key, priority)).collect();
+            for ((key, record), is_stored) in chunk.iter().zip(try_join_all(lookups).await?) {
+                if let Some(value) = record.value.get_live_value(self.time).filter(|_| !is_stored)
+                    && let Ok(Some(entry_key)) = index.create_entry_key(&key.key, value)
+                {
+                    entries.insert(
+                        entry_key,
+                        Record { version: record.version, value: create_entry_value(&key.key, None) },
+                    );
+                }
+            }
+            yield_once().await;
+        }
+        Ok(entries)
+    }
+
+    async fn has_record(&self, key: &StateKey, priority: ReadPriority) -> Result<bool, LoadError> {
+        match self.get_from_memory(key) {
+            Some(record) => Ok(record.is_some()),
+            None => Ok(self.stack.checkpoint.reader.get_header(key, priority).await?.is_some()),
+        }
     }
 }
 
@@ -208,8 +271,4 @@ fn create_page(request: &ScanRequest) -> EncodedPage {
 
 fn is_page_full(page: &EncodedPage, request: &ScanRequest) -> bool {
     page.get_row_count() >= request.limit || page.get_size_bytes() > MAX_PAGE_BYTES
-}
-
-fn get_row_bytes(row: &Row) -> usize {
-    row.key.as_bytes().len() + row.value.as_bytes().len()
 }

@@ -25,8 +25,10 @@ use crate::reads::ReadQueue;
 /// A connection with more unsent output is backlogged: its requests are not read, and its
 /// finished reads keep their permits, so that no further read starts.
 const BACKLOG_BYTES: usize = 1 << 20;
-/// Reads of one connection that are executing, or whose results are in its backlog.
+/// Cheap reads of one connection that are executing, or whose results are in its backlog.
 const CONNECTION_READ_PERMITS: usize = 32;
+/// The same for the rows of its costly reads.
+const CONNECTION_COSTLY_READ_BYTES: usize = 64 << 20;
 /// A read whose result would exceed this is refused. Any other response closes the connection.
 const MAX_OUTPUT_BYTES: usize = 192 << 20;
 /// An unanswered read counts as its frame plus `READ_OVERHEAD_BYTES`, here and in the node's read budget.
@@ -71,7 +73,11 @@ impl ClientOutput {
             buffer_reservation: Reservation::new(registry.buffer_budget.clone()),
             read_reservation: Reservation::new(registry.read_budget.clone()),
             read_sizes: HashMap::default(),
-            read_queue: Arc::new(ReadQueue::new(CONNECTION_READ_PERMITS, CONNECTION_READ_BYTES / READ_OVERHEAD_BYTES)),
+            read_queue: Arc::new(ReadQueue::new(
+                CONNECTION_READ_PERMITS,
+                CONNECTION_READ_BYTES / READ_OVERHEAD_BYTES,
+                CONNECTION_COSTLY_READ_BYTES,
+            )),
             verdict_permits: Arc::new(Semaphore::new(CONNECTION_VERDICT_PERMITS)),
             backlogged_permits: Vec::new(),
         }

@@ -3,6 +3,7 @@
 //! A verdict cannot be refused, so its job waits, without a timeout, for a permit of its connection
 //! and then for one of the node. A connection that makes no progress is closed by its own task.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use slotdb_cluster::VerdictJob;
 
 use super::SharedOutput;
 use crate::context::Context;
+use crate::reads::MAX_SNAPSHOT_WAIT;
 
 /// Rows of one connection that are being read, or are in its backlog.
 pub(super) const CONNECTION_VERDICT_PERMITS: usize = 32;
@@ -22,10 +24,18 @@ pub fn start_verdict_job(context: &Arc<Context>, job: VerdictJob) {
     }
 }
 
-async fn run_verdict_job(context: Arc<Context>, output: SharedOutput, job: VerdictJob) {
+async fn run_verdict_job(context: Arc<Context>, output: SharedOutput, mut job: VerdictJob) {
     let connection_permits = output.lock().get_verdict_permits();
-    let Ok(connection_permit) = connection_permits.acquire_owned().await else { return };
-    let Ok(_node_permit) = context.clients.verdict_permits.acquire().await else { return };
+    let mut permits = pin!(async {
+        Some((connection_permits.acquire_owned().await.ok()?, context.clients.verdict_permits.acquire().await.ok()?))
+    });
+    let permits = loop {
+        match tokio::time::timeout(MAX_SNAPSHOT_WAIT, &mut permits).await {
+            Ok(permits) => break permits,
+            Err(_) => context.reads.advance_verdict_job(&mut job),
+        }
+    };
+    let Some((connection_permit, _node_permit)) = permits else { return };
     let response = match job.execute().await {
         Ok(response) => response,
         Err(error) => {

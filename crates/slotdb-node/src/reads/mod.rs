@@ -7,20 +7,19 @@
 mod inline;
 mod queue;
 
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use parking_lot::{RwLock, RwLockReadGuard};
-use slotdb_cluster::{Input, LocalSnapshot, ReadJob, ReadOutcome, ReadView};
+use slotdb_cluster::{Input, LocalSnapshot, ReadJob, ReadOutcome, ReadRetry, ReadView, VerdictJob};
 use slotdb_format::ids::{ConnectionId, RequestId};
+use slotdb_format::limits::MAX_PAGE_BYTES;
 use slotdb_format::model::ReadRequest;
 use slotdb_format::wire::{EncodedResponse, Refusal};
 use slotdb_lsm::yield_once;
-use tokio::runtime::Handle;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::unconstrained;
 
 use crate::connections::SharedOutput;
@@ -28,13 +27,19 @@ use crate::context::Context;
 use crate::reactor::{Clock, Event};
 use inline::InlineBudget;
 pub use queue::ReadQueue;
-use queue::{Permits, acquire_permits};
+use queue::{Permits, ReadQueues};
 
-/// Each executing read may hold a page of rows.
+/// Reads that hold little memory.
 const MAX_EXECUTING_READS: usize = 512;
 const MAX_WAITING_READS: usize = 4096;
+/// The rows that all other executing reads hold. Encoding a response briefly doubles its share.
+const MAX_COSTLY_READ_BYTES: usize = 256 << 20;
+/// A snapshot keeps memory layers alive, so a read that waits longer for permits takes a new one afterwards.
+pub const MAX_SNAPSHOT_WAIT: Duration = Duration::from_millis(500);
 /// A read of history may replay part of the log.
 const MAX_EXECUTING_HISTORY_READS: usize = 16;
+/// What a read of history takes of its connection's permits for costly reads.
+const HISTORY_READ_BYTES: usize = 2 * MAX_PAGE_BYTES;
 /// How long a connection's task may execute the reads of one run of frames.
 const MAX_INLINE_DURATION: Duration = Duration::from_millis(2);
 /// How long one worker executes the reads that the node's thread has released, before it shares them out.
@@ -46,7 +51,7 @@ type Completion = Option<(EncodedResponse, Option<OwnedSemaphorePermit>)>;
 pub struct ReadExecutor {
     view: RwLock<Option<(Clock, ReadView)>>,
     queue: ReadQueue,
-    history_queue: ReadQueue,
+    history_permits: Semaphore,
     inline_budget: InlineBudget,
     /// Reads that the node's thread has not seen.
     pub view_read_count: AtomicU64,
@@ -56,8 +61,8 @@ impl ReadExecutor {
     pub fn new(client_thread_count: usize) -> Self {
         Self {
             view: RwLock::new(None),
-            queue: ReadQueue::new(MAX_EXECUTING_READS, MAX_WAITING_READS),
-            history_queue: ReadQueue::new(MAX_EXECUTING_HISTORY_READS, MAX_WAITING_READS),
+            queue: ReadQueue::new(MAX_EXECUTING_READS, MAX_WAITING_READS, MAX_COSTLY_READ_BYTES),
+            history_permits: Semaphore::new(MAX_EXECUTING_HISTORY_READS),
             inline_budget: InlineBudget::new(client_thread_count),
             view_read_count: AtomicU64::new(0),
         }
@@ -77,6 +82,11 @@ impl ReadExecutor {
         self.view_read_count.fetch_add(1, Relaxed);
         Some(snapshot)
     }
+
+    /// See [`VerdictJob::advance_snapshot`].
+    pub fn advance_verdict_job(&self, job: &mut VerdictJob) {
+        self.view.read().iter().for_each(|(_, view)| job.advance_snapshot(view));
+    }
 }
 
 /// Called by a connection's task, which flushes `output` afterwards. `first_started_at` is when it
@@ -84,8 +94,7 @@ impl ReadExecutor {
 pub fn start_inline_read(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, first_started_at: Instant) {
     let (budget, started_at) = (&context.reads.inline_budget, Instant::now());
     let is_inline = started_at - first_started_at < MAX_INLINE_DURATION && budget.is_available(started_at);
-    let read = Box::pin(execute_job(context.clone(), output.clone(), job, !is_inline));
-    if let Some((response, permit)) = poll_or_spawn(&context.runtimes.read, output, read) {
+    if let Some((response, permit)) = poll_or_spawn(context, output, job, !is_inline) {
         output.lock().queue_read_response(&response, permit);
     }
     if is_inline {
@@ -104,8 +113,7 @@ pub fn start_reads(context: &Arc<Context>, jobs: Vec<ReadJob>) {
                 jobs.peek().is_none_or(|next| next.get_connection_id() != job.get_connection_id());
             let Some(output) = context.clients.find_output(job.get_connection_id()) else { continue };
             let is_deferred = started_at.elapsed() >= MAX_FAN_OUT_DURATION;
-            let read = Box::pin(execute_job(context.clone(), output.clone(), job, is_deferred));
-            let completion = poll_or_spawn(&context.runtimes.read, &output, read);
+            let completion = poll_or_spawn(&context, &output, job, is_deferred);
             let mut output = output.lock();
             completion.into_iter().for_each(|(response, permit)| output.queue_read_response(&response, permit));
             if is_last_of_connection && output.is_dirty() {
@@ -124,54 +132,102 @@ pub async fn run_history_read(
     read: impl Future<Output = EncodedResponse>,
 ) {
     let Some(output) = context.clients.find_output(connection_id) else { return };
-    let completion = match acquire_permits(&context.reads.history_queue, &output, timeout).await {
-        Some(Permits { connection, node: _node }) => Some((read.await, Some(connection))),
-        None => refuse_read(context, request_id),
+    let queue = output.lock().get_read_queue();
+    let read = async {
+        let permit = queue.acquire_costly_bytes(HISTORY_READ_BYTES).await?;
+        let _node_permit = context.reads.history_permits.acquire().await.ok()?;
+        Some((read.await, Some(permit)))
     };
-    send_response(&output, completion);
+    finish_read(context, &output, request_id, timeout, read).await;
 }
 
 /// The first poll takes the read's permits or its position in the queue, so the runtime's own
 /// unbounded queue holds only admitted reads.
-fn poll_or_spawn(
-    runtime: &Handle,
-    output: &SharedOutput,
-    mut read: Pin<Box<impl Future<Output = Completion> + Send + 'static>>,
-) -> Completion {
+fn poll_or_spawn(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, is_deferred: bool) -> Completion {
+    let (request_id, timeout, queue) = (job.get_request_id(), job.get_timeout(), output.lock().get_read_queue());
+    let mut read = Box::pin(execute_job(context.clone(), queue, job, is_deferred));
     unconstrained(&mut read).now_or_never().unwrap_or_else(|| {
-        let output = output.clone();
-        runtime.spawn(async move { send_response(&output, read.await) });
+        let (task_context, output) = (context.clone(), output.clone());
+        context
+            .runtimes
+            .read
+            .spawn(async move { finish_read(&task_context, &output, request_id, timeout, read).await });
         None
     })
 }
 
+/// Sends the response of `read`. Cancels it once its caller has gone: after `timeout`, or with the connection.
+async fn finish_read(
+    context: &Context,
+    output: &SharedOutput,
+    request_id: RequestId,
+    timeout: Duration,
+    read: impl Future<Output = Completion>,
+) {
+    let queue = output.lock().get_read_queue();
+    let completion = tokio::select! {
+        biased;
+        result = tokio::time::timeout(timeout, read) => result.unwrap_or_else(|_| refuse_read(context, request_id)),
+        () = queue.wait_until_closed() => None,
+    };
+    if let Some((response, permit)) = completion {
+        let mut output = output.lock();
+        output.queue_read_response(&response, permit);
+        output.flush();
+    }
+}
+
 /// With `is_deferred`, the first poll does not execute the read.
-async fn execute_job(context: Arc<Context>, output: SharedOutput, job: ReadJob, is_deferred: bool) -> Completion {
-    let permits = acquire_permits(&context.reads.queue, &output, job.get_timeout()).await;
-    let Some(Permits { connection, node: _node }) = permits else {
-        return refuse_read(&context, job.get_request_id());
+async fn execute_job(context: Arc<Context>, queue: Arc<ReadQueue>, mut job: ReadJob, is_deferred: bool) -> Completion {
+    let (queues, request_id) = (ReadQueues { connection: &queue, node: &context.reads.queue }, job.get_request_id());
+    let granted_permits = job.take_permits().and_then(|permits| permits.downcast().ok()).map(|permits| *permits);
+    let mut permits = match granted_permits.or_else(|| queues.try_admit_read()) {
+        Some(permits) => permits,
+        None => {
+            // The boxes keep the queue entry and the timer out of the future of every read.
+            let mut admission = Box::pin(queues.admit_read());
+            match Box::pin(tokio::time::timeout(MAX_SNAPSHOT_WAIT, &mut admission)).await {
+                Ok(Some(permits)) => permits,
+                Ok(None) => return refuse_read(&context, request_id),
+                Err(_) => return retry_when_admitted(&context, request_id, job.into_retry(), admission).await,
+            }
+        }
     };
     if is_deferred {
         yield_once().await;
     }
-    match job.execute().await {
-        ReadOutcome::Respond { response, .. } => Some((response, Some(connection))),
-        ReadOutcome::Retry(retry) => {
+    let mut denied_bytes = None;
+    let mut reserve_bytes = |total_bytes| {
+        denied_bytes = (!queues.try_reserve_bytes(&mut permits, total_bytes)).then_some(total_bytes);
+        denied_bytes.is_none()
+    };
+    match (job.execute_bounded(&mut reserve_bytes).await, denied_bytes) {
+        (ReadOutcome::Respond { response, .. }, _) => Some((response, Some(permits.connection))),
+        (ReadOutcome::Retry(retry), Some(needed_bytes)) => {
+            drop(permits);
+            retry_when_admitted(&context, request_id, retry, Box::pin(queues.admit_costly_read(needed_bytes))).await
+        }
+        (ReadOutcome::Retry(retry), None) => {
             context.inputs.push_completion(Event::Input(Input::RetryRead(retry)));
             None
         }
     }
 }
 
+/// Gives `retry` back to the node, which finds it a snapshot, with the permits that `admission` yields.
+async fn retry_when_admitted(
+    context: &Context,
+    request_id: RequestId,
+    mut retry: Box<ReadRetry>,
+    admission: impl Future<Output = Option<Permits>>,
+) -> Completion {
+    let Some(permits) = admission.await else { return refuse_read(context, request_id) };
+    retry.permits = Some(Box::new(permits));
+    context.inputs.push_completion(Event::Input(Input::RetryRead(retry)));
+    None
+}
+
 fn refuse_read(context: &Context, request_id: RequestId) -> Completion {
     context.clients.refusal_count.fetch_add(1, Relaxed);
     Some((EncodedResponse::new(request_id, Err(Refusal::Overloaded.into())), None))
-}
-
-fn send_response(output: &SharedOutput, completion: Completion) {
-    if let Some((response, permit)) = completion {
-        let mut output = output.lock();
-        output.queue_read_response(&response, permit);
-        output.flush();
-    }
 }

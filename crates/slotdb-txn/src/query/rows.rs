@@ -1,0 +1,122 @@
+//! Reads rows by key. Their sizes are known, and reserved, before any large value is read.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use slotdb_format::block::{Record, RecordHeader};
+use slotdb_format::log::StateKey;
+use slotdb_format::model::{Row, Value};
+use slotdb_format::wire::{Refusal, RequestError};
+use slotdb_lsm::LoadError;
+use slotdb_lsm::table::ReadPriority;
+
+use super::UnfoldedRecords;
+use crate::Snapshot;
+
+/// What a read of one header holds while it is in flight: about one block.
+const HEADER_READ_BYTES: usize = 16 << 10;
+/// A smaller value may share its buffer with other rows.
+const MAX_SHARED_VALUE_BYTES: usize = 4 << 10;
+
+/// Called with the bytes that a read is about to hold in total. If it returns `false`, the read ends as `Overloaded`.
+pub(super) type ReserveBytes<'a> = &'a mut (dyn FnMut(usize) -> bool + Send);
+
+pub(super) struct RowReader<'a> {
+    pub snapshot: &'a Snapshot,
+    pub unfolded: &'a UnfoldedRecords,
+    pub priority: ReadPriority,
+    pub reserve_bytes: ReserveBytes<'a>,
+}
+
+/// The result of looking a key up.
+pub(super) enum FoundRow {
+    Absent,
+    Present(Row),
+    /// A live row of this size, whose value is not in memory.
+    Unread(usize),
+}
+
+impl FoundRow {
+    pub fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Absent => 0,
+            Self::Present(row) => row.key.as_bytes().len() + row.value.as_bytes().len(),
+            Self::Unread(byte_count) => *byte_count,
+        }
+    }
+}
+
+impl RowReader<'_> {
+    /// One result for each of `keys`, which are read concurrently. The read already holds `held_bytes`.
+    pub async fn find_rows(&mut self, keys: &[StateKey], held_bytes: usize) -> Result<Vec<FoundRow>, RequestError> {
+        let reader = &*self.snapshot.stack.checkpoint.reader;
+        let (mut rows, mut missing_indexes) = (Vec::with_capacity(keys.len()), Vec::new());
+        for key in keys {
+            let record = self.snapshot.get_from_memory(key).or_else(|| reader.get_cached(key));
+            missing_indexes.extend(record.is_none().then_some(rows.len()));
+            rows.push(record.map_or(FoundRow::Absent, |record| self.convert_record(key, record)));
+        }
+        if !missing_indexes.is_empty() {
+            let found_bytes: usize = rows.iter().map(FoundRow::get_byte_count).sum();
+            self.reserve(held_bytes + found_bytes + missing_indexes.len() * HEADER_READ_BYTES)?;
+            let headers = missing_indexes.iter().map(|index| reader.get_header(&keys[*index], self.priority));
+            for (header, index) in try_join_all(headers).await?.into_iter().zip(missing_indexes) {
+                rows[index] = self.convert_header(&keys[index], header);
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Completes `rows`, which [`Self::find_rows`] gave for the first of `keys`.
+    pub async fn read_values(
+        &mut self,
+        keys: &[StateKey],
+        mut rows: Vec<FoundRow>,
+        held_bytes: usize,
+    ) -> Result<impl Iterator<Item = Option<Row>> + use<>, RequestError> {
+        self.reserve(held_bytes + rows.iter().map(FoundRow::get_byte_count).sum::<usize>())?;
+        if rows.iter().any(|row| matches!(row, FoundRow::Unread(_))) {
+            let (reader, this) = (&*self.snapshot.stack.checkpoint.reader, (self.priority, self.snapshot.time));
+            let unread = rows.iter_mut().zip(keys).filter(|(row, _)| matches!(row, FoundRow::Unread(_)));
+            let reads = unread.map(|(row, key)| async move {
+                let (priority, time) = this;
+                let record = reader.get_with_priority(key, priority).await?;
+                *row = record
+                    .and_then(|record| record.into_row(key.key.clone(), time))
+                    .map_or(FoundRow::Absent, FoundRow::Present);
+                Ok::<_, LoadError>(())
+            });
+            try_join_all(reads.collect::<Vec<_>>()).await?;
+        }
+        Ok(rows.into_iter().map(|row| if let FoundRow::Present(row) = row { Some(row) } else { None }))
+    }
+
+    fn reserve(&mut self, total_bytes: usize) -> Result<(), Refusal> {
+        (self.reserve_bytes)(total_bytes).then_some(()).ok_or(Refusal::Overloaded)
+    }
+
+    fn convert_record(&self, key: &StateKey, record: Option<Record>) -> FoundRow {
+        let record = record.or_else(|| self.unfolded.get(key).cloned());
+        record
+            .and_then(|record| record.into_row(key.key.clone(), self.snapshot.time))
+            .map_or(FoundRow::Absent, FoundRow::Present)
+    }
+
+    fn convert_header(&self, key: &StateKey, header: Option<RecordHeader>) -> FoundRow {
+        match header {
+            None => self.convert_record(key, None),
+            Some(header) if header.is_live(self.snapshot.time) => {
+                FoundRow::Unread(key.key.len() + header.value_bytes.unwrap_or(0))
+            }
+            Some(_) => FoundRow::Absent,
+        }
+    }
+}
+
+/// `row` with a value that does not retain its block.
+pub(super) fn detach_row(mut row: Row) -> Row {
+    let (Value::Json(bytes) | Value::Bytes(bytes)) = &mut row.value;
+    if bytes.len() <= MAX_SHARED_VALUE_BYTES {
+        *bytes = Bytes::copy_from_slice(bytes);
+    }
+    row
+}
