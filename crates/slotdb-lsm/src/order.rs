@@ -128,6 +128,11 @@ impl TreeRange {
     pub fn new(range: &KeyRange) -> Option<Self> {
         (!range.is_empty()).then(|| Self { start: TreeKey::new(&range.start), end: TreeKey::new(&range.end) })
     }
+
+    /// Removes what precedes the first key of `leaf` in scan order. That key is inside the range, and not its start.
+    pub fn resume_at(&mut self, leaf: &Leaf, is_reverse: bool) {
+        *(if is_reverse { &mut self.end } else { &mut self.start }) = leaf.keys[0].0.clone();
+    }
 }
 
 impl TreeKey {

@@ -23,6 +23,9 @@ impl Snapshot {
             for (position, entry) in batch.iter_entry_refs().skip_while(|(position, _)| position <= after) {
                 assert_eq!(position, last_position.next(), "the batches of a change feed have no gap");
                 (last_position, time) = (position, batch.time);
+                if entry.get_effect_locations().iter().all(|location| location.keyspace != keyspace) {
+                    continue;
+                }
                 let changes: Vec<Change> = (entry.iter_effects())
                     .filter(|effect| effect.keyspace == keyspace && range.contains_encoded(effect.key))
                     .inspect(|effect| change_bytes += effect.get_payload_bytes())

@@ -22,6 +22,8 @@ use crate::{Run, ScanRequest, yield_once};
 /// One sorting step assigns this many rows to their keyspaces and sorts this many keys: about 0.1 ms.
 const ASSIGNED_ROWS_PER_STEP: usize = 8192;
 const SORTED_KEYS_PER_STEP: usize = 256;
+/// At least 2, so that a scan resumes at a leaf that starts inside its range.
+const LEAVES_PER_LOCK: usize = 32;
 /// The sorting steps of one [`Layer::scan`].
 const MAX_SCAN_STEPS: usize = 8;
 /// The unsorted rows that one [`Layer::find_change`] examines.
@@ -53,22 +55,28 @@ impl Layer {
     /// The first entries in `request.range` at `position`, in scan order, or `None` if there is none.
     pub fn read_block(&self, request: &ScanRequest, position: Position) -> Result<Option<BlockSlice>, Unsorted> {
         let end_id = self.rows.find_first_id_after(position, self.get_end_id());
-        let orders = self.lock_sorted(request.keyspace, end_id)?;
-        let Some((order, range)) = orders.keyspaces.get(&request.keyspace).zip(TreeRange::new(&request.range)) else {
-            return Ok(None);
-        };
-        let mut leaves = iter_in_scan_order(order.iter_leaves(&range), request.is_reverse).peekable();
-        while let Some(leaf) = leaves.next() {
-            let (block, is_complete) = match (leaf.last_id < end_id).then(|| self.get_leaf_block(leaf)).flatten() {
-                Some(block) => (block, true),
-                None => self.build_first_block(leaf.iter_ids(Some(&range)), request.is_reverse, position),
-            };
-            let is_last = is_complete && leaves.peek().is_none();
-            if let Some(slice) = BlockSlice::new(block, request.keyspace, &request.range, is_last) {
-                return Ok(Some(slice));
+        let Some(mut range) = TreeRange::new(&request.range) else { return Ok(None) };
+        loop {
+            let orders = self.lock_sorted(request.keyspace, end_id)?;
+            let Some(order) = orders.keyspaces.get(&request.keyspace) else { return Ok(None) };
+            let mut leaves = iter_in_scan_order(order.iter_leaves(&range), request.is_reverse).peekable();
+            // Leaves with only later rows give nothing, and a scan at an old position may cross many.
+            for crossed_count in 1.. {
+                let Some(leaf) = leaves.next() else { return Ok(None) };
+                let (block, is_complete) = match (leaf.last_id < end_id).then(|| self.get_leaf_block(leaf)).flatten() {
+                    Some(block) => (block, true),
+                    None => self.build_first_block(leaf.iter_ids(Some(&range)), request.is_reverse, position),
+                };
+                let is_last = is_complete && leaves.peek().is_none();
+                if let Some(slice) = BlockSlice::new(block, request.keyspace, &request.range, is_last) {
+                    return Ok(Some(slice));
+                }
+                if crossed_count >= LEAVES_PER_LOCK && !is_last {
+                    range.resume_at(leaf, request.is_reverse);
+                    break;
+                }
             }
         }
-        Ok(None)
     }
 
     /// A forward scan that examines at most `request.limit` keys, which is at least 1.

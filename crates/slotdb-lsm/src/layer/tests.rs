@@ -132,6 +132,25 @@ fn a_range_check_of_a_large_unsorted_layer_does_bounded_work() {
 }
 
 #[test]
+fn a_scan_at_an_old_position_crosses_many_leaves_of_later_rows() {
+    let (layer, middle) = (Layer::new(Position(0), 0), 10_000);
+    let later_keys = (0..2 * middle).map(|number| vec![create_key(TABLE, number)]);
+    layer.append_batch(&create_batch(1, [vec![create_key(TABLE, middle)]].into_iter().chain(later_keys)));
+    block_on(layer.sort_keyspace(TABLE));
+    for is_reverse in [false, true] {
+        let read_records = |range| {
+            let request = ScanRequest { keyspace: TABLE, range, is_reverse, limit: 10 };
+            let slice = layer.read_block(&request, Position(1)).unwrap()?;
+            Some(Vec::from_iter(slice.indexes.map(|index| slice.block.get_record(index))))
+        };
+        assert_eq!(read_records(create_range(1, 2 * middle)), Some(vec![Some(create_record(1))]));
+        for end in (900..1200).chain([middle]) {
+            assert_eq!(read_records(create_range(1, end)), None);
+        }
+    }
+}
+
+#[test]
 fn a_reader_on_another_thread_sees_every_applied_position() {
     const KEY_COUNT: u64 = 5000;
     const LAST_POSITION: u64 = 100_000;
