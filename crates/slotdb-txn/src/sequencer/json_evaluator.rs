@@ -208,7 +208,7 @@ impl JsonEvaluator {
         }
     }
 
-    fn spend_bytes(&mut self, byte_count: usize) -> Result<(), Missing> {
+    pub(super) fn spend_bytes(&mut self, byte_count: usize) -> Result<(), Missing> {
         self.spent_bytes += byte_count;
         if self.is_over_budget() { Err(Missing) } else { Ok(()) }
     }

@@ -66,6 +66,7 @@ fn find_committed_write(
     let mut step_count = 0;
     let written_key = view.state.find_change(range, position, &mut step_count, view.loader)?;
     view.evaluated_bytes += step_count * STEP_EVALUATION_BYTES;
+    view.json.spend_bytes(step_count * STEP_EVALUATION_BYTES)?;
     Ok(written_key)
 }
 
