@@ -21,13 +21,14 @@ pub struct NodeConfig {
 #[derive(Clone, Debug)]
 pub struct NodeTuning {
     pub slot_policy: SlotPolicy,
-    /// Submissions past either limit are refused.
+    /// Submissions past either limit are refused. One connection gets at most four fifths of each.
     pub max_pending_intents: usize,
     pub max_pending_bytes: usize,
     /// A memory layer is sealed for a checkpoint at this size or age.
     pub layer_bytes: usize,
     pub layer_age: Duration,
-    /// Submissions are refused while more state than this waits for a checkpoint.
+    /// Submissions are refused while more state than this waits for a checkpoint, and large ones from
+    /// three quarters of it.
     pub max_memory_state_bytes: usize,
     /// Committed batches kept for followers that reconnect and for watches.
     pub backlog_bytes: usize,
@@ -45,8 +46,8 @@ impl Default for NodeTuning {
     fn default() -> Self {
         Self {
             slot_policy: SlotPolicy::default(),
-            max_pending_intents: 65_536,
-            max_pending_bytes: 64 << 20,
+            max_pending_intents: 262_144,
+            max_pending_bytes: 256 << 20,
             layer_bytes: 64 << 20,
             layer_age: Duration::from_secs(5),
             max_memory_state_bytes: 1536 << 20,

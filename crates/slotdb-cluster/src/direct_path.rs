@@ -5,7 +5,7 @@
 //! | `direct` | folds are timely |
 //! | `auto` | folds are timely, and the leader is unreachable, or unresponsive without being backlogged |
 //!
-//! A leader is backlogged if submissions have queued or a recent verdict was late. One that fails
+//! A leader is backlogged if submissions have queued or a recent insert was answered late. One that fails
 //! was answering on time until then. Folds are timely while no acknowledged row is overdue, the state is
 //! fresh, no recent verdict of a reachable leader took half of `max_fold_delay`, and a failed leader would
 //! be replaced in time.
@@ -29,7 +29,7 @@ pub(super) struct DirectPath {
     is_fold_timely: bool,
     is_leader_bypassed: bool,
     is_leader_unreachable: bool,
-    /// The earliest arrival among the submissions answered since `update_state` last ran.
+    /// The earliest sending time among the small inserts answered since `update_state` last ran.
     earliest_answered: Option<Instant>,
     backlogged_until: Instant,
     /// The same for a verdict so late that a fold would be too.
@@ -67,8 +67,8 @@ impl DirectPath {
         self.is_fold_timely && (route == Route::Direct || self.is_leader_unreachable || age < self.max_fold_delay / 2)
     }
 
-    pub fn record_answer(&mut self, received_at: Instant) {
-        self.earliest_answered = Some(self.earliest_answered.map_or(received_at, |earliest| earliest.min(received_at)));
+    pub fn record_answer(&mut self, sent_at: Instant) {
+        self.earliest_answered = Some(self.earliest_answered.map_or(sent_at, |earliest| earliest.min(sent_at)));
     }
 
     pub fn record_acknowledgement(&mut self, now: Instant, intent_id: IntentId) {

@@ -3,7 +3,7 @@
 //! Every attempt uses a new name, so an ambiguous PUT needs no read and no object is overwritten.
 //! A duplicate is folded as a no-op.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,11 +33,16 @@ pub(super) fn decode_inbox_object(bytes: &[u8]) -> Result<SubmissionGroup, Decod
 
 /// Submissions in arrival order, taken in groups of bounded size.
 #[derive(Default)]
-pub(super) struct SubmissionQueue(std::collections::VecDeque<EncodedSubmission>);
+pub(super) struct SubmissionQueue(VecDeque<SubmissionGroup>);
 
 impl SubmissionQueue {
     pub fn push(&mut self, submission: EncodedSubmission) {
-        self.0.push_back(submission);
+        match self.0.back_mut() {
+            Some(group) if group.get_byte_count() + submission.get_byte_count() <= GROUP_BYTES => {
+                group.push(submission)
+            }
+            _ => self.0.push_back(vec![submission].into()),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -45,14 +50,7 @@ impl SubmissionQueue {
     }
 
     pub fn take_group(&mut self) -> Option<SubmissionGroup> {
-        let mut group = SubmissionGroup::default();
-        group.push(self.0.pop_front()?);
-        while let Some(submission) =
-            self.0.pop_front_if(|next| group.get_byte_count() + next.get_byte_count() <= GROUP_BYTES)
-        {
-            group.push(submission);
-        }
-        Some(group)
+        self.0.pop_front()
     }
 }
 
@@ -129,8 +127,9 @@ impl InboxWriter {
 
     /// Stops working on submissions that nobody waits for, which bounds memory in an outage.
     pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
-        self.queue.0.retain(|submission| is_pending(&submission.get_id()));
-        self.unstored.retain(|_, object| object.submissions.iter().any(|submission| is_pending(&submission.get_id())));
+        let has_pending = |group: &SubmissionGroup| group.iter().any(|submission| is_pending(&submission.get_id()));
+        self.queue.0.retain(has_pending);
+        self.unstored.retain(|_, object| has_pending(&object.submissions));
     }
 }
 

@@ -1,10 +1,12 @@
 //! Everything that enters and leaves a [`super::Node`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, RequestId};
+use slotdb_format::model::Route;
 use slotdb_format::store::{StoreRequest, StoreResponse};
-use slotdb_format::wire::{ClientRequest, ClientResponse};
+use slotdb_format::wire::{ClientRequest, ClientResponse, EncodedSubmission};
 use slotdb_log::LogError;
 use slotdb_lsm::LoadError;
 use slotdb_txn::scheduler::{Command, Report, Scheduler};
@@ -32,6 +34,11 @@ pub enum Input {
     Client {
         connection_id: ConnectionId,
         request: ClientRequest,
+    },
+    /// As one [`ClientRequest::Submit`] for each element, already encoded.
+    Submit {
+        connection_id: ConnectionId,
+        submissions: Vec<(EncodedSubmission, Route)>,
     },
     ClientClosed(ConnectionId),
     Peer {
@@ -67,6 +74,8 @@ pub enum Output {
         connection_id: ConnectionId,
         response: ClientResponse,
     },
+    /// For the metrics: the time from the arrival of each recently acknowledged write until its acknowledgement.
+    RecordWriteDurations(Vec<Duration>),
     /// Closes a client's connection; unsent responses may be lost. No [`Input::ClientClosed`] is needed.
     DisconnectClient(ConnectionId),
     /// Messages may be sent on the link at once; the driver queues them until it is open.

@@ -138,11 +138,6 @@ impl Node {
         self.effects.outputs.pop_front()
     }
 
-    /// How many more submissions the node accepts now. A driver may refuse the excess itself.
-    pub fn get_free_capacity(&self) -> usize {
-        self.ingress.get_free_capacity()
-    }
-
     /// Whether this node could be asked to take over at short notice. Most nodes of a large cluster cannot.
     pub fn is_potential_standby(&self) -> bool {
         !matches!(&self.role, Role::Follower(follower) if !follower.is_potential_standby())
@@ -161,7 +156,8 @@ impl Node {
                 let (replica, effects) = (&mut self.replica, &mut self.effects);
                 match request {
                     ClientRequest::Submit { submission, route } => {
-                        self.ingress.handle_submit(instant, connection_id, submission, route, replica, effects);
+                        let submissions = vec![((&*submission).into(), route)];
+                        self.ingress.handle_submissions(instant, connection_id, submissions, replica, effects);
                     }
                     ClientRequest::Read { request_id, request } => {
                         let arrival = (instant, &self.clock);
@@ -174,6 +170,13 @@ impl Node {
                     ClientRequest::Ping => effects.respond(connection_id, ClientResponse::Pong),
                 }
             }
+            Input::Submit { connection_id, submissions } => self.ingress.handle_submissions(
+                instant,
+                connection_id,
+                submissions,
+                &mut self.replica,
+                &mut self.effects,
+            ),
             Input::ClientClosed(connection_id) => self.ingress.handle_closed(connection_id),
             Input::Peer { link, message: PeerMessage::RequestLogTime { requested_at } } => {
                 if let Role::Leader(_) = self.role {
@@ -297,7 +300,7 @@ impl Node {
         }
         match effects.finish_operation(operation_id) {
             Some(Operation::LoadForIngress(intent_id)) => {
-                self.ingress.handle_loaded(intent_id, loaded, replica, effects)
+                self.ingress.handle_loaded(now.instant, intent_id, loaded, replica, effects)
             }
             Some(Operation::LoadWriterRecords) => replica.warm_writer_records(now.instant, loaded, effects),
             _ => {}
@@ -318,7 +321,7 @@ impl Node {
         self.handle_reader_events(instant);
         self.clock.record_head(now, self.get_log_head().time);
         if self.replica.install_offered_checkpoint(!matches!(self.role, Role::Leader(_)), &mut self.effects) {
-            self.ingress.recheck_pending(&mut self.replica, &mut self.effects);
+            self.ingress.recheck_pending();
         }
         if let Role::Leader(leader) = &self.role
             && let Some(successor_address) = leader.find_unannounced_successor(instant, self.timeouts.get_margin())
@@ -370,10 +373,10 @@ impl Node {
         self.ingress.redirects.set_cut_off(instant, is_cut_off);
         self.ingress.shedding.is_leader_saturated = matches!(&self.role, Role::Leader(leader)
             if follower_count >= 2 && leader.is_saturated(instant, self.ingress.flow.is_throttled(instant)));
-        let pending_count = self.ingress.get_pending_count();
-        let pacing = Pacing::new(follower_count, matches!(self.role, Role::Leader(_)), pending_count);
+        let pacing =
+            Pacing::new(follower_count, matches!(self.role, Role::Leader(_)), self.ingress.flow.get_in_flight_bytes());
         self.ingress.set_timeout_margin(self.timeouts.get_margin());
-        self.ingress.flow.update_limits(instant, health, base_latency, follower_count + 1, pending_count);
+        self.ingress.flow.update_limits(instant, health, base_latency, follower_count + 1);
         self.ingress.key_checks.update_source(health, is_standby, is_cut_off);
         self.ingress.run_due_work(instant, health, pacing, replica, effects);
         let insert_barrier_request = self.ingress.poll_barrier_request(instant, pacing, effects);
@@ -419,7 +422,7 @@ impl Node {
 
     fn answer_committed(&mut self) {
         while let Some(batch) = self.replica.poll_applied() {
-            self.ingress.answer_batch(&batch, &self.replica.state, &mut self.effects);
+            self.ingress.answer_batch(self.ran_at, &batch, &self.replica.state, &mut self.effects);
         }
     }
 

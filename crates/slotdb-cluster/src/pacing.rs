@@ -11,8 +11,8 @@ const MAX_INBOX_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_UNPACED_FOLLOWERS: usize = 8;
 /// In a larger cluster a relay, and the leader, get at most 250 messages a second from each sender.
 const FORWARD_INTERVAL: Duration = Duration::from_millis(4);
-/// With this many pending submissions, a packet for each would cost the leader more than a short wait costs them.
-const BUSY_PENDING_COUNT: usize = 1536;
+/// With this much in flight, a packet for each submission would cost the leader more than a short wait costs them.
+const BUSY_BYTES: usize = 480 << 10;
 const BUSY_FORWARD_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy)]
@@ -24,14 +24,14 @@ pub(super) struct Pacing {
 }
 
 impl Pacing {
-    pub fn new(follower_count: usize, is_leader: bool, pending_count: usize) -> Self {
+    pub fn new(follower_count: usize, is_leader: bool, in_flight_bytes: usize) -> Self {
         let node_count = follower_count as u32 + 1;
         Self {
             inbox_interval: (INBOX_INTERVAL_PER_NODE * node_count).clamp(MIN_INBOX_INTERVAL, MAX_INBOX_INTERVAL),
             forward_interval: match () {
                 () if is_leader => Duration::ZERO,
                 () if follower_count > MAX_UNPACED_FOLLOWERS => FORWARD_INTERVAL,
-                () if pending_count >= BUSY_PENDING_COUNT => BUSY_FORWARD_INTERVAL,
+                () if in_flight_bytes >= BUSY_BYTES => BUSY_FORWARD_INTERVAL,
                 () => Duration::ZERO,
             },
         }

@@ -144,8 +144,8 @@ impl Replica {
     }
 
     /// A layer that was sealed after its checkpoint arrived is released only by the next one, which needs a write.
-    pub fn is_memory_full(&self) -> bool {
-        self.state.get_memory_bytes() > self.tuning.max_memory_state_bytes
+    pub fn is_memory_above(&self, limit_bytes: usize) -> bool {
+        self.state.get_memory_bytes() > limit_bytes
             && self.state.get_position() > self.state.get_checkpoint().cursor.head.position
     }
 

@@ -38,6 +38,12 @@ impl Node {
                 };
                 self.effects.respond(connection_id, response);
             }
+            Input::Submit { connection_id, submissions } => {
+                for (submission, _) in submissions {
+                    let (intent_id, error) = (submission.get_id(), Refusal::Sealed(seal.clone()).into());
+                    self.effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
+                }
+            }
             Input::RetryRead(read) => self.refuse_read(&read, seal),
             Input::Shutdown => self.effects.push(Output::Stopped(Ok(()))),
             _ => {}

@@ -76,7 +76,7 @@ thread_local! {
     static SHARED_INPUT: RefCell<Option<Bytes>> = const { RefCell::new(None) };
 }
 
-/// As [`decode_value`], but keys, values and encoded submissions in the result are slices of `bytes`.
+/// As [`decode_value`], but keys and values in the result are slices of `bytes`.
 pub fn decode_shared<T: DeserializeOwned>(bytes: &Bytes) -> Result<T, DecodeError> {
     let outer_input = SHARED_INPUT.replace(Some(bytes.clone()));
     let result = decode_value(bytes);

@@ -49,7 +49,7 @@ impl Context {
     pub fn new(options: NodeOptions, runtimes: Runtimes, database_id: DatabaseId) -> Self {
         let cancellation = CancellationToken::new();
         Self {
-            inputs: InputQueue::new(&options.tuning),
+            inputs: InputQueue::default(),
             clients: ClientRegistry::new(runtimes.client.metrics().num_workers()),
             reads: ReadExecutor::new(runtimes.client.metrics().num_workers()),
             identity: Identity::new(database_id, &options),

@@ -1,82 +1,167 @@
-//! The two limits on a node's submissions. Admission bounds how many are pending, and refuses the rest.
-//! The send window bounds how many of those have left the node, and keeps the rest waiting.
+//! Decides which submissions a node accepts, and when each leaves it.
+//!
+//! Small and large submissions have separate lanes. Only the small one says anything about the cluster's load.
+//! A submission is refused only for what its own connection has pending in its lane:
+//!
+//! - its oldest submission has waited too long for the send window, while the cluster was answering;
+//! - it holds several times what is left of the node's limits;
+//! - it holds several times the average while the state's memory is nearly full.
+//!
+//! See `journal/ingress.md`.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use slotdb_format::ids::IntentId;
+use slotdb_format::ids::{ConnectionId, IntentId};
 use slotdb_format::time::Instant;
+use slotdb_format::wire::{EncodedSubmission, MAX_SMALL_SUBMISSION_BYTES};
 
 use super::LeaderHealth;
-use super::admission::{Admission, MIN_LIMIT};
-use super::pending::{Flight, Pending};
-use super::send_window::SendWindow;
+use super::lane::{Charge, Lane, Usage};
+use crate::NodeTuning;
 
 /// The latency of a verdict that travels through the bucket in both directions, without queueing.
 const INBOX_PATH_LATENCY: Duration = Duration::from_millis(400);
 /// For this long after a change of leader, late answers are the backlog of the failover and show no overload.
 const FAILOVER_DURATION: Duration = Duration::from_millis(1500);
+/// A submission may wait this long for the send window, plus the latency without queueing.
+const WAIT_TOLERANCE: Duration = Duration::from_millis(150);
+/// No wait is too long while a lane has fewer submissions than its node's share of this, or than `MIN_QUEUE_SHARE`.
+const MIN_CLUSTER_QUEUE_COUNT: usize = 12_288;
+const MIN_QUEUE_SHARE: usize = 512;
+/// How many times the remaining capacity, or the average, one connection may hold.
+const SHARE_FACTOR: usize = 4;
+/// With more in flight, the direct path would add more work than a failover saves.
+const BACKLOG_BYTES: usize = 1280 << 10;
+
+/// How much of `NodeTuning::max_memory_state_bytes` the state uses.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum MemoryPressure {
+    Low,
+    NearlyFull,
+    Full,
+}
 
 pub(crate) struct FlowControl {
-    admission: Admission,
-    window: SendWindow,
+    limit: Usage,
+    small: Lane,
+    large: Lane,
+    max_wait: Duration,
+    min_queue_count: usize,
+    /// The latest answer, and the first one after the latest silence of `max_wait`.
+    answered_at: Instant,
+    answering_since: Instant,
     failover_until: Instant,
-    /// Submissions that wait for the send window, oldest first. Some may no longer be pending.
-    pub(super) waiting: VecDeque<IntentId>,
 }
 
 impl FlowControl {
-    pub(super) fn new(max_pending_count: usize) -> Self {
+    pub(super) fn new(tuning: &NodeTuning) -> Self {
         Self {
-            admission: Admission::new(max_pending_count),
-            window: SendWindow::default(),
+            limit: Usage { count: tuning.max_pending_intents, bytes: tuning.max_pending_bytes },
+            small: Lane::default(),
+            large: Lane::default(),
+            max_wait: WAIT_TOLERANCE,
+            min_queue_count: MIN_CLUSTER_QUEUE_COUNT,
+            answered_at: Instant(0),
+            answering_since: Instant(0),
             failover_until: Instant(0),
-            waiting: VecDeque::new(),
         }
     }
 
-    pub(super) fn get_pending_limit(&self) -> usize {
-        self.admission.get_limit()
-    }
-
-    /// Whether a new submission may leave at once.
-    pub(super) fn is_open(&self) -> bool {
-        self.waiting.is_empty() && self.window.is_open()
+    /// The small submissions that are on their way through the cluster.
+    pub fn get_in_flight_bytes(&self) -> usize {
+        self.small.window.get_in_flight_bytes()
     }
 
     /// Whether submissions wait because the cluster has recently been too slow for them.
     pub fn is_throttled(&self, now: Instant) -> bool {
-        !self.waiting.is_empty() && self.window.was_lowered_recently(now)
+        self.small.has_waiting() && self.small.window.was_lowered_recently(now)
     }
 
     /// Whether the leader was behind already, which an outage of the leader does not explain.
-    pub(super) fn has_backlog(&self, now: Instant, pending_count: usize) -> bool {
-        pending_count > MIN_LIMIT || self.window.was_lowered_recently(now)
+    pub(super) fn has_backlog(&self, now: Instant) -> bool {
+        self.get_in_flight_bytes() > BACKLOG_BYTES || self.small.window.was_lowered_recently(now)
     }
 
-    /// Returns the next submission that may leave.
-    pub(super) fn poll_waiting(&mut self) -> Option<IntentId> {
-        self.waiting.pop_front_if(|_| self.window.is_open())
+    pub(super) fn has_pending(&self, connection_id: ConnectionId) -> bool {
+        self.small.has_flow(connection_id) || self.large.has_flow(connection_id)
     }
 
-    pub(super) fn start_flight(&mut self, now: Instant, pending: &mut Pending) {
-        if pending.flight.is_none() {
+    /// The connections whose clients wait for an acknowledgement. One may appear twice.
+    pub(super) fn iter_waiting_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.small.iter_waiting_connections().chain(self.large.iter_waiting_connections())
+    }
+
+    pub(super) fn may_admit(&self, connection_id: ConnectionId, byte_count: usize, pressure: MemoryPressure) -> bool {
+        let is_large = byte_count > MAX_SMALL_SUBMISSION_BYTES;
+        let lane = if is_large { &self.large } else { &self.small };
+        let (usage, waiting_since) = lane.get_flow_state(connection_id);
+        let get_wait = |since: Instant| self.answered_at - since.max(self.answering_since).max(self.failover_until);
+        let is_queue_standing = lane.usage.count >= self.min_queue_count
+            && waiting_since.is_some_and(|since| get_wait(since) > self.max_wait);
+        let pending_bytes = self.small.usage.bytes + self.large.usage.bytes;
+        let free_bytes = self.limit.bytes.saturating_sub(pending_bytes);
+        let free_count = self.limit.count.saturating_sub(self.small.usage.count + self.large.usage.count);
+        let has_room = usage.count < free_count.saturating_mul(SHARE_FACTOR)
+            && usage.bytes < free_bytes.saturating_mul(SHARE_FACTOR)
+            && (byte_count <= free_bytes / 2 || pending_bytes == 0);
+        let has_memory = match pressure {
+            MemoryPressure::Low => true,
+            MemoryPressure::NearlyFull => {
+                let average_bytes = lane.usage.bytes / lane.get_flow_count().max(1);
+                !is_large && usage.bytes <= (average_bytes * SHARE_FACTOR).max(MAX_SMALL_SUBMISSION_BYTES)
+            }
+            MemoryPressure::Full => false,
+        };
+        has_room && has_memory && !is_queue_standing
+    }
+
+    /// The result has a flight if the submission may leave at once. Otherwise `poll_waiting` returns it later.
+    pub(super) fn add_submission(
+        &mut self,
+        now: Instant,
+        connection_id: ConnectionId,
+        submission: &EncodedSubmission,
+    ) -> Charge {
+        let mut charge =
+            Charge { connection_id, byte_count: submission.get_byte_count(), flight: None, is_acknowledged: false };
+        let lane = self.get_lane(&charge);
+        if lane.add_submission(now, connection_id, submission.get_id(), charge.byte_count) || submission.is_abort() {
             // An abort can wait long for the resolver, and must not keep other submissions out meanwhile.
-            let byte_count = if pending.is_withheld { 0 } else { pending.submission.get_byte_count() };
-            pending.flight = Some(Flight { started_at: now, charge_bytes: self.window.record_send(byte_count) });
-            pending.sent_at = now;
+            let byte_count = if submission.is_abort() { 0 } else { charge.byte_count };
+            charge.flight = Some(lane.start_flight(now, connection_id, byte_count));
+        }
+        charge
+    }
+
+    /// The next submission that may leave. The caller passes it to `start_flight` if it is still pending.
+    pub(super) fn poll_waiting(&mut self) -> Option<IntentId> {
+        self.small.poll_waiting().or_else(|| self.large.poll_waiting())
+    }
+
+    pub(super) fn start_flight(&mut self, now: Instant, charge: &mut Charge) {
+        if charge.flight.is_none() {
+            charge.flight = Some(self.get_lane(charge).start_flight(now, charge.connection_id, charge.byte_count));
         }
     }
 
-    pub(super) fn record_answer(&mut self, pending: &Pending) {
-        self.admission.record_answer(pending.received_at);
-        if let Some(flight) = pending.flight {
-            self.window.record_answer(flight.started_at, flight.charge_bytes);
+    /// The submission is a direct insert, and its client has been told that it is stored.
+    pub(super) fn record_acknowledgement(&mut self, charge: &mut Charge) {
+        charge.is_acknowledged = true;
+        self.get_lane(charge).record_acknowledgement(charge.connection_id);
+    }
+
+    /// The submission's entry has been applied. An answer from a lookup says nothing about the way to the leader.
+    pub(super) fn record_answer(&mut self, now: Instant, charge: &Charge) {
+        if now - std::mem::replace(&mut self.answered_at, now) > self.max_wait {
+            self.answering_since = now;
+        }
+        if let Some(flight) = &charge.flight {
+            self.get_lane(charge).window.record_answer(flight);
         }
     }
 
-    pub(super) fn record_drop(&mut self, pending: &Pending) {
-        self.window.record_drop(pending.flight.map_or(0, |flight| flight.charge_bytes));
+    pub(super) fn remove_submission(&mut self, charge: &Charge) {
+        self.get_lane(charge).remove_submission(charge);
     }
 
     pub(super) fn record_leader_change(&mut self, now: Instant) {
@@ -84,51 +169,22 @@ impl FlowControl {
     }
 
     /// `base_latency` is how long a verdict from a reachable leader takes now, without queueing.
-    pub fn update_limits(
-        &mut self,
-        now: Instant,
-        health: LeaderHealth,
-        base_latency: Duration,
-        node_count: usize,
-        pending_count: usize,
-    ) {
-        self.window.raise_limit(now);
-        if now >= self.failover_until {
-            let base_latency = if health == LeaderHealth::Unreachable { INBOX_PATH_LATENCY } else { base_latency };
-            self.admission.run_due_work(now, base_latency, node_count, pending_count);
-            self.window.run_due_work(now, base_latency, node_count);
+    pub fn update_limits(&mut self, now: Instant, health: LeaderHealth, base_latency: Duration, node_count: usize) {
+        let base_latency = if health == LeaderHealth::Unreachable { INBOX_PATH_LATENCY } else { base_latency };
+        self.max_wait = WAIT_TOLERANCE + base_latency;
+        self.min_queue_count = (MIN_CLUSTER_QUEUE_COUNT / node_count.max(3)).max(MIN_QUEUE_SHARE);
+        for lane in [&mut self.small, &mut self.large] {
+            lane.window.raise_limit(now);
+            if now >= self.failover_until {
+                lane.update_window(now, base_latency, node_count);
+            }
         }
+    }
+
+    fn get_lane(&mut self, charge: &Charge) -> &mut Lane {
+        if charge.byte_count > MAX_SMALL_SUBMISSION_BYTES { &mut self.large } else { &mut self.small }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The limit after 1 s in which every verdict takes 250 ms.
-    fn get_limit_after_slow_verdicts(health: LeaderHealth, is_leader_new: bool) -> usize {
-        let (mut flow, mut now) = (FlowControl::new(65_536), Instant(10_000_000));
-        if is_leader_new {
-            flow.record_leader_change(now);
-        }
-        for _ in 0..10 {
-            now = now + Duration::from_millis(100);
-            flow.admission.record_answer(now - Duration::from_millis(250));
-            flow.update_limits(now, health, Duration::ZERO, 3, 0);
-        }
-        flow.get_pending_limit()
-    }
-
-    #[test]
-    fn backlog_starts_above_the_lowest_admission_limit() {
-        let flow = FlowControl::new(65_536);
-        assert_eq!([MIN_LIMIT, MIN_LIMIT + 1].map(|count| flow.has_backlog(Instant(0), count)), [false, true]);
-    }
-
-    #[test]
-    fn neither_the_inbox_path_nor_a_failover_is_taken_for_queueing() {
-        assert_eq!(get_limit_after_slow_verdicts(LeaderHealth::Responsive, false), MIN_LIMIT);
-        assert_eq!(get_limit_after_slow_verdicts(LeaderHealth::Unreachable, false), 65_536);
-        assert_eq!(get_limit_after_slow_verdicts(LeaderHealth::Responsive, true), 65_536);
-    }
-}
+mod tests;

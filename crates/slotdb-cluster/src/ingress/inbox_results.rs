@@ -26,8 +26,9 @@ impl Ingress {
         let (mut is_storing, mut unchecked_ids) = (false, Vec::new());
         for submission in submissions.iter() {
             if let Some(pending) = self.pending.get_mut(&submission.get_id()).filter(|pending| !pending.is_withheld) {
-                if !std::mem::replace(&mut pending.is_forwarded, true) {
-                    pending.flight.iter_mut().for_each(|flight| flight.started_at = now);
+                if !pending.is_forwarded() {
+                    pending.forward_generation = Some(self.forward_generation);
+                    pending.charge.flight.iter_mut().for_each(|flight| flight.started_at = now);
                 }
                 is_storing |= pending.inbox_state == InboxState::Storing;
                 unchecked_ids.extend(is_without_barrier(pending).then(|| submission.get_id()));
@@ -73,7 +74,7 @@ impl Ingress {
                     continue;
                 };
                 // An id that has left the list was decided, and would no longer be pending here.
-                let is_safe = pending.is_checked
+                let is_safe = pending.is_checked(self.state_generation)
                     && replica.state.get_position() >= list.position
                     && !list.intent_ids.contains(&intent_id);
                 pending.inbox_state = InboxState::Queued;
@@ -83,6 +84,8 @@ impl Ingress {
                     && self.direct_path.may_acknowledge(pending.route, now - pending.received_at)
                 {
                     pending.inbox_state = InboxState::Stored;
+                    self.flow.record_acknowledgement(&mut pending.charge);
+                    self.write_durations.push(now - pending.received_at);
                     effects.counters.direct_insert_count += 1;
                     self.direct_path.record_acknowledgement(now, intent_id);
                     self.key_checks.record_acknowledgement(&pending.submission);
@@ -95,12 +98,15 @@ impl Ingress {
     /// Ends every pending submission of a sealed database. One that may be in the inbox may be applied in a
     /// restored copy, so its connections are closed instead, which leaves its outcome unknown.
     pub fn refuse_pending(&mut self, seal: &DatabaseSeal, effects: &mut Effects) {
-        for (intent_id, pending) in std::mem::take(&mut self.pending) {
-            if pending.inbox_state == InboxState::Unused && (pending.is_checked || !pending.is_forwarded) {
+        for (_, pending) in std::mem::take(&mut self.pending).iter_from(0) {
+            let intent_id = pending.submission.get_id();
+            if pending.inbox_state == InboxState::Unused
+                && (pending.is_checked(self.state_generation) || !pending.is_forwarded())
+            {
                 let error = Refusal::Sealed(seal.clone()).into();
                 pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
             } else {
-                for connection_id in pending.other_connections.into_iter().chain([pending.connection_id]) {
+                for connection_id in pending.iter_connections() {
                     effects.push(Output::DisconnectClient(connection_id));
                 }
             }
@@ -118,16 +124,15 @@ impl Ingress {
                 Ok(submission) => submission,
                 Err(error) => {
                     let error = Refusal::Unavailable(format!("it cannot search the whole inbox: {error}")).into();
-                    if let Some(pending) = self.take_answered(intent_id) {
+                    if let Some(pending) = self.remove_pending(intent_id) {
                         pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
                     }
                     continue;
                 }
             };
-            self.pending_bytes = self.pending_bytes - pending.submission.get_byte_count() + submission.get_byte_count();
             pending.submission = submission;
             (pending.route, pending.is_withheld) = (Route::Log, false);
-            self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
+            self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
         }
     }
 }

@@ -12,7 +12,6 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{IntentId, Sequence, WriterId};
 use slotdb_format::model::{Insert, Key, Name, Query};
 use slotdb_format::store::StoreResponse;
@@ -28,7 +27,7 @@ use crate::effects::{Effects, Operation};
 use crate::inbox_search::{InboxSearch, MAX_SEARCH_AGE, SearchTag};
 use crate::wire::{Barrier, PeerMessage};
 
-type PendingMap = HashMap<IntentId, Pending>;
+type PendingMap = super::pending_table::PendingTable<Pending>;
 type InsertKeys = BTreeSet<(Name, Key, IntentId)>;
 
 /// Where this node gets barriers now, besides any read of the log that it makes anyway.
@@ -108,7 +107,10 @@ impl KeyChecks {
 
     pub(super) fn handle_barrier(&mut self, barrier: &Barrier, pending: &mut PendingMap) {
         while let Some((_, intent_id)) = self.without_barrier.pop_front_if(|(time, _)| *time < barrier.requested_at) {
-            pending.get_mut(&intent_id).into_iter().for_each(|pending| pending.barrier = Some(barrier.clone()));
+            pending
+                .get_mut(&intent_id)
+                .into_iter()
+                .for_each(|pending| pending.barrier = Some(Box::new(barrier.clone())));
         }
     }
 

@@ -5,38 +5,41 @@
 //! new leader, and to the inbox when its route or the leader's health calls for that. An abort is sent
 //! nowhere until the resolver releases it.
 
-mod admission;
 mod flow_control;
+mod forward_queue;
 mod inbox_results;
 mod key_checks;
+mod lane;
 mod log_probe;
 mod pending;
+mod pending_table;
 mod queueing;
 mod routing;
 mod send_window;
 mod shedding;
+mod sweep;
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
-use std::sync::Arc;
 use std::time::Duration;
 
-use slotdb_format::collections::{HashMap, HashSet};
 use slotdb_format::ids::{ConnectionId, IntentId, Position};
 use slotdb_format::log::{Batch, StoredVerdict};
-use slotdb_format::model::{self, Route, Submission};
+use slotdb_format::model::Route;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, EncodedSubmission, Refusal, SubmissionGroup};
 use slotdb_txn::{LoadedRecords, Snapshot, State};
 
-use self::flow_control::FlowControl;
+use self::flow_control::{FlowControl, MemoryPressure};
+use self::forward_queue::ForwardQueue;
 use self::key_checks::KeyChecks;
 use self::pending::{InboxState, Pending};
+use self::pending_table::PendingTable;
 use self::shedding::Shedding;
+use self::sweep::Sweep;
 use super::abort_list::{AbortListReader, ListCheck};
 use super::direct_path::DirectPath;
 use super::effects::Effects;
-use super::inbox::{InboxWriter, SubmissionQueue};
+use super::inbox::InboxWriter;
 use super::pacing::Pacing;
 use super::redirects::Redirects;
 use super::replica::Replica;
@@ -44,8 +47,6 @@ use super::resolver::Resolver;
 use super::verdict_job::send_verdict;
 use super::{NodeConfig, Output};
 use crate::wire::PeerMessage;
-
-const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum LeaderHealth {
@@ -59,12 +60,16 @@ pub(super) enum LeaderHealth {
 
 pub(super) struct Ingress {
     pub flow: FlowControl,
-    max_pending_bytes: usize,
-    pending: HashMap<IntentId, Pending>,
-    pending_bytes: usize,
-    closed_connections: HashSet<ConnectionId>,
+    max_memory_state_bytes: usize,
+    pending: PendingTable<Pending>,
+    /// Incremented when every forwarded submission must be sent again.
+    forward_generation: u32,
+    /// Incremented when every id must be looked up again.
+    state_generation: u32,
+    /// The time that each write acknowledged since the last `run_due_work` spent on this node.
+    write_durations: Vec<Duration>,
     health: LeaderHealth,
-    forward_queue: SubmissionQueue,
+    forward_queue: ForwardQueue,
     is_forward_due: bool,
     forwarded_at: Instant,
     fold_requests: VecDeque<PeerMessage>,
@@ -77,7 +82,7 @@ pub(super) struct Ingress {
     pub resolver: Resolver,
     pub redirects: Redirects,
     pub shedding: Shedding,
-    swept_at: Instant,
+    sweep: Sweep,
 }
 
 impl Ingress {
@@ -86,13 +91,14 @@ impl Ingress {
         let mut abort_list = AbortListReader::default();
         abort_list.request_check();
         Self {
-            flow: FlowControl::new(config.tuning.max_pending_intents),
-            max_pending_bytes: config.tuning.max_pending_bytes,
-            pending: HashMap::default(),
-            pending_bytes: 0,
-            closed_connections: HashSet::default(),
+            flow: FlowControl::new(&config.tuning),
+            max_memory_state_bytes: config.tuning.max_memory_state_bytes,
+            pending: PendingTable::default(),
+            forward_generation: 0,
+            state_generation: 0,
+            write_durations: Vec::new(),
             health: LeaderHealth::default(),
-            forward_queue: SubmissionQueue::default(),
+            forward_queue: ForwardQueue::default(),
             is_forward_due: false,
             forwarded_at: Instant(0),
             fold_requests: VecDeque::new(),
@@ -104,7 +110,7 @@ impl Ingress {
             resolver: Resolver::default(),
             redirects: Redirects::default(),
             shedding: Shedding::default(),
-            swept_at: Instant(0),
+            sweep: Sweep::default(),
         }
     }
 
@@ -112,124 +118,140 @@ impl Ingress {
         self.pending.len()
     }
 
-    pub fn get_free_capacity(&self) -> usize {
-        self.flow.get_pending_limit().saturating_sub(self.pending.len())
-    }
-
-    pub fn handle_submit(
+    pub fn handle_submissions(
         &mut self,
         now: Instant,
         connection_id: ConnectionId,
-        submission: Arc<Submission>,
-        route: Route,
+        submissions: Vec<(EncodedSubmission, Route)>,
         replica: &mut Replica,
         effects: &mut Effects,
     ) {
-        let intent_id = submission.intent.id;
-        let is_abort = submission.intent.operation == model::Operation::Abort;
-        let is_full = self.get_free_capacity() == 0 || self.pending_bytes >= self.max_pending_bytes;
-        match self.pending.entry(intent_id) {
-            Entry::Occupied(mut occupied) => {
-                let pending = occupied.get_mut();
-                if pending.connection_id != connection_id && !pending.other_connections.contains(&connection_id) {
-                    pending.other_connections.push(connection_id);
-                }
-                if is_abort && !pending.is_withheld {
-                    // The resolver needs a verdict, so nobody is told `Stored` from here on.
-                    pending.route = Route::Log;
-                    self.flow.start_flight(now, pending);
-                    if pending.inbox_state != InboxState::Unused {
-                        pending.inbox_state = InboxState::Queued;
-                    }
-                    self.forward_queue.push(pending.submission.clone());
-                    pending.is_forwarded = true;
-                } else if pending.inbox_state == InboxState::Stored {
-                    effects.respond(connection_id, ClientResponse::Stored { intent_id });
-                }
-            }
-            Entry::Vacant(_) if self.shedding.take_refusal(now, connection_id) => {
-                let error = Refusal::Unavailable("it leads, and its followers have more capacity".to_owned()).into();
-                effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
-            }
-            Entry::Vacant(_) if is_full || replica.is_memory_full() => {
-                effects.counters.refusal_count += 1;
-                effects.respond(
-                    connection_id,
-                    ClientResponse::SubmitFailed { intent_id, error: Refusal::Overloaded.into() },
-                );
-            }
-            Entry::Vacant(_) if self.redirects.take_redirect(now, connection_id) => {
-                let error = Refusal::Unavailable("it cannot reach the leader".to_owned()).into();
-                effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
-            }
-            Entry::Vacant(vacant) => {
-                let submission = EncodedSubmission::from(&*submission);
-                self.pending_bytes += submission.get_byte_count();
-                let pending = vacant.insert(Pending {
+        let pressure = if replica.is_memory_above(self.max_memory_state_bytes) {
+            MemoryPressure::Full
+        } else if replica.is_memory_above(self.max_memory_state_bytes / 4 * 3) {
+            MemoryPressure::NearlyFull
+        } else {
+            MemoryPressure::Low
+        };
+        for (submission, route) in submissions {
+            let intent_id = submission.get_id();
+            if self.pending.contains_key(&intent_id) {
+                self.handle_duplicate(now, connection_id, &submission, effects);
+            } else if let Some(refusal) = self.take_refusal(now, connection_id, submission.get_byte_count(), pressure) {
+                effects.counters.refusal_count += u64::from(refusal == Refusal::Overloaded);
+                effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error: refusal.into() });
+            } else {
+                let pending = Pending {
+                    charge: self.flow.add_submission(now, connection_id, &submission),
+                    is_withheld: submission.is_abort(),
                     submission,
                     route,
                     connection_id,
                     other_connections: Vec::new(),
                     received_at: now,
-                    flight: None,
-                    sent_at: now,
-                    is_forwarded: false,
-                    is_withheld: is_abort,
-                    is_checked: false,
+                    resent_at: None,
+                    forward_generation: None,
+                    checked_generation: None,
                     is_loading: false,
                     inbox_state: InboxState::Unused,
                     admitted_position: Position(0),
                     barrier: None,
-                });
-                if is_abort || self.flow.is_open() {
-                    self.flow.start_flight(now, pending);
-                    self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
-                } else {
-                    self.flow.waiting.push_back(intent_id);
-                }
+                };
+                self.pending.insert(intent_id, pending);
+                self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
             }
         }
     }
 
-    fn take_answered(&mut self, intent_id: IntentId) -> Option<Pending> {
-        let pending = self.pending.remove(&intent_id)?;
-        self.pending_bytes -= pending.submission.get_byte_count();
-        self.flow.record_answer(&pending);
-        self.direct_path.record_answer(pending.received_at);
-        Some(pending)
+    fn take_refusal(
+        &mut self,
+        now: Instant,
+        connection_id: ConnectionId,
+        byte_count: usize,
+        pressure: MemoryPressure,
+    ) -> Option<Refusal> {
+        if self.shedding.take_refusal(now, connection_id) {
+            return Some(Refusal::Unavailable("it leads, and its followers have more capacity".to_owned()));
+        }
+        if !self.flow.may_admit(connection_id, byte_count, pressure) {
+            return Some(Refusal::Overloaded);
+        }
+        let is_redirected = self.redirects.take_redirect(now, connection_id);
+        is_redirected.then(|| Refusal::Unavailable("it cannot reach the leader".to_owned()))
+    }
+
+    fn handle_duplicate(
+        &mut self,
+        now: Instant,
+        connection_id: ConnectionId,
+        submission: &EncodedSubmission,
+        effects: &mut Effects,
+    ) {
+        let intent_id = submission.get_id();
+        let Some(pending) = self.pending.get_mut(&intent_id) else { return };
+        if pending.iter_connections().all(|known_id| known_id != connection_id) {
+            pending.other_connections.push(connection_id);
+        }
+        if submission.is_abort() && !pending.is_withheld {
+            // The resolver needs a verdict, so nobody is told `Stored` from here on.
+            pending.route = Route::Log;
+            self.flow.start_flight(now, &mut pending.charge);
+            if pending.inbox_state != InboxState::Unused {
+                pending.inbox_state = InboxState::Queued;
+            }
+            self.forward_queue.push(pending.submission.clone());
+            pending.forward_generation = Some(self.forward_generation);
+        } else if pending.inbox_state == InboxState::Stored {
+            effects.respond(connection_id, ClientResponse::Stored { intent_id });
+        }
+    }
+
+    fn remove_pending(&mut self, intent_id: IntentId) -> Option<Pending> {
+        self.pending.remove(&intent_id).inspect(|pending| self.flow.remove_submission(&pending.charge))
     }
 
     /// `get_snapshot` gives the state that a rejection's row is read from.
     fn answer_with_verdict(
         &mut self,
-        intent_id: IntentId,
+        now: Instant,
+        pending: &Pending,
         verdict: &StoredVerdict,
         get_snapshot: impl Fn() -> Snapshot,
         effects: &mut Effects,
     ) {
-        let Some(pending) = self.take_answered(intent_id) else { return };
-        for &connection_id in pending.other_connections.iter().chain([&pending.connection_id]) {
-            send_verdict(connection_id, intent_id, verdict, &get_snapshot, effects);
+        if pending.inbox_state != InboxState::Stored {
+            self.write_durations.push(now - pending.received_at);
+        }
+        for connection_id in pending.iter_connections() {
+            send_verdict(connection_id, pending.submission.get_id(), verdict, &get_snapshot, effects);
         }
     }
 
     /// `state` has applied `batch`, and has installed no checkpoint since.
-    pub fn answer_batch(&mut self, batch: &Batch, state: &State, effects: &mut Effects) {
-        for (position, origin) in
-            batch.iter_entry_refs().filter_map(|(position, entry)| Some((position, entry.get_origin()?)))
-        {
-            let intent_id = origin.intent_id;
+    pub fn answer_batch(&mut self, now: Instant, batch: &Batch, state: &State, effects: &mut Effects) {
+        for (position, entry) in batch.iter_entry_refs() {
+            let Some((intent_id, _)) = entry.get_intent() else { continue };
             effects.counters.applied_intent_count += 1;
-            if self.pending.contains_key(&intent_id) {
-                let get_snapshot =
-                    || state.get_snapshot_at(position).expect("no checkpoint passes an unanswered batch");
-                self.answer_with_verdict(intent_id, &origin.to_stored_verdict(position), get_snapshot, effects);
+            let Some(pending) = self.remove_pending(intent_id) else { continue };
+            self.flow.record_answer(now, &pending.charge);
+            // Any other submission may be slow by its own cost, and so says nothing about how soon a fold would come.
+            if let Some(flight) = &pending.charge.flight
+                && pending.submission.is_insert()
+                && !pending.submission.is_large()
+            {
+                self.direct_path.record_answer(flight.entered_at);
             }
+            let verdict = entry.get_origin().expect("the entry has an intent").to_stored_verdict(position);
+            let get_snapshot = || state.get_snapshot_at(position).expect("no checkpoint passes an unanswered batch");
+            self.answer_with_verdict(now, &pending, &verdict, get_snapshot, effects);
         }
     }
 
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {
-        self.closed_connections.insert(connection_id);
+        self.sweep.record_closed(connection_id);
+        if self.flow.has_pending(connection_id) {
+            self.sweep.request_sweep();
+        }
         self.redirects.handle_closed(connection_id);
     }
 
@@ -240,7 +262,7 @@ impl Ingress {
 
     pub fn handle_leader_change(&mut self, now: Instant) {
         // A node that has just started has no backlog, and its first load may be an overload.
-        if !self.pending.is_empty() {
+        if self.pending.len() > 0 {
             self.flow.record_leader_change(now);
         }
         self.forward_pending();
@@ -248,17 +270,14 @@ impl Ingress {
 
     /// Sends everything in the send window again.
     pub fn forward_pending(&mut self) {
-        let mut forwarded: Vec<&Pending> = self.pending.values().filter(|pending| pending.is_forwarded).collect();
-        forwarded.sort_unstable_by_key(|pending| (pending.received_at, pending.submission.get_id()));
-        for pending in forwarded {
-            self.forward_queue.push(pending.submission.clone());
-        }
+        self.forward_generation = self.forward_generation.wrapping_add(1);
+        self.sweep.request_sweep();
     }
 
     /// Looks every id up again, after the state has skipped entries.
-    pub fn recheck_pending(&mut self, replica: &mut Replica, effects: &mut Effects) {
-        self.pending.values_mut().for_each(|pending| pending.is_checked = false);
-        self.advance_matching(|_| true, replica, effects);
+    pub fn recheck_pending(&mut self) {
+        self.state_generation = self.state_generation.wrapping_add(1);
+        self.sweep.request_sweep();
     }
 
     pub fn poll_forward(&mut self) -> Option<PeerMessage> {
@@ -285,37 +304,19 @@ impl Ingress {
         let (was_open, previous_health) = (self.direct_path.is_open(Route::Auto), self.health);
         self.health = health;
         let is_pending = |intent_id: &IntentId| self.pending.contains_key(intent_id);
-        let has_backlog = self.flow.has_backlog(now, self.pending.len());
+        let has_backlog = self.flow.has_backlog(now);
         self.direct_path.update_state(now, health, replica.get_staleness(now), has_backlog, is_pending);
         if (self.direct_path.is_open(Route::Auto) && !was_open)
             || (health == LeaderHealth::Unreachable && previous_health != health)
         {
-            self.advance_matching(|pending| pending.inbox_state == InboxState::Unused, replica, effects);
+            self.sweep.request_sweep();
         }
+        self.run_sweep_step(now, replica, effects);
         while let Some(intent_id) = self.flow.poll_waiting() {
             if let Some(pending) = self.pending.get_mut(&intent_id) {
-                self.flow.start_flight(now, pending);
-                self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
+                self.flow.start_flight(now, &mut pending.charge);
+                self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
             }
-        }
-        if now - self.swept_at >= SWEEP_INTERVAL {
-            self.swept_at = now;
-            self.drop_abandoned();
-            // A direct insert is forwarded too by now, in case this node has lost only the store.
-            for pending in self.pending.values_mut().filter(|pending| pending.is_resend_due(now)) {
-                pending.sent_at = now;
-                // A writer can settle a refused id without any entry that would answer its resolver.
-                pending.is_checked &= !pending.submission.is_abort();
-                if pending.is_forwarded || pending.inbox_state == InboxState::Storing {
-                    pending.is_forwarded = true;
-                    self.forward_queue.push(pending.submission.clone());
-                }
-            }
-            let is_unrouted = |pending: &Pending| {
-                let needs_inbox = !pending.is_forwarded || health == LeaderHealth::Unreachable;
-                !pending.is_checked || (needs_inbox && pending.inbox_state == InboxState::Unused)
-            };
-            self.advance_matching(is_unrouted, replica, effects);
         }
         self.key_checks.run_due_work(now, &replica.reader.tail, &mut self.pending, effects);
         self.release_aborts(now, replica, effects);
@@ -326,35 +327,15 @@ impl Ingress {
         if self.is_forward_due {
             self.forwarded_at = now;
         }
+        if !self.write_durations.is_empty() {
+            effects.push(Output::RecordWriteDurations(std::mem::take(&mut self.write_durations)));
+        }
     }
 
     fn disconnect_waiting_clients(&mut self, now: Instant, effects: &mut Effects) {
-        let waiting = self.pending.values().filter(|pending| pending.inbox_state != InboxState::Stored);
-        for connection_id in self.redirects.take_disconnects(now, waiting.map(|pending| pending.connection_id), effects)
-        {
+        for connection_id in self.redirects.take_disconnects(now, self.flow.iter_waiting_connections(), effects) {
             effects.push(Output::DisconnectClient(connection_id));
             self.handle_closed(connection_id);
         }
-    }
-
-    fn drop_abandoned(&mut self) {
-        let closed = std::mem::take(&mut self.closed_connections);
-        if !closed.is_empty() {
-            self.pending.retain(|_, pending| {
-                pending.other_connections.retain(|connection_id| !closed.contains(connection_id));
-                // An acknowledged row counts against the direct path until it is folded, with or without its client.
-                if closed.contains(&pending.connection_id) && pending.inbox_state != InboxState::Stored {
-                    let Some(other) = pending.other_connections.pop() else {
-                        self.pending_bytes -= pending.submission.get_byte_count();
-                        self.flow.record_drop(pending);
-                        return false;
-                    };
-                    pending.connection_id = other;
-                }
-                true
-            });
-        }
-        self.flow.waiting.retain(|intent_id| self.pending.contains_key(intent_id));
-        self.inbox.retain_pending(|intent_id| self.pending.contains_key(intent_id));
     }
 }

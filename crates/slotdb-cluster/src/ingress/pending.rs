@@ -6,7 +6,9 @@ use slotdb_format::ids::{ConnectionId, Position};
 use slotdb_format::model::{self, Insert, Route};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, EncodedSubmission};
+use slotdb_log::get_transfer_time;
 
+use super::lane::Charge;
 use crate::effects::Effects;
 use crate::wire::Barrier;
 
@@ -24,14 +26,6 @@ pub(super) enum InboxState {
     Stored,
 }
 
-/// A submission's share of the send window.
-#[derive(Clone, Copy)]
-pub(super) struct Flight {
-    /// When it left for the leader, or for the inbox if it has not been forwarded.
-    pub started_at: Instant,
-    pub charge_bytes: usize,
-}
-
 pub(super) struct Pending {
     pub submission: EncodedSubmission,
     pub route: Route,
@@ -39,21 +33,20 @@ pub(super) struct Pending {
     /// Further connections that sent the same id: a resend, or a process that resolves it.
     pub other_connections: Vec<ConnectionId>,
     pub received_at: Instant,
-    /// `None` while it waits for the send window.
-    pub flight: Option<Flight>,
-    /// When it entered the send window or was last resent.
-    pub sent_at: Instant,
-    pub is_forwarded: bool,
+    pub charge: Charge,
+    pub resent_at: Option<Instant>,
+    /// `Ingress::forward_generation` when it was last forwarded.
+    pub forward_generation: Option<u32>,
+    /// `Ingress::state_generation` when a lookup showed that the state had not applied the id.
+    pub checked_generation: Option<u32>,
     /// An abort that the resolver has not released.
     pub is_withheld: bool,
-    /// The state is known not to have applied the id before it arrived.
-    pub is_checked: bool,
     pub is_loading: bool,
     pub inbox_state: InboxState,
     /// The state had no record with the direct insert's key at this position.
     pub admitted_position: Position,
     /// What the state must include before the direct insert is acknowledged.
-    pub barrier: Option<Barrier>,
+    pub barrier: Option<Box<Barrier>>,
 }
 
 impl Pending {
@@ -61,15 +54,28 @@ impl Pending {
         decode_insert(&self.submission)
     }
 
+    pub fn is_forwarded(&self) -> bool {
+        self.forward_generation.is_some()
+    }
+
+    /// Whether the state is known not to have applied the id before it arrived.
+    pub fn is_checked(&self, state_generation: u32) -> bool {
+        self.checked_generation == Some(state_generation)
+    }
+
     pub fn is_resend_due(&self, now: Instant) -> bool {
-        now - self.sent_at >= ((self.sent_at - self.received_at) * 2).clamp(MIN_RESEND_INTERVAL, MAX_RESEND_INTERVAL)
+        let Some(flight) = &self.charge.flight else { return false };
+        let sent_at = self.resent_at.unwrap_or(flight.entered_at);
+        let interval = ((sent_at - flight.entered_at) * 2).clamp(MIN_RESEND_INTERVAL, MAX_RESEND_INTERVAL);
+        now - sent_at >= interval.max(get_transfer_time(self.submission.get_byte_count()) * 2)
+    }
+
+    pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.other_connections.iter().copied().chain([self.connection_id])
     }
 
     pub fn respond(&self, response: ClientResponse, effects: &mut Effects) {
-        for &connection_id in &self.other_connections {
-            effects.respond(connection_id, response.clone());
-        }
-        effects.respond(self.connection_id, response);
+        self.iter_connections().for_each(|connection_id| effects.respond(connection_id, response.clone()));
     }
 }
 

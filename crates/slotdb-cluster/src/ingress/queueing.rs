@@ -21,7 +21,9 @@ pub(super) struct QueueSampler {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Sample {
     NoAnswers,
-    Timely,
+    Timely {
+        shortest_latency: Duration,
+    },
     /// `sustainable_amount` is what is answered within the target delay at the sampled rate.
     Queueing {
         sustainable_amount: usize,
@@ -29,10 +31,14 @@ pub(super) enum Sample {
 }
 
 impl QueueSampler {
-    /// `amount` is in the caller's unit.
-    pub fn record_answer(&mut self, started_at: Instant, amount: usize) {
+    /// `started_at` is `None` for an answer whose latency says nothing about the queue.
+    pub fn record_answer(&mut self, started_at: Option<Instant>, amount: usize) {
         self.answered_amount += amount;
-        self.latest_start = self.latest_start.max(Some(started_at));
+        self.latest_start = self.latest_start.max(started_at);
+    }
+
+    pub fn is_sample_due(&self, now: Instant) -> bool {
+        now - self.started_at >= SAMPLE_INTERVAL
     }
 
     /// `base_latency` is how long an answer takes now without queueing, and `target_delay` the tolerated excess.
@@ -41,7 +47,7 @@ impl QueueSampler {
         self.shortest_latency = self.shortest_latency.into_iter().chain(latency).min();
         self.longest_base_latency = self.longest_base_latency.max(base_latency);
         let elapsed = now - self.started_at;
-        if elapsed < SAMPLE_INTERVAL {
+        if !self.is_sample_due(now) {
             return None;
         }
         let silence = if self.shortest_latency.is_none() { self.silence + elapsed } else { Duration::ZERO };
@@ -49,7 +55,7 @@ impl QueueSampler {
         let target_latency = finished.longest_base_latency + target_delay;
         Some(match finished.shortest_latency {
             None => Sample::NoAnswers,
-            Some(latency) if latency <= target_latency => Sample::Timely,
+            Some(latency) if latency <= target_latency => Sample::Timely { shortest_latency: latency },
             Some(latency) => {
                 // A slow leader answers in bursts, each of which is the work of the silence before it too.
                 let work_duration = elapsed + finished.silence.min(latency);
@@ -71,7 +77,7 @@ mod tests {
             sampler.poll_sample(Instant(0) + SAMPLE_INTERVAL * index, SAMPLE_INTERVAL, SAMPLE_INTERVAL)
         };
         (1..10).for_each(|index| assert_eq!(poll_sample(&mut sampler, index), Some(Sample::NoAnswers)));
-        sampler.record_answer(Instant(0), 5000);
+        sampler.record_answer(Some(Instant(0)), 5000);
         assert_eq!(poll_sample(&mut sampler, 10), Some(Sample::Queueing { sustainable_amount: 1000 }));
     }
 }

@@ -4,6 +4,7 @@ use slotdb_format::ids::IntentId;
 use slotdb_format::limits::MAX_UNSETTLED_INTENTS;
 use slotdb_format::log::StoredVerdict;
 use slotdb_format::model::{InvalidInput, Route};
+use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, RequestError};
 use slotdb_txn::{DirectAdmission, IntentStatus, LoadRequest, LoadedRecords};
 
@@ -16,6 +17,7 @@ impl Ingress {
     /// A failed load is tried again by the next sweep.
     pub fn handle_loaded(
         &mut self,
+        now: Instant,
         intent_id: IntentId,
         loaded: Option<LoadedRecords>,
         replica: &mut Replica,
@@ -25,12 +27,13 @@ impl Ingress {
             pending.is_loading = false;
         }
         if let Some(loaded) = loaded {
-            self.advance_pending(intent_id, &loaded, replica, effects);
+            self.advance_pending(now, intent_id, &loaded, replica, effects);
         }
     }
 
     pub(super) fn advance_pending(
         &mut self,
+        now: Instant,
         intent_id: IntentId,
         loaded: &LoadedRecords,
         replica: &mut Replica,
@@ -39,10 +42,12 @@ impl Ingress {
         match self.route_pending(intent_id, loaded, replica) {
             Ok(None) => {}
             Ok(Some(Ok(verdict))) => {
-                self.answer_with_verdict(intent_id, &verdict, || replica.state.get_snapshot(), effects)
+                if let Some(pending) = self.remove_pending(intent_id) {
+                    self.answer_with_verdict(now, &pending, &verdict, || replica.state.get_snapshot(), effects);
+                }
             }
             Ok(Some(Err(error))) => {
-                if let Some(pending) = self.take_answered(intent_id) {
+                if let Some(pending) = self.remove_pending(intent_id) {
                     let error = RequestError::Invalid(error);
                     pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
                 }
@@ -64,17 +69,17 @@ impl Ingress {
         replica: &mut Replica,
     ) -> Result<Option<Result<StoredVerdict, InvalidInput>>, LoadRequest> {
         let Some(pending) =
-            self.pending.get_mut(&intent_id).filter(|pending| pending.flight.is_some() && !pending.is_loading)
+            self.pending.get_mut(&intent_id).filter(|pending| pending.charge.flight.is_some() && !pending.is_loading)
         else {
             return Ok(None);
         };
-        let submission = pending.submission.clone();
         let is_direct = pending.route == Route::Direct || self.direct_path.is_open(pending.route);
         let direct_insert = if is_direct { pending.decode_insert() } else { None };
         let is_direct_only = direct_insert.is_some() && pending.route == Route::Direct;
         let mut forward_once = |pending: &mut Pending| {
-            if !std::mem::replace(&mut pending.is_forwarded, true) {
-                self.forward_queue.push(submission.clone());
+            if !pending.is_forwarded() {
+                pending.forward_generation = Some(self.forward_generation);
+                self.forward_queue.push(pending.submission.clone());
             }
         };
         // The leader ignores duplicates, so forwarding need not wait for the lookup.
@@ -82,7 +87,7 @@ impl Ingress {
             forward_once(pending);
         }
         let fail = |error: InvalidInput| Ok(Some(Err(error)));
-        if !pending.is_checked {
+        if !pending.is_checked(self.state_generation) {
             match replica.state.get_intent_status(intent_id, loaded)? {
                 IntentStatus::NotApplied if pending.is_withheld && replica.state.is_writer_record_full(intent_id) => {
                     return fail(InvalidInput::new(format!(
@@ -90,7 +95,7 @@ impl Ingress {
                          unconfirmed ids; resolve only ids that an unknown outcome reported"
                     )));
                 }
-                IntentStatus::NotApplied => pending.is_checked = true,
+                IntentStatus::NotApplied => pending.checked_generation = Some(self.state_generation),
                 IntentStatus::Decided(verdict) => return Ok(Some(Ok(verdict))),
                 IntentStatus::Discarded => {
                     return fail(InvalidInput::new(format!(
@@ -116,7 +121,7 @@ impl Ingress {
                 (pending.inbox_state, pending.admitted_position) = (InboxState::Storing, replica.state.get_position());
                 self.key_checks.add_insert(pending.received_at, intent_id);
             }
-            Some(DirectAdmission::Invalid(error)) if !pending.is_forwarded => return fail(error),
+            Some(DirectAdmission::Invalid(error)) if !pending.is_forwarded() => return fail(error),
             _ => {
                 forward_once(pending);
                 if self.health < LeaderHealth::Unreachable {
@@ -125,20 +130,7 @@ impl Ingress {
                 pending.inbox_state = InboxState::Queued;
             }
         }
-        self.inbox.queue.push(submission);
+        self.inbox.queue.push(pending.submission.clone());
         Ok(None)
-    }
-
-    pub(super) fn advance_matching(
-        &mut self,
-        predicate: impl Fn(&Pending) -> bool,
-        replica: &mut Replica,
-        effects: &mut Effects,
-    ) {
-        let intent_ids: Vec<IntentId> =
-            self.pending.iter().filter(|(_, pending)| predicate(pending)).map(|(id, _)| *id).collect();
-        for intent_id in intent_ids {
-            self.advance_pending(intent_id, &LoadedRecords::default(), replica, effects);
-        }
     }
 }

@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::EncodedSubmission;
+use crate::codec::{DecodeError, decode_value, take_value};
 use crate::ids::{IntentId, Position, RequestId};
 use crate::log::DatabaseSeal;
 use crate::model::{InvalidInput, ReadRequest, ReadResponse, Route, Submission, Verdict};
@@ -24,6 +27,29 @@ pub enum ClientRequest {
         request_id: RequestId,
     },
     Ping,
+}
+
+/// A [`ClientRequest`] as a node receives it.
+#[derive(Debug, PartialEq, Eq)]
+pub enum RequestFrame {
+    /// Only the header of `submission` has been decoded.
+    Submit {
+        submission: EncodedSubmission,
+        route: Route,
+    },
+    Other(ClientRequest),
+}
+
+/// A submission gets its own copy of its bytes, so that one that stays pending keeps no others allocated.
+pub fn decode_request_frame(body: &[u8]) -> Result<RequestFrame, DecodeError> {
+    const SUBMIT_TAG: u32 = 0;
+    match take_value(body)? {
+        (SUBMIT_TAG, [submission @ .., route]) => Ok(RequestFrame::Submit {
+            submission: EncodedSubmission::from_bytes(Bytes::copy_from_slice(submission))?,
+            route: decode_value(&[*route])?,
+        }),
+        _ => decode_value(body).map(RequestFrame::Other),
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

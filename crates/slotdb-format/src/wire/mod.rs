@@ -9,7 +9,9 @@ mod submission;
 
 use serde::{Deserialize, Serialize};
 
-pub use client::{ClientRequest, ClientResponse, NodeRole, NodeStatus, Refusal, RequestError};
+pub use client::{
+    ClientRequest, ClientResponse, NodeRole, NodeStatus, Refusal, RequestError, RequestFrame, decode_request_frame,
+};
 
 pub use page::EncodedPage;
 pub use page::{EncodedResponse, decode_client_response};

@@ -5,8 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::codec::{
-    DecodeError, ObjectKind, append_value, decode_shared, deserialize_shared, encode_object_with, encode_value,
-    take_value,
+    DecodeError, ObjectKind, append_value, decode_shared, encode_object_with, encode_value, take_value,
 };
 use crate::ids::{IntentId, Sequence};
 use crate::model::{Intent, Submission};
@@ -42,6 +41,10 @@ impl EncodedSubmission {
         self.bytes.len()
     }
 
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
     pub fn is_large(&self) -> bool {
         self.bytes.len() > MAX_SMALL_SUBMISSION_BYTES
     }
@@ -75,7 +78,7 @@ impl Serialize for EncodedSubmission {
 
 impl<'a> Deserialize<'a> for EncodedSubmission {
     fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::from_bytes(deserialize_shared(deserializer)?).map_err(de::Error::custom)
+        Self::from_bytes(Bytes::deserialize(deserializer)?).map_err(de::Error::custom)
     }
 }
 
@@ -142,7 +145,8 @@ mod tests {
     use super::*;
     use crate::codec::{decode_object, decode_value};
     use crate::ids::WriterId;
-    use crate::model::{Insert, Operation, Transaction};
+    use crate::model::{Insert, Operation, Route, Transaction};
+    use crate::wire::{ClientRequest, RequestFrame, decode_request_frame};
 
     fn create_submissions() -> Vec<Submission> {
         let insert = Operation::Insert(Insert { table: "orders".into(), key: 1.into(), value: vec![7; 300].into() });
@@ -179,13 +183,23 @@ mod tests {
     }
 
     #[test]
-    fn decoded_key_and_value_are_slices_of_the_frame() {
-        let group: SubmissionGroup = create_submissions().iter().map(EncodedSubmission::from).collect();
-        let frame = Bytes::from(encode_value(&group));
-        let received: SubmissionGroup = decode_shared(&frame).unwrap();
-        let Operation::Insert(insert) = received[0].decode().unwrap().intent.operation else { panic!("no insert") };
+    fn request_frame_has_the_encoding_of_its_submission() {
+        for (submission, route) in create_submissions().into_iter().zip([Route::Auto, Route::Direct, Route::Log]) {
+            let expected = RequestFrame::Submit { submission: (&submission).into(), route };
+            let body = encode_value(&ClientRequest::Submit { submission: submission.into(), route });
+            assert_eq!(decode_request_frame(&body), Ok(expected));
+            assert!((0..20).all(|length| decode_request_frame(&body[..length]).is_err()));
+        }
+        let ping = decode_request_frame(&encode_value(&ClientRequest::Ping));
+        assert_eq!(ping, Ok(RequestFrame::Other(ClientRequest::Ping)));
+    }
+
+    #[test]
+    fn decoded_key_and_value_are_slices_of_the_encoding() {
+        let encoded = EncodedSubmission::from(&create_submissions()[0]);
+        let Operation::Insert(insert) = encoded.decode().unwrap().intent.operation else { panic!("no insert") };
         for bytes in [insert.key.as_bytes(), insert.value.as_bytes()] {
-            assert!(frame.as_ptr_range().contains(&bytes.as_ptr()));
+            assert!(encoded.as_bytes().as_ptr_range().contains(&bytes.as_ptr()));
         }
     }
 }

@@ -1,28 +1,33 @@
-//! The task of one client connection: decoding, permissions, validation and admission.
+//! The task of one client connection: decoding, permissions and validation.
 //!
-//! Whatever can be answered without state is answered here, so refusing excess load costs the
-//! node's thread nothing.
+//! Whatever can be answered without state is answered here. A connection whose requests wait for the node's thread
+//! is not read, and one that keeps sending yields to the others.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{self, Poll, ready};
 
 use slotdb_cluster::{Input, ReadJob};
 use slotdb_format::ids::ConnectionId;
-use slotdb_format::model::Submission;
-use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError};
+use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame};
 use slotdb_net::{Connection, FrameReader, NetError};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::STALL_TIMEOUT;
 use super::budget::{Reservation, get_metered_bytes};
+use super::input_quota::InputQuota;
 use super::output::ReadAdmission;
 use super::responses::SharedOutput;
+use super::submissions::{CheckedSubmissions, SubmissionChecker};
 use crate::Permission;
 use crate::context::Context;
-use crate::reactor::Event;
+use crate::reactor::{Event, SizedEvent};
 use crate::reads::start_inline_read;
+
+/// After handling this much, the task lets the other connections of its thread run.
+const YIELD_BYTES: usize = 32 << 10;
 
 #[derive(Debug, thiserror::Error)]
 enum CloseReason {
@@ -44,11 +49,12 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, permis
     let mut session = Session {
         context,
         connection_id,
-        permission,
+        checker: SubmissionChecker::new(permission, context.runtimes.client.clone()),
+        quota: InputQuota::new(waker.clone(), context.clients.buffer_budget.clone()),
         reader: connection.reader,
         output: context.clients.add_client(connection_id, connection.writer, waker),
         input_reservation: Reservation::new(context.clients.buffer_budget.clone()),
-        requests: Vec::new(),
+        events: Vec::new(),
         first_read_at: None,
         stall_timer,
         is_input_stalled: false,
@@ -61,12 +67,13 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, permis
 struct Session<'a> {
     context: &'a Arc<Context>,
     connection_id: ConnectionId,
-    permission: Permission,
+    checker: SubmissionChecker,
+    quota: Arc<InputQuota>,
     reader: FrameReader,
     output: SharedOutput,
     input_reservation: Reservation,
-    /// Checked requests with their frame sizes, before admission.
-    requests: Vec<(Input, usize)>,
+    /// The current run of frames, on its way to the node's thread.
+    events: Vec<SizedEvent>,
     /// When the first read of the current run of frames was started here.
     first_read_at: Option<std::time::Instant>,
     stall_timer: Interval,
@@ -81,19 +88,26 @@ impl Session<'_> {
         while self.stall_timer.poll_tick(task).is_ready() {
             self.check_progress()?;
         }
+        let mut handled_bytes = 0;
         loop {
-            self.handle_frames()?;
+            handled_bytes += self.handle_frames(task)?;
             let mut output = self.output.lock();
             output.flush();
             if output.is_failed() {
                 return Poll::Ready(Err(CloseReason::OutputFailed));
             }
-            if output.is_backlogged() {
+            let is_backlogged = output.is_backlogged();
+            drop(output);
+            let input_bytes = self.reader.get_buffered_bytes() + self.checker.get_unchecked_bytes();
+            if !self.input_reservation.resize(get_metered_bytes(input_bytes)) {
+                return Poll::Ready(Err(CloseReason::Overloaded));
+            }
+            if is_backlogged || self.quota.is_exhausted() || self.checker.is_full() {
                 return Poll::Pending;
             }
-            drop(output);
-            if !self.input_reservation.resize(get_metered_bytes(self.reader.get_buffered_bytes())) {
-                return Poll::Ready(Err(CloseReason::Overloaded));
+            if handled_bytes >= YIELD_BYTES {
+                // Unlike a plain wake-up, this also lets the runtime poll the other sockets first.
+                ready!(pin!(tokio::task::yield_now()).poll(task));
             }
             ready!(self.reader.poll_fill_buffer(task))?;
         }
@@ -110,52 +124,63 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Handles every complete frame, then takes the input queue's lock once.
-    fn handle_frames(&mut self) -> Result<(), CloseReason> {
+    /// Handles every complete frame and finished check, then takes the input queue's lock once. Returns the frames' size.
+    fn handle_frames(&mut self, task: &mut task::Context<'_>) -> Result<usize, CloseReason> {
         self.first_read_at = None;
+        let initial_bytes = self.reader.get_buffered_bytes();
         loop {
             let buffered_bytes = self.reader.get_buffered_bytes();
-            let Some(request) = self.reader.decode_buffered()? else { break };
+            let Some(frame) = self.reader.decode_buffered_with(decode_request_frame)? else { break };
             self.is_input_stalled = false;
-            self.handle_request(request, buffered_bytes - self.reader.get_buffered_bytes())?;
-        }
-        if !self.requests.is_empty() {
-            self.context.inputs.admit_requests(&mut self.requests);
-            for (input, _) in std::mem::take(&mut self.requests) {
-                if let Input::Client { request, .. } = input {
-                    self.fail_request(&request, Refusal::Overloaded.into())?;
+            match frame {
+                RequestFrame::Submit { submission, route } => self.checker.add_submission(submission, route),
+                RequestFrame::Other(request) => {
+                    self.handle_request(request, buffered_bytes - self.reader.get_buffered_bytes())?
                 }
             }
         }
-        Ok(())
+        let CheckedSubmissions { valid, failed } = self.checker.poll_checked(task).map_err(NetError::from)?;
+        for (intent_id, error) in failed {
+            self.count_refusal(&error);
+            self.output.lock().queue_response(&ClientResponse::SubmitFailed { intent_id, error });
+        }
+        if !valid.is_empty() {
+            let size_bytes = valid.iter().map(|(submission, _)| submission.get_byte_count()).sum();
+            self.queue_input(Input::Submit { connection_id: self.connection_id, submissions: valid }, size_bytes)?;
+        }
+        if !self.events.is_empty() {
+            self.context.inputs.push_client_events(self.events.drain(..));
+        }
+        Ok(initial_bytes - self.reader.get_buffered_bytes())
     }
 
     fn handle_request(&mut self, request: ClientRequest, frame_bytes: usize) -> Result<(), CloseReason> {
-        let (result, read_id) = match &request {
+        let (request_id, result) = match &request {
             ClientRequest::Ping => {
                 self.output.lock().queue_response(&ClientResponse::Pong);
                 return Ok(());
             }
-            ClientRequest::Submit { submission, .. } => {
-                self.output.lock().write_timer.record_arrival(submission.intent.id);
-                (self.check_submission(submission), None)
-            }
-            ClientRequest::Read { request_id, request } => (request.validate().map_err(Into::into), Some(*request_id)),
-            ClientRequest::Status { request_id } => (Ok(()), Some(*request_id)),
+            ClientRequest::Submit { .. } => unreachable!("decode_request_frame returns a submission as bytes"),
+            ClientRequest::Read { request_id, request } => (*request_id, request.validate()),
+            ClientRequest::Status { request_id } => (*request_id, Ok(())),
         };
-        let admission = read_id.map(|request_id| self.output.lock().admit_read(request_id, frame_bytes));
-        match (admission, result) {
-            (Some(ReadAdmission::Duplicate), _) => Ok(()),
-            (_, Err(error)) => self.fail_request(&request, error),
-            (Some(ReadAdmission::Refused), _) => self.fail_request(&request, Refusal::Overloaded.into()),
-            (Some(ReadAdmission::Admitted) | None, Ok(())) => {
-                self.dispatch_request(request, frame_bytes);
-                Ok(())
-            }
+        let admission = self.output.lock().admit_read(request_id, frame_bytes);
+        let error = match (admission, result) {
+            (ReadAdmission::Duplicate, _) => return Ok(()),
+            (ReadAdmission::Admitted, Ok(())) => return self.dispatch_request(request, frame_bytes),
+            (_, Err(error)) => error.into(),
+            (ReadAdmission::Refused, _) => Refusal::Overloaded.into(),
+        };
+        self.count_refusal(&error);
+        if let ClientRequest::Status { .. } = request {
+            // It has no error response.
+            return Err(CloseReason::Overloaded);
         }
+        self.output.lock().queue_response(&ClientResponse::Read { request_id, result: Err(error) });
+        Ok(())
     }
 
-    fn dispatch_request(&mut self, request: ClientRequest, frame_bytes: usize) {
+    fn dispatch_request(&mut self, request: ClientRequest, frame_bytes: usize) -> Result<(), CloseReason> {
         let connection_id = self.connection_id;
         match request {
             ClientRequest::Read { request_id, request }
@@ -164,41 +189,30 @@ impl Session<'_> {
                 let job = ReadJob::from_view(connection_id, request_id, request, snapshot);
                 let first_read_at = *self.first_read_at.get_or_insert_with(std::time::Instant::now);
                 start_inline_read(self.context, &self.output, job, first_read_at);
+                Ok(())
             }
-            request => self.requests.push((Input::Client { connection_id, request }, frame_bytes)),
+            request => self.queue_input(Input::Client { connection_id, request }, frame_bytes),
         }
     }
 
-    fn check_submission(&self, submission: &Submission) -> Result<(), RequestError> {
-        for intent in submission.unfolded.iter().chain([&submission.intent]) {
-            let result = self.permission.check_operation(&intent.operation);
-            result.map_err(|description| Refusal::PermissionDenied(description.to_owned()))?;
-        }
-        Ok(submission.validate()?)
+    fn queue_input(&mut self, input: Input, size_bytes: usize) -> Result<(), CloseReason> {
+        let quota = self.quota.take_share(size_bytes).ok_or(CloseReason::Overloaded)?;
+        self.events.push((Event::ClientInput { input, quota }, size_bytes));
+        Ok(())
     }
 
-    fn fail_request(&self, request: &ClientRequest, error: RequestError) -> Result<(), CloseReason> {
+    fn count_refusal(&self, error: &RequestError) {
         if matches!(error, RequestError::Refused(_)) {
             self.context.clients.refusal_count.fetch_add(1, Relaxed);
         }
-        let response = match request {
-            ClientRequest::Submit { submission, .. } => {
-                ClientResponse::SubmitFailed { intent_id: submission.intent.id, error }
-            }
-            ClientRequest::Read { request_id, .. } => {
-                ClientResponse::Read { request_id: *request_id, result: Err(error) }
-            }
-            // These have no error response.
-            ClientRequest::Status { .. } | ClientRequest::Ping => return Err(CloseReason::Overloaded),
-        };
-        self.output.lock().queue_response(&response);
-        Ok(())
     }
 }
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
         self.context.clients.remove_client(self.connection_id);
-        self.context.inputs.push_client_event(Event::Input(Input::ClientClosed(self.connection_id)));
+        self.context
+            .inputs
+            .push_client_events([(Event::Input(Input::ClientClosed(self.connection_id)), 0)].into_iter());
     }
 }

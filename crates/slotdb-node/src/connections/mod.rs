@@ -4,10 +4,13 @@
 
 mod budget;
 mod client;
+mod input_quota;
 mod latency;
+mod link_frames;
 mod output;
 mod peer;
 mod responses;
+mod submissions;
 mod verdicts;
 mod watch;
 
@@ -22,6 +25,7 @@ use tokio::io::DuplexStream;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+pub use input_quota::QuotaShare;
 pub use latency::LATENCY_BUCKETS_SECONDS;
 pub use peer::{connect_peer, poll_peer_block_file};
 pub use responses::{ClientRegistry, ResponseBatcher, SharedOutput};

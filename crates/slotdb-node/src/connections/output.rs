@@ -18,7 +18,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::ClientRegistry;
 use super::budget::{Reservation, get_metered_bytes};
-use super::latency::WriteTimer;
 use super::verdicts::CONNECTION_VERDICT_PERMITS;
 use crate::reads::ReadQueue;
 
@@ -36,7 +35,6 @@ const CONNECTION_READ_BYTES: usize = 64 << 20;
 const READ_OVERHEAD_BYTES: usize = 4 << 10;
 
 pub struct ClientOutput {
-    pub write_timer: WriteTimer,
     writer: FrameWriter,
     waker: Waker,
     is_failed: bool,
@@ -63,7 +61,6 @@ pub enum ReadAdmission {
 impl ClientOutput {
     pub fn new(writer: FrameWriter, waker: Waker, registry: &ClientRegistry) -> Self {
         Self {
-            write_timer: WriteTimer::new(registry.write_durations.clone()),
             writer,
             waker,
             is_failed: false,
@@ -162,7 +159,6 @@ impl ClientOutput {
     }
 
     pub fn queue_response(&mut self, response: &ClientResponse) {
-        self.write_timer.record_response(response);
         if let ClientResponse::Read { request_id, .. } | ClientResponse::Status { request_id, .. } = response {
             self.release_read(*request_id);
         }

@@ -2,6 +2,7 @@
 //!
 //! A link delivers a prefix of its messages in order and then reports `PeerClosed`; it never skips
 //! one. A slow receiver stops reading its socket, and its sender closes the link rather than wait.
+//! Groups with a large submission are the exception; see [`super::link_frames`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use slotdb_format::wire::{Hello, PROTOCOL_VERSION};
 use slotdb_net::{Connection, FrameReader, FrameWriter, NetError, connect_to_any};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::link_frames::{FrameJoiner, FrameSplitter, PART_BYTES};
 use super::watch::start_watch;
 use super::{HANDSHAKE_TIMEOUT, STALL_TIMEOUT};
 use crate::Security;
@@ -117,6 +119,9 @@ pub(super) async fn open_connection(
     let hello = Hello { protocol_version: PROTOCOL_VERSION, is_peer: true, database_id: expected_id, token };
     let hello = &hello;
     connect_to_any(address, 0, |stream| async move {
+        // Otherwise a ping waits behind megabytes of parts in the kernel's buffer.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(PART_BYTES as u32)?;
         let mut connection =
             Connection::connect_over_tcp(stream, address, security.map(Security::get_peer_tls)).await?;
         match connection.send_hello(hello).await? {
@@ -162,16 +167,21 @@ async fn exchange_messages(
 async fn receive_messages(mut peer: PeerAddress<'_>, link: PeerLink, mut reader: FrameReader) -> Result<(), LinkError> {
     let context = peer.context;
     let quota = Arc::new(Semaphore::new(RECEIVE_QUOTA_BYTES));
+    let mut joiner = FrameJoiner::default();
     loop {
         let buffered_bytes = reader.get_buffered_bytes();
-        let Some(message) = reader.decode_buffered()? else {
+        let Some(frame) = reader.decode_buffered()? else {
             reader.fill_buffer().await?;
+            continue;
+        };
+        let frame_bytes = buffered_bytes - reader.get_buffered_bytes();
+        let Some((message, message_bytes)) = joiner.add_frame(frame, frame_bytes).map_err(NetError::from)? else {
             continue;
         };
         if let PeerMessage::Ping { address, .. } = &message {
             peer.address.get_or_insert_with(|| address.clone());
         }
-        let size_bytes = buffered_bytes - reader.get_buffered_bytes() + MESSAGE_OVERHEAD_BYTES;
+        let size_bytes = message_bytes + MESSAGE_OVERHEAD_BYTES;
         let permit = quota.clone().acquire_many_owned(size_bytes.min(RECEIVE_QUOTA_BYTES) as u32).await;
         let quota = permit.expect("the semaphore is never closed");
         context.inputs.push_peer_event(Event::PeerMessage { link, message, quota });
@@ -180,6 +190,7 @@ async fn receive_messages(mut peer: PeerAddress<'_>, link: PeerLink, mut reader:
 
 async fn send_messages(mut receiver: mpsc::Receiver<PeerMessage>, mut writer: FrameWriter) -> Result<(), LinkError> {
     let mut messages = Vec::new();
+    let mut splitter = FrameSplitter::default();
     let mut is_flushed = true;
     loop {
         tokio::select! {
@@ -193,11 +204,18 @@ async fn send_messages(mut receiver: mpsc::Receiver<PeerMessage>, mut writer: Fr
                     let shutdown = tokio::time::timeout(STALL_TIMEOUT, writer.shutdown()).await;
                     return Ok(shutdown.map_err(|_| LinkError::SlowReceiver)??);
                 }
-                for message in messages.drain(..) {
-                    writer.queue_message(&message)?;
+                for frame in messages.drain(..).filter_map(|message| splitter.add_message(message)) {
+                    writer.queue_message(&frame)?;
                     if writer.get_queued_bytes() > MAX_UNSENT_BYTES {
                         return Err(LinkError::SlowReceiver);
                     }
+                }
+                is_flushed = false;
+            }
+            // Only into an idle link, so that small submissions keep the whole of a saturated one.
+            () = tokio::task::yield_now(), if is_flushed && splitter.has_parts() => {
+                while writer.get_queued_bytes() < PART_BYTES && let Some(part) = splitter.take_part() {
+                    writer.queue_message(&part)?;
                 }
                 is_flushed = false;
             }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::task::Waker;
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -21,7 +22,7 @@ use super::output::ClientOutput;
 use super::verdicts::NODE_VERDICT_PERMITS;
 use crate::context::Context;
 
-const MAX_SHARDS: usize = 4;
+const MAX_SHARDS: usize = 8;
 const BUFFER_BUDGET_BYTES: usize = 512 << 20;
 const READ_BUDGET_BYTES: usize = 256 << 20;
 
@@ -102,34 +103,46 @@ impl ResponseBatcher {
         self.shards[self.context.clients.get_shard_index(connection_id)].0.push((connection_id, response));
     }
 
+    pub fn record_durations(&self, durations: &[Duration]) {
+        // It updates the shared counters once, when it is dropped.
+        let histogram = self.context.clients.write_durations.local();
+        durations.iter().for_each(|duration| histogram.observe(duration.as_secs_f64()));
+    }
+
     pub fn flush(&mut self) {
         for (batch, sender) in self.shards.iter_mut().filter(|(batch, _)| !batch.is_empty()) {
-            let _ = sender.send(std::mem::take(batch));
+            let capacity = batch.len();
+            let _ = sender.send(std::mem::replace(batch, Vec::with_capacity(capacity)));
         }
     }
 }
 
 async fn write_batches(context: Arc<Context>, mut receiver: mpsc::UnboundedReceiver<ResponseBatch>) {
     let mut batches = Vec::new();
-    let mut dirty_outputs = Vec::new();
+    let mut order = Vec::new();
     while receiver.recv_many(&mut batches, usize::MAX).await > 0 {
-        for (connection_id, mut response) in batches.drain(..).flatten() {
-            let Some(output) = context.clients.find_output(connection_id) else { continue };
-            if let ClientResponse::Status { status, .. } = &mut response {
-                context.complete_status(status);
-            }
-            let mut guard = output.lock();
-            let was_dirty = guard.is_dirty();
-            guard.queue_response(&response);
-            drop(guard);
-            if !was_dirty {
-                dirty_outputs.push(output);
-            }
+        // Sorting the indexes groups each connection's responses, in their order, without moving them.
+        for (batch_index, batch) in batches.iter().enumerate() {
+            order.extend(
+                batch.iter().enumerate().map(|(index, (connection_id, _))| (*connection_id, batch_index, index)),
+            );
         }
-        // Once Tokio's cooperative budget is spent, a flush wakes the connection's task instead of
-        // writing, which spreads a large batch over all workers.
-        for output in dirty_outputs.drain(..) {
-            output.lock().flush();
+        order.sort_by_key(|(connection_id, ..)| *connection_id);
+        for group in order.chunk_by(|first, second| first.0 == second.0) {
+            let Some(output) = context.clients.find_output(group[0].0) else { continue };
+            let mut output = output.lock();
+            for &(_, batch_index, index) in group {
+                let (_, response) = &mut batches[batch_index][index];
+                if let ClientResponse::Status { status, .. } = response {
+                    context.complete_status(status);
+                }
+                output.queue_response(response);
+            }
+            // Once Tokio's cooperative budget is spent, a flush wakes the connection's task instead of
+            // writing, which spreads a large batch over all workers.
+            output.flush();
         }
+        order.clear();
+        batches.clear();
     }
 }

@@ -18,12 +18,12 @@ use slotdb_format::time::{Instant, Now};
 use slotdb_format::wire::NodeRole;
 
 pub use clock::Clock;
-pub use queue::{Event, InputQueue};
+pub use queue::{Event, InputQueue, SizedEvent};
 
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
 use outputs::Outputs;
-use queue::{Lanes, Progress, SizedEvent};
+use queue::Lanes;
 
 const LANE_SLICE: Duration = Duration::from_micros(400);
 /// A clock reading is reused for this many bytes of client requests, or this many events.
@@ -53,35 +53,31 @@ impl Reactor {
     /// Returns after [`Context::stop`].
     pub fn run(mut self) {
         let mut lanes = Lanes::default();
-        let mut progress = Progress { handled_request_bytes: 0, free_capacity: self.node.get_free_capacity() };
         let mut deadline = self.advance_node();
-        while self.context.inputs.take_events(&mut lanes, progress, self.clock.convert_deadline(deadline)) {
+        while self.context.inputs.take_events(&mut lanes, self.clock.convert_deadline(deadline)) {
             self.handle_lane(&mut lanes.completions);
             self.handle_lane(&mut lanes.peers);
             if lanes.clients.len() > CLOCK_INTERVAL_EVENTS {
                 // Verdicts leave before a long run of new requests is evaluated.
                 self.outputs.dispatch_outputs(&mut self.node);
             }
-            progress.handled_request_bytes = self.handle_lane(&mut lanes.clients);
+            self.handle_lane(&mut lanes.clients);
             deadline = self.advance_node();
-            progress.free_capacity = self.node.get_free_capacity();
             self.context.is_potential_standby.store(self.node.is_potential_standby(), Ordering::Relaxed);
             self.log_role_change();
         }
     }
 
-    /// Handles events for one time slice and returns the sum of their sizes.
-    fn handle_lane(&mut self, lane: &mut VecDeque<SizedEvent>) -> usize {
+    /// Handles events for one time slice.
+    fn handle_lane(&mut self, lane: &mut VecDeque<SizedEvent>) {
         if lane.is_empty() {
-            return 0;
+            return;
         }
         let mut now = self.clock.get_now();
         let slice_end = now.instant + LANE_SLICE;
-        let mut handled_bytes = 0;
         let mut work_since_reading = 0;
         while let Some((event, size_bytes)) = lane.pop_front() {
             self.handle_event(now, event);
-            handled_bytes += size_bytes;
             // An event without a size may hold a whole batch.
             let min_work = CLOCK_INTERVAL_BYTES / if size_bytes == 0 { 1 } else { CLOCK_INTERVAL_EVENTS };
             work_since_reading += size_bytes.max(min_work);
@@ -93,13 +89,13 @@ impl Reactor {
                 }
             }
         }
-        handled_bytes
     }
 
     fn handle_event(&mut self, now: Now, event: Event) {
         match event {
             Event::Input(Input::PeerClosed { link, .. }) if !self.outputs.remove_link(link) => {}
             Event::Input(input) => self.node.handle_input(now, input),
+            Event::ClientInput { input, quota: _quota } => self.node.handle_input(now, input),
             Event::PeerAccepted { link, sender } => self.outputs.add_link(link, sender),
             Event::PeerMessage { link, message, quota: _quota } => {
                 if self.outputs.has_link(link) {

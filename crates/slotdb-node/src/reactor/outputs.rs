@@ -59,6 +59,7 @@ impl Outputs {
         while let Some(output) = node.poll_output() {
             match output {
                 Output::Respond { connection_id, response } => self.responses.push(connection_id, response),
+                Output::RecordWriteDurations(durations) => self.responses.record_durations(&durations),
                 Output::DisconnectClient(connection_id) => self.context.clients.remove_client(connection_id),
                 Output::Connect { link, address } => {
                     self.add_link(link, connections::connect_peer(&self.context, link, address));

@@ -1,0 +1,119 @@
+//! Visits the pending submissions in arrival order, a bounded number in each step. It drops those whose clients have
+//! gone, resends those that are due, and starts the paths that they lack.
+
+use std::time::Duration;
+
+use slotdb_format::collections::HashSet;
+use slotdb_format::ids::{ConnectionId, IntentId};
+use slotdb_format::model::Route;
+use slotdb_format::time::Instant;
+use slotdb_txn::LoadedRecords;
+
+use super::pending::{InboxState, Pending};
+use super::pending_table::ArrivalNumber;
+use super::{Ingress, LeaderHealth};
+use crate::effects::Effects;
+use crate::replica::Replica;
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// Under a millisecond of work if every one is resent or dropped.
+pub(super) const MAX_STEP_SUBMISSIONS: usize = 2048;
+
+#[derive(Default)]
+pub(super) struct Sweep {
+    due_at: Instant,
+    /// The arrival numbers that the running sweep has yet to visit.
+    unvisited: Option<std::ops::Range<ArrivalNumber>>,
+    /// The connections that closed before the running sweep started, and those that closed later.
+    closed: HashSet<ConnectionId>,
+    newly_closed: HashSet<ConnectionId>,
+}
+
+impl Sweep {
+    /// The next sweep starts as soon as the running one has ended.
+    pub fn request_sweep(&mut self) {
+        self.due_at = Instant(0);
+    }
+
+    pub fn record_closed(&mut self, connection_id: ConnectionId) {
+        self.newly_closed.insert(connection_id);
+    }
+}
+
+impl Ingress {
+    pub(super) fn run_sweep_step(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
+        if self.sweep.unvisited.is_none() && now >= self.sweep.due_at {
+            self.sweep.due_at = now + SWEEP_INTERVAL;
+            self.sweep.unvisited = Some(0..self.pending.get_next_number());
+            self.sweep.closed = std::mem::take(&mut self.sweep.newly_closed);
+        }
+        let Some(unvisited) = self.sweep.unvisited.take() else { return };
+        let mut due_ids = Vec::new();
+        let remaining = self.pending.iter_from(unvisited.start).take_while(|(number, _)| *number < unvisited.end);
+        for (index, (number, pending)) in remaining.enumerate() {
+            if index == MAX_STEP_SUBMISSIONS {
+                self.sweep.unvisited = Some(number..unvisited.end);
+                break;
+            }
+            if self.has_closed_connection(pending) || self.needs_resend(now, pending) || self.needs_route(pending) {
+                due_ids.push(pending.submission.get_id());
+            }
+        }
+        due_ids.into_iter().for_each(|intent_id| self.sweep_submission(now, intent_id, replica, effects));
+        if self.sweep.unvisited.is_none() {
+            self.inbox.retain_pending(|intent_id| self.pending.contains_key(intent_id));
+        }
+        if self.sweep.unvisited.is_some() || now >= self.sweep.due_at {
+            effects.wake_at(now);
+        }
+    }
+
+    fn has_closed_connection(&self, pending: &Pending) -> bool {
+        !self.sweep.closed.is_empty() && pending.iter_connections().any(|id| self.sweep.closed.contains(&id))
+    }
+
+    fn needs_resend(&self, now: Instant, pending: &Pending) -> bool {
+        pending.forward_generation.is_some_and(|generation| generation != self.forward_generation)
+            || pending.is_resend_due(now)
+    }
+
+    fn needs_route(&self, pending: &Pending) -> bool {
+        let needs_inbox = !pending.is_forwarded()
+            || self.health == LeaderHealth::Unreachable
+            || (pending.route == Route::Auto
+                && self.direct_path.is_open(Route::Auto)
+                && pending.submission.is_insert());
+        pending.charge.flight.is_some()
+            && (!pending.is_checked(self.state_generation)
+                || (needs_inbox && pending.inbox_state == InboxState::Unused))
+    }
+
+    fn sweep_submission(&mut self, now: Instant, intent_id: IntentId, replica: &mut Replica, effects: &mut Effects) {
+        let Some(needs_resend) = self.pending.get(&intent_id).map(|pending| self.needs_resend(now, pending)) else {
+            return;
+        };
+        let pending = self.pending.get_mut(&intent_id).expect("it was just found");
+        pending.other_connections.retain(|connection_id| !self.sweep.closed.contains(connection_id));
+        // An acknowledged row counts against the direct path until it is folded, with or without its client.
+        if self.sweep.closed.contains(&pending.connection_id) && pending.inbox_state != InboxState::Stored {
+            match pending.other_connections.pop() {
+                Some(connection_id) => pending.connection_id = connection_id,
+                None => return drop(self.remove_pending(intent_id)),
+            }
+        }
+        let is_timed_out = pending.is_resend_due(now);
+        if is_timed_out {
+            pending.resent_at = Some(now);
+            // A writer can settle a refused id without any entry that would answer its resolver.
+            pending.checked_generation.take_if(|_| pending.submission.is_abort());
+        }
+        // A direct insert is forwarded too by now, in case this node has lost only the store.
+        if needs_resend && (pending.is_forwarded() || pending.inbox_state == InboxState::Storing) {
+            pending.forward_generation = Some(self.forward_generation);
+            self.forward_queue.push(pending.submission.clone());
+        }
+        if self.pending.get(&intent_id).is_some_and(|pending| self.needs_route(pending)) {
+            self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
+        }
+    }
+}

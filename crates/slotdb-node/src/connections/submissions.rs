@@ -1,0 +1,102 @@
+//! Checks the permissions and the validity of one connection's submissions. A very large one is checked on a blocking
+//! thread, so that it delays neither other connections nor the later submissions of its own.
+
+use std::collections::VecDeque;
+use std::task::{self, Poll};
+
+use futures::FutureExt;
+use slotdb_format::codec::DecodeError;
+use slotdb_format::ids::IntentId;
+use slotdb_format::limits::MAX_FRAME_BYTES;
+use slotdb_format::model::{Route, Submission};
+use slotdb_format::wire::{EncodedSubmission, Refusal, RequestError};
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+use crate::Permission;
+
+/// JSON of this size takes about 0.3 ms.
+const MAX_INLINE_BYTES: usize = 128 << 10;
+
+/// The outer error is a malformed encoding, which closes the connection.
+type CheckResult = Result<Result<(), RequestError>, DecodeError>;
+
+#[derive(Default)]
+pub(super) struct CheckedSubmissions {
+    pub valid: Vec<(EncodedSubmission, Route)>,
+    pub failed: Vec<(IntentId, RequestError)>,
+}
+
+pub(super) struct SubmissionChecker {
+    permission: Permission,
+    runtime: Handle,
+    checked: CheckedSubmissions,
+    decode_error: Option<DecodeError>,
+    /// Those above `MAX_INLINE_BYTES`. `job` checks the first.
+    unchecked: VecDeque<(EncodedSubmission, Route)>,
+    unchecked_bytes: usize,
+    job: Option<JoinHandle<CheckResult>>,
+}
+
+impl SubmissionChecker {
+    pub fn new(permission: Permission, runtime: Handle) -> Self {
+        let (checked, unchecked) = Default::default();
+        Self { permission, runtime, checked, decode_error: None, unchecked, unchecked_bytes: 0, job: None }
+    }
+
+    pub fn get_unchecked_bytes(&self) -> usize {
+        self.unchecked_bytes
+    }
+
+    /// Whether the connection must not be read until `poll_checked` wakes its task.
+    pub fn is_full(&self) -> bool {
+        self.unchecked_bytes > MAX_FRAME_BYTES
+    }
+
+    pub fn add_submission(&mut self, submission: EncodedSubmission, route: Route) {
+        if submission.get_byte_count() > MAX_INLINE_BYTES {
+            self.unchecked_bytes += submission.get_byte_count();
+            self.unchecked.push_back((submission, route));
+        } else {
+            let result = check_encoded(&submission, self.permission);
+            self.record_result(submission, route, result);
+        }
+    }
+
+    /// Returns the submissions checked since the last call. `task` is woken when there are more.
+    pub fn poll_checked(&mut self, task: &mut task::Context<'_>) -> Result<CheckedSubmissions, DecodeError> {
+        while let Some((submission, _)) = self.unchecked.front() {
+            let job = self.job.get_or_insert_with(|| {
+                let (submission, permission) = (submission.clone(), self.permission);
+                self.runtime.spawn_blocking(move || check_encoded(&submission, permission))
+            });
+            let Poll::Ready(result) = job.poll_unpin(task) else { break };
+            self.job = None;
+            let (submission, route) = self.unchecked.pop_front().expect("the job checked the first element");
+            self.unchecked_bytes -= submission.get_byte_count();
+            let result = result.unwrap_or_else(|error| Ok(Err(Refusal::Unavailable(error.to_string()).into())));
+            self.record_result(submission, route, result);
+        }
+        self.decode_error.take().map_or_else(|| Ok(std::mem::take(&mut self.checked)), Err)
+    }
+
+    fn record_result(&mut self, submission: EncodedSubmission, route: Route, result: CheckResult) {
+        match result {
+            Ok(Ok(())) => self.checked.valid.push((submission, route)),
+            Ok(Err(error)) => self.checked.failed.push((submission.get_id(), error)),
+            Err(error) => self.decode_error = Some(error),
+        }
+    }
+}
+
+fn check_encoded(submission: &EncodedSubmission, permission: Permission) -> CheckResult {
+    submission.decode().map(|decoded| check_submission(&decoded, permission))
+}
+
+fn check_submission(submission: &Submission, permission: Permission) -> Result<(), RequestError> {
+    for intent in submission.unfolded.iter().chain([&submission.intent]) {
+        let result = permission.check_operation(&intent.operation);
+        result.map_err(|description| Refusal::PermissionDenied(description.to_owned()))?;
+    }
+    Ok(submission.validate()?)
+}
