@@ -3,9 +3,10 @@
 //! The `slotdb` binary mounts [`BenchCommand`] and [`DemoArgs`]; every child process is that same binary.
 //!
 //! Layers: `commands` start a `cluster` and a fleet of `worker` processes, which issue the
-//! [`workload`] and record a `history` while `faults` are injected. `recovery` reads the log back
-//! from the bucket, the `checker` compares the two, and `report` prints the figures.
+//! [`workload`] and record a `history` while `faults` are injected. The log is copied to an `archive`,
+//! `recovery` reads the final state, the `checker` compares all three, and `report` prints the figures.
 
+mod archive;
 mod checker;
 mod cluster;
 mod commands;

@@ -1,71 +1,98 @@
-//! Recovers the database from the bucket alone and checks a history against it.
+//! Reads every row of the benchmark's tables into a history, so that the checker compares them with the log.
 
+use std::cell::RefCell;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
 use slotdb_format::limits::MAX_PAGE_ROWS;
-use slotdb_format::log::{LogCursor, SealedBatch};
-use slotdb_format::model::{Key, KeyRange};
+use slotdb_format::model::{Key, KeyRange, Route};
 use slotdb_format::store::{StoreRequest, StoreResponse};
-use slotdb_store::{Bucket, LogScanner};
+use slotdb_store::Bucket;
 use tokio_util::sync::CancellationToken;
 
-use crate::checker::{CheckResult, Checker, CheckerArgs};
 use crate::cluster::wait_until;
-use crate::history::{FrameFileReader, FrameFileWriter, History, Table};
-use crate::worker::{Scan, Session};
+use crate::history::{ClientInfo, Table};
+use crate::worker::{Scan, Session, Target};
 
-const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// Ranges of the orders table that are scanned concurrently.
-const ORDER_PARTITION_COUNT: usize = 16;
+const READ_TIMEOUT: Duration = Duration::from_secs(120);
+/// Each has its own thread and connection.
+const READER_COUNT: usize = 4;
+const CONCURRENT_SCANS_PER_READER: usize = 16;
 /// Keeps the concurrent pages below a node's limit on one connection's queued responses.
 const PAGE_BYTES: usize = 400_000;
 
-#[derive(Serialize, Deserialize)]
-enum ArchiveRecord {
-    Batch(SealedBatch),
-    /// Where the log continues in the bucket.
-    End(LogCursor),
-}
-
-/// Copies committed batches from the bucket to `path` before garbage collection deletes their
-/// slots. After `stop` it reads to the end of the log and returns.
-pub async fn archive_log(bucket: Bucket, path: &Path, stop: CancellationToken) -> anyhow::Result<()> {
-    let mut file = FrameFileWriter::create(path)?;
-    let mut scanner = LogScanner::new(bucket.get_object_store(), LogCursor::default());
-    loop {
-        let is_last_pass = stop.is_cancelled();
-        while let Some(batch) = scanner.read_batch().await.context("cannot archive the log")? {
-            file.append(&ArchiveRecord::Batch(batch))?;
-        }
-        if is_last_pass {
-            file.append(&ArchiveRecord::End(scanner.get_cursor()))?;
-            return file.flush();
-        }
-        stop.run_until_cancelled(tokio::time::sleep(ARCHIVE_POLL_INTERVAL)).await;
-    }
-}
-
-/// Waits until every direct row is in the log, then reads every table into the session's history.
-pub async fn record_final_state(session: &Session, bucket: &Bucket) -> anyhow::Result<()> {
+/// Waits until every direct row is in the log, then records scans of every table in history files in `directory`.
+pub async fn record_final_state(
+    target: &Target,
+    bucket: &Bucket,
+    directory: &Path,
+    info: &ClientInfo,
+) -> anyhow::Result<()> {
+    let session = open_session(target, directory, "final-state", info).await?;
     // A strong read needs a leader, whose fold task then empties the inbox.
-    scan_range(session, Table::Counters, KeyRange::all()).await?;
+    scan_range(&session, Table::Counters, KeyRange::all()).await?;
     wait_until("the inbox is empty", async || {
         let response = bucket.execute(StoreRequest::ListInbox).await;
         Ok(matches!(response, StoreResponse::Listed(names) if names.is_empty()).then_some(()))
     })
     .await?;
-    let KeyRange { start, end } = KeyRange::all();
-    let splits = (1..ORDER_PARTITION_COUNT).map(|index| Key::from(vec![(index * 256 / ORDER_PARTITION_COUNT) as u8]));
-    let bounds: Vec<_> = [start].into_iter().chain(splits.map(|key| key.as_bytes().clone())).chain([end]).collect();
-    let orders =
-        bounds.windows(2).map(|pair| (Table::Orders, KeyRange { start: pair[0].clone(), end: pair[1].clone() }));
-    let others = Table::ALL.into_iter().filter(|&table| table != Table::Orders).map(|table| (table, KeyRange::all()));
-    try_join_all(orders.chain(others).map(|(table, range)| scan_range(session, table, range))).await?;
+    session.finish()?;
+    let stop = CancellationToken::new();
+    let _stop_on_drop = stop.clone().drop_guard();
+    let readers = (0..READER_COUNT).map(|reader_index| {
+        let (target, directory, info, stop) = (target.clone(), directory.to_owned(), info.clone(), stop.clone());
+        tokio::task::spawn_blocking(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let scans = scan_partitions(reader_index, &target, &directory, &info);
+            runtime.block_on(stop.run_until_cancelled(scans)).context("interrupted")?
+        })
+    });
+    try_join_all(readers).await?.into_iter().collect()
+}
+
+async fn open_session(target: &Target, directory: &Path, name: &str, info: &ClientInfo) -> anyhow::Result<Session> {
+    Session::create(target.open_database(Route::Log, READ_TIMEOUT).await?, directory, name, info.clone())
+}
+
+async fn scan_partitions(
+    reader_index: usize,
+    target: &Target,
+    directory: &Path,
+    info: &ClientInfo,
+) -> anyhow::Result<()> {
+    let session = open_session(target, directory, &format!("final-state-{reader_index}"), info).await?;
+    let partitions = RefCell::new(list_partitions().into_iter().skip(reader_index).step_by(READER_COUNT));
+    let take_partition = || partitions.borrow_mut().next();
+    let scans = (0..CONCURRENT_SCANS_PER_READER).map(|_| async {
+        while let Some((table, range)) = take_partition() {
+            scan_range(&session, table, range).await?;
+        }
+        anyhow::Ok(())
+    });
+    try_join_all(scans).await?;
     session.finish()
+}
+
+/// Ranges that cover every table. Order ids are uniform, and an event's demand falls with its id.
+fn list_partitions() -> Vec<(Table, KeyRange)> {
+    let order_splits = (4..=u8::MAX).step_by(4).map(|byte| Key::from(vec![byte])).collect();
+    let seat_splits = std::iter::successors(Some(1_u32), |id| id.checked_add(id.div_ceil(4))).map(Key::from).collect();
+    let tables: [(Table, Vec<Key>); 4] = [
+        (Table::Seats, seat_splits),
+        (Table::Orders, order_splits),
+        (Table::Counters, Vec::new()),
+        (Table::Accounts, Vec::new()),
+    ];
+    let mut partitions = Vec::new();
+    for (table, splits) in tables {
+        let KeyRange { mut start, end } = KeyRange::all();
+        for end in splits.iter().map(|key| key.as_bytes().clone()).chain([end]) {
+            partitions.push((table, KeyRange { start: std::mem::replace(&mut start, end.clone()), end }));
+        }
+    }
+    partitions
 }
 
 async fn scan_range(session: &Session, table: Table, range: KeyRange) -> anyhow::Result<()> {
@@ -78,30 +105,4 @@ async fn scan_range(session: &Session, table: Table, range: KeyRange) -> anyhow:
         remaining = page.remaining;
     }
     Ok(())
-}
-
-/// Checks `history` against the batches in `archive`, followed by those in the bucket.
-pub async fn check_history(
-    history: &History,
-    bucket: &Bucket,
-    archive: Option<&Path>,
-    args: CheckerArgs,
-) -> anyhow::Result<CheckResult> {
-    let mut checker = Checker::new(history, args);
-    let mut cursor = LogCursor::default();
-    if let Some(path) = archive {
-        let mut file = FrameFileReader::open(path)?;
-        while let Some(record) = file.read_next().with_context(|| format!("cannot read {}", path.display()))? {
-            match record {
-                ArchiveRecord::Batch(batch) => checker.check_batch(&batch),
-                ArchiveRecord::End(end) => cursor = end,
-            }
-        }
-        ensure!(cursor.head == checker.get_head(), "{} is incomplete; stop its writer first", path.display());
-    }
-    let mut scanner = LogScanner::new(bucket.get_object_store(), cursor);
-    while let Some(batch) = scanner.read_batch().await.context("cannot read the log from the bucket")? {
-        checker.check_batch(&batch);
-    }
-    Ok(checker.finish())
 }

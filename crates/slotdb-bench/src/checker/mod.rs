@@ -1,26 +1,39 @@
-//! Checks a recorded history against the committed log.
+//! Checks a recorded history against the committed log, in parallel and without holding either in memory.
 //!
-//! `replay` feeds the log through the reference `model` and compares every verdict, effect and
-//! read with it. `order` supplies the real-time and session bounds on positions, `visibility`
-//! times direct rows, and `clients` holds the checks that need no log.
+//! 1. `intents` indexes which intent ids the clients recorded and which the log has.
+//! 2. `join` pairs each log entry with its client's record and compares the verdicts. An order depends on
+//!    no other write, so it is decided there. Every other write goes to the file of its `shards` partition.
+//! 3. `replay` feeds each shard through the reference `model`, and `pages` compares the reads with the sums.
+//!
+//! `visibility` times direct rows, and `clients` holds the checks that need no log.
 
 mod clients;
+mod intents;
+mod join;
 mod model;
-mod order;
+mod pages;
 mod replay;
+mod shards;
 #[cfg(test)]
 mod tests;
 mod visibility;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
 
+use rayon::prelude::*;
 use serde::Serialize;
 use slotdb_format::ids::Position;
 
-pub use replay::Checker;
-
-use crate::history::UnixMicros;
+use self::intents::{LogIndex, RecordedIntents};
+use self::join::Join;
+use self::pages::ExpectedPages;
+use self::shards::Shards;
+use self::visibility::Visibility;
+use crate::archive::Archive;
+use crate::history::{History, TableNames, Timing};
+use crate::report::Distribution;
 
 const MAX_EXAMPLES_PER_KIND: usize = 5;
 
@@ -91,6 +104,15 @@ impl Violations {
         self.counts.values().sum()
     }
 
+    pub fn merge(&mut self, other: Self) {
+        other.counts.into_iter().for_each(|(kind, count)| *self.counts.entry(kind).or_default() += count);
+        for (kind, description) in other.examples {
+            if self.examples.iter().filter(|example| example.0 == kind).count() < MAX_EXAMPLES_PER_KIND {
+                self.examples.push((kind, description));
+            }
+        }
+    }
+
     pub fn add(&mut self, kind: ViolationKind, description: std::fmt::Arguments<'_>) {
         let count = self.counts.entry(kind).or_default();
         *count += 1;
@@ -105,6 +127,64 @@ pub struct CheckResult {
     pub last_position: Position,
     /// Changes of epoch between the first and the last measured write.
     pub leader_change_count: u64,
-    /// For each order and observer: when the order was acknowledged, and how much later the observer saw it.
-    pub visibility_delays: Vec<(UnixMicros, Duration)>,
+    /// For each measured order: from its acknowledgement until the last observer saw it.
+    pub visibility_delays: Distribution,
+}
+
+/// Checks `history` against the log in `archive`. The shards' files are made in `scratch_directory` and removed.
+pub fn check_history(
+    history: &History,
+    archive: &Archive,
+    args: CheckerArgs,
+    scratch_directory: &Path,
+) -> anyhow::Result<CheckResult> {
+    let names = TableNames::new(history.get_table_prefix());
+    let (recorded, log) = rayon::join(|| RecordedIntents::load(history), || LogIndex::load(archive, &names));
+    let (mut recorded, mut log) = (recorded?, log?);
+    let mut violations = std::mem::take(&mut recorded.violations);
+    violations.merge(std::mem::take(&mut log.violations));
+    clients::check_read_records(history, &args, &mut violations);
+
+    let shards = Shards::create(scratch_directory, recorded.transaction_count)?;
+    let pages = ExpectedPages::new(history, &args, &log);
+    let visibility = Visibility::new(history, &args);
+    let join = Join {
+        history,
+        archive,
+        args,
+        names: &names,
+        recorded: &recorded,
+        log: &log,
+        pages: &pages,
+        shards: &shards,
+        visibility: &visibility,
+    };
+    let joined = join.check_entries()?;
+    violations.merge(joined.violations);
+
+    let mut digests = joined.page_digests;
+    let page_indexes = pages.group_by_shard(&shards);
+    let replays = page_indexes.par_iter().enumerate().map(|(shard_index, page_indexes)| {
+        Ok(replay::replay_shard(&names, shards.take_records(shard_index)?, &pages, page_indexes))
+    });
+    for (shard_violations, shard_digests) in replays.collect::<anyhow::Result<Vec<_>>>()? {
+        violations.merge(shard_violations);
+        shard_digests.into_iter().for_each(|(page_index, digest)| digests[page_index] += digest);
+    }
+    pages.check_digests(&digests, log.last_position, &mut violations);
+
+    let leader_change_count = joined.measured_positions.map_or(0, |[first, last]| {
+        log.epoch_starts.iter().filter(|&&start| first < start && start <= last).count() as u64
+    });
+    Ok(CheckResult {
+        violations,
+        last_position: log.last_position,
+        leader_change_count,
+        visibility_delays: joined.visibility_delays,
+    })
+}
+
+/// What any client had been told before a request started: the bound of a write and of a `strong` read.
+fn get_real_time_bound(history: &History, args: &CheckerArgs, timing: &Timing, seen_position: Position) -> Position {
+    history.frontier.get_position_before(timing.started_at, args.get_clock_tolerance()).max(seen_position)
 }

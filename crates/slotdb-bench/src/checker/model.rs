@@ -4,22 +4,34 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use slotdb_format::ids::Position;
 use slotdb_format::model::{Check, Condition, Key, KeyRange, Mutation, MutationKind, Operation, Value};
 use slotdb_format::time::Timestamp;
 
-use crate::history::{RowsDigest, Table, TableNames, hash_row, parse_integer_field};
+use crate::archive::{RowContent, ValueDigest};
+use crate::history::{RowsDigest, Table, TableNames, parse_integer_field};
 
 /// The new content of one row; `None` deletes it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowChange {
     pub table: Table,
     pub key: Key,
-    pub content: Option<(Value, Option<Timestamp>)>,
+    pub content: Option<RowContent>,
+}
+
+impl RowChange {
+    /// The digest of the row once the entry at `version` has written it.
+    pub fn compute_digest(&self, version: Position) -> RowsDigest {
+        let to_digest = |(value, expires_at): &RowContent| {
+            RowsDigest::from_row(self.key.as_bytes(), value.hash, version, *expires_at)
+        };
+        self.content.as_ref().map(to_digest).unwrap_or_default()
+    }
 }
 
 /// The first row whose check failed, and the version that it had.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rejection {
     pub key: Key,
     pub version: Option<Position>,
@@ -30,7 +42,7 @@ struct ModelRow {
     json: Box<[u8]>,
     version: Position,
     expires_at: Option<Timestamp>,
-    hash: u64,
+    digest: RowsDigest,
 }
 
 impl ModelRow {
@@ -65,14 +77,13 @@ impl Model {
     }
 
     pub fn apply_change(&mut self, change: RowChange, version: Position) {
-        let rows = &mut self.tables[change.table as usize];
+        let (rows, digest) = (&mut self.tables[change.table as usize], change.compute_digest(version));
         let Some((value, expires_at)) = change.content else {
             rows.remove(change.key.as_bytes());
             return;
         };
-        let hash = hash_row(&change.key, value.as_bytes(), version, expires_at);
-        let json = if let Value::Json(json) = &value { json[..].into() } else { Box::default() };
-        rows.insert(change.key.as_bytes().clone(), ModelRow { json, version, expires_at, hash });
+        let json = value.json.unwrap_or_default();
+        rows.insert(change.key.as_bytes().clone(), ModelRow { json, version, expires_at, digest });
     }
 
     pub fn has_live_row(&self, table: Table, key: &Key, time: Timestamp) -> bool {
@@ -84,7 +95,7 @@ impl Model {
             return RowsDigest::default();
         }
         let rows = self.tables[table as usize].range::<Bytes, _>(&range.start..&range.end).map(|(_, row)| row);
-        RowsDigest::new(rows.filter(|row| row.is_live(time)).map(|row| row.hash))
+        rows.filter(|row| row.is_live(time)).map(|row| row.digest).sum()
     }
 
     fn evaluate_check(&self, check: Check, time: Timestamp) -> Result<(), Rejection> {
@@ -122,6 +133,9 @@ impl Model {
             }
             other => unreachable!("no benchmark write has {other:?}"),
         };
+        let content = content.map(|(value, expires_at)| {
+            (ValueDigest::new(value.as_bytes(), matches!(value, Value::Json(_))), expires_at)
+        });
         Ok(RowChange { table, key, content })
     }
 

@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use slotdb_format::ids::{EpochId, IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
 use slotdb_format::log::{Entry, LogHead, Origin, SealedBatch, StoredValue};
-use slotdb_format::model::{Intent, KeyRange, Operation, Outcome, Submission, TableOptions};
+use slotdb_format::model::{Intent, Key, KeyRange, Operation, Outcome, Submission, TableOptions};
 use slotdb_format::time::Timestamp;
 use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::ViolationKind::{self, *};
-use super::{Checker, CheckerArgs};
+use super::{CheckerArgs, check_history};
+use crate::archive::{Archive, ArchiveRecord, ArchivedBatch};
 use crate::history::{
-    ClientInfo, FaultRecord, History, Page, ReadRecord, ReadResult, RowsDigest, StorageCondition, Table, TableNames,
-    Timing, UnixMicros, Write, WriteRecord, WriteResult, hash_row,
+    ClientInfo, Event, FaultRecord, FrameFileWriter, History, Page, ReadRecord, ReadResult, RowsDigest, Schedule,
+    StorageCondition, Table, TableNames, Timing, UnixMicros, Write, WriteRecord, WriteResult, write_history_file,
 };
 use crate::workload::{Hold, Order, Seats};
 
@@ -34,9 +36,17 @@ const REPEATED_HOLD: usize = 3;
 const EXPIRING_HOLD: usize = 4;
 const LAST_WRITE: usize = 13;
 
+#[derive(Default)]
+struct Records {
+    clients: Vec<ClientInfo>,
+    writes: Vec<WriteRecord>,
+    reads: Vec<ReadRecord>,
+    faults: Vec<FaultRecord>,
+}
+
 /// Write `index` runs in second `index` and is the only entry of its batch.
 struct Fixture {
-    history: History,
+    history: Records,
     log: Vec<(Timestamp, Entry)>,
     args: CheckerArgs,
 }
@@ -83,9 +93,10 @@ impl Fixture {
             Write::SetBalances { accounts: [2, 3], versions: [get_position(11); 2], balances: [90, 110] },
         ];
         let names = TableNames::new("test");
-        let client = ClientInfo { table_prefix: "test".to_owned(), ..Default::default() };
+        let schedule = Some(Schedule { end: UnixMicros(60_000_000), ..Default::default() });
+        let client = ClientInfo { table_prefix: "test".to_owned(), schedule, ..Default::default() };
         let clients = vec![client.clone(), ClientInfo { is_observer: true, ..client }];
-        let mut fixture = Self { history: History { clients, ..Default::default() }, log: Vec::new(), args: ARGS };
+        let mut fixture = Self { history: Records { clients, ..Default::default() }, log: Vec::new(), args: ARGS };
         let mut state = State::new(Checkpoint::empty());
         for table in Table::ALL {
             let options = TableOptions { direct: table == Table::Orders };
@@ -101,7 +112,14 @@ impl Fixture {
                 _ => WriteResult::Rejected(verdict.position),
             };
             let (timing, intent_id) = (create_timing(start_ms), Some(origin.intent_id));
-            fixture.history.writes.push(WriteRecord { client_index: 0, timing, write, intent_id, result });
+            fixture.history.writes.push(WriteRecord {
+                client_index: 0,
+                timing,
+                seen_position: Position(0),
+                write,
+                intent_id,
+                result,
+            });
         }
         fixture
     }
@@ -143,7 +161,8 @@ impl Fixture {
     /// An empty page of the seats table, which is right only before the first hold.
     fn add_page(&mut self, client_index: usize, start_ms: u64, position: Position, is_strong: bool) -> &mut Page {
         let (range, digest) = (KeyRange::all(), RowsDigest::default());
-        let page = Page { table: Table::Seats, range, is_strong, position, digest, balance_total: None };
+        let page =
+            Page { table: Table::Seats, range, is_strong, position, digest, is_sorted: true, balance_total: None };
         let ReadResult::Page(page) = self.add_read(client_index, start_ms, ReadResult::Page(page)) else {
             unreachable!()
         };
@@ -154,14 +173,37 @@ impl Fixture {
         &mut self
             .history
             .reads
-            .push_mut(ReadRecord { client_index, timing: create_timing(start_ms), is_load: false, result })
+            .push_mut(ReadRecord {
+                client_index,
+                timing: create_timing(start_ms),
+                seen_position: Position(0),
+                is_load: false,
+                result,
+            })
             .result
     }
 
     fn check_batches(&self, batches: &[SealedBatch]) -> super::CheckResult {
-        let mut checker = Checker::new(&self.history, self.args);
-        batches.iter().for_each(|batch| checker.check_batch(batch));
-        checker.finish()
+        let (temporary_directory, Records { clients, writes, reads, faults }) =
+            (tempfile::tempdir().unwrap(), &self.history);
+        let directory = temporary_directory.path();
+        for (index, info) in clients.iter().enumerate() {
+            let writes = writes.iter().filter(|record| record.client_index == index).cloned().map(Event::Write);
+            let reads = reads.iter().filter(|record| record.client_index == index).cloned().map(Event::Read);
+            let faults = faults.iter().filter(|_| index == 0).cloned().map(Event::Fault);
+            write_history_file(
+                directory,
+                &index.to_string(),
+                info.clone(),
+                writes.chain(reads).chain(faults).collect(),
+            )
+            .unwrap();
+        }
+        let archive = Archive(vec![directory.join("log")]);
+        let mut file = FrameFileWriter::create(&archive.0[0]).unwrap();
+        batches.iter().for_each(|batch| file.append(&ArchiveRecord::Batch(ArchivedBatch::new(batch))).unwrap());
+        file.finish().unwrap();
+        check_history(&History::load(&[directory.to_owned()]).unwrap(), &archive, self.args, directory).unwrap()
     }
 }
 
@@ -271,8 +313,10 @@ fn logged_effects_are_complete_and_intact() {
 #[test]
 fn a_read_equals_the_log_at_its_position() {
     let add_page = |fixture: &mut Fixture, version: Position, position: Position| {
-        let hashes = [0_u32, 1].map(|seat| hash_row(&(0, 0, seat).into(), br#"{"cart":"1"}"#, version, None));
-        fixture.add_page(0, 20_000, position, true).digest = RowsDigest::new(hashes.into_iter());
+        let value_hash = xxh3_64(br#"{"cart":"1"}"#);
+        let digests =
+            [0_u32, 1].map(|seat| RowsDigest::from_row(Key::from((0, 0, seat)).as_bytes(), value_hash, version, None));
+        fixture.add_page(0, 20_000, position, true).digest = digests.into_iter().sum();
     };
     assert_violations(&[], |fixture| add_page(fixture, get_position(GRANTED_HOLD), get_position(LAST_WRITE)));
     assert_violations(&[WrongRead], |fixture| add_page(fixture, get_position(ORDER), get_position(LAST_WRITE)));
@@ -325,10 +369,8 @@ fn the_visibility_delay_ends_with_the_first_read_that_has_the_order() {
     for (start_ms, position) in [(60, Position(1)), (120, get_position(ORDER)), (180, get_position(ORDER))] {
         fixture.add_page(OBSERVER, start_ms, position, false);
     }
-    assert_eq!(
-        fixture.check_batches(&fixture.seal_log()).visibility_delays,
-        [(UnixMicros(50_000), Duration::from_millis(120))]
-    );
+    let summary = fixture.check_batches(&fixture.seal_log()).visibility_delays.summarize();
+    assert_eq!((summary.count, summary.max_ms), (1, 120.0));
 }
 
 #[test]
@@ -358,5 +400,56 @@ fn a_failed_request_is_a_violation_on_request() {
     assert_violations(&[FailedRequest], |fixture| {
         fixture.args.require_success = true;
         fixture.history.writes[ORDER].result = WriteResult::Unknown;
+    });
+}
+
+#[test]
+fn a_page_of_orders_has_exactly_the_logged_ones_of_its_range_and_position() {
+    let order = Order { id: 7, body_bytes: 32 };
+    let row =
+        RowsDigest::from_row(order.get_key().as_bytes(), xxh3_64(&order.generate_body()), get_position(ORDER), None);
+    let before_order = KeyRange { end: order.get_key().as_bytes().clone(), ..KeyRange::all() };
+    let from_order = KeyRange { start: before_order.end.clone(), ..KeyRange::all() };
+    let cases = [
+        (&from_order, get_position(ORDER), true),
+        (&from_order, Position(1), false),
+        (&before_order, get_position(ORDER), false),
+    ];
+    for (range, position, has_order) in cases {
+        for is_returned in [true, false] {
+            assert_violations(if is_returned == has_order { &[] } else { &[WrongRead] }, |fixture| {
+                let digest = if is_returned { row } else { RowsDigest::default() };
+                let page = fixture.add_page(0, 0, position, false);
+                *page = Page { table: Table::Orders, range: range.clone(), digest, ..page.clone() };
+            });
+        }
+    }
+}
+
+#[test]
+fn a_page_is_sorted() {
+    assert_violations(&[WrongRead], |fixture| fixture.add_page(0, 0, Position(0), true).is_sorted = false);
+}
+
+#[test]
+fn records_may_complete_in_any_order() {
+    assert_violations(&[], |fixture| fixture.history.writes.reverse());
+}
+
+#[test]
+fn an_order_without_an_intent_id_is_found_by_its_key() {
+    assert_violations(&[], |fixture| fixture.history.writes[ORDER].intent_id = None);
+    assert_violations(&[LostWrite], |fixture| {
+        fixture.history.writes[ORDER].intent_id = None;
+        *fixture.get_entry(ORDER) = Entry { origin: None, effects: Vec::new() };
+    });
+}
+
+#[test]
+fn the_leader_may_not_delete_an_order() {
+    assert_violations(&[UnexpectedWrite], |fixture| {
+        let mut effects = fixture.get_entry(ORDER).effects.clone();
+        effects[0].value = None;
+        fixture.append_entry(Entry { origin: None, effects });
     });
 }

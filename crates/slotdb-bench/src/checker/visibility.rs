@@ -9,43 +9,46 @@ use std::time::Duration;
 use slotdb_format::ids::Position;
 
 use super::{CheckerArgs, ViolationKind, Violations};
-use crate::history::{History, ReadResult, StorageCondition, Timing, UnixMicros, Write};
+use crate::history::{History, ReadResult, StorageCondition, Timing, UnixMicros, WriteRecord};
 
 /// A pause in verdicts of this length, during a fault, means that no leader was folding.
 const MIN_LEADERLESS_INTERVAL: Duration = Duration::from_millis(150);
 
-/// `positions` has the log position of each of the history's writes.
-pub fn check_visibility(
-    history: &History,
-    positions: &[Option<Position>],
-    args: &CheckerArgs,
-    violations: &mut Violations,
-) -> Vec<(UnixMicros, Duration)> {
-    let limit = Duration::from_millis(args.visibility_limit_ms.into()) + args.get_clock_tolerance();
-    let interruptions = find_fold_interruptions(history);
-    let observers = collect_observations(history);
-    let mut delays = Vec::new();
-    for (record, position) in history.writes.iter().zip(positions) {
-        let (Write::Order(_), true, Some(position)) = (record.write, record.result.is_acknowledged(), position) else {
-            continue;
-        };
+pub struct Visibility {
+    limit: Duration,
+    interruptions: Vec<Range<UnixMicros>>,
+    observers: Vec<Vec<(Timing, Position)>>,
+}
+
+impl Visibility {
+    pub fn new(history: &History, args: &CheckerArgs) -> Self {
+        let limit = Duration::from_millis(args.visibility_limit_ms.into()) + args.get_clock_tolerance();
+        Self { limit, interruptions: find_fold_interruptions(history), observers: collect_observations(history) }
+    }
+
+    /// `record` is an acknowledged order, logged at `position`. Returns how much later the last observer saw it.
+    pub fn check_order(
+        &self,
+        record: &WriteRecord,
+        position: Position,
+        violations: &mut Violations,
+    ) -> Option<Duration> {
         let acknowledged_at = record.timing.completed_at;
         let mut longest_delay = None;
-        for observations in &observers {
-            let (misses, hits) = observations.split_at(observations.partition_point(|(_, seen)| seen < position));
+        for observations in &self.observers {
+            let (misses, hits) = observations.split_at(observations.partition_point(|&(_, seen)| seen < position));
             let last_miss = misses.last().map(|(timing, _)| timing.started_at).filter(|&time| time > acknowledged_at);
             let visible_at = hits.first().map(|(timing, _)| timing.completed_at).or(last_miss);
             longest_delay = longest_delay.max(visible_at.map(|time| time - acknowledged_at));
-            let Some(missed_at) = last_miss.filter(|&time| time > acknowledged_at + limit) else { continue };
-            if missed_at > compute_deadline(acknowledged_at, limit, &interruptions) {
+            let Some(missed_at) = last_miss.filter(|&time| time > acknowledged_at + self.limit) else { continue };
+            if missed_at > compute_deadline(acknowledged_at, self.limit, &self.interruptions) {
                 let delay = missed_at - acknowledged_at;
                 let description = format_args!("a read {delay:?} later missed {record:?}, logged at {position}");
                 violations.add(ViolationKind::LateVisibility, description);
             }
         }
-        delays.extend(longest_delay.map(|delay| (acknowledged_at, delay)));
+        longest_delay
     }
-    delays
 }
 
 /// Each observer's reads, which it makes one at a time.
@@ -62,8 +65,7 @@ fn collect_observations(history: &History) -> Vec<Vec<(Timing, Position)>> {
 
 /// Sorted by start.
 fn find_fold_interruptions(history: &History) -> Vec<Range<UnixMicros>> {
-    let verdict_times = history.collect_verdict_times();
-    let gaps = verdict_times.windows(2).map(|pair| pair[0]..pair[1]);
+    let gaps = history.verdict_times.windows(2).map(|pair| pair[0]..pair[1]);
     let overlaps_fault = |gap: &Range<UnixMicros>| {
         history.faults.iter().any(|fault| fault.started_at <= gap.end && gap.start <= fault.ended_at)
     };

@@ -18,6 +18,10 @@ pub struct ResourceSample {
     pub time: UnixMicros,
     /// Each node, then the emulator.
     pub processes: Vec<ProcessUsage>,
+    /// Of all workers. Only in the first and the last sample, like `threads`.
+    pub worker_cpu_ms: u64,
+    /// The nodes' threads by thread id. Empty except on Linux.
+    pub threads: HashMap<u32, ThreadUsage>,
     /// Includes LIST, which has the same price.
     pub put_count: u64,
     pub put_bytes: u64,
@@ -33,10 +37,19 @@ pub struct ProcessUsage {
     pub resident_bytes: u64,
 }
 
+#[derive(Clone, Debug)]
+pub struct ThreadUsage {
+    pub node_index: usize,
+    /// Without a trailing number.
+    pub name: String,
+    pub cpu_ms: u64,
+}
+
 /// Samples from `start` to `end`, both included. The requests made through `own_bucket` are left out.
 pub async fn sample_resources(
     cluster: &Cluster,
     own_bucket: &Bucket,
+    worker_ids: &[u32],
     start: UnixMicros,
     end: UnixMicros,
 ) -> anyhow::Result<Vec<ResourceSample>> {
@@ -62,8 +75,15 @@ pub async fn sample_resources(
         let (counters, own) = (cluster.emulator.get_counters().await?, own_bucket.get_request_counts());
         let get_counts =
             [Operation::Get, Operation::Head].map(|operation| counters.get_operation(operation).request_count);
+        let sampled_at = clock.now();
+        let (worker_cpu_ms, threads) = match time == start || time == end {
+            true => (measure_cpu_ms(&mut system, worker_ids), measure_threads(&cluster.nodes)),
+            false => Default::default(),
+        };
         samples.push(ResourceSample {
-            time: clock.now(),
+            time: sampled_at,
+            worker_cpu_ms,
+            threads,
             processes: usages.clone(),
             put_count: counters.count_put_class_requests().saturating_sub(own.list_count),
             put_bytes: counters.operations.values().map(|operation| operation.received_bytes).sum(),
@@ -73,4 +93,28 @@ pub async fn sample_resources(
         });
     }
     Ok(samples)
+}
+
+fn measure_cpu_ms(system: &mut System, process_ids: &[u32]) -> u64 {
+    let ids: Vec<Pid> = process_ids.iter().copied().map(Pid::from_u32).collect();
+    let fields = ProcessRefreshKind::nothing().without_tasks().with_cpu();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&ids), true, fields);
+    ids.iter().filter_map(|&id| system.process(id)).map(|process| process.accumulated_cpu_time()).sum()
+}
+
+fn measure_threads(nodes: &[Node]) -> HashMap<u32, ThreadUsage> {
+    let measure_thread = |node_index: usize, directory: std::fs::DirEntry| {
+        let read_file = |name: &str| std::fs::read_to_string(directory.path().join(name)).ok();
+        let cpu_ns: u64 = read_file("schedstat")?.split(' ').next()?.parse().ok()?;
+        let name = read_file("comm")?.trim_end_matches(|character: char| !character.is_alphabetic()).to_owned();
+        Some((
+            directory.file_name().to_str()?.parse().ok()?,
+            ThreadUsage { node_index, name, cpu_ms: cpu_ns / 1_000_000 },
+        ))
+    };
+    let threads = nodes.iter().enumerate().filter_map(|(node_index, node)| {
+        let directories = std::fs::read_dir(format!("/proc/{}/task", node.get_process_id()?)).ok()?;
+        Some(directories.filter_map(move |directory| measure_thread(node_index, directory.ok()?)))
+    });
+    threads.flatten().collect()
 }

@@ -45,7 +45,7 @@ pub fn run_bench(command: BenchCommand<impl ClusterFlags, impl BucketFlags>) -> 
         BenchCommand::Race(args) => run_until_interrupted(race::run_race(args)),
         BenchCommand::Worker(args) => run_until_interrupted(remote::run_workers(*args)),
         BenchCommand::Archive(args) => create_runtime()?.block_on(remote::run_archive(args)),
-        BenchCommand::Check(args) => create_runtime()?.block_on(remote::run_check(*args)),
+        BenchCommand::Check(args) => run_until_interrupted(remote::run_check(*args)),
         BenchCommand::WorkerProcess => crate::worker::run_worker_process(),
         BenchCommand::RacerProcess => race::run_racer_process(),
     }

@@ -12,11 +12,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::progress::Progress;
-use crate::checker::{CheckerArgs, ViolationKind};
+use crate::archive::{Archive, archive_log};
+use crate::checker::{CheckerArgs, ViolationKind, check_history};
 use crate::cluster::{Cluster, ClusterOptions, Node, ResourceSample, create_bucket_options, sample_resources};
 use crate::faults::{FaultInjector, FaultName};
 use crate::history::{Clock, History};
-use crate::recovery::{archive_log, check_history, record_final_state};
+use crate::recovery::record_final_state;
 use crate::report::{Report, ReportArgs};
 use crate::worker::{Fleet, FleetOptions, LoadArgs, RouteName, Session, Target, prepare_database};
 
@@ -125,9 +126,11 @@ impl Run<'_> {
         let ((idle_put_rate, resources), ()) = tokio::try_join!(work, archiver.map(|result| result?))?;
 
         self.progress.set_phase("checking the history");
+        let archive = Archive::complete(archive, self.bucket, self.directory).await?;
         let history = History::load(&[self.directory.to_owned()])?;
-        let check = check_history(&history, self.bucket, archive.as_deref(), self.args.checker).await?;
-        let mut report = Report::new(&history, check, &resources, &self.args.report);
+        let check = check_history(&history, &archive, self.args.checker, self.directory)?;
+        let mut report = Report::new(&history, check, &resources, &self.args.report)?;
+        report.add_number("recovery_and_check_s", (Clock::start().now() - history.get_schedule().end).as_secs_f64());
         if let Some(rate) = idle_put_rate {
             report.add_number("idle_put_requests_per_second", rate);
         }
@@ -158,10 +161,11 @@ impl Run<'_> {
         let schedule = fleet.send_schedule(None).await?;
         let injector = FaultInjector::new(cluster, &args.load, self.directory, schedule);
         let on_fault = |fault: FaultName| self.progress.print_event(schedule, &fault.get_name());
+        let worker_ids = fleet.get_process_ids();
         let ((), (), resources, ()) = tokio::try_join!(
             fleet.wait_until_done(schedule),
             injector.run_faults(args.fault, &on_fault),
-            sample_resources(cluster, self.bucket, schedule.measure_start, schedule.end),
+            sample_resources(cluster, self.bucket, &worker_ids, schedule.measure_start, schedule.end),
             self.progress.follow_load(cluster, schedule).map(Ok),
         )?;
         cluster.kill_nodes().await?;
@@ -173,7 +177,7 @@ impl Run<'_> {
         self.progress.set_phase("idle");
         let start = Clock::start().now() + SETTLE_TIME;
         let duration = Duration::from_secs(self.args.idle.into());
-        let samples = sample_resources(self.cluster, self.bucket, start, start + duration).await?;
+        let samples = sample_resources(self.cluster, self.bucket, &[], start, start + duration).await?;
         Ok(samples[samples.len() - 1].put_count.saturating_sub(samples[0].put_count) as f64 / duration.as_secs_f64())
     }
 
@@ -183,8 +187,8 @@ impl Run<'_> {
         let (endpoint, options) = (self.cluster.emulator.get_endpoint(), self.args.create_cluster_options());
         let node = Node::create(self.cluster.nodes.len(), &endpoint, self.directory, &options).await?;
         node.start().await?;
-        let session = self.open_session(vec![node.get_address()], "final-state").await?;
-        let result = record_final_state(&session, self.bucket).await;
+        let (target, info) = (Target::from_addresses(vec![node.get_address()]), self.args.load.create_client_info());
+        let result = record_final_state(&target, self.bucket, self.directory, &info).await;
         node.kill().await?;
         node.wipe_disk()?;
         let crashes = node.take_crashes();

@@ -20,7 +20,7 @@ use super::onsale::{OnsaleArgs, run_onsale};
 use super::parse_onsale_args;
 use crate::cluster::{Cluster, create_bucket_options, sample_resources};
 use crate::history::{Clock, FrameFileReader, FrameFileWriter, Schedule, Timing};
-use crate::report::{Distributions, Series, round_number};
+use crate::report::{Distribution, round_number};
 use crate::worker::{Fleet, read_message};
 
 /// More than a writer with one request in flight can send on the default profile.
@@ -108,7 +108,7 @@ async fn measure_racing_writers(args: &OnsaleArgs) -> anyhow::Result<Map<String,
     });
     let mut fleet = Fleet::start_processes("racer-process", configs.collect(), &args.load).await?;
     let schedule = fleet.send_schedule(None).await?;
-    let sampling = sample_resources(&cluster, &bucket, schedule.measure_start, schedule.end);
+    let sampling = sample_resources(&cluster, &bucket, &[], schedule.measure_start, schedule.end);
     let ((), samples) = tokio::try_join!(fleet.wait_until_done(schedule), sampling)?;
     fleet.kill_all().await?;
 
@@ -126,11 +126,11 @@ async fn measure_racing_writers(args: &OnsaleArgs) -> anyhow::Result<Map<String,
     let matches: Vec<bool> = checks.buffer_unordered(64).try_collect().await?;
     cluster.stop().await?;
 
-    let mut latencies = Distributions::default();
+    let mut latencies = Distribution::default();
     for Commit { timing, .. } in commits.iter().filter(|commit| schedule.is_measured(commit.timing.completed_at)) {
-        latencies.add_sample(Series::Hold, timing.completed_at - timing.started_at);
+        latencies.add_sample(timing.completed_at - timing.started_at);
     }
-    let summary = latencies.summarize_series(Series::Hold);
+    let summary = latencies.summarize();
     let put_count = (samples[samples.len() - 1].put_count - samples[0].put_count) as f64;
     let first_commit = commits.iter().map(|commit| commit.timing.completed_at - schedule.load_start).min();
     let duration_s = f64::from(args.load.duration);
@@ -157,7 +157,7 @@ pub fn run_racer_process() -> anyhow::Result<()> {
     let schedule: Schedule = read_message()?;
     let race = race_for_slots(&bucket, config.index, schedule, &mut file);
     runtime.block_on(tokio::time::timeout(schedule.end - Clock::start().now(), race)).unwrap_or(Ok(()))?;
-    file.flush()?;
+    file.finish()?;
     println!("done");
     Ok(())
 }

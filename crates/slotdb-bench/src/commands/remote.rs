@@ -12,13 +12,12 @@ use slotdb_store::Bucket;
 use tokio_util::sync::CancellationToken;
 
 use super::wait_for_stop_signal;
-use crate::checker::CheckerArgs;
+use crate::archive::{Archive, archive_log};
+use crate::checker::{CheckerArgs, check_history};
 use crate::history::{ClientInfo, Clock, History, UnixMicros};
-use crate::recovery::{archive_log, check_history, record_final_state};
+use crate::recovery::record_final_state;
 use crate::report::{Report, ReportArgs};
 use crate::worker::{Fleet, FleetOptions, LoadArgs, Session, Target, prepare_database};
-
-const READ_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Flags that locate a cluster.
 pub trait ClusterFlags: clap::Args {
@@ -116,16 +115,15 @@ pub async fn run_archive(args: ArchiveArgs<impl BucketFlags>) -> anyhow::Result<
 
 pub async fn run_check(args: CheckArgs<impl ClusterFlags, impl BucketFlags>) -> anyhow::Result<()> {
     let bucket = args.bucket.load_bucket()?;
-    let mut history = History::load(&args.history_directories)?;
+    let (mut history, directory) = (History::load(&args.history_directories)?, tempfile::tempdir()?);
     if args.final_state {
-        let directory = tempfile::tempdir()?;
-        let database = load_target(&args.cluster)?.open_database(Route::Log, READ_TIMEOUT).await?;
         let info = ClientInfo { table_prefix: history.get_table_prefix().to_owned(), ..Default::default() };
-        record_final_state(&Session::create(database, directory.path(), "final-state", info)?, &bucket).await?;
-        history.load_directory(directory.path())?;
+        record_final_state(&load_target(&args.cluster)?, &bucket, directory.path(), &info).await?;
+        history = History::load(&[args.history_directories, vec![directory.path().to_owned()]].concat())?;
     }
-    let check = check_history(&history, &bucket, args.archive.as_deref(), args.checker).await?;
-    Report::new(&history, check, &[], &args.report).write_output(&args.report)
+    let archive = Archive::complete(args.archive, &bucket, directory.path()).await?;
+    let check = check_history(&history, &archive, args.checker, directory.path())?;
+    Report::new(&history, check, &[], &args.report)?.write_output(&args.report)
 }
 
 fn load_target(flags: &impl ClusterFlags) -> anyhow::Result<Target> {

@@ -152,7 +152,7 @@ impl<'a> FaultInjector<'a> {
             }
         }
         file.append(&Event::End)?;
-        file.flush()
+        file.finish()
     }
 
     async fn inject_fault(&mut self, fault: FaultName, duration: Duration) -> anyhow::Result<FaultRecord> {

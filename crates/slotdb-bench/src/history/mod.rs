@@ -5,19 +5,23 @@
 
 mod clock;
 mod file;
+mod frontier;
+mod load;
 mod write;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use slotdb_format::ids::{IntentId, Position};
-use slotdb_format::model::{Key, KeyRange};
+use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use clock::{Clock, UnixMicros};
 pub use file::{FrameFileReader, FrameFileWriter};
+pub use frontier::{Frontier, FrontierBuilder};
+pub use load::{History, WriteReader};
 pub use write::{ACCOUNT_COUNT, BALANCE_FIELD, OPENING_BALANCE, Table, TableNames, Write, parse_integer_field};
 
 const FILE_EXTENSION: &str = "history";
@@ -33,6 +37,19 @@ pub enum Event {
     NodeAddress(String),
     /// The last event of a complete file.
     End,
+}
+
+impl Event {
+    /// When the client was told a position, and that position.
+    pub fn get_report(&self) -> Option<(UnixMicros, Position)> {
+        match self {
+            Self::Write(record) => Some((record.timing.completed_at, record.result.get_position()?)),
+            Self::Read(ReadRecord { timing, result: ReadResult::Page(page), .. }) => {
+                Some((timing.completed_at, page.position))
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,6 +96,8 @@ pub struct WriteRecord {
     #[serde(skip)]
     pub client_index: usize,
     pub timing: Timing,
+    /// The highest position that this client had been told when the request started.
+    pub seen_position: Position,
     pub write: Write,
     /// `None` if the client refused the write before it had an id.
     pub intent_id: Option<IntentId>,
@@ -115,6 +134,8 @@ pub struct ReadRecord {
     #[serde(skip)]
     pub client_index: usize,
     pub timing: Timing,
+    /// The highest position that this client had been told when the request started.
+    pub seen_position: Position,
     /// The read belongs to `--read-rate`; other reads exist only to be checked.
     pub is_load: bool,
     pub result: ReadResult,
@@ -140,11 +161,13 @@ pub struct Page {
     pub is_strong: bool,
     pub position: Position,
     pub digest: RowsDigest,
+    /// The rows came in the requested order.
+    pub is_sorted: bool,
     /// Set for a scan of all accounts.
     pub balance_total: Option<i64>,
 }
 
-/// A summary of rows that depends on their order.
+/// A summary of a set of rows. The digests of disjoint sets add up to that of their union.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowsDigest {
     pub row_count: u64,
@@ -152,18 +175,26 @@ pub struct RowsDigest {
 }
 
 impl RowsDigest {
-    /// Takes the results of [`hash_row`] in ascending key order.
-    pub fn new(row_hashes: impl Iterator<Item = u64>) -> Self {
-        row_hashes.fold(Self::default(), |digest, row_hash| Self {
-            row_count: digest.row_count + 1,
-            hash: digest.hash.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(row_hash),
-        })
+    /// `value_hash` is the XXH3-64 of the row's value.
+    pub fn from_row(key: &[u8], value_hash: u64, version: Position, expires_at: Option<Timestamp>) -> Self {
+        let metadata = version.0.rotate_left(42) ^ expires_at.map_or(0, |time| time.0);
+        Self { row_count: 1, hash: xxh3_64_with_seed(key, value_hash ^ metadata) }
     }
 }
 
-pub fn hash_row(key: &Key, value: &[u8], version: Position, expires_at: Option<Timestamp>) -> u64 {
-    let metadata = version.0.rotate_left(42) ^ expires_at.map_or(0, |time| time.0);
-    xxh3_64_with_seed(key.as_bytes(), xxh3_64(value) ^ metadata)
+impl std::ops::AddAssign for RowsDigest {
+    fn add_assign(&mut self, other: Self) {
+        self.row_count += other.row_count;
+        self.hash = self.hash.wrapping_add(other.hash);
+    }
+}
+
+impl std::iter::Sum for RowsDigest {
+    fn sum<I: Iterator<Item = Self>>(digests: I) -> Self {
+        let mut total = Self::default();
+        digests.for_each(|digest| total += digest);
+        total
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -192,76 +223,19 @@ pub fn create_history_file(directory: &Path, name: &str, info: ClientInfo) -> an
     Ok(file)
 }
 
-/// The records of all clients of one run.
-#[derive(Clone, Debug, Default)]
-pub struct History {
-    pub clients: Vec<ClientInfo>,
-    pub writes: Vec<WriteRecord>,
-    pub reads: Vec<ReadRecord>,
-    pub faults: Vec<FaultRecord>,
-}
-
-impl History {
-    /// Loads every history file in `directories`.
-    pub fn load(directories: &[PathBuf]) -> anyhow::Result<Self> {
-        let mut history = Self::default();
-        directories.iter().try_for_each(|directory| history.load_directory(directory))?;
-        ensure!(!history.clients.is_empty(), "{directories:?} contain no .{FILE_EXTENSION} file");
-        let prefix = history.get_table_prefix();
-        if let Some(other) = history.clients.iter().find(|client| client.table_prefix != prefix) {
-            bail!("the histories mix the table prefixes {prefix:?} and {:?}", other.table_prefix);
+/// Writes the whole file of a client that did not track `seen_position`, which is derived from the events' times.
+pub fn write_history_file(directory: &Path, name: &str, info: ClientInfo, events: Vec<Event>) -> anyhow::Result<()> {
+    let mut frontier = FrontierBuilder::default();
+    frontier.add_reports(events.iter().filter_map(Event::get_report));
+    let (frontier, mut file) = (frontier.finish(), create_history_file(directory, name, info)?);
+    for mut event in events {
+        if let Event::Write(WriteRecord { timing, seen_position, .. })
+        | Event::Read(ReadRecord { timing, seen_position, .. }) = &mut event
+        {
+            *seen_position = frontier.get_position_before(timing.started_at, Duration::ZERO);
         }
-        Ok(history)
+        file.append(&event)?;
     }
-
-    pub fn load_directory(&mut self, directory: &Path) -> anyhow::Result<()> {
-        for entry in std::fs::read_dir(directory).with_context(|| format!("cannot list {}", directory.display()))? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == FILE_EXTENSION) {
-                self.load_file(&path).with_context(|| format!("cannot load {}", path.display()))?;
-            }
-        }
-        Ok(())
-    }
-
-    pub fn get_table_prefix(&self) -> &str {
-        self.clients.first().map_or("", |client| &client.table_prefix)
-    }
-
-    /// The interval in which every scheduled client was under measurement.
-    pub fn get_schedule(&self) -> Schedule {
-        let schedules = self.clients.iter().filter_map(|client| client.schedule);
-        let intersect = |left: Schedule, right: Schedule| Schedule {
-            load_start: left.load_start.min(right.load_start),
-            measure_start: left.measure_start.max(right.measure_start),
-            end: left.end.min(right.end),
-        };
-        schedules.reduce(intersect).unwrap_or_default()
-    }
-
-    /// When each verdict of a checked write reached its client, in ascending order.
-    pub fn collect_verdict_times(&self) -> Vec<UnixMicros> {
-        let decided = self.writes.iter().filter(|record| !record.write.is_insert() && record.result.is_acknowledged());
-        let mut times: Vec<UnixMicros> = decided.map(|record| record.timing.completed_at).collect();
-        times.sort_unstable();
-        times
-    }
-
-    fn load_file(&mut self, path: &Path) -> anyhow::Result<()> {
-        let mut file = FrameFileReader::open(path)?;
-        let Some(Event::Start(info)) = file.read_next()? else { bail!("it does not begin with a start event") };
-        let client_index = self.clients.len();
-        self.clients.push(info);
-        loop {
-            match file.read_next()? {
-                Some(Event::Write(record)) => self.writes.push(WriteRecord { client_index, ..record }),
-                Some(Event::Read(record)) => self.reads.push(ReadRecord { client_index, ..record }),
-                Some(Event::Fault(record)) => self.faults.push(record),
-                Some(Event::NodeAddress(address)) => self.clients[client_index].node_address = Some(address),
-                Some(Event::End) => return Ok(()),
-                Some(Event::Start(_)) => bail!("it has two start events"),
-                None => bail!("it has no end event; its worker did not finish"),
-            }
-        }
-    }
+    file.append(&Event::End)?;
+    file.finish()
 }

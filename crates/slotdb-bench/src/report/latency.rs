@@ -1,17 +1,20 @@
 //! Latency distributions of a history, for the whole measurement and for each 100 ms of the run.
 
-use std::cell::LazyCell;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use foldhash::HashMap;
+
+use super::distribution::{Distribution, Summary};
 use super::seat_writes::SeatWrites;
 use crate::cluster::ResourceSample;
-use crate::history::{History, ReadResult, Timing, Write, WriteRecord, WriteResult};
+use crate::history::{History, ReadResult, Timing, UnixMicros, Write, WriteRecord, WriteResult};
 
 const TIMELINE_INTERVAL: Duration = Duration::from_millis(100);
+const TIMELINE_RESOLUTION: Duration = Duration::from_micros(100);
+const TIMELINE_COLUMNS: [Series; 4] = [Series::Hold, Series::Order, Series::Read, Series::FailedWrite];
 
 /// A class of requests, or another quantity that has a distribution.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Series {
     Hold,
     GrantedHold,
@@ -47,69 +50,93 @@ impl Series {
     ];
 }
 
-/// All values are 0 for an empty series.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Summary {
-    pub count: usize,
-    pub p50_ms: f64,
-    pub p99_ms: f64,
-    pub p999_ms: f64,
-    pub max_ms: f64,
-}
-
-/// Every sample of each series in microseconds, so percentiles are exact.
+/// A distribution for each series.
 #[derive(Default)]
-pub struct Distributions(BTreeMap<Series, Vec<u32>>);
+pub struct Distributions([Distribution; Series::ALL.len()]);
 
 impl Distributions {
-    /// The measured requests of `history`.
-    pub fn from_history(history: &History) -> Self {
-        let (mut distributions, schedule) = (Self::default(), history.get_schedule());
-        visit_samples(history, |series, timing, duration| {
+    pub fn get_mut(&mut self, series: Series) -> &mut Distribution {
+        &mut self.0[series as usize]
+    }
+
+    pub fn summarize_series(&self, series: Series) -> Summary {
+        self.0[series as usize].summarize()
+    }
+}
+
+#[derive(Default)]
+pub struct Latencies {
+    pub measured: Distributions,
+    /// By the index of the interval of the scheduled start, warm-up included.
+    timeline: HashMap<(usize, Series), Distribution>,
+}
+
+impl Latencies {
+    pub fn load(history: &History, has_timeline: bool) -> anyhow::Result<Self> {
+        let schedule = history.get_schedule();
+        let add_sample = |latencies: &mut Self, series: Series, timing: &Timing, end: UnixMicros| {
+            let duration = end - timing.scheduled_at;
             if schedule.is_measured(timing.scheduled_at) {
-                distributions.add_sample(series, duration);
+                latencies.measured.get_mut(series).add_sample(duration);
             }
-        });
-        distributions
+            if has_timeline && TIMELINE_COLUMNS.contains(&series) {
+                let index = (timing.scheduled_at - schedule.load_start).div_duration_f64(TIMELINE_INTERVAL) as usize;
+                let rounded = TIMELINE_RESOLUTION * duration.div_duration_f64(TIMELINE_RESOLUTION).round() as u32;
+                latencies.timeline.entry((index, series)).or_default().add_sample(rounded);
+            }
+        };
+        let faulted_address = history.faults.first().and_then(|fault| fault.node_address.as_ref());
+        let add_write = |latencies: &mut Self, record: WriteRecord| {
+            let (client, timing) = (&history.clients[record.client_index], &record.timing);
+            if client.schedule.is_some() {
+                let node_addresses = client.node_address.as_ref().zip(faulted_address);
+                for &series in classify_write(&record, node_addresses.is_some_and(|(own, faulted)| own != faulted)) {
+                    add_sample(latencies, series, timing, timing.completed_at);
+                }
+                add_sample(latencies, Series::GeneratorLag, timing, timing.started_at);
+            }
+        };
+        let mut latencies = history.fold_writes(add_write, Self::merge)?;
+        let mut seat_writes = None;
+        for record in history.reads.iter().filter(|record| record.is_load) {
+            let (ReadResult::Page(page), timing) = (&record.result, &record.timing) else { continue };
+            add_sample(&mut latencies, Series::Read, timing, timing.completed_at);
+            if page.is_strong {
+                let seat_writes = match &seat_writes {
+                    Some(seat_writes) => seat_writes,
+                    None => seat_writes.insert(SeatWrites::load(history)?),
+                };
+                let is_contended = seat_writes.has_concurrent_write(&page.range, timing);
+                let series = if is_contended { Series::ContendedRead } else { Series::UncontendedRead };
+                add_sample(&mut latencies, series, timing, timing.completed_at);
+            }
+        }
+        Ok(latencies)
     }
 
-    pub fn add_sample(&mut self, series: Series, duration: Duration) {
-        self.0.entry(series).or_default().push(duration.as_micros().try_into().unwrap_or(u32::MAX));
-    }
-
-    /// Uses the nearest-rank definition of a percentile.
-    pub fn summarize_series(&mut self, series: Series) -> Summary {
-        let Some(samples) = self.0.get_mut(&series) else { return Summary::default() };
-        let count = samples.len();
-        let [p50_ms, p99_ms, p999_ms, max_ms] = [500, 990, 999, 1000]
-            .map(|per_mille| f64::from(*samples.select_nth_unstable((count * per_mille).div_ceil(1000) - 1).1) / 1e3);
-        Summary { count, p50_ms, p99_ms, p999_ms, max_ms }
+    fn merge(mut self, other: Self) -> Self {
+        self.measured.0.iter_mut().zip(other.measured.0).for_each(|(own, other)| own.merge(other));
+        other.timeline.into_iter().for_each(|(key, other)| self.timeline.entry(key).or_default().merge(other));
+        self
     }
 }
 
 /// CSV with one row for each 100 ms of scheduled start time, warm-up included.
-pub fn format_timeline(history: &History, resources: &[ResourceSample]) -> String {
-    let columns = [Series::Hold, Series::Order, Series::Read, Series::FailedWrite];
+pub fn format_timeline(history: &History, latencies: &Latencies, resources: &[ResourceSample]) -> String {
     let schedule = history.get_schedule();
     let interval_count = (schedule.end - schedule.load_start).div_duration_f64(TIMELINE_INTERVAL).ceil() as usize;
-    let mut intervals: Vec<Distributions> =
-        std::iter::repeat_with(Distributions::default).take(interval_count).collect();
-    visit_samples(history, |series, timing, duration| {
-        let index = (timing.scheduled_at - schedule.load_start).div_duration_f64(TIMELINE_INTERVAL) as usize;
-        if let Some(interval) = intervals.get_mut(index).filter(|_| columns.contains(&series)) {
-            interval.add_sample(series, duration);
-        }
-    });
     let mut text = "time_s".to_owned();
-    for (_, name) in Series::ALL.iter().filter(|(series, _)| columns.contains(series)) {
+    for (_, name) in Series::ALL.iter().filter(|(series, _)| TIMELINE_COLUMNS.contains(series)) {
         text += &format!(",{name}_count,{name}_p50_ms,{name}_p99_ms,{name}_max_ms");
     }
     text += ",node_max_rss_mib,bucket_object_count,fault\n";
-    for (index, interval) in intervals.iter_mut().enumerate() {
+    for index in 0..interval_count {
         let offset = TIMELINE_INTERVAL * index as u32;
         let (start, end) = (schedule.load_start + offset, schedule.load_start + offset + TIMELINE_INTERVAL);
         text += &format!("{:.1}", offset.as_secs_f64());
-        for Summary { count, p50_ms, p99_ms, max_ms, .. } in columns.map(|series| interval.summarize_series(series)) {
+        for series in TIMELINE_COLUMNS {
+            let summary = latencies.timeline.get(&(index, series)).map(Distribution::summarize);
+            let Summary { count, p50_ms, p99_ms, max_ms, .. } = summary.unwrap_or_default();
             text += &format!(",{count},{p50_ms:.1},{p99_ms:.1},{max_ms:.1}");
         }
         let usage = resources[..resources.partition_point(|sample| sample.time < end)].last().map(|sample| {
@@ -122,32 +149,6 @@ pub fn format_timeline(history: &History, resources: &[ResourceSample]) -> Strin
     text
 }
 
-/// Calls `visit` for each series that a scheduled request belongs to.
-fn visit_samples(history: &History, mut visit: impl FnMut(Series, &Timing, Duration)) {
-    let faulted_address = history.faults.first().and_then(|fault| fault.node_address.as_ref());
-    for record in &history.writes {
-        let (client, timing) = (&history.clients[record.client_index], &record.timing);
-        if client.schedule.is_none() {
-            continue;
-        }
-        let node_addresses = client.node_address.as_ref().zip(faulted_address);
-        for &series in classify_write(record, node_addresses.is_some_and(|(own, faulted)| own != faulted)) {
-            visit(series, timing, timing.completed_at - timing.scheduled_at);
-        }
-        visit(Series::GeneratorLag, timing, timing.started_at - timing.scheduled_at);
-    }
-    let seat_writes = LazyCell::new(|| SeatWrites::new(&history.writes));
-    for record in history.reads.iter().filter(|record| record.is_load) {
-        let (ReadResult::Page(page), timing) = (&record.result, &record.timing) else { continue };
-        visit(Series::Read, timing, timing.completed_at - timing.scheduled_at);
-        if page.is_strong {
-            let is_contended = seat_writes.has_concurrent_write(&page.range, timing);
-            let series = if is_contended { Series::ContendedRead } else { Series::UncontendedRead };
-            visit(series, timing, timing.completed_at - timing.scheduled_at);
-        }
-    }
-}
-
 fn classify_write(record: &WriteRecord, is_on_surviving_node: bool) -> &'static [Series] {
     match (record.write, record.result) {
         (_, WriteResult::Refused | WriteResult::Unknown) => &[Series::FailedWrite],
@@ -157,19 +158,5 @@ fn classify_write(record: &WriteRecord, is_on_surviving_node: bool) -> &'static 
         (Write::Renew { .. } | Write::Release(_), _) => &[Series::FollowUp],
         (_, WriteResult::Rejected(_)) => &[Series::Hold, Series::RejectedHold],
         _ => &[Series::Hold, Series::GrantedHold],
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn percentiles_are_exact() {
-        let mut distributions = Distributions::default();
-        (1..=2000).rev().for_each(|value| distributions.add_sample(Series::Hold, Duration::from_millis(value)));
-        let expected = Summary { count: 2000, p50_ms: 1000.0, p99_ms: 1980.0, p999_ms: 1998.0, max_ms: 2000.0 };
-        assert_eq!(distributions.summarize_series(Series::Hold), expected);
-        assert_eq!(distributions.summarize_series(Series::Order), Summary::default());
     }
 }

@@ -1,8 +1,10 @@
 //! The result of a run: one flat set of named figures, printed as a table or as JSON.
 
+mod distribution;
 mod latency;
 mod seat_writes;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -10,15 +12,17 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde_json::{Map, Value, json};
 
-pub use latency::{Distributions, Series, Summary};
+pub use distribution::{Distribution, Summary};
+use latency::{Latencies, Series};
 
 use crate::checker::{CheckResult, Violations};
 use crate::cluster::ResourceSample;
-use crate::history::{History, ReadResult, WriteResult};
+use crate::history::{History, ReadResult, WriteRecord, WriteResult};
 
 /// S3 Standard in us-east-1.
 const DOLLARS_PER_PUT: f64 = 0.005 / 1000.0;
 const DOLLARS_PER_GET: f64 = 0.0004 / 1000.0;
+const THREAD_GROUP_COUNT: usize = 12;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct ReportArgs {
@@ -38,18 +42,48 @@ pub struct Report {
     pub violations: Violations,
 }
 
+/// Of the writes of the scheduled clients.
+#[derive(Clone, Copy, Default)]
+struct WriteCounts {
+    /// Acknowledged during the measurement.
+    measured_count: u64,
+    stored_count: u64,
+    refused_count: u64,
+    unknown_count: u64,
+    /// From the start of the load.
+    first_answer: Option<Duration>,
+}
+
+impl WriteCounts {
+    fn merge(self, other: Self) -> Self {
+        Self {
+            measured_count: self.measured_count + other.measured_count,
+            stored_count: self.stored_count + other.stored_count,
+            refused_count: self.refused_count + other.refused_count,
+            unknown_count: self.unknown_count + other.unknown_count,
+            first_answer: self.first_answer.into_iter().chain(other.first_answer).min(),
+        }
+    }
+}
+
 impl Report {
     /// `resources` covers the measured interval, or is empty if the cluster was not started here.
-    pub fn new(history: &History, check: CheckResult, resources: &[ResourceSample], args: &ReportArgs) -> Self {
-        let schedule = history.get_schedule();
-        let mut distributions = Distributions::from_history(history);
-        for &(_, delay) in check.visibility_delays.iter().filter(|(time, _)| schedule.is_measured(*time)) {
-            distributions.add_sample(Series::Visibility, delay);
-        }
-        let series = Series::ALL.map(|(series, name)| (name, distributions.summarize_series(series))).to_vec();
-        let timeline = args.timeline.as_ref().map(|_| latency::format_timeline(history, resources)).unwrap_or_default();
+    pub fn new(
+        history: &History,
+        check: CheckResult,
+        resources: &[ResourceSample],
+        args: &ReportArgs,
+    ) -> anyhow::Result<Self> {
+        let mut latencies = Latencies::load(history, args.timeline.is_some())?;
+        *latencies.measured.get_mut(Series::Visibility) = check.visibility_delays;
+        let series = Series::ALL.map(|(series, name)| (name, latencies.measured.summarize_series(series))).to_vec();
+        let timeline = args
+            .timeline
+            .as_ref()
+            .map(|_| latency::format_timeline(history, &latencies, resources))
+            .unwrap_or_default();
         let mut report = Self { series, figures: Vec::new(), timeline, violations: check.violations };
-        report.add_request_figures(history);
+        report.add_request_figures(history)?;
         report.figures.extend([
             ("leader_change_count", json!(check.leader_change_count)),
             ("fault_count", json!(history.faults.len())),
@@ -59,7 +93,7 @@ impl Report {
             report.add_storage_figures(first, last);
             report.add_process_figures(resources);
         }
-        report
+        Ok(report)
     }
 
     pub fn add_number(&mut self, name: &'static str, value: f64) {
@@ -109,19 +143,27 @@ impl Report {
     }
 
     /// Throughput counts the answers that arrived in the measured interval, so a backlog cannot inflate it.
-    fn add_request_figures(&mut self, history: &History) {
+    fn add_request_figures(&mut self, history: &History) -> anyhow::Result<()> {
         let schedule = history.get_schedule();
         let duration_s = (schedule.end - schedule.measure_start).as_secs_f64();
-        let writes = || history.writes.iter().filter(|record| history.clients[record.client_index].schedule.is_some());
-        let acknowledged = || writes().filter(|record| record.result.is_acknowledged());
-        let measured_count = acknowledged().filter(|record| schedule.is_measured(record.timing.completed_at)).count();
-        self.add_number("acknowledged_per_second", measured_count as f64 / duration_s);
-        let count_results = |result| json!(writes().filter(|record| record.result == result).count());
+        let count_write = |counts: &mut WriteCounts, WriteRecord { client_index, timing, result, .. }| {
+            if history.clients[client_index].schedule.is_some() {
+                *counts = counts.merge(WriteCounts {
+                    measured_count: (result.is_acknowledged() && schedule.is_measured(timing.completed_at)).into(),
+                    stored_count: (result == WriteResult::Stored).into(),
+                    refused_count: (result == WriteResult::Refused).into(),
+                    unknown_count: (result == WriteResult::Unknown).into(),
+                    first_answer: result.is_acknowledged().then(|| timing.completed_at - schedule.load_start),
+                });
+            }
+        };
+        let counts = history.fold_writes(count_write, WriteCounts::merge)?;
+        self.add_number("acknowledged_per_second", counts.measured_count as f64 / duration_s);
         let failed_reads = history.reads.iter().filter(|record| matches!(record.result, ReadResult::Failed));
         self.figures.extend([
-            ("direct_acknowledgement_count", count_results(WriteResult::Stored)),
-            ("refused_count", count_results(WriteResult::Refused)),
-            ("unknown_count", count_results(WriteResult::Unknown)),
+            ("direct_acknowledgement_count", json!(counts.stored_count)),
+            ("refused_count", json!(counts.refused_count)),
+            ("unknown_count", json!(counts.unknown_count)),
             ("failed_read_count", json!(failed_reads.count())),
         ]);
         let load_reads =
@@ -135,12 +177,12 @@ impl Report {
             self.add_number("reads_per_second", read_count as f64 / duration_s);
             self.add_number("rows_per_read", row_count as f64 / read_count as f64);
         }
-        let verdict_times = history.collect_verdict_times();
+        let verdict_times = &history.verdict_times;
         let gaps = verdict_times.windows(2).filter(|pair| pair[1] > schedule.measure_start && pair[0] < schedule.end);
         let final_gap = verdict_times.last().map(|&time| schedule.end - time);
         self.add_number("max_verdict_gap_ms", to_milliseconds(gaps.map(|pair| pair[1] - pair[0]).max().max(final_gap)));
-        let first_answer = acknowledged().map(|record| record.timing.completed_at - schedule.load_start).min();
-        self.add_number("first_acknowledgement_ms", to_milliseconds(first_answer));
+        self.add_number("first_acknowledgement_ms", to_milliseconds(counts.first_answer));
+        Ok(())
     }
 
     fn add_storage_figures(&mut self, first: &ResourceSample, last: &ResourceSample) {
@@ -167,6 +209,13 @@ impl Report {
         self.figures.push(("node_cpu_cores", (0..node_count).map(get_cores).map(round_number).collect()));
         self.figures.push(("node_max_rss_mib", (0..node_count).map(get_peak_mib).collect()));
         self.add_number("emulator_cpu_cores", get_cores(node_count));
+        self.figures.push(("emulator_max_rss_mib", json!(get_peak_mib(node_count))));
+        let worker_cores = last.worker_cpu_ms.saturating_sub(first.worker_cpu_ms) as f64 / duration_ms;
+        self.add_number("worker_cpu_cores", worker_cores);
+        let write_rate = self.get_number("acknowledged_per_second").max(1.0);
+        self.add_number("node_cpu_us_per_write", (0..node_count).map(get_cores).sum::<f64>() * 1e6 / write_rate);
+        self.add_number("worker_cpu_us_per_write", worker_cores * 1e6 / write_rate);
+        self.figures.push(("busiest_threads", describe_threads(first, last, duration_ms).into()));
     }
 }
 
@@ -189,6 +238,22 @@ impl fmt::Display for Report {
         }
         writeln!(formatter, "{:<32}{}", "violation count", self.violations.get_total_count())
     }
+}
+
+/// For each of the busiest groups of equally named threads: their count, their cores, and those of the busiest one.
+fn describe_threads(first: &ResourceSample, last: &ResourceSample, duration_ms: f64) -> Vec<String> {
+    let mut groups: BTreeMap<(usize, &str), Vec<f64>> = BTreeMap::new();
+    for (thread_id, thread) in &last.threads {
+        let cpu_ms = thread.cpu_ms.saturating_sub(first.threads.get(thread_id).map_or(0, |thread| thread.cpu_ms));
+        groups.entry((thread.node_index, &thread.name)).or_default().push(cpu_ms as f64 / duration_ms);
+    }
+    let mut groups: Vec<_> = groups.into_iter().map(|(key, cores)| (cores.iter().sum::<f64>(), key, cores)).collect();
+    groups.sort_by(|left, right| right.0.total_cmp(&left.0));
+    let describe_group = |(total, (node_index, name), cores): (f64, (usize, &str), Vec<f64>)| {
+        let highest = cores.iter().copied().fold(0.0, f64::max);
+        format!("node{node_index} {name} x{}: {total:.2} cores, max {highest:.2}", cores.len())
+    };
+    groups.into_iter().take(THREAD_GROUP_COUNT).map(describe_group).collect()
 }
 
 fn to_milliseconds(duration: Option<Duration>) -> f64 {

@@ -2,7 +2,7 @@
 
 use slotdb_format::model::{Key, KeyRange};
 
-use crate::history::{Timing, UnixMicros, Write, WriteRecord, WriteResult};
+use crate::history::{History, Timing, UnixMicros, Write, WriteRecord, WriteResult};
 
 /// The committed writes of seats, in order of their start.
 pub struct SeatWrites(Vec<SeatWrite>);
@@ -15,17 +15,26 @@ struct SeatWrite {
     max_completed_at: UnixMicros,
 }
 
-impl SeatWrites {
-    pub fn new(records: &[WriteRecord]) -> Self {
-        let committed = records.iter().filter(|record| matches!(record.result, WriteResult::Committed(_)));
-        let to_seat_write = |&WriteRecord { write, timing, .. }| {
-            let (Write::Hold { hold, .. } | Write::Renew { hold, .. } | Write::Release(hold)) = write else {
-                return None;
-            };
-            let (first_key, last_key) = (hold.iter_keys().next()?, hold.iter_keys().last()?);
-            Some(SeatWrite { timing, first_key, last_key, max_completed_at: timing.completed_at })
+impl SeatWrite {
+    /// `None` unless `record` is a committed write of seats.
+    fn from_record(WriteRecord { write, timing, result, .. }: WriteRecord) -> Option<Self> {
+        let (Write::Hold { hold, .. } | Write::Renew { hold, .. } | Write::Release(hold), WriteResult::Committed(_)) =
+            (write, result)
+        else {
+            return None;
         };
-        let mut writes: Vec<SeatWrite> = committed.filter_map(to_seat_write).collect();
+        let (first_key, last_key) = (hold.iter_keys().next()?, hold.iter_keys().last()?);
+        Some(Self { timing, first_key, last_key, max_completed_at: timing.completed_at })
+    }
+}
+
+impl SeatWrites {
+    pub fn load(history: &History) -> anyhow::Result<Self> {
+        let add_write = |writes: &mut Vec<_>, record| writes.extend(SeatWrite::from_record(record));
+        history.fold_writes(add_write, |left, right| left.into_iter().chain(right).collect()).map(Self::new)
+    }
+
+    fn new(mut writes: Vec<SeatWrite>) -> Self {
         writes.sort_unstable_by_key(|write| write.timing.started_at);
         for index in 1..writes.len() {
             writes[index].max_completed_at = writes[index].max_completed_at.max(writes[index - 1].max_completed_at);
@@ -62,13 +71,22 @@ mod tests {
     fn only_a_committed_write_of_the_same_keys_at_the_same_time_counts() {
         let create_record = |event_id, timing, result| {
             let hold = Hold { cart_id: 0, seats: Seats { event_id, row: 0, first_seat: 4, seat_count: 2 } };
-            WriteRecord { client_index: 0, timing, write: Write::Release(hold), intent_id: None, result }
+            let (write, seen_position) = (Write::Release(hold), Position(0));
+            SeatWrite::from_record(WriteRecord {
+                client_index: 0,
+                timing,
+                seen_position,
+                write,
+                intent_id: None,
+                result,
+            })
         };
-        let writes = SeatWrites::new(&[
+        let writes = [
             create_record(1, create_timing(10, 100), WriteResult::Committed(Position(1))),
             create_record(2, create_timing(20, 30), WriteResult::Committed(Position(2))),
             create_record(3, create_timing(20, 100), WriteResult::Rejected(Position(3))),
-        ]);
+        ];
+        let writes = SeatWrites::new(writes.into_iter().flatten().collect());
         let is_contended =
             |range, start_ms| writes.has_concurrent_write(&range, &create_timing(start_ms, start_ms + 5));
         assert!(is_contended(KeyRange::prefix(1), 50) && is_contended(KeyRange::prefix((1, 0, 5)), 6));

@@ -21,7 +21,7 @@ use super::{OBSERVER_GRACE_PERIOD, Target, WorkerConfig, read_message};
 use crate::cluster::ChildProcess;
 use crate::history::{
     ClientInfo, Event, Schedule, Table, TableNames, Timing, UnixMicros, Write, WriteRecord, WriteResult,
-    create_history_file,
+    write_history_file,
 };
 use crate::workload::{Action, Workload};
 
@@ -67,12 +67,12 @@ pub async fn run_external_buyer(command_line: &str, config: &WorkerConfig) -> an
     ensure!(results.len() == writes.len(), "{command_line:?} reported {} of {} writes", results.len(), writes.len());
 
     let info = ClientInfo { schedule: Some(schedule), ..args.create_client_info() };
-    let mut file = create_history_file(&config.history_directory, &format!("buyer-{}", config.index), info)?;
-    for ((offset, write), result) in writes.into_iter().zip(results) {
-        file.append(&Event::Write(create_record(write, schedule.load_start + offset, result)?))?;
-    }
-    file.append(&Event::End)?;
-    file.flush()?;
+    let events = writes
+        .into_iter()
+        .zip(results)
+        .map(|((offset, write), result)| create_record(write, schedule.load_start + offset, result).map(Event::Write));
+    let events = events.collect::<anyhow::Result<_>>()?;
+    write_history_file(&config.history_directory, &format!("buyer-{}", config.index), info, events)?;
     println!("done");
     Ok(std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).map(drop)?)
 }
@@ -110,5 +110,5 @@ fn create_record(write: Write, scheduled_at: UnixMicros, reported: ReportedResul
     };
     let (timing, intent_id) =
         (Timing { scheduled_at, started_at, completed_at }, intent_id.map(|text| text.parse()).transpose()?);
-    Ok(WriteRecord { client_index: 0, timing, write, intent_id, result })
+    Ok(WriteRecord { client_index: 0, timing, seen_position: Position(0), write, intent_id, result })
 }

@@ -80,6 +80,10 @@ impl Fleet {
         Ok(Self { processes, load: load.clone() })
     }
 
+    pub fn get_process_ids(&self) -> Vec<u32> {
+        self.processes.iter().filter_map(ChildProcess::get_id).collect()
+    }
+
     /// Tells the workers to begin at `load_start`, or else as soon as all of them can know the time.
     pub async fn send_schedule(&mut self, load_start: Option<UnixMicros>) -> anyhow::Result<Schedule> {
         let lead_time = Duration::from_millis(200) + Duration::from_micros(250) * self.processes.len() as u32;

@@ -1,16 +1,17 @@
 //! A client whose every request is recorded in a history file.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::path::Path;
 
 use anyhow::{bail, ensure};
 use slotdb::{Acknowledgement, Database, Error};
+use slotdb_format::ids::Position;
 use slotdb_format::model::{Consistency, KeyRange, Operation, Outcome, Query, QueryResult, Row, TableOptions};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::history::{
     BALANCE_FIELD, ClientInfo, Clock, Event, FrameFileWriter, Page, ReadRecord, ReadResult, RowsDigest, Table,
-    TableNames, Timing, UnixMicros, Write, WriteRecord, WriteResult, create_history_file, hash_row,
-    parse_integer_field,
+    TableNames, Timing, UnixMicros, Write, WriteRecord, WriteResult, create_history_file, parse_integer_field,
 };
 use crate::workload::Order;
 
@@ -44,6 +45,8 @@ pub struct Session {
     /// The consistency that `Database::scan` gives a strong scan of one page.
     page_database: Database,
     tables: TableNames,
+    /// The highest position in the recorded events.
+    seen_position: Cell<Position>,
     file: RefCell<FrameFileWriter<Event>>,
 }
 
@@ -55,6 +58,7 @@ impl Session {
             page_database: database.with_consistency(Consistency::StrongPage),
             database,
             tables: TableNames::new(&info.table_prefix),
+            seen_position: Cell::default(),
             file: RefCell::new(create_history_file(directory, name, info)?),
         })
     }
@@ -62,7 +66,7 @@ impl Session {
     /// Completes the history file.
     pub fn finish(&self) -> anyhow::Result<()> {
         self.record_event(Event::End)?;
-        self.file.borrow_mut().flush()
+        self.file.borrow_mut().finish()
     }
 
     pub async fn record_node_address(&self) -> anyhow::Result<()> {
@@ -90,7 +94,7 @@ impl Session {
     /// Fails only if the request was invalid or could not be recorded.
     pub async fn execute_write(&self, write: Write, scheduled_at: UnixMicros) -> anyhow::Result<WriteResult> {
         let operation = write.to_operation(&self.tables);
-        let started_at = self.clock.now();
+        let (started_at, seen_position) = (self.clock.now(), self.seen_position.get());
         let report = self.database.submit(operation).await;
         let timing = Timing { scheduled_at, started_at, completed_at: self.clock.now() };
         let result = match report.result {
@@ -105,7 +109,7 @@ impl Session {
             Err(Error::OutcomeUnknown { .. }) => WriteResult::Unknown,
             Err(error) => bail!("{write:?} failed: {error}"),
         };
-        let record = WriteRecord { client_index: 0, timing, write, intent_id: report.intent_id, result };
+        let record = WriteRecord { client_index: 0, timing, seen_position, write, intent_id: report.intent_id, result };
         self.record_event(Event::Write(record))?;
         Ok(result)
     }
@@ -115,7 +119,7 @@ impl Session {
         let Scan { table, mut range, is_reverse, limit, is_strong, scheduled_at } = scan;
         let name = self.tables.get_name(table);
         let query = Query::Scan { table: name, index: None, range: range.clone(), is_reverse, limit };
-        let started_at = self.clock.now();
+        let (started_at, seen_position) = (self.clock.now(), self.seen_position.get());
         let database = match (is_strong, scheduled_at) {
             (true, Some(_)) => &self.page_database,
             (true, None) => &self.database,
@@ -128,6 +132,7 @@ impl Session {
             self.record_event(Event::Read(ReadRecord {
                 client_index: 0,
                 timing,
+                seen_position,
                 is_load: scheduled_at.is_some(),
                 result,
             }))
@@ -146,28 +151,34 @@ impl Session {
         if is_reverse {
             rows.reverse();
         }
-        let hashes = rows.iter().map(|row| hash_row(&row.key, row.value.as_bytes(), row.version, row.expires_at));
+        let digests = rows.iter().map(|row| {
+            RowsDigest::from_row(row.key.as_bytes(), xxh3_64(row.value.as_bytes()), row.version, row.expires_at)
+        });
+        let is_sorted = rows.is_sorted_by(|left, right| left.key < right.key);
         let has_all_accounts = table == Table::Accounts && range == KeyRange::all() && !rows.is_empty();
         let balance_total = has_all_accounts.then(|| rows.iter().map(get_balance).sum());
-        let (position, digest) = (response.position, RowsDigest::new(hashes));
-        record_result(ReadResult::Page(Page { table, range, is_strong, position, digest, balance_total }))?;
+        let (position, digest) = (response.position, digests.sum());
+        record_result(ReadResult::Page(Page { table, range, is_strong, position, digest, is_sorted, balance_total }))?;
         Ok(Ok(ScanPage { rows, remaining }))
     }
 
     /// Reads back an order that was acknowledged to this client.
     pub async fn read_own_order(&self, order: Order) -> anyhow::Result<()> {
         let query = Query::Get { keys: vec![(self.tables.get_name(Table::Orders), order.get_key())] };
-        let started_at = self.clock.now();
+        let (started_at, seen_position) = (self.clock.now(), self.seen_position.get());
         let result = self.local_database.query(query).await.map_or(ReadResult::Failed, |response| {
             let is_intact = matches!(&response.result, QueryResult::Rows(rows)
                 if matches!(&rows[..], [Some(row)] if *row.value.as_bytes() == order.generate_body()));
             ReadResult::OwnOrder { order_id: order.id, is_intact }
         });
         let timing = Timing { scheduled_at: started_at, started_at, completed_at: self.clock.now() };
-        self.record_event(Event::Read(ReadRecord { client_index: 0, timing, is_load: false, result }))
+        self.record_event(Event::Read(ReadRecord { client_index: 0, timing, seen_position, is_load: false, result }))
     }
 
     fn record_event(&self, event: Event) -> anyhow::Result<()> {
+        if let Some((_, position)) = event.get_report() {
+            self.seen_position.update(|seen_position| seen_position.max(position));
+        }
         self.file.borrow_mut().append(&event)
     }
 }
