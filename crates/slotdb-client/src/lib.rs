@@ -19,6 +19,7 @@ mod link;
 mod liveness;
 mod pending;
 mod responses;
+mod sequential_map;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -35,6 +36,7 @@ pub use io::{
 };
 use link::Link;
 use pending::{Body, PendingRequest, PendingRequests, PendingWrite, Phase};
+pub use sequential_map::SequentialMap;
 use slotdb_format::codec::get_encoded_size;
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, WriterId};
 use slotdb_format::limits::{MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS};
@@ -297,7 +299,7 @@ impl Client {
                 let request = ReadRequest { query, consistency, min_position, unfolded, timeouts };
                 request.validate()?;
                 let size_bytes = get_encoded_size(&request);
-                Ok((Body::Read { request, selects_unfolded }, size_bytes))
+                Ok((Body::Read { request: Box::new(request), selects_unfolded }, size_bytes))
             }
             Request::Status => Ok((Body::Status, 0)),
             Request::WaitUntilFolded => Ok((Body::WaitUntilFolded(self.unfolded.get_newest_request()), 0)),
@@ -337,7 +339,7 @@ impl Client {
                     request.unfolded = self.unfolded.select_for_read(&request.query);
                     attached_bytes = get_encoded_size(&request.unfolded);
                 }
-                (ClientRequest::Read { request_id, request: request.clone() }, size_bytes + attached_bytes)
+                (ClientRequest::Read { request_id, request: ReadRequest::clone(request) }, size_bytes + attached_bytes)
             }
             Body::Status => (ClientRequest::Status { request_id }, 0),
             Body::WaitUntilFolded(_) => unreachable!("a fold waiter expires before it is queued"),

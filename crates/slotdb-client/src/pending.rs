@@ -1,7 +1,7 @@
 //! The table of unfinished requests, with its send queue, timers and totals.
 //!
 //! A request is queued, in flight on the current connection, or delayed before a retry. The
-//! indexes change only in `insert`, `remove` and `set_phase`, so they cannot disagree with it.
+//! indexes change only in `insert`, `remove`, `set_phase` and `mark_stored`, so they cannot disagree with it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{IntentId, RequestId, Sequence, WriterId};
-use slotdb_format::model::{ReadRequest, ReadTimeouts, Route, Submission};
+use slotdb_format::model::{Operation, ReadRequest, ReadTimeouts, Route, Submission};
 use slotdb_format::time::Instant;
+
+use super::SequentialMap;
 
 pub(super) struct PendingRequest {
     pub body: Body,
@@ -26,7 +28,7 @@ pub(super) struct PendingRequest {
 pub(super) enum Body {
     Write(PendingWrite),
     Read {
-        request: ReadRequest,
+        request: Box<ReadRequest>,
         selects_unfolded: bool,
     },
     Status,
@@ -87,6 +89,10 @@ impl PendingRequest {
         }
     }
 
+    fn is_abort(&self) -> bool {
+        matches!(&self.body, Body::Write(write) if matches!(write.submission.intent.operation, Operation::Abort))
+    }
+
     /// The id of the intent, if a node may have received it and has not refused it.
     pub fn get_ambiguous_id(&self) -> Option<IntentId> {
         let is_ambiguous = matches!(&self.body, Body::Write(write) if write.is_ambiguous || self.is_in_flight());
@@ -96,9 +102,11 @@ impl PendingRequest {
 
 #[derive(Default)]
 pub(super) struct PendingRequests {
-    requests: HashMap<RequestId, PendingRequest>,
-    /// Several requests share an intent id if it is being resolved.
-    by_intent: BTreeSet<(IntentId, RequestId)>,
+    requests: SequentialMap<PendingRequest>,
+    /// The requests of this client's own intents, by sequence number.
+    by_writer: HashMap<WriterId, SequentialMap<RequestId>>,
+    /// The requests that resolve an intent. Each is later than the intent's own request.
+    aborts: BTreeSet<(IntentId, RequestId)>,
     deadlines: BTreeSet<(Instant, RequestId)>,
     queued: BTreeSet<RequestId>,
     delayed: BTreeSet<(Instant, RequestId)>,
@@ -109,17 +117,29 @@ pub(super) struct PendingRequests {
 
 impl PendingRequests {
     pub fn insert(&mut self, request_id: RequestId, request: PendingRequest) {
-        self.by_intent.extend(request.get_intent_id().map(|intent_id| (intent_id, request_id)));
+        match request.get_intent_id() {
+            Some(intent_id) if request.is_abort() => _ = self.aborts.insert((intent_id, request_id)),
+            Some(id) => self.by_writer.entry(id.writer_id).or_default().push(id.sequence.0, request_id),
+            None => {}
+        }
         self.deadlines.extend(request.deadline.map(|deadline| (deadline, request_id)));
         self.total_bytes += request.size_bytes;
         self.enter_phase(request_id, request.phase, request.is_stored());
-        self.requests.insert(request_id, request);
+        self.requests.push(request_id.0, request);
     }
 
     pub fn remove(&mut self, request_id: RequestId) -> Option<PendingRequest> {
-        let request = self.requests.remove(&request_id)?;
-        if let Some(intent_id) = request.get_intent_id() {
-            self.by_intent.remove(&(intent_id, request_id));
+        let request = self.requests.remove(request_id.0)?;
+        match request.get_intent_id() {
+            Some(intent_id) if request.is_abort() => _ = self.aborts.remove(&(intent_id, request_id)),
+            Some(IntentId { writer_id, sequence }) => {
+                let sequences = self.by_writer.get_mut(&writer_id).expect("a pending intent is indexed");
+                sequences.remove(sequence.0);
+                if sequences.is_empty() {
+                    self.by_writer.remove(&writer_id);
+                }
+            }
+            None => {}
         }
         if let Some(deadline) = request.deadline {
             self.deadlines.remove(&(deadline, request_id));
@@ -130,16 +150,18 @@ impl PendingRequests {
     }
 
     pub fn set_phase(&mut self, request_id: RequestId, phase: Phase) {
-        let Some(request) = self.requests.get_mut(&request_id) else { return };
+        let Some(request) = self.requests.get_mut(request_id.0) else { return };
         let (old_phase, is_stored) = (std::mem::replace(&mut request.phase, phase), request.is_stored());
         self.leave_phase(request_id, old_phase, is_stored);
         self.enter_phase(request_id, phase, is_stored);
     }
 
     pub fn mark_stored(&mut self, request_id: RequestId) {
-        if let Some(request) = self.remove(request_id) {
-            self.insert(request_id, PendingRequest { deadline: None, ..request });
-        }
+        let Some(request) = self.requests.get_mut(request_id.0) else { return };
+        let (Some(deadline), phase) = (request.deadline.take(), request.phase) else { return };
+        self.deadlines.remove(&(deadline, request_id));
+        self.leave_phase(request_id, phase, false);
+        self.enter_phase(request_id, phase, true);
     }
 
     /// Queues every request that was in flight on a connection that has ended.
@@ -151,7 +173,7 @@ impl PendingRequests {
     }
 
     pub fn mark_ambiguous(&mut self, request_id: RequestId) {
-        if let Some(PendingRequest { body: Body::Write(write), .. }) = self.requests.get_mut(&request_id) {
+        if let Some(PendingRequest { body: Body::Write(write), .. }) = self.requests.get_mut(request_id.0) {
             write.is_ambiguous = true;
         }
     }
@@ -163,26 +185,27 @@ impl PendingRequests {
     }
 
     pub fn get_mut(&mut self, request_id: RequestId) -> Option<&mut PendingRequest> {
-        self.requests.get_mut(&request_id)
+        self.requests.get_mut(request_id.0)
     }
 
     /// In the order in which they were started. Visits every request.
     pub fn find_requests(&self, predicate: impl Fn(&PendingRequest) -> bool) -> Vec<RequestId> {
-        let mut request_ids: Vec<RequestId> =
-            self.requests.iter().filter(|(_, request)| predicate(request)).map(|(request_id, _)| *request_id).collect();
-        request_ids.sort_unstable();
-        request_ids
+        self.requests.iter().filter(|(_, request)| predicate(request)).map(|(number, _)| RequestId(number)).collect()
     }
 
     /// The first request for `intent_id` that is later than `after`.
     pub fn find_by_intent(&self, intent_id: IntentId, after: Option<RequestId>) -> Option<RequestId> {
-        let start = (intent_id, after.map_or(RequestId(0), RequestId::next));
-        self.by_intent.range(start..).next().filter(|(id, _)| *id == intent_id).map(|(_, request_id)| *request_id)
+        let start = after.map_or(RequestId(0), RequestId::next);
+        let own = self.by_writer.get(&intent_id.writer_id).and_then(|sequences| sequences.get(intent_id.sequence.0));
+        let find_abort = || self.aborts.range((intent_id, start)..).next().filter(|(id, _)| *id == intent_id);
+        own.filter(|&&request_id| request_id >= start).or_else(|| Some(&find_abort()?.1)).copied()
     }
 
     pub fn find_lowest_sequence(&self, writer_id: WriterId) -> Option<Sequence> {
+        let own = self.by_writer.get(&writer_id).and_then(|sequences| sequences.iter().next());
         let start = (IntentId { writer_id, sequence: Sequence(0) }, RequestId(0));
-        self.by_intent.range(start..).next().filter(|(id, _)| id.writer_id == writer_id).map(|(id, _)| id.sequence)
+        let aborted = self.aborts.range(start..).next().filter(|(id, _)| id.writer_id == writer_id);
+        own.map(|(number, _)| Sequence(number)).into_iter().chain(aborted.map(|(id, _)| id.sequence)).min()
     }
 
     pub fn find_expired(&self, now: Instant) -> Option<RequestId> {

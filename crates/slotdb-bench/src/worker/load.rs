@@ -15,6 +15,8 @@ use crate::workload::{Action, Hold, Order, Seats, Workload};
 
 /// One write in this many is followed by a read that is only checked.
 const WRITES_PER_PROBE: u64 = 64;
+/// A generator that is behind lets the connection's task run after this many requests.
+const MAX_BURST_LENGTH: usize = 256;
 const SEAT_MAP_ROW_COUNT: u32 = 200;
 const HOLD_TTL_MS: u32 = 2_000;
 /// Longer than the hold's time to live, so that some buyers race its expiry.
@@ -36,6 +38,8 @@ impl Load<'_> {
         let resolution_us = (u64::from(self.args.timer_resolution_ms) * 1000).max(1);
         // Workers do not wake in step.
         let phase_us = rand::random_range(0..resolution_us);
+        // The requests up to `due_until` start in one burst, without a look at the clock or at the answers.
+        let (mut due_until, mut burst_length) = (UnixMicros::default(), 0);
         for request in workload {
             let mut scheduled_at = self.schedule.load_start + request.scheduled_at;
             if self.args.blocking {
@@ -44,26 +48,27 @@ impl Load<'_> {
             if scheduled_at >= self.schedule.end {
                 break;
             }
-            let wake_at = UnixMicros((scheduled_at.0 + phase_us).next_multiple_of(resolution_us) - phase_us);
-            let mut wait = pin!(async {
-                while clock.now() < scheduled_at {
-                    timer.sleep(wake_at - clock.now()).await;
-                }
-                // A generator that is behind must still let the connection's task run.
-                tokio::task::coop::consume_budget().await;
-            });
-            loop {
-                tokio::select! {
-                    biased;
-                    Some(result) = in_flight.next() => {
-                        result?;
-                        if (scheduled_at..wake_at).contains(&clock.now()) {
-                            break;
-                        }
+            let is_behind = scheduled_at <= due_until;
+            if !is_behind || burst_length == MAX_BURST_LENGTH {
+                let wake_at = UnixMicros((scheduled_at.0 + phase_us).next_multiple_of(resolution_us) - phase_us);
+                let mut wait = pin!(async {
+                    while clock.now() < scheduled_at {
+                        timer.sleep(wake_at - clock.now()).await;
                     }
-                    () = &mut wait => break,
+                    if is_behind {
+                        tokio::task::yield_now().await;
+                    }
+                });
+                loop {
+                    tokio::select! {
+                        biased;
+                        Some(result) = in_flight.next() => result?,
+                        () = &mut wait => break,
+                    }
                 }
+                (due_until, burst_length) = (clock.now(), 0);
             }
+            burst_length += 1;
             let execution = self.execute_action(request.action, scheduled_at);
             if self.args.blocking { execution.await? } else { in_flight.push(execution) }
         }
@@ -76,7 +81,7 @@ impl Load<'_> {
     async fn execute_action(&self, action: Action, scheduled_at: UnixMicros) -> anyhow::Result<()> {
         match (action, self.args.transactions) {
             (Action::Order(order), _) => self.write_order(order, scheduled_at).await,
-            (Action::Read(seats), _) => self.read_seat_map(seats, scheduled_at).await,
+            (Action::Read(seats), _) => Box::pin(self.read_seat_map(seats, scheduled_at)).await,
             (Action::Hold(hold), TransactionKind::Hold) => self.hold_seats(hold, None, scheduled_at).await.map(drop),
             (Action::Hold(hold), TransactionKind::Lifecycle) => Box::pin(self.run_lifecycle(hold, scheduled_at)).await,
             (Action::Hold(hold), TransactionKind::Transfer) => Box::pin(self.transfer_money(hold, scheduled_at)).await,

@@ -9,9 +9,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
-use slotdb_client::{Client, ClientOutput, CloseReason, RefusalReason};
+use slotdb_client::{Client, ClientOutput, CloseReason, RefusalReason, SequentialMap};
 use slotdb_format::collections::HashMap;
-use slotdb_format::ids::{ConnectionId, DatabaseId, IntentId, Position, RequestId};
+use slotdb_format::ids::{ConnectionId, DatabaseId, IntentId, Position};
 use slotdb_format::model::InvalidInput;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientRequest, ClientResponse, decode_client_response};
@@ -38,7 +38,8 @@ pub(super) struct Driver {
     last_position: Arc<AtomicU64>,
     commands: mpsc::Receiver<Command>,
     command_buffer: Vec<Command>,
-    responders: HashMap<RequestId, (Option<IntentId>, oneshot::Sender<Completion>)>,
+    /// By request id.
+    responders: SequentialMap<(Option<IntentId>, oneshot::Sender<Completion>)>,
     socket: Option<Socket>,
     /// By node index, the oldest connection attempt that timed out. It continues beside later attempts, so that
     /// a name lookup or a handshake may take as long as the caller's timeout.
@@ -78,7 +79,7 @@ impl Driver {
             last_position,
             commands,
             command_buffer: Vec::new(),
-            responders: HashMap::default(),
+            responders: SequentialMap::default(),
             socket: None,
             slow_attempts: HashMap::default(),
             first_address_index: generate_random() as usize,
@@ -227,7 +228,7 @@ impl Driver {
             match command {
                 Command::Start { request, start, timeout, responder } if !self.is_closed => {
                     match self.client.start_request(self.convert_instant(start), request, timeout) {
-                        Ok(started) => _ = self.responders.insert(started.request_id, (started.intent_id, responder)),
+                        Ok(started) => self.responders.push(started.request_id.0, (started.intent_id, responder)),
                         Err(error) => _ = responder.send(Completion { intent_id: None, result: Err(error) }),
                     }
                 }
@@ -262,7 +263,7 @@ impl Driver {
                     }
                 }
                 ClientOutput::Complete { request_id, result } => {
-                    if let Some((intent_id, responder)) = self.responders.remove(&request_id) {
+                    if let Some((intent_id, responder)) = self.responders.remove(request_id.0) {
                         _ = responder.send(Completion { intent_id, result });
                     }
                 }
