@@ -32,6 +32,9 @@ pub const MAX_GET_BYTES: usize = 16 << 20;
 /// JSON that one transaction evaluates: each row once for its field checks and updates, and its old and
 /// new value if it is indexed. The fields that its checks compare have the same limit.
 pub const MAX_EVALUATED_BYTES: usize = 32 << 20;
+/// Stored values that one transaction reads: those whose fields it checks or updates, whose expiry it
+/// sets, or whose index entries it replaces.
+pub const MAX_READ_ROW_BYTES: usize = 48 << 20;
 /// 100 years.
 pub const MAX_TTL_MS: u64 = 100 * 365 * 86_400_000;
 pub const MAX_TABLES: usize = 1024;

@@ -13,7 +13,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::Layer;
 
 use super::keyspace::{CATALOG, CONFLICTS};
-use super::load::{Loader, Missing};
+use super::load::{KeyWatches, Loader, Missing, ValueNeed};
 use super::snapshot::LayerStack;
 use super::writers::WriterRecords;
 use super::{Catalog, Checkpoint, IntentStatus, LoadRequest, LoadedRecords, SealedLayer, Snapshot, StateView};
@@ -54,6 +54,7 @@ impl State {
                 sealed_layers: VecDeque::new(),
                 retired_layers: VecDeque::new(),
                 times: [(position, time)].into(),
+                key_watches: KeyWatches::default(),
             },
             sealed_bytes: 0,
             writers: WriterRecords::default(),
@@ -139,6 +140,7 @@ impl State {
         let covered_count = self.view.sealed_layers.partition_point(|layer| layer.cursor.head.position <= position);
         self.view.retired_layers.extend(self.view.sealed_layers.drain(..covered_count));
         let released_layers = self.release_retired_layers();
+        self.view.key_watches.observe_released_layers(&released_layers);
         let unsealed_layer = self.view.get_unsealed_layer().clone();
         self.writers.evict_idle(position.min(unsealed_layer.start_position), self.view.head.time);
         let previous_stack = self.replace_stack(checkpoint, unsealed_layer);
@@ -215,7 +217,7 @@ impl State {
             return Ok(DirectAdmission::Invalid(error));
         }
         let mut loader = Loader::new(loaded);
-        match self.view.get_record(&key, &mut loader) {
+        match self.view.get_record(&key, ValueNeed::NEVER, &mut loader) {
             Ok(None) => Ok(DirectAdmission::Allowed),
             Ok(Some(_)) => Ok(DirectAdmission::NeedsVerdict),
             Err(Missing) => Err(loader.into_request(self.get_checkpoint())),

@@ -3,22 +3,30 @@
 //! An operation reads through a [`Loader`]. If a record is not in memory, the operation has no
 //! effect and returns a [`LoadRequest`]; the caller executes it elsewhere and retries with the result.
 
+mod key_watch;
+mod records;
+mod value_need;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use slotdb_format::block::Record;
-use slotdb_format::collections::HashMap;
+use slotdb_format::collections::{HashMap, HashSet};
 use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::limits::{MAX_READ_ROW_BYTES, MAX_VALUE_BYTES};
 use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
-use slotdb_lsm::table::ReadPriority;
-use slotdb_lsm::{BaseReader, Layer, LoadError, Run, ScanPage, ScanRequest, scan_records};
+use slotdb_lsm::{Layer, LoadError, Run, ScanPage, ScanRequest, scan_records};
 
-use super::Checkpoint;
+use self::key_watch::KeyWatch;
+pub(super) use self::key_watch::KeyWatches;
+use self::records::{LoadedRecord, convert_header, read_records};
+pub(super) use self::records::{MAX_CONCURRENT_READS, load_records, select_priority};
+pub(super) use self::value_need::ValueNeed;
+use super::{Checkpoint, StateView};
 
-/// Reads of the checkpoint that one operation has in flight.
-pub(super) const MAX_CONCURRENT_READS: usize = 128;
+/// An operation that has reached its byte limit, and still needs values, gets this much more for each attempt.
+const MIN_PROGRESS_BYTES: usize = 2 * MAX_VALUE_BYTES;
 
 /// Reads of a checkpoint that an operation needs before it can be retried.
 pub struct LoadRequest(Box<PendingReads>);
@@ -26,20 +34,31 @@ pub struct LoadRequest(Box<PendingReads>);
 struct PendingReads {
     checkpoint: Checkpoint,
     previous: LoadedRecords,
-    keys: Vec<StateKey>,
-    scans: Vec<ScanRequest>,
-    sorts: Vec<(Arc<Layer>, KeyspaceId)>,
+    needs: LoadNeeds,
     byte_limit: usize,
 }
 
-/// Results of a `LoadRequest`. Ignored if the state has moved to a checkpoint that outdates them.
+/// What one attempt of an operation read, or could not read.
+#[derive(Default)]
+struct LoadNeeds {
+    /// In the order of first use, possibly with repeats.
+    missing_keys: Vec<(StateKey, ValueNeed)>,
+    missing_scans: Vec<ScanRequest>,
+    sorts: Vec<(Arc<Layer>, KeyspaceId)>,
+    /// The keys that an earlier load answered.
+    used_keys: Vec<StateKey>,
+    watches: Option<KeyWatches>,
+}
+
+/// Results of a `LoadRequest`. A row stays usable until it is written; any other result, until its checkpoint is replaced.
 #[derive(Clone, Default)]
 pub struct LoadedRecords(Option<Arc<LoadedData>>);
 
 #[derive(Clone, Default)]
 struct LoadedData {
+    /// The checkpoint of the last load, and of all `pages`.
     checkpoint_position: Position,
-    records: HashMap<StateKey, Option<Record>>,
+    records: HashMap<StateKey, LoadedRecord>,
     /// Each page runs forward from its start key toward the end of its keyspace.
     pages: Vec<(ScanRequest, Arc<ScanPage>)>,
     byte_count: usize,
@@ -52,20 +71,43 @@ pub(super) struct Missing;
 
 pub(super) struct Loader<'a> {
     loaded: &'a LoadedRecords,
-    missing_keys: Vec<StateKey>,
-    missing_scans: Vec<ScanRequest>,
-    sorts: Vec<(Arc<Layer>, KeyspaceId)>,
+    needs: LoadNeeds,
 }
 
 impl<'a> Loader<'a> {
     pub fn new(loaded: &'a LoadedRecords) -> Self {
-        Self { loaded, missing_keys: Vec::new(), missing_scans: Vec::new(), sorts: Vec::new() }
+        Self { loaded, needs: LoadNeeds::default() }
     }
 
+    /// For a key that a checkpoint can change without a log entry, such as a writer's record.
     pub fn get(&mut self, checkpoint: &Checkpoint, key: &StateKey) -> Result<Option<Record>, Missing> {
-        let loaded = self.loaded.get_data(checkpoint).and_then(|data| data.records.get(key).cloned());
-        loaded.or_else(|| checkpoint.reader.get_cached(key)).ok_or_else(|| {
-            self.missing_keys.push(key.clone());
+        let is_current = |loaded: &LoadedRecord| loaded.watch.position == checkpoint.get_position();
+        self.find_record(checkpoint, key, ValueNeed::ALWAYS, is_current)
+    }
+
+    /// For a key that `state`'s layers do not have. Unless `need` applies, the record may lack its value.
+    pub fn get_row(&mut self, state: &StateView, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Missing> {
+        let is_current = |loaded: &LoadedRecord| loaded.watch.is_current(state, key, loaded.key_index);
+        self.find_record(state.get_checkpoint(), key, need, is_current).inspect_err(|Missing| {
+            self.needs.watches.get_or_insert_with(|| state.key_watches.clone());
+        })
+    }
+
+    fn find_record(
+        &mut self,
+        checkpoint: &Checkpoint,
+        key: &StateKey,
+        need: ValueNeed,
+        is_current: impl Fn(&LoadedRecord) -> bool,
+    ) -> Result<Option<Record>, Missing> {
+        let loaded = self.loaded.0.as_ref().and_then(|data| data.records.get(key)).filter(|loaded| is_current(loaded));
+        if let Some(record) = loaded.and_then(|loaded| loaded.get_record(need)) {
+            self.needs.used_keys.push(key.clone());
+            return Ok(record);
+        }
+        let cached = if need.is_never() { None } else { checkpoint.reader.get_cached(key) };
+        cached.or_else(|| convert_header(checkpoint.reader.get_cached_header(key)?, need)).ok_or_else(|| {
+            self.needs.missing_keys.push((key.clone(), need));
             Missing
         })
     }
@@ -95,7 +137,7 @@ impl<'a> Loader<'a> {
         }
         let range = KeyRange { start: start.clone(), ..KeyRange::all() };
         let limit = checkpoint.reader.get_load_page_limit();
-        self.missing_scans.push(ScanRequest { keyspace, range, is_reverse: false, limit });
+        self.needs.missing_scans.push(ScanRequest { keyspace, range, is_reverse: false, limit });
         Err(Missing)
     }
 
@@ -105,32 +147,35 @@ impl<'a> Loader<'a> {
         layers: impl IntoIterator<Item = &'b Arc<Layer>>,
         keyspace: KeyspaceId,
     ) -> Missing {
-        self.sorts.extend(layers.into_iter().map(|layer| (layer.clone(), keyspace)));
+        self.needs.sorts.extend(layers.into_iter().map(|layer| (layer.clone(), keyspace)));
         Missing
     }
 
-    pub fn into_request(mut self, checkpoint: &Checkpoint) -> LoadRequest {
-        self.missing_keys.sort_unstable();
-        self.missing_keys.dedup();
-        LoadRequest(Box::new(PendingReads {
-            checkpoint: checkpoint.clone(),
-            previous: self.loaded.clone(),
-            keys: self.missing_keys,
-            scans: self.missing_scans,
-            sorts: self.sorts,
-            byte_limit: usize::MAX,
-        }))
+    pub fn into_request(self, checkpoint: &Checkpoint) -> LoadRequest {
+        let Self { loaded, mut needs } = self;
+        let mut key_indexes: HashMap<StateKey, usize> = HashMap::default();
+        for (key, need) in std::mem::take(&mut needs.missing_keys) {
+            let key_index = *key_indexes.entry(key.clone()).or_insert(needs.missing_keys.len());
+            match needs.missing_keys.get_mut(key_index) {
+                Some((_, earlier_need)) => *earlier_need = earlier_need.merge(need),
+                None => needs.missing_keys.push((key, need)),
+            }
+        }
+        let (checkpoint, previous) = (checkpoint.clone(), loaded.clone());
+        LoadRequest(Box::new(PendingReads { checkpoint, previous, needs, byte_limit: MAX_READ_ROW_BYTES }))
     }
 }
 
 impl LoadRequest {
     /// The number of records and pages that the request reads.
     pub fn get_key_count(&self) -> usize {
-        self.0.keys.len() + self.0.scans.len()
+        self.0.needs.missing_keys.len() + self.0.needs.missing_scans.len()
     }
 
-    /// Ends the load with the first record that takes its result past `byte_limit`. The operation's next
-    /// attempt requests the rest.
+    /// Limits the values that the result retains, by default to `MAX_READ_ROW_BYTES`. The operation's next
+    /// attempt requests the rest. Once the values that it uses fill the limit, each further load adds at
+    /// most `MIN_PROGRESS_BYTES` or `byte_limit`, whichever is less, so a limit below `MAX_VALUE_BYTES` must be
+    /// raised after a truncated load.
     pub fn with_byte_limit(mut self, byte_limit: usize) -> Self {
         self.0.byte_limit = byte_limit;
         self
@@ -138,34 +183,35 @@ impl LoadRequest {
 
     /// Performs the reads concurrently. The result includes the records loaded for earlier attempts.
     pub async fn execute(self) -> Result<LoadedRecords, LoadError> {
-        let PendingReads { checkpoint, previous, keys, scans, sorts, byte_limit } = *self.0;
+        let PendingReads { checkpoint, previous, needs, byte_limit } = *self.0;
+        let LoadNeeds { missing_keys, missing_scans, sorts, used_keys, watches } = needs;
+        let (reader, position) = (&*checkpoint.reader, checkpoint.get_position());
+        let watch = Arc::new(KeyWatch::new(position, missing_keys.iter().map(|(key, _)| key)));
+        watches.inspect(|watches| watches.add_watch(&watch));
         for (layer, keyspace) in sorts {
             layer.sort_keyspace(keyspace).await;
         }
-        let reader = &*checkpoint.reader;
-        let pages = futures::future::try_join_all(scans.iter().map(|request| scan_records(reader, request))).await?;
-        let mut data = previous.get_data(&checkpoint).cloned().unwrap_or_default();
-        data.checkpoint_position = checkpoint.get_position();
-        data.pages.extend(scans.into_iter().zip(pages.into_iter().map(Arc::new)));
-        let mut records =
-            stream::iter(0..keys.len()).map(|index| reader.get(&keys[index])).buffered(MAX_CONCURRENT_READS);
-        data.is_truncated = false;
-        for (index, key) in keys.iter().enumerate() {
-            let record = records.try_next().await?.flatten();
-            data.byte_count += key.key.len() + record.as_ref().map_or(0, |record| record.value.get_value_bytes());
-            data.records.insert(key.clone(), record);
-            if data.byte_count > byte_limit {
-                data.is_truncated = index + 1 < keys.len();
-                break;
-            }
+        let mut data = previous.0.map(Arc::unwrap_or_clone).unwrap_or_default();
+        if std::mem::replace(&mut data.checkpoint_position, position) != position {
+            data.pages.clear();
         }
+        if data.is_truncated {
+            let used_keys: HashSet<StateKey> = used_keys.into_iter().collect();
+            data.records.retain(|key, loaded| loaded.get_value_bytes() == 0 || used_keys.contains(key));
+        }
+        let room_bytes = byte_limit.saturating_sub(data.count_value_bytes()).max(byte_limit.min(MIN_PROGRESS_BYTES));
+        let pages = futures::future::try_join_all(missing_scans.iter().map(|request| scan_records(reader, request)));
+        let records = read_records(reader, &missing_keys, watch, room_bytes, &mut data.records);
+        let (unread_bytes, pages) = futures::future::try_join(records, pages).await?;
+        data.pages.extend(missing_scans.into_iter().zip(pages.into_iter().map(Arc::new)));
+        (data.byte_count, data.is_truncated) = (data.count_value_bytes() + unread_bytes, unread_bytes > 0);
         Ok(LoadedRecords(Some(Arc::new(data))))
     }
 
     /// Bounds the result of a long chain of requests that only moves forward: a new page replaces
     /// the earlier pages of its keyspace and all earlier records.
     pub(super) fn discard_consumed_results(mut self) -> Self {
-        let PendingReads { previous, scans, .. } = &mut *self.0;
+        let PendingReads { previous, needs: LoadNeeds { missing_scans: scans, .. }, .. } = &mut *self.0;
         if let (Some(data), false) = (&previous.0, scans.is_empty()) {
             let is_kept = |page: &ScanRequest| scans.iter().all(|scan| scan.keyspace != page.keyspace);
             let pages = data.pages.iter().filter(|(request, _)| is_kept(request)).cloned().collect();
@@ -177,19 +223,16 @@ impl LoadRequest {
 
 impl std::fmt::Debug for LoadRequest {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("LoadRequest").field("keys", &self.0.keys).field("scans", &self.0.scans).finish()
+        let LoadNeeds { missing_keys, missing_scans, .. } = &self.0.needs;
+        formatter.debug_struct("LoadRequest").field("keys", missing_keys).field("scans", missing_scans).finish()
     }
 }
 
 impl LoadedRecords {
-    /// The size of the keys and values retained, including those of earlier attempts.
+    /// The size of the values retained, including those of earlier attempts, and of the value at which a
+    /// truncated load stopped. That takes it past the load's limit.
     pub fn get_byte_count(&self) -> usize {
         self.0.as_ref().map_or(0, |data| data.byte_count)
-    }
-
-    /// Whether the last load stopped at its byte limit with keys left to read.
-    pub fn is_truncated(&self) -> bool {
-        self.0.as_ref().is_some_and(|data| data.is_truncated)
     }
 
     pub(super) fn is_current(&self, checkpoint: &Checkpoint) -> bool {
@@ -201,13 +244,8 @@ impl LoadedRecords {
     }
 }
 
-/// An operation that reads many keys waits for the bucket behind those that read few.
-pub(super) fn select_priority(key_count: usize) -> ReadPriority {
-    const MAX_INTERACTIVE_KEYS: usize = 16;
-    if key_count > MAX_INTERACTIVE_KEYS { ReadPriority::Bulk } else { ReadPriority::Interactive }
-}
-
-/// One result for each of `keys`, in order.
-pub(super) async fn load_records(reader: &dyn BaseReader, keys: &[StateKey]) -> Result<Vec<Option<Record>>, LoadError> {
-    stream::iter(0..keys.len()).map(|index| reader.get(&keys[index])).buffered(MAX_CONCURRENT_READS).try_collect().await
+impl LoadedData {
+    fn count_value_bytes(&self) -> usize {
+        self.records.values().map(LoadedRecord::get_value_bytes).sum()
+    }
 }

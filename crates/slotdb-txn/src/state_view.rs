@@ -11,7 +11,7 @@ use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::Layer;
 
-use super::load::{Loader, Missing};
+use super::load::{KeyWatches, Loader, Missing, ValueNeed};
 use super::{Checkpoint, SealedLayer, Snapshot};
 
 /// A clone shares the layers. Its newest layer may hold later positions, which only `find_change` sees.
@@ -24,6 +24,7 @@ pub struct StateView {
     pub(super) retired_layers: VecDeque<Arc<SealedLayer>>,
     /// Each log time with its last position, from the start of the oldest layer on.
     pub(super) times: VecDeque<(Position, Timestamp)>,
+    pub(super) key_watches: KeyWatches,
 }
 
 impl StateView {
@@ -35,8 +36,14 @@ impl StateView {
         &self.head.stack.checkpoint
     }
 
-    pub(super) fn get_record(&self, key: &StateKey, loader: &mut Loader<'_>) -> Result<Option<Record>, Missing> {
-        self.head.get_from_memory(key).map_or_else(|| loader.get(self.get_checkpoint(), key), Ok)
+    /// Unless `need` applies, the record may lack its value.
+    pub(super) fn get_record(
+        &self,
+        key: &StateKey,
+        need: ValueNeed,
+        loader: &mut Loader<'_>,
+    ) -> Result<Option<Record>, Missing> {
+        self.head.get_from_memory(key).map_or_else(|| loader.get_row(self, key, need), Ok)
     }
 
     /// Every write after this position is in memory.

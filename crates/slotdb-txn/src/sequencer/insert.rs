@@ -6,13 +6,14 @@
 use slotdb_format::ids::IntentId;
 use slotdb_format::log::{Effect, Entry, StateKey, StoredValue};
 use slotdb_format::model::{Conflict, FailureReason, Insert, Intent, Operation, Outcome};
+use slotdb_format::time::Timestamp;
 
 use super::Decision;
-use super::rows::{RowWrite, create_effects};
+use super::rows::{RowWrite, create_effects, is_indexed};
 use super::view::{Stop, View};
 use crate::catalog::{Catalog, Table};
 use crate::keyspace::{CONFLICTS, create_effect, create_ordered_key};
-use crate::load::Missing;
+use crate::load::{Missing, ValueNeed};
 
 impl Catalog {
     /// Whether the table `name` may have acknowledged inserts in the inbox. An unknown table may exist later in the log.
@@ -47,13 +48,22 @@ pub(super) fn create_insert_entry(catalog: &Catalog, intent: &Intent) -> Option<
     Some(Decision { effects, ..Outcome::Committed.into() }.into_entry(intent))
 }
 
+/// An insert compares its value with a live row's. Only outside a direct table can it replace an expired row.
+pub(super) fn get_insert_need(table: &Table, insert: &Insert, time: Timestamp) -> ValueNeed {
+    if is_indexed(table) && !table.options.direct {
+        ValueNeed::ALWAYS
+    } else {
+        ValueNeed::if_same_size(&insert.value, time)
+    }
+}
+
 fn create_value(insert: &Insert) -> StoredValue {
     StoredValue::Live { value: insert.value.clone(), expires_at: None }
 }
 
 fn create_row(view: &mut View<'_, '_>, table: &Table, insert: &Insert) -> Result<Vec<Effect>, Stop> {
     let key = table.create_row_key(&insert.key);
-    let current = view.get_written_row(&key)?;
+    let current = view.get_written_row(&key, get_insert_need(table, insert, view.time))?;
     if let Some(record) = &current {
         let live_value = record.value.get_live_value(view.time);
         if live_value == Some(&insert.value) {

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use slotdb_format::block::Record;
 use slotdb_format::collections::{HashMap, HashSet};
-use slotdb_format::limits::{MAX_EVALUATED_BYTES, MAX_INTENT_BYTES};
+use slotdb_format::limits::{MAX_EVALUATED_BYTES, MAX_INTENT_BYTES, MAX_READ_ROW_BYTES};
 use slotdb_format::log::{Effect, StateKey, StoredValue};
 use slotdb_format::model::{
     Check, Condition, FailureReason, InvalidInput, Key, Mutation, MutationKind, Name, Transaction, Value,
@@ -21,6 +21,7 @@ use super::rows::{
 };
 use super::view::{Stop, View};
 use crate::catalog::Table;
+use crate::load::ValueNeed;
 
 /// Up to this many mutations, a linear search finds an earlier write of a row faster than a hash map.
 const MAX_LINEAR_SEARCH_MUTATIONS: usize = 16;
@@ -38,7 +39,9 @@ struct Evaluation<'a> {
     counted_rows: HashSet<StateKey>,
     /// The total size of the fields that checks have decoded.
     compared_bytes: usize,
-    /// One for each mutation, once evaluation has reached an update or increment.
+    /// The total size of the stored values that were needed.
+    read_bytes: usize,
+    /// One for each mutation, once evaluation has reached one that keeps its row's value.
     links: Vec<MutationLink>,
     /// The earliest known failure of an update or increment, with the index of its mutation.
     edit_failure: Option<(usize, EditFailure)>,
@@ -51,6 +54,8 @@ struct MutationLink {
     /// An earlier mutation has applied this one's change to the value.
     is_applied: bool,
     is_last_of_row: bool,
+    /// The value is replaced or deleted before any field of it is read.
+    is_value_unused: bool,
 }
 
 pub(super) fn evaluate_transaction(view: &mut View<'_, '_>, transaction: &Transaction) -> Result<Vec<Effect>, Stop> {
@@ -80,6 +85,27 @@ pub(super) fn evaluate_transaction(view: &mut View<'_, '_>, transaction: &Transa
     Ok(effects)
 }
 
+/// Adds every missing row that `transaction` names to the pending load.
+pub(super) fn request_transaction_rows(view: &mut View<'_, '_>, transaction: &Transaction) {
+    let mut evaluation = Evaluation { mutations: &transaction.mutations, ..Evaluation::default() };
+    for check in &transaction.checks {
+        if let Check::Row { table, key, condition } = check
+            && let Ok(table) = evaluation.get_table(view, table)
+        {
+            _ = view.get_row(&table.create_row_key(key), get_check_need(condition, view.time));
+        }
+    }
+    let mut requested_keys: HashSet<StateKey> = HashSet::default();
+    for (mutation_index, mutation) in transaction.mutations.iter().enumerate() {
+        if let Ok(table) = evaluation.get_table(view, &mutation.table)
+            && requested_keys.insert(table.create_row_key(&mutation.key))
+        {
+            let need = evaluation.get_mutation_need(table, mutation_index, view.time);
+            _ = view.get_row(&table.create_row_key(&mutation.key), need);
+        }
+    }
+}
+
 impl<'a> Evaluation<'a> {
     fn get_table<'v: 'a>(&mut self, view: &View<'v, '_>, name: &Name) -> Result<&'a Table, InvalidInput> {
         match self.last_table {
@@ -97,7 +123,7 @@ impl<'a> Evaluation<'a> {
         condition: &Condition,
     ) -> Result<(), Stop> {
         let row_key = table.create_row_key(key);
-        let record = view.get(&row_key)?;
+        let record = view.get_row(&row_key, get_check_need(condition, view.time))?;
         let value = get_live_value(view, record.as_ref());
         let failure = match (condition, value) {
             (Condition::Absent, _) => value.map(|_| FailureReason::RowExists),
@@ -110,6 +136,7 @@ impl<'a> Evaluation<'a> {
             (Condition::Field { path, comparison, operand }, Some(value)) => {
                 if self.counted_rows.insert(row_key) {
                     view.count_evaluation(value)?;
+                    self.read_bytes += value.as_bytes().len();
                 }
                 if self.compared_bytes > MAX_EVALUATED_BYTES {
                     let message =
@@ -140,7 +167,7 @@ impl<'a> Evaluation<'a> {
             };
             let current = match write_index {
                 Some(index) => writes[index].new.clone().map(|value| Record { version: view.position, value }),
-                None => view.get_written_row(&key)?,
+                None => self.read_mutated_row(view, table, mutation_index, &key)?,
             };
             if mutation.kind == MutationKind::Delete && get_live_value(view, current.as_ref()).is_none() {
                 continue;
@@ -159,6 +186,45 @@ impl<'a> Evaluation<'a> {
             }
         }
         Ok(writes)
+    }
+
+    /// The stored row, for its first mutation.
+    fn read_mutated_row(
+        &mut self,
+        view: &mut View<'_, '_>,
+        table: &Table,
+        mutation_index: usize,
+        key: &StateKey,
+    ) -> Result<Option<Record>, Stop> {
+        let need = self.get_mutation_need(table, mutation_index, view.time);
+        let Some(record) = view.get_written_row(key, need)? else { return Ok(None) };
+        if !self.counted_rows.contains(key) {
+            self.read_bytes += need.get_needed_bytes(&record.get_header()).unwrap_or(0);
+        }
+        if self.read_bytes > MAX_READ_ROW_BYTES {
+            let message =
+                format!("the transaction reads more than the limit of {MAX_READ_ROW_BYTES} bytes of stored rows");
+            return Err(InvalidInput(message).into());
+        }
+        Ok(Some(record))
+    }
+
+    /// What the mutation at `mutation_index` needs of the stored row, if it is the row's first.
+    fn get_mutation_need(&mut self, table: &Table, mutation_index: usize, time: Timestamp) -> ValueNeed {
+        match (&self.mutations[mutation_index].kind, is_indexed(table)) {
+            (MutationKind::Create { .. } | MutationKind::Put { .. } | MutationKind::Delete, false) => ValueNeed::NEVER,
+            (MutationKind::Delete, true) => ValueNeed::if_live(time),
+            (_, true) => ValueNeed::ALWAYS,
+            (_, false) if self.get_link(mutation_index).is_value_unused => ValueNeed::NEVER,
+            (_, false) => ValueNeed::if_live(time),
+        }
+    }
+
+    fn get_link(&mut self, mutation_index: usize) -> MutationLink {
+        if self.links.is_empty() {
+            self.links = link_mutations(self.mutations);
+        }
+        self.links[mutation_index]
     }
 
     /// The row's stored value after the mutation at `mutation_index`.
@@ -208,10 +274,7 @@ impl<'a> Evaluation<'a> {
         first_index: usize,
         value: &Value,
     ) -> Result<Value, Stop> {
-        if self.links.is_empty() {
-            self.links = link_mutations(self.mutations);
-        }
-        if self.links[first_index].is_applied {
+        if self.get_link(first_index).is_applied {
             return Ok(value.clone());
         }
         let indexes: Vec<usize> =
@@ -242,7 +305,16 @@ fn link_mutations(mutations: &[Mutation]) -> Vec<MutationLink> {
                 MutationLink { next_index: (!is_replacement).then_some(index), ..MutationLink::default() };
         }
     }
+    for (index, mutation) in mutations.iter().enumerate().rev() {
+        let MutationLink { next_index, is_last_of_row, .. } = links[index];
+        let is_unused_later = next_index.map_or(!is_last_of_row, |next_index| links[next_index].is_value_unused);
+        links[index].is_value_unused = is_unused_later && !has_field_edit(&mutation.kind);
+    }
     links
+}
+
+fn get_check_need(condition: &Condition, time: Timestamp) -> ValueNeed {
+    if matches!(condition, Condition::Field { .. }) { ValueNeed::if_live(time) } else { ValueNeed::NEVER }
 }
 
 fn has_field_edit(kind: &MutationKind) -> bool {

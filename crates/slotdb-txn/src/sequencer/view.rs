@@ -5,17 +5,17 @@ use slotdb_format::block::Record;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::MAX_EVALUATED_BYTES;
 use slotdb_format::log::StateKey;
-use slotdb_format::model::{
-    Check, FailedCheck, FailureReason, InvalidInput, Key, KeyRange, Name, Operation, Outcome, Value,
-};
+use slotdb_format::model::{FailedCheck, FailureReason, InvalidInput, Key, KeyRange, Operation, Outcome, Value};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::{Run, ScanRequest};
 
 use super::background::BackgroundWork;
+use super::insert::get_insert_need;
 use super::json_evaluator::JsonEvaluator;
 use super::overlay::Overlay;
+use super::transaction::request_transaction_rows;
 use crate::catalog::Table;
-use crate::load::{Loader, Missing};
+use crate::load::{Loader, Missing, ValueNeed};
 use crate::{Catalog, StateView};
 
 pub(super) struct View<'a, 'b> {
@@ -54,20 +54,25 @@ impl From<InvalidInput> for Stop {
 impl View<'_, '_> {
     /// The stored record, which may be expired or a tombstone.
     pub fn get(&mut self, key: &StateKey) -> Result<Option<Record>, Missing> {
+        self.get_row(key, ValueNeed::ALWAYS)
+    }
+
+    /// Like [`Self::get`], but the record may lack its value unless `need` applies.
+    pub fn get_row(&mut self, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Missing> {
         match self.overlay.get(key.keyspace, &key.key) {
             Some(write) => Ok(write.to_record()),
-            None => self.state.get_record(key, self.loader),
+            None => self.state.get_record(key, need, self.loader),
         }
     }
 
-    /// Like [`Self::get`], for a row that the intent inserts or mutates.
-    pub fn get_written_row(&mut self, key: &StateKey) -> Result<Option<Record>, Missing> {
+    /// Like [`Self::get_row`], for a row that the intent inserts or mutates.
+    pub fn get_written_row(&mut self, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Missing> {
         if !self.are_written_rows_absent {
-            return self.get(key);
+            return self.get_row(key, need);
         }
         let write = self.overlay.get(key.keyspace, &key.key).map(|write| write.to_record());
         debug_assert!(
-            write.is_some() || !matches!(self.state.get_record(key, self.loader), Ok(Some(_))),
+            write.is_some() || !matches!(self.state.get_record(key, ValueNeed::NEVER, self.loader), Ok(Some(_))),
             "a probe missed {key:?}"
         );
         Ok(write.flatten())
@@ -92,20 +97,14 @@ impl View<'_, '_> {
 
     /// Adds every missing row that `operation` names to the pending load.
     pub fn request_rows(&mut self, operation: &Operation) {
-        let mut request_row = |table: &Name, key: &Key| {
-            if let Ok(table) = self.catalog.get_table(table) {
-                _ = self.get(&table.create_row_key(key));
-            }
-        };
         match operation {
-            Operation::Insert(insert) => request_row(&insert.table, &insert.key),
-            Operation::Transaction(transaction) => {
-                for check in &transaction.checks {
-                    if let Check::Row { table, key, .. } = check {
-                        request_row(table, key);
-                    }
+            Operation::Insert(insert) => {
+                if let Ok(table) = self.catalog.get_table(&insert.table) {
+                    _ = self.get_row(&table.create_row_key(&insert.key), get_insert_need(table, insert, self.time));
                 }
-                transaction.mutations.iter().for_each(|mutation| request_row(&mutation.table, &mutation.key));
+            }
+            Operation::Transaction(transaction) => {
+                request_transaction_rows(self, transaction);
                 if let Some(key) = &transaction.idempotency_key {
                     _ = self.get(&super::idempotency::create_state_key(key));
                 }
