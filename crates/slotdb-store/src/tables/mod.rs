@@ -2,6 +2,8 @@
 
 mod bucket;
 mod disk_cache;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
