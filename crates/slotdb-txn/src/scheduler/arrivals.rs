@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 
 use slotdb_format::ids::Position;
 use slotdb_format::log::EntriesBuilder;
+use slotdb_format::model::{Mutation, Operation};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
+use slotdb_lsm::prefetch_bytes;
 
 use super::io::{Completed, Completion, Job, JobResult, SchedulerOutput};
 use super::work::Work;
@@ -31,25 +33,20 @@ pub(super) enum Marker {
 }
 
 pub(super) struct PreparedGroup {
-    pub items: std::vec::IntoIter<(Item, Probe)>,
+    pub items: Vec<(Item, Probe)>,
+    pub next_index: usize,
     pub entries: EntriesBuilder,
     /// When the last of the submissions was received.
     pub received_at: Option<Instant>,
-    pub is_started: bool,
 }
 
 pub(super) enum Item {
     /// A cheap forwarded insert whose entry is in [`PreparedGroup::entries`].
-    Insert {
-        submission: EncodedSubmission,
-        entry_index: usize,
-    },
-    Decoded(Box<Work>),
+    Insert { submission: EncodedSubmission, entry_index: usize },
+    /// `None` once it has been taken.
+    Decoded(Option<Box<Work>>),
     /// No node has validated these bytes. They are ignored.
-    Malformed {
-        byte_count: usize,
-        inbox_name: Option<InboxName>,
-    },
+    Malformed { byte_count: usize, inbox_name: Option<InboxName> },
 }
 
 pub(super) enum Stage {
@@ -64,6 +61,33 @@ pub(super) struct Arrivals {
     stages: VecDeque<(Position, Stage)>,
     first_stage_number: u64,
     min_job_bytes: usize,
+    /// Freed by the next preparation, since freeing what other threads allocated misses the cache.
+    finished: (Vec<Stage>, VecDeque<Box<Work>>),
+}
+
+impl PreparedGroup {
+    /// Loads what sequencing the group reads into the cache. Short loops of independent loads overlap their misses.
+    pub fn prefetch(&self, sequencer: &Sequencer) {
+        sequencer.prefetch_entries(&self.entries);
+        let get_mutations = |item| match item {
+            &(Item::Decoded(Some(ref work)), _) if !work.is_costly() => match &work.submission.intent.operation {
+                Operation::Transaction(transaction) => &transaction.mutations[..],
+                _ => &[],
+            },
+            _ => &[],
+        };
+        let mutations: Vec<&[Mutation]> =
+            self.items.iter().map(get_mutations).filter(|mutations| !mutations.is_empty()).collect();
+        let rows: Vec<_> = mutations
+            .into_iter()
+            .flatten()
+            .map(|mutation| (mutation.table.as_bytes(), &mutation.key.as_bytes()[..]))
+            .collect();
+        for (table, key) in rows {
+            prefetch_bytes(table);
+            prefetch_bytes(key);
+        }
+    }
 }
 
 impl Arrival {
@@ -78,7 +102,13 @@ impl Arrival {
 
 impl Arrivals {
     pub fn new(min_job_bytes: usize) -> Self {
-        Self { unprepared: VecDeque::new(), stages: VecDeque::new(), first_stage_number: 0, min_job_bytes }
+        Self {
+            unprepared: VecDeque::new(),
+            stages: VecDeque::new(),
+            first_stage_number: 0,
+            min_job_bytes,
+            finished: Default::default(),
+        }
     }
 
     pub fn push(&mut self, arrival: Arrival) {
@@ -99,16 +129,34 @@ impl Arrivals {
     }
 
     pub fn remove_first_stage(&mut self) {
-        self.stages.pop_front();
+        self.finished.0.extend(self.stages.pop_front().map(|(_, stage)| stage));
         self.first_stage_number += 1;
+    }
+
+    pub fn free_later(&mut self, work: Box<Work>) {
+        self.finished.1.push_back(work);
     }
 
     pub fn handle_prepared(&mut self, stage_number: u64, group: PreparedGroup) {
         self.stages[(stage_number - self.first_stage_number) as usize].1 = Stage::Prepared(group);
     }
 
+    /// While a job runs, arrivals collect until they fill another, since waking a worker costs as much as dozens of writes.
+    fn is_stage_due(&self) -> bool {
+        !self.stages.iter().any(|(_, stage)| matches!(stage, Stage::Preparing))
+            || self
+                .unprepared
+                .iter()
+                .scan(0, |sum, arrival| {
+                    *sum += arrival.count_bytes();
+                    Some(*sum)
+                })
+                .any(|byte_count| byte_count >= JOB_BYTES)
+    }
+
     pub fn start_stages(&mut self, sequencer: &Sequencer, outputs: &mut VecDeque<SchedulerOutput>) {
         while self.stages.len() < MAX_STAGES
+            && self.is_stage_due()
             && let Some(first) = self.unprepared.pop_front()
         {
             let prober = sequencer.create_prober();
@@ -124,6 +172,7 @@ impl Arrivals {
                 byte_count += next.count_bytes();
                 arrivals.push(next);
             }
+            let finished = std::mem::take(&mut self.finished);
             if byte_count < self.min_job_bytes {
                 self.stages.push_back((position, Stage::Prepared(prepare_group(&prober, arrivals))));
                 continue;
@@ -131,6 +180,7 @@ impl Arrivals {
             let stage_number = self.first_stage_number + self.stages.len() as u64;
             self.stages.push_back((position, Stage::Preparing));
             outputs.push_back(SchedulerOutput::Compute(Job::new(move || {
+                drop(finished);
                 let group = prepare_group(&prober, arrivals);
                 JobResult::Completion(Completion(Completed::Prepared { stage_number, group }))
             })));
@@ -153,10 +203,10 @@ fn prepare_group(prober: &Prober, arrivals: Vec<Arrival>) -> PreparedGroup {
         if inbox_name.is_none() && !work.is_costly() && prober.prepare_insert(&work.submission, probe, &mut entries) {
             return (Item::Insert { submission, entry_index: entries.len() - 1 }, probe);
         }
-        (Item::Decoded(Box::new(work)), probe)
+        (Item::Decoded(Some(Box::new(work))), probe)
     };
     let items: Vec<_> = submissions.into_iter().zip(decoded).map(prepare_item).collect();
-    PreparedGroup { items: items.into_iter(), entries, received_at, is_started: false }
+    PreparedGroup { items, next_index: 0, entries, received_at }
 }
 
 /// A submission with its inbox object and the time of its receipt.

@@ -275,11 +275,12 @@ impl Queues {
     /// Takes the next item of the first stage, which is prepared. Returns the cost spent.
     fn run_next_item(&mut self, sequencer: &mut Sequencer) -> usize {
         let Some(Stage::Prepared(group)) = self.arrivals.get_first_stage() else { return 0 };
-        if !std::mem::replace(&mut group.is_started, true) {
-            sequencer.prefetch_entries(&group.entries);
+        if group.next_index == 0 {
+            group.prefetch(sequencer);
         }
-        match group.items.next() {
-            Some((Item::Insert { submission, entry_index }, probe)) => {
+        group.next_index += 1;
+        match group.items.get_mut(group.next_index - 1) {
+            Some(&mut (Item::Insert { ref submission, entry_index }, probe)) => {
                 let byte_count = submission.get_byte_count();
                 if self.direct_order.is_open(group.received_at)
                     && sequencer.append_prepared(&group.entries, entry_index, probe, self.time)
@@ -291,8 +292,10 @@ impl Queues {
                 let work = Box::new(Work::new(decoded, byte_count, None, group.received_at));
                 self.start_work(work, probe, sequencer)
             }
-            Some((Item::Decoded(work), probe)) => self.start_work(work, probe, sequencer),
-            Some((Item::Malformed { byte_count, inbox_name }, _)) => {
+            Some(&mut (Item::Decoded(ref mut work), probe)) => {
+                work.take().map_or(0, |work| self.start_work(work, probe, sequencer))
+            }
+            Some(&mut (Item::Malformed { byte_count, inbox_name }, _)) => {
                 self.record_finished(byte_count, inbox_name);
                 0
             }
@@ -371,7 +374,13 @@ impl Queues {
             None => Budget::new(MAX_CHEAP_COST, MAX_CHEAP_COST, None),
         };
         match sequencer.sequence_within_budget(&work.submission, probe, &work.loaded, self.time, &mut budget) {
-            Ok(()) => self.finish_work(&mut work),
+            Ok(()) => {
+                let is_small = !work.is_costly() && work.load_permit.is_none();
+                self.finish_work(&mut work);
+                if is_small {
+                    self.arrivals.free_later(work);
+                }
+            }
             Err(Deferral::Load(request)) => self.start_load(work, request),
             Err(Deferral::OverBudget(_)) if work.is_costly() => self.start_evaluation(work, sequencer),
             Err(Deferral::OverBudget(cost)) => {

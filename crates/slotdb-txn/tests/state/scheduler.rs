@@ -1,0 +1,176 @@
+//! The order in which the scheduler gives submissions to the sequencer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::executor::block_on;
+use slotdb_format::ids::{NodeId, WriterId};
+use slotdb_format::log::Batch;
+use slotdb_format::model::*;
+use slotdb_format::store::InboxName;
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::wire::EncodedSubmission;
+use slotdb_txn::scheduler::*;
+use slotdb_txn::{Sequencer, State};
+
+use crate::harness::*;
+
+/// The test plays the node, the workers and the store.
+struct Scenario {
+    state: State,
+    scheduler: Scheduler,
+    now: Instant,
+    loads: Vec<Load>,
+    jobs: Vec<Job>,
+    batches: Vec<Arc<Batch>>,
+}
+
+impl Scenario {
+    fn start(database: TestDatabase) -> Self {
+        let limits = OffloadLimits { min_prepared_bytes: usize::MAX, min_compressed_bytes: usize::MAX };
+        let (loads, jobs, batches) = Default::default();
+        let mut scenario =
+            Self { state: database.state, scheduler: Scheduler::new(limits), now: Instant(1), loads, jobs, batches };
+        scenario.send_command(Command::AdvanceTime { time: database.time, awaited_time: Timestamp(0) });
+        scenario.send_command(Command::FinishSearch { covered_until: Instant::NEVER });
+        scenario.send_command(Command::Start(Box::new(Sequencer::new(&scenario.state))));
+        scenario
+    }
+
+    fn send_command(&mut self, command: Command) {
+        self.send_input(SchedulerInput::Commands(vec![command]));
+    }
+
+    fn send_input(&mut self, input: SchedulerInput) {
+        self.scheduler.handle_input(self.now, input);
+        while self.scheduler.run_step(self.now) <= self.now {}
+        while let Some(output) = self.scheduler.poll_output() {
+            match output {
+                SchedulerOutput::Report(Report::Batch { time, entries, .. }) => {
+                    let position = self.batches.last().map_or(self.state.get_position(), |last| last.get_last_position());
+                    self.batches.push(Arc::new(Batch { first_position: position.next(), time, entries: entries.entries }));
+                }
+                SchedulerOutput::Report(_) => {}
+                SchedulerOutput::Compute(job) => self.jobs.push(job),
+                SchedulerOutput::Load(load) => self.loads.push(load),
+            }
+        }
+    }
+
+    /// Each operation comes with its writer and sequence number.
+    fn submit(&mut self, inbox_name: Option<InboxName>, operations: impl IntoIterator<Item = (u128, u64, Operation)>) {
+        let encode = |(writer, sequence, operation)| {
+            let intent = create_intent(writer, sequence, 0, operation);
+            EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent })
+        };
+        let submissions = operations.into_iter().map(encode).collect();
+        self.send_command(Command::Submit { submissions, inbox_name, received_at: self.now });
+    }
+
+    /// Returns the writer of each entry of the next batch.
+    fn close_batch(&mut self) -> Vec<u128> {
+        let batch_count = self.batches.len();
+        self.send_command(Command::CloseBatch);
+        let intents = self.batches[batch_count..].iter().flat_map(|batch| batch.entries.iter());
+        intents.filter_map(|entry| entry.get_intent()).map(|(intent_id, _)| intent_id.writer_id).map(|WriterId(id)| id).collect()
+    }
+
+    fn commit_batches(&mut self) {
+        self.batches.drain(..).for_each(|batch| self.state.apply_batch(&batch));
+        self.send_command(Command::AdvanceState(self.state.get_view()));
+    }
+
+    fn finish_loads(&mut self) {
+        while let Some(load) = self.loads.pop() {
+            self.send_input(SchedulerInput::Completion(block_on(load.execute())));
+        }
+    }
+
+    fn get_text(&self, table: &str, key: i64) -> String {
+        let query = Query::Get { keys: vec![(table.into(), key.into())] };
+        let result = block_on(self.state.get_snapshot().execute_query(&query, &[])).unwrap().result;
+        let QueryResult::Rows(rows) = result else { panic!("{result:?}") };
+        String::from_utf8(rows[0].as_ref().unwrap().value.as_bytes().to_vec()).unwrap()
+    }
+}
+
+fn create_large_text(count: i64) -> String {
+    format!(r#"{{"count":{count},"padding":"{}"}}"#, "x".repeat(1_000_000))
+}
+
+fn put_large_row(key: i64) -> Operation {
+    write_rows([put_seat(key, &create_large_text(0))])
+}
+
+fn put_small_row(key: i64) -> Operation {
+    write_rows([put_seat(key, "1")])
+}
+
+fn increment_seat(key: i64) -> Mutation {
+    mutate_seat(key, MutationKind::Increment { path: "count".into(), delta: 1, floor: None, ceiling: None })
+}
+
+#[test]
+fn cheap_submission_passes_costly_ones_and_writers_alternate_among_those() {
+    let mut scenario = Scenario::start(TestDatabase::new());
+    let large = |writer| (0..3).map(move |sequence| (writer, sequence, put_large_row(1)));
+    scenario.submit(None, large(1).chain(large(2)).chain([(3, 0, put_small_row(2))]));
+    assert_eq!([(); 3].map(|()| scenario.close_batch()), [vec![3, 1, 2], vec![1, 2], vec![1, 2]]);
+}
+
+#[test]
+fn small_request_for_a_large_row_is_costly_and_its_uncommitted_bytes_are_bounded() {
+    let mut database = TestDatabase::new();
+    database.commit(put_large_row(1));
+    let mut scenario = Scenario::start(database);
+    let extend = || write_rows([mutate_seat(1, MutationKind::SetExpiry { ttl_ms: None })]);
+    scenario.submit(None, (0..40).map(|sequence| (1, sequence, extend())));
+    assert_eq!((0..20).flat_map(|_| scenario.close_batch()).count(), 17);
+    scenario.submit(None, [(2, 0, put_small_row(2))]);
+    assert_eq!(scenario.batches.last().unwrap().entries.len(), 1);
+    scenario.commit_batches();
+    assert_eq!(scenario.close_batch(), [1, 1]);
+}
+
+#[test]
+fn much_json_is_scanned_by_a_worker_while_cheap_writes_continue() {
+    let mut database = TestDatabase::new();
+    (1..=3).for_each(|key| _ = database.commit(put_large_row(key)));
+    database.commit(write_rows([put_seat(4, r#"{"count":0}"#)]));
+    let mut scenario = Scenario::start(database);
+    scenario.submit(None, [(1, 0, write_rows([1, 2, 3, 4].map(increment_seat)))]);
+    scenario.submit(None, [(2, 0, write_rows([increment_seat(4)]))]);
+    assert_eq!((scenario.close_batch(), scenario.jobs.len()), (vec![2], 1));
+    let JobResult::Completion(completion) = scenario.jobs.remove(0).execute() else { panic!("expected a completion") };
+    scenario.send_input(SchedulerInput::Completion(completion));
+    assert_eq!(scenario.close_batch(), [1]);
+    scenario.commit_batches();
+    assert!(scenario.get_text("seats", 3) == create_large_text(1));
+    assert_eq!(scenario.get_text("seats", 4), r#"{"count":2}"#);
+}
+
+#[test]
+fn waiting_submission_is_dropped_unless_its_node_sends_it_again() {
+    let mut scenario = Scenario::start(TestDatabase::new());
+    scenario.submit(None, (1..=4).map(|writer| (writer, 0, put_large_row(1))));
+    scenario.now = scenario.now + Duration::from_secs(8);
+    scenario.submit(None, [(4, 0, put_large_row(1))]);
+    scenario.now = scenario.now + Duration::from_secs(8);
+    assert_eq!([(); 3].map(|()| scenario.close_batch()), [vec![1, 2], vec![4], vec![]]);
+}
+
+#[test]
+fn write_waits_for_an_inbox_insert_of_its_key_that_waits_for_a_load() {
+    let mut database = TestDatabase::new();
+    database.flush_to_checkpoint();
+    let mut scenario = Scenario::start(database);
+    let insert = |text| Operation::Insert(create_insert("orders", 1, text));
+    scenario.finish_loads();
+    scenario.submit(Some(InboxName { node_id: NodeId(1), number: 1 }), [(1, 0, insert("\"stored\""))]);
+    scenario.submit(None, [(2, 0, insert("\"later\""))]);
+    assert_eq!(scenario.loads.len(), 1);
+    scenario.finish_loads();
+    assert_eq!(scenario.close_batch(), [1, 2]);
+    scenario.commit_batches();
+    assert_eq!(scenario.get_text("orders", 1), "\"stored\"");
+}
