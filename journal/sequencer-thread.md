@@ -1,0 +1,61 @@
+# The sequencer's own thread, and scheduling by cost
+
+## Problem
+
+One thread evaluated transactions and sent heartbeats, and ended a step after 512 submissions whatever they cost. 300 transactions
+that each updated 250 fields of a 99 kB row caused 50 takeovers, because each new leader received the same submissions. The same thread
+spent 2.8 µs on a write, which ended capacity near 350,000 writes/s.
+
+## Roofline
+
+A million writes a second leave each serial stage 1 µs, and about 0.7 µs if it is to have slack. For a new insert the sequencer must:
+
+| Step | Memory touched | Estimate |
+|---|---|---|
+| Find the writer's record and append a verdict | Two lines, hot | 30 ns |
+| Look the key's hash up in two generations of the overlay, and insert it | Control bytes in L2; one line written | 40 ns |
+| Copy the entry, 330 bytes, into the batch | Six lines read that another core wrote, six written; sequential | 60 ns |
+
+A seat hold, 13% of the writes, needs an evaluation of about 1.5 µs, which adds 0.2 µs to the mean. So the floor is near 0.35 µs. Everything else,
+decoding, hashing, searching the layers and the tables' filters, encoding, compressing and freeing, can run on any thread.
+
+## Options for the split
+
+| Option | Verdict |
+|---|---|
+| Move the sequencer into a job and back for each step | Not built. It idles during two handovers in each step, and each handover is a wake-up of 10 µs or more on a virtual machine |
+| **A state machine on its own thread, with messages to the node** | Built. The simulation delays each message at random. It gets a copy of the state's view with each commit, and keeps its own writer records, so it shares no lock with the node |
+| A third thread for apply and ingress, so that control sees only headers | Not built. Apply takes 0.1-0.2 µs a write and is bounded by the size of a batch (`flat-batches.md`), so it cannot delay a heartbeat by more than a few milliseconds. It would put a queue between the log's position and the state's, which the takeover relies on being equal |
+
+## Probes that do not expire
+
+A probe used to be refreshed against each layer written since it ran, on the sequencer's thread. Now the overlay keeps every write after the oldest
+probe that is still queued, committed or not, and one lookup in it validates a probe. At most 16 groups are prepared ahead, which bounds the overlay.
+
+## Costly submissions
+
+Cost is bytes received, parsed, loaded or logged, plus 256 for each key. Part of it is known only by evaluating, so a submission starts with a budget of
+8 KiB and moves to the costly lane when it passes that. The attempt that is thrown away costs a few microseconds.
+
+| Option for a transaction that parses up to 32 MiB | Verdict |
+|---|---|
+| Lower the limit | It would refuse transactions that the release accepts |
+| Evaluate on a worker and validate the read set | The result depends on the batch's time (expiry) and position, and a conflict on one hot row would starve it, unless it locked rows |
+| **Evaluate on a worker only to fill a memo of JSON results, then evaluate again in order** | Built. The second evaluation is the ordinary one on the current state, so the memo cannot change a verdict. The lane runs nothing else meanwhile, and only the lane writes large rows, so the memo stays valid |
+
+The lane has no timer. Cheap work always goes first, and gets four fifths of the thread when both wait. What protects a cheap write's latency is the bound on
+costly bytes that are uncommitted, 16 MiB, since batches commit in order. That bound clocks itself on the store's latency.
+
+Flows are writers, not connections, because the leader does not know connections. All HTTP callers of a node are one writer, so a request's class
+depends on its own cost and never on its writer's other requests.
+
+## Measurements
+
+CPU time of the sequencer's thread for each write at 150,000 writes/s from 24 workers, one run each, on a machine with a load average of 55 to 110:
+
+| Change | µs |
+|---|---|
+| Its own thread, with inserts encoded by workers | 1.74 |
+| Finished submissions freed by the next job, holds prefetched, and no small job while another runs | 1.06 |
+
+The first profile was a surprise: 27% of the thread was waking workers, and 18% dropping reference counts of buffers that other threads had allocated.
