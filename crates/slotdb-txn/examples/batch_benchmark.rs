@@ -40,6 +40,7 @@ fn main() {
     for (description, key_count, writer_count, run_length) in [
         ("new keys, 24 writers", u64::MAX, 24, 16),
         ("new keys, 4,000 writers", u64::MAX, 4000, 1),
+        ("new keys, 100,000 writers", u64::MAX, 100_000, 1),
         ("overwrites of 50,000 keys, 24 writers", 50_000, 24, 16),
     ] {
         println!("{description}");

@@ -45,7 +45,7 @@ pub struct SealedLayer {
     pub(super) cursor: LogCursor,
     pub(super) catalog: Arc<Catalog>,
     /// Possibly incomplete records of the writers with an entry in this layer.
-    pub(super) writers: Vec<(WriterId, Position, WriterRecord)>,
+    pub(super) writers: Vec<(WriterId, Position, Arc<WriterRecord>)>,
 }
 
 impl SealedLayer {

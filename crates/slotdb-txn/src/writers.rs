@@ -3,10 +3,11 @@
 //! Records merge by union, so a record built from recent entries alone needs no load when it is
 //! applied, and is combined with the checkpoint's record only when a lookup needs that.
 
+use std::sync::Arc;
+
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{IntentId, Position, WriterId};
-use slotdb_format::log::{Batch, Origin, StoredOutcome, StoredVerdict};
-use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::log::{Batch, Origin, StoredVerdict};
 use slotdb_format::time::Timestamp;
 
 use super::Checkpoint;
@@ -37,7 +38,8 @@ pub(super) struct WriterRecords {
 
 #[derive(Clone, Default)]
 struct CachedWriter {
-    record: WriterRecord,
+    /// Shared with sealed layers until the next change, so that a seal copies no record.
+    record: Arc<WriterRecord>,
     /// The checkpoint's record has been merged in.
     is_complete: bool,
     last_position: Position,
@@ -50,16 +52,20 @@ impl WriterRecords {
         let mut origins = batch.iter_entry_refs().filter_map(|(position, entry)| Some((position, entry.get_origin()?)));
         let mut next = origins.next();
         while let Some(writer_id) = next.as_ref().map(|(_, origin)| origin.intent_id.writer_id) {
-            let writer = self.writers.entry(writer_id).or_default();
+            let CachedWriter { record, last_position, last_time, .. } = self.writers.entry(writer_id).or_default();
+            let record = Arc::make_mut(record);
             while let Some((position, origin)) = next.take_if(|(_, origin)| origin.intent_id.writer_id == writer_id) {
-                writer.apply_origin(origin, position, batch.time);
+                (*last_position, *last_time) = (position, batch.time);
+                record.apply_origin(origin, position, batch.time);
                 next = origins.next();
             }
         }
     }
 
     pub fn apply_origin(&mut self, origin: &Origin, position: Position, time: Timestamp) {
-        self.writers.entry(origin.intent_id.writer_id).or_default().apply_origin(origin.clone(), position, time);
+        let writer = self.writers.entry(origin.intent_id.writer_id).or_default();
+        (writer.last_position, writer.last_time) = (position, time);
+        Arc::make_mut(&mut writer.record).apply_origin(origin.clone(), position, time);
     }
 
     pub fn get_status(
@@ -91,7 +97,7 @@ impl WriterRecords {
     }
 
     /// The records that changed after `position`, each with the position of its last change.
-    pub fn collect_changed(&self, position: Position) -> Vec<(WriterId, Position, WriterRecord)> {
+    pub fn collect_changed(&self, position: Position) -> Vec<(WriterId, Position, Arc<WriterRecord>)> {
         let changed = self.writers.iter().filter(|(_, writer)| writer.last_position > position);
         changed.map(|(writer_id, writer)| (*writer_id, writer.last_position, writer.record.clone())).collect()
     }
@@ -105,18 +111,6 @@ impl WriterRecords {
 }
 
 impl CachedWriter {
-    #[inline]
-    fn apply_origin(&mut self, origin: Origin, position: Position, time: Timestamp) {
-        let Origin { intent_id, settled_below, outcome, first_position } = origin;
-        (self.last_position, self.last_time) = (position, time);
-        self.record.written_at = Some(time);
-        self.record.settle(settled_below);
-        if !(is_planted(PlantedBug::ForgetRejection) && matches!(outcome, StoredOutcome::Rejected(_))) {
-            let verdict = StoredVerdict { position: first_position.unwrap_or(position), outcome };
-            self.record.insert_verdict(intent_id.sequence, verdict);
-        }
-    }
-
     fn merge_stored_record(
         &mut self,
         writer_id: WriterId,
@@ -124,7 +118,7 @@ impl CachedWriter {
         loader: &mut Loader<'_>,
     ) -> Result<(), Missing> {
         if let Some(stored) = loader.get(checkpoint, &create_writer_key(writer_id))? {
-            self.record.merge(&WriterRecord::decode(&stored.value));
+            Arc::make_mut(&mut self.record).merge(&WriterRecord::decode(&stored.value));
         }
         self.is_complete = true;
         Ok(())

@@ -9,9 +9,9 @@ mod verdicts;
 use std::ops::RangeInclusive;
 
 use slotdb_format::codec::{decode_value, take_value};
-use slotdb_format::ids::Sequence;
+use slotdb_format::ids::{Position, Sequence};
 use slotdb_format::limits::{MAX_RETAINED_FAILURE_BYTES, MAX_UNSETTLED_INTENTS, VERDICT_RETENTION_MS};
-use slotdb_format::log::{StoredValue, StoredVerdict};
+use slotdb_format::log::{Origin, StoredOutcome, StoredValue, StoredVerdict};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
@@ -85,8 +85,20 @@ impl WriterRecord {
         (self.verdicts.count_verdicts() + self.discarded.len()) as u64 > MAX_UNSETTLED_INTENTS
     }
 
+    /// Records the entry at `position`, whose log time is `time`.
     #[inline]
-    pub fn settle(&mut self, settled_below: Sequence) {
+    pub fn apply_origin(&mut self, origin: Origin, position: Position, time: Timestamp) {
+        let Origin { intent_id, settled_below, outcome, first_position } = origin;
+        self.written_at = Some(time);
+        self.settle(settled_below);
+        if !(is_planted(PlantedBug::ForgetRejection) && matches!(outcome, StoredOutcome::Rejected(_))) {
+            let verdict = StoredVerdict { position: first_position.unwrap_or(position), outcome };
+            self.insert_verdict(intent_id.sequence, verdict);
+        }
+    }
+
+    #[inline]
+    fn settle(&mut self, settled_below: Sequence) {
         if settled_below > self.settled_below {
             self.settled_below = settled_below;
             self.verdicts.remove_most_below(settled_below);
@@ -95,7 +107,7 @@ impl WriterRecord {
     }
 
     #[inline]
-    pub fn insert_verdict(&mut self, sequence: Sequence, verdict: StoredVerdict) {
+    fn insert_verdict(&mut self, sequence: Sequence, verdict: StoredVerdict) {
         if sequence >= self.settled_below && !self.is_discarded(sequence) {
             self.verdicts.insert(sequence, &verdict);
             self.limit_failures();
