@@ -24,14 +24,17 @@ pub struct NodeTuning {
     /// Submissions past either limit are refused. One connection gets at most four fifths of each.
     pub max_pending_intents: usize,
     pub max_pending_bytes: usize,
-    /// A memory layer is sealed for a checkpoint at this size or age.
+    /// A memory layer is sealed for a checkpoint at this size or age. It may grow to four times the size
+    /// while an earlier layer waits for its checkpoint.
     pub layer_bytes: usize,
     pub layer_age: Duration,
     /// Submissions are refused while more state than this waits for a checkpoint, and large ones from
     /// three quarters of it.
     pub max_memory_state_bytes: usize,
-    /// Committed batches kept for followers that reconnect and for watches.
+    /// Committed batches kept for followers that reconnect and for watches. Half of it is shared with the layers.
     pub backlog_bytes: usize,
+    /// A node that is behind applies batches of about this total size between its other work.
+    pub apply_step_bytes: usize,
     /// A local read needs a state that was current this recently.
     pub max_staleness: Duration,
     /// The direct path closes while an acknowledged row is unfolded, or the state is stale, for this long.
@@ -51,7 +54,8 @@ impl Default for NodeTuning {
             layer_bytes: 64 << 20,
             layer_age: Duration::from_secs(5),
             max_memory_state_bytes: 1536 << 20,
-            backlog_bytes: 32 << 20,
+            backlog_bytes: 128 << 20,
+            apply_step_bytes: 2 << 20,
             max_staleness: Duration::from_millis(300),
             max_fold_delay: Duration::from_millis(800),
             min_direct_followers: 4,

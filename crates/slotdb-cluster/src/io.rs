@@ -12,7 +12,7 @@ use slotdb_lsm::LoadError;
 use slotdb_txn::scheduler::{Command, Report, Scheduler};
 use slotdb_txn::{Checkpoint, LoadRequest, LoadedRecords, SealedLayer};
 
-use super::{ReadJob, ReadRetry, VerdictJob};
+use super::{DecodeJob, DecodeResult, ReadJob, ReadRetry, VerdictJob};
 use crate::wire::PeerMessage;
 
 /// Matches the completion of a store request or a load, or the report of a scheduler, to its start.
@@ -62,6 +62,7 @@ pub enum Input {
         operation_id: OperationId,
         report: Report,
     },
+    Decoded(DecodeResult),
     RetryRead(Box<ReadRetry>),
     /// A published checkpoint, opened. The node ignores one that is not newer than its own.
     Checkpoint(Checkpoint),
@@ -106,6 +107,8 @@ pub enum Output {
     /// For the running scheduler, in order.
     Schedule(Vec<Command>),
     StopScheduler,
+    /// Run [`DecodeJob::execute`] off the node's thread, and give its result as [`Input::Decoded`].
+    Decode(DecodeJob),
     /// Run [`ReadJob::execute`] off the node's thread and act on its [`super::ReadOutcome`].
     ExecuteRead(Box<ReadJob>),
     /// Once the connection has room for a row, run [`VerdictJob::execute`] off the node's thread and send its result.

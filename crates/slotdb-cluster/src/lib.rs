@@ -20,6 +20,7 @@ mod pacing;
 mod read_job;
 mod reads;
 mod redirects;
+mod replay;
 mod replica;
 mod resolver;
 mod sealed;
@@ -47,6 +48,7 @@ pub use io::{Input, OperationId, Output, PeerLink};
 pub use lease::{decode_complete_below, encode_vacant_lease};
 pub use read_job::{ReadJob, ReadOutcome, ReadRetry};
 pub use reads::{LocalSnapshot, ReadView};
+pub use replay::{DecodeJob, DecodeResult};
 pub use verdict_job::VerdictJob;
 
 use self::clock::LogClock;
@@ -204,6 +206,7 @@ impl Node {
             Input::RetryRead(retry) => {
                 self.reads.handle_retry((instant, &self.clock), *retry, &self.replica, &mut self.effects)
             }
+            Input::Decoded(result) => self.replica.replay.handle_decoded(result),
             Input::Checkpoint(checkpoint) => self.replica.offer_checkpoint(checkpoint),
             Input::Shutdown => self.stop(Ok(())),
         }
@@ -316,7 +319,7 @@ impl Node {
             Role::Stopped => false,
         };
         self.timeouts.update_margin(instant, has_active_leader);
-        self.replica.apply_from_tail()?;
+        self.replica.apply_from_tail(instant, &mut self.effects)?;
         self.answer_committed();
         self.handle_reader_events(instant);
         self.clock.record_head(now, self.get_log_head().time);
@@ -404,7 +407,9 @@ impl Node {
     }
 
     fn handle_reader_events(&mut self, now: Instant) {
-        while let Some(event) = self.replica.reader.poll_event() {
+        while !self.replica.is_replaying()
+            && let Some(event) = self.replica.reader.poll_event()
+        {
             match &event {
                 ReaderEvent::Current { started_at } => {
                     self.replica.mark_current(*started_at);

@@ -199,10 +199,7 @@ impl Reads {
             effects.wake_at(now + BARRIER_INTERVAL);
             let reads = self.waiting.iter().filter(|read| read.needs_barrier);
             let keyspaces: BTreeSet<_> = reads.filter_map(|read| find_page_keyspace(&read.request, state)).collect();
-            match keyspaces.is_empty() {
-                true => PeerMessage::RequestBarrier { requested_at: now },
-                false => PeerMessage::RequestKeyBarrier { requested_at: now, keyspaces: Vec::from_iter(keyspaces) },
-            }
+            PeerMessage::RequestBarrier { requested_at: now, keyspaces: Vec::from_iter(keyspaces) }
         })
     }
 

@@ -13,9 +13,13 @@ use slotdb_log::{LogError, LogReader};
 use slotdb_txn::{Checkpoint, LoadedRecords, State};
 
 use super::effects::{Effects, Operation};
+use super::replay::{NextBatch, Replay};
 use super::{NodeTuning, Output};
 
 const MAX_QUEUED_BATCHES: usize = 1024;
+/// While a checkpoint is being written, a layer grows to this many times its usual size. The number of
+/// layers that a lookup searches then hardly depends on the write rate.
+const MAX_LAYER_GROWTH: usize = 4;
 const WARMING_INTERVAL: Duration = Duration::from_secs(1);
 const RELOAD_INTERVAL: Duration = Duration::from_millis(100);
 const CHECKPOINT_REMINDER_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,7 +33,7 @@ struct BatchQueue {
 
 impl BatchQueue {
     fn push(&mut self, batch: SealedBatch, max_bytes: usize) {
-        self.byte_count += batch.encoded.header.uncompressed_bytes as usize;
+        self.byte_count += batch.get_memory_bytes();
         self.batches.push_back(batch);
         while self.batches.len() > 1 && (self.byte_count > max_bytes || self.batches.len() > MAX_QUEUED_BATCHES) {
             self.pop();
@@ -37,13 +41,16 @@ impl BatchQueue {
     }
 
     fn pop(&mut self) -> Option<SealedBatch> {
-        self.batches.pop_front().inspect(|batch| self.byte_count -= batch.encoded.header.uncompressed_bytes as usize)
+        self.batches.pop_front().inspect(|batch| self.byte_count -= batch.get_memory_bytes())
     }
 }
 
 pub(super) struct Replica {
     pub state: State,
     pub reader: LogReader,
+    pub replay: Replay,
+    /// The last step did not drain the tail.
+    is_replaying: bool,
     tuning: NodeTuning,
     /// The most recently applied batches.
     backlog: BatchQueue,
@@ -67,6 +74,8 @@ impl Replica {
             reader: LogReader::new(checkpoint.cursor),
             sealed_position: checkpoint.cursor.head.position,
             state: State::new(checkpoint),
+            replay: Replay::new(tuning.apply_step_bytes),
+            is_replaying: false,
             tuning,
             backlog: BatchQueue::default(),
             ahead: BatchQueue::default(),
@@ -90,26 +99,48 @@ impl Replica {
         self.apply_streamed();
     }
 
+    fn is_streamed_batch_next(&self) -> bool {
+        let next = self.ahead.batches.front();
+        next.is_some_and(|batch| batch.encoded.header.previous_position <= self.state.get_position())
+    }
+
+    /// Applies one step of the streamed batches, which is at least one if any is next.
     fn apply_streamed(&mut self) {
-        while self
-            .ahead
-            .batches
-            .front()
-            .is_some_and(|batch| batch.encoded.header.previous_position <= self.state.get_position())
-        {
+        let mut applied_bytes = 0;
+        while applied_bytes <= self.tuning.apply_step_bytes && self.is_streamed_batch_next() {
             if let Some(batch) = self.ahead.pop().filter(|batch| self.reader.tail.accept_committed(batch)) {
+                applied_bytes += batch.get_memory_bytes();
                 self.apply_batch(batch);
             }
         }
     }
 
-    /// Applies what the slots read from the bucket commit. Fails at a seal, so that no epoch starts after it.
-    pub fn apply_from_tail(&mut self) -> Result<(), LogError> {
-        while let Some(batch) = self.reader.tail.poll_committed()? {
-            self.apply_batch(batch);
-        }
+    /// Applies one step of what the slots read from the bucket commit. Fails at a seal, so that no epoch starts after it.
+    pub fn apply_from_tail(&mut self, now: Instant, effects: &mut Effects) -> Result<(), LogError> {
         self.apply_streamed();
+        let mut applied_bytes = 0;
+        self.is_replaying = loop {
+            if applied_bytes > self.tuning.apply_step_bytes {
+                effects.wake_at(now);
+                break true;
+            }
+            match self.replay.poll_batch(&mut self.reader.tail)? {
+                NextBatch::Decoded(batch) => {
+                    applied_bytes += batch.get_memory_bytes();
+                    self.apply_batch(batch);
+                }
+                NextBatch::Pending => break true,
+                NextBatch::Drained => break false,
+            }
+        };
+        self.replay.start_jobs(&self.reader.tail, effects);
         self.reader.tail.get_seal().map_or(Ok(()), |(_, seal)| Err(LogError::Sealed(seal.clone())))
+    }
+
+    /// Whether the last [`Self::apply_from_tail`] left batches in the tail. What a round of reading or a
+    /// takeover has found out holds only once there is none.
+    pub fn is_replaying(&self) -> bool {
+        self.is_replaying
     }
 
     fn apply_batch(&mut self, batch: SealedBatch) {
@@ -176,6 +207,7 @@ impl Replica {
         let cursor = checkpoint.cursor;
         if cursor.head.position > position {
             self.reader.reset(cursor);
+            self.is_replaying = false;
             self.sealed_position = cursor.head.position;
             let replaced =
                 (std::mem::replace(&mut self.state, State::new(checkpoint)), std::mem::take(&mut self.backlog));
@@ -211,13 +243,20 @@ impl Replica {
         if now >= self.warm_at {
             self.warm_writer_records(now, Some(LoadedRecords::default()), effects);
         }
-        while let Some((tag, request)) = self.reader.poll_request(now) {
-            effects.start_store_request(Operation::ReadLog(tag), request);
+        // Reading waits for the replay, which bounds the slots in memory and lets the replay end.
+        if !self.is_replaying {
+            while let Some((tag, request)) = self.reader.poll_request(now) {
+                effects.start_store_request(Operation::ReadLog(tag), request);
+            }
+            effects.wake_at(if self.reader.has_events() { now } else { self.reader.get_deadline() });
         }
-        effects.wake_at(if self.reader.has_events() { now } else { self.reader.get_deadline() });
+        if self.is_streamed_batch_next() {
+            effects.wake_at(now);
+        }
 
+        let growth = if self.needs_checkpoint() { MAX_LAYER_GROWTH } else { 1 };
         let is_sealing = self.state.get_position() > self.sealed_position
-            && (self.state.get_unsealed_bytes() >= self.tuning.layer_bytes
+            && (self.state.get_unsealed_bytes() >= self.tuning.layer_bytes.saturating_mul(growth)
                 || now - self.layer_started_at >= self.tuning.layer_age);
         if is_sealing {
             self.state.seal_layer(self.get_cursor());

@@ -27,34 +27,30 @@ pub enum PeerMessage {
         submissions: SubmissionGroup,
         inbox_name: Option<InboxName>,
     },
+    /// Also asks for the uncommitted keys of `keyspaces`.
     RequestBarrier {
         requested_at: Instant,
+        keyspaces: Vec<KeyspaceId>,
     },
+    Barrier(Barrier, BarrierKeys),
     Heartbeat(Heartbeat),
-    /// From the side that opened the link, it says instead that the sender decodes the messages after
-    /// `Barrier`. A node that does not know them ignores it in that direction.
     NotLeader,
+    /// The batch's payload ends the message's encoding, so a link sends it from its own buffer.
     Committed {
-        batch: SealedBatch,
         cursor: Option<LogCursor>,
         next_slot: SlotNumber,
+        batch: SealedBatch,
     },
-    Barrier(Barrier),
-    ExtendedHeartbeat(Heartbeat, ClusterView),
     /// Asks a follower to relay the committed batches after `position`. Repeated to keep the subscription.
     Subscribe {
         position: Position,
     },
-    /// As `RequestBarrier`, and asks for the uncommitted keys of `keyspaces`. Answered by `KeyBarrier` or `Barrier`.
-    RequestKeyBarrier {
-        requested_at: Instant,
-        keyspaces: Vec<KeyspaceId>,
-    },
-    KeyBarrier(Barrier, BarrierKeys),
+    /// Answers each `Subscribe`, which shows the subscriber that it is not cut off.
+    Subscribed,
     /// Precedes the `NotLeader` of a leader that another node has replaced, so that its standby does not take over.
     /// From the side that opened the link, it says that the sender is taking over.
     Deposed,
-    /// A follower's answer to a node that looks for the leader.
+    /// Precedes a follower's `NotLeader` if it hears a leader.
     LeaderHint {
         address: String,
     },
@@ -72,7 +68,7 @@ pub enum PeerMessage {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The leader's monotonic clock, for comparison with its other readings only.
     pub sent_at: Instant,
@@ -87,10 +83,6 @@ pub struct Heartbeat {
     pub rank: u32,
     pub standby_address: Option<String>,
     pub has_checkpoint_duty: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterView {
     pub follower_count: u32,
     /// How long the store has answered none of the leader's requests.
     pub store_silence: Duration,

@@ -19,8 +19,6 @@ pub(super) struct Contact {
     pub link: Option<PeerLink>,
     /// Nothing listens at the address, or the node there says that it does not lead.
     pub is_vacant: bool,
-    /// The node on this link has sent an extended heartbeat, so it knows that this one decodes them.
-    pub is_extended: bool,
     /// When the link was opened or last carried a message.
     active_at: Instant,
     answered_at: Option<Instant>,
@@ -45,7 +43,6 @@ impl Links {
                 address: address.to_owned(),
                 link: None,
                 is_vacant: false,
-                is_extended: false,
                 active_at,
                 answered_at: None,
                 pinged_at: None,
@@ -62,10 +59,6 @@ impl Links {
     /// Whether any of the nodes has sent a message since `time`.
     pub fn has_answer_since(&self, time: Instant) -> bool {
         self.contacts.iter().any(|contact| contact.answered_at > Some(time))
-    }
-
-    pub fn is_extended(&self, link: PeerLink) -> bool {
-        self.contacts.iter().any(|contact| contact.link == Some(link) && contact.is_extended)
     }
 
     pub fn get_address(&self, link: PeerLink) -> Option<&str> {
@@ -91,7 +84,7 @@ impl Links {
 
     /// Closes every link. A leader that has lost the store sees no fence, so it is told first.
     pub fn announce_takeover(&mut self, effects: &mut Effects) {
-        for link in self.contacts.iter().filter(|contact| contact.is_extended).filter_map(|contact| contact.link) {
+        for link in self.contacts.iter().filter_map(|contact| contact.link) {
             effects.send(link, PeerMessage::Deposed);
         }
         self.close_others(None, effects);
@@ -122,15 +115,12 @@ impl Links {
             }
             if contact.link.is_none() && effects.is_due(now, contact.connect_at) {
                 contact.link = Some(effects.connect(contact.address.clone()));
-                (contact.active_at, contact.pinged_at, contact.is_extended) = (now, None, false);
+                (contact.active_at, contact.pinged_at) = (now, None);
             }
             if let Some(link) = contact.link
                 && contact.pinged_at.is_none_or(|pinged_at| effects.is_due(now, pinged_at + ping_interval))
             {
                 contact.pinged_at = Some(now);
-                if !contact.is_extended {
-                    effects.send(link, PeerMessage::NotLeader);
-                }
                 effects.send(link, PeerMessage::Ping { address: self.own_address.clone(), position, sent_at: now });
             }
         }

@@ -11,7 +11,7 @@ use crate::PeerLink;
 use crate::effects::Effects;
 use crate::replica::Replica;
 use crate::timeouts::Timeouts;
-use crate::wire::{Barrier, BarrierKeys, ClusterView, PeerMessage};
+use crate::wire::{Barrier, BarrierKeys, PeerMessage};
 
 /// Relayed batches count as hearing the leader for this long after its last heartbeat.
 const MAX_HEARTBEAT_AGE: Duration = Duration::from_millis(300);
@@ -35,18 +35,17 @@ impl Follower {
     ) -> Option<FollowerEvent> {
         if let PeerLink::Inbound(_) = link {
             match message {
-                PeerMessage::Ping { .. } if !self.election.is_acquiring_lease() => {
-                    effects.send(link, PeerMessage::NotLeader)
-                }
-                PeerMessage::NotLeader => {
+                PeerMessage::Ping { .. } => {
                     if let Some(address) = self.get_leader_address(now) {
                         effects.send(link, PeerMessage::LeaderHint { address: address.to_owned() });
+                    }
+                    if !self.election.is_acquiring_lease() {
+                        effects.send(link, PeerMessage::NotLeader);
                     }
                 }
                 PeerMessage::Subscribe { position } => {
                     self.relay.handle_subscribe(now, link, position);
-                    // Any answer shows the subscriber that it is not cut off.
-                    effects.send(link, PeerMessage::NotLeader);
+                    effects.send(link, PeerMessage::Subscribed);
                 }
                 PeerMessage::Forward { submissions, inbox_name: None } if !self.relay.has_subscription() => {
                     return Some(FollowerEvent::Forward(submissions));
@@ -78,11 +77,8 @@ impl Follower {
         let contact = self.links.record_message(now, link)?;
         self.rounds.record_answer(now);
         contact.is_vacant = matches!(message, PeerMessage::NotLeader | PeerMessage::LeaderHint { .. });
-        contact.is_extended =
-            !contact.is_vacant && (contact.is_extended || matches!(message, PeerMessage::ExtendedHeartbeat(..)));
-        let (heartbeat, view) = match message {
-            PeerMessage::Heartbeat(heartbeat) => (heartbeat, ClusterView::default()),
-            PeerMessage::ExtendedHeartbeat(heartbeat, view) => (heartbeat, view),
+        let heartbeat = match message {
+            PeerMessage::Heartbeat(heartbeat) => heartbeat,
             PeerMessage::Committed { batch, cursor, next_slot } => {
                 self.rounds.record_committed(batch.get_head().position);
                 replica.accept_committed(batch);
@@ -94,8 +90,7 @@ impl Follower {
                 }
                 return None;
             }
-            PeerMessage::Barrier(barrier) => return Some(FollowerEvent::Barrier(barrier, BarrierKeys::new())),
-            PeerMessage::KeyBarrier(barrier, keys) => return Some(FollowerEvent::Barrier(barrier, keys)),
+            PeerMessage::Barrier(barrier, keys) => return Some(FollowerEvent::Barrier(barrier, keys)),
             PeerMessage::NotLeader => {
                 self.session.take_if(|session| session.link == link);
                 return None;
@@ -111,7 +106,7 @@ impl Follower {
             _ => return None,
         };
         self.delay_watch.record_heartbeat(now, &heartbeat, timeouts);
-        let store_access = StoreAccess::from_heartbeat(&heartbeat, &view, timeouts);
+        let store_access = StoreAccess::from_heartbeat(&heartbeat, timeouts);
         if store_access != StoreAccess::Working {
             if let Some(session) = self.session.as_mut().filter(|session| session.link == link) {
                 session.store_access = store_access;
@@ -122,7 +117,7 @@ impl Follower {
             self.record_silence(now, timeouts);
         }
         let leader_address = self.links.get_address(link)?.to_owned();
-        self.handle_heartbeat(Session::new(now, link, heartbeat), view, leader_address, replica, effects)
+        self.handle_heartbeat(Session::new(now, link, heartbeat), leader_address, replica, effects)
     }
 
     /// Call it when the current leader is heard again.
@@ -133,7 +128,6 @@ impl Follower {
     fn handle_heartbeat(
         &mut self,
         session: Session,
-        view: ClusterView,
         leader_address: String,
         replica: &mut Replica,
         effects: &mut Effects,
@@ -148,15 +142,15 @@ impl Follower {
         let round_trip = get_round_trip(*now, heartbeat);
         self.shortest_round_trip = self.shortest_round_trip.into_iter().chain(round_trip).min();
         let (rank, next_slot) = (heartbeat.rank, heartbeat.next_slot);
-        let standby_addresses = [heartbeat.standby_address.clone(), view.second_standby_address];
+        let standby_addresses = [heartbeat.standby_address.clone(), heartbeat.second_standby_address.clone()];
         let succession = Succession { leader_address, rank, standby_addresses, next_slot, is_deposed: false };
         self.election.record_heartbeat(*now, heartbeat.sent_at, succession);
         // Half of the silence may be the store's ordinary latency.
-        self.election.leader_seen_at = *now - view.store_silence / 2;
+        self.election.leader_seen_at = *now - heartbeat.store_silence / 2;
         self.rounds.set_rank(rank);
-        self.relay.set_relay_address(view.relay_address.as_deref(), effects);
+        self.relay.set_relay_address(heartbeat.relay_address.as_deref(), effects);
         // A new leader's count starts low, just when the other nodes' traffic is highest.
-        self.follower_count = (view.follower_count as usize).max(self.follower_count.saturating_sub(1));
+        self.follower_count = (heartbeat.follower_count as usize).max(self.follower_count.saturating_sub(1));
         (self.heard_at, self.is_cut_off) = (*now, false);
         self.links.close_others(Some(*link), effects);
         let link = *link;

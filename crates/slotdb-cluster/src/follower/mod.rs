@@ -165,12 +165,6 @@ impl Follower {
     /// Without a leader the message is dropped; `LeaderChanged` asks for it again.
     pub fn send_to_leader(&self, message: PeerMessage, effects: &mut Effects) {
         if let Some(session) = &self.session {
-            let message = match message {
-                PeerMessage::RequestKeyBarrier { requested_at, .. } if !self.links.is_extended(session.link) => {
-                    PeerMessage::RequestBarrier { requested_at }
-                }
-                message => message,
-            };
             let is_mergeable = matches!(message, PeerMessage::Forward { inbox_name: None, .. });
             effects.send(self.relay.get_forward_link().filter(|_| is_mergeable).unwrap_or(session.link), message);
         }

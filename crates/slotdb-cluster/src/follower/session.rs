@@ -7,7 +7,7 @@ use slotdb_format::time::Instant;
 
 use crate::PeerLink;
 use crate::timeouts::Timeouts;
-use crate::wire::{ClusterView, Heartbeat};
+use crate::wire::Heartbeat;
 
 /// A leader that has waited this long for the store counts as silent.
 pub(crate) const MAX_LEADER_STALL: Duration = Duration::from_secs(1);
@@ -32,12 +32,12 @@ pub(super) enum StoreAccess {
 }
 
 impl StoreAccess {
-    pub fn from_heartbeat(heartbeat: &Heartbeat, view: &ClusterView, timeouts: &Timeouts) -> Self {
+    pub fn from_heartbeat(heartbeat: &Heartbeat, timeouts: &Timeouts) -> Self {
         // Another candidate would have to repeat the whole takeover on the same slow store.
         let stall_factor = if heartbeat.cursor.is_none() { timeouts.get_candidate_factor() } else { 1 };
         match timeouts.get_margin() {
             margin if heartbeat.stall >= MAX_LEADER_STALL * stall_factor + margin => Self::Stalled,
-            margin if view.store_silence >= MAX_STORE_SILENCE + margin => Self::Silent,
+            margin if heartbeat.store_silence >= MAX_STORE_SILENCE + margin => Self::Silent,
             _ => Self::Working,
         }
     }
@@ -96,21 +96,12 @@ impl DelayWatch {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotdb_format::ids::{ConnectionId, SlotNumber};
+    use slotdb_format::ids::ConnectionId;
 
     #[test]
     fn store_wait_of_a_leader_that_answers_pings_late_counts_as_queueing() {
         let (pinged_at, stall) = (Instant(10_000_000), Duration::from_millis(900));
-        let heartbeat = Heartbeat {
-            sent_at: Instant(0),
-            cursor: None,
-            current_at: Some(pinged_at - stall),
-            stall,
-            next_slot: SlotNumber(0),
-            rank: 0,
-            standby_address: None,
-            has_checkpoint_duty: false,
-        };
+        let heartbeat = Heartbeat { current_at: Some(pinged_at - stall), stall, ..Heartbeat::default() };
         let waits = [60, 61].map(|round_trip_ms| {
             let received_at = pinged_at + Duration::from_millis(round_trip_ms);
             let session = Session::new(received_at, PeerLink::Outbound(ConnectionId(1)), heartbeat.clone());

@@ -148,7 +148,7 @@ impl KeyChecks {
         effects.is_due(now, due_at).then(|| {
             self.barrier_requested_at = now;
             effects.wake_at(now + interval);
-            PeerMessage::RequestBarrier { requested_at: now }
+            PeerMessage::RequestBarrier { requested_at: now, keyspaces: Vec::new() }
         })
     }
 

@@ -56,8 +56,7 @@ impl Barriers {
         writer: Option<&LogWriter>,
     ) {
         let (requested_at, mut keyspaces) = match message {
-            PeerMessage::RequestBarrier { requested_at } => (requested_at, Vec::new()),
-            PeerMessage::RequestKeyBarrier { requested_at, keyspaces } => (requested_at, keyspaces),
+            PeerMessage::RequestBarrier { requested_at, keyspaces } => (requested_at, keyspaces),
             PeerMessage::AdvanceLog { min_time } => {
                 self.awaited_time = self.awaited_time.max(min_time);
                 return;
@@ -116,8 +115,7 @@ impl Barriers {
                 uncommitted: uncommitted.clone(),
             };
             match request.link {
-                Some(link) if keys.is_empty() => effects.send(link, PeerMessage::Barrier(barrier)),
-                Some(link) => effects.send(link, PeerMessage::KeyBarrier(barrier, keys)),
+                Some(link) => effects.send(link, PeerMessage::Barrier(barrier, keys)),
                 None => own_barriers.push((barrier, keys)),
             }
         }

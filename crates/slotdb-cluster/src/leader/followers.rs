@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::log::LogCursor;
 use slotdb_format::time::Instant;
@@ -11,7 +10,7 @@ use super::link_delay::{CommitTimes, LinkDelay};
 use super::relays::{Delivery, RelayCandidate, get_direct_count};
 use crate::effects::Effects;
 use crate::replica::Replica;
-use crate::wire::{ClusterView, Heartbeat, PeerMessage};
+use crate::wire::{Heartbeat, PeerMessage};
 use crate::{Output, PeerLink};
 
 /// A follower that has not pinged for this long may be checking the log for signs of this leader.
@@ -31,8 +30,6 @@ struct FollowerLink {
     address: String,
     pinged_at: Instant,
     sent_position: Position,
-    /// It decodes `ExtendedHeartbeat` and the later messages.
-    is_extended: bool,
     delivery: Delivery,
     link_delay: LinkDelay,
 }
@@ -50,8 +47,6 @@ pub(super) struct Progress {
 pub(super) struct Followers {
     /// In order of arrival.
     links: Vec<FollowerLink>,
-    /// Links that have announced the extended messages since their last ping.
-    announced_links: HashSet<PeerLink>,
     min_direct_count: usize,
     commit_times: CommitTimes,
     /// The latest ping of any follower.
@@ -72,7 +67,6 @@ impl Followers {
     pub fn new(now: Instant, min_direct_count: usize) -> Self {
         Self {
             links: Vec::new(),
-            announced_links: HashSet::default(),
             min_direct_count,
             commit_times: CommitTimes::default(),
             seen_at: now,
@@ -102,10 +96,6 @@ impl Followers {
         self.checkpointer.is_none()
     }
 
-    pub fn record_extension(&mut self, link: PeerLink) {
-        self.announced_links.insert(link);
-    }
-
     /// `position` is the follower's, and `committed` the leader's.
     pub fn record_ping(
         &mut self,
@@ -123,7 +113,6 @@ impl Followers {
                 address,
                 pinged_at: now,
                 sent_position: position,
-                is_extended: false,
                 delivery,
                 link_delay: LinkDelay::default(),
             };
@@ -131,7 +120,6 @@ impl Followers {
             self.links.len() - 1
         });
         self.links[index].pinged_at = now;
-        self.links[index].is_extended |= self.announced_links.remove(&link);
         let candidates = self.list_relay_candidates(now, &self.links[index]);
         let follower = &mut self.links[index];
         if follower.delivery.relay.is_some() {
@@ -149,10 +137,10 @@ impl Followers {
     /// Empty if the leader should stream to `receiver` itself.
     fn list_relay_candidates(&self, now: Instant, receiver: &FollowerLink) -> Vec<RelayCandidate> {
         let direct = self.iter_ranked(now).take(get_direct_count(self.links.len(), self.min_direct_count));
-        if !receiver.is_extended || direct.clone().any(|follower| follower.link == receiver.link) {
+        if direct.clone().any(|follower| follower.link == receiver.link) {
             return Vec::new();
         }
-        let relays = direct.filter(|follower| follower.is_extended && follower.delivery.relay.is_none());
+        let relays = direct.filter(|follower| follower.delivery.relay.is_none());
         let is_live = |relay: &FollowerLink| now - relay.pinged_at < RELAY_PING_TIMEOUT + self.margin;
         let has_live_relay = relays.clone().any(is_live);
         // If every ping is late, the leader is the slow one, and streaming to all would slow it further.
@@ -175,6 +163,9 @@ impl Followers {
         effects: &mut Effects,
     ) {
         let ranked = self.iter_ranked(now);
+        let rank = ranked.clone().take_while(|follower| follower.link != link).count() as u32;
+        let find_follower = |link| self.links.iter().find(|follower| follower.link == link);
+        let get_address = |follower: &FollowerLink| follower.address.clone();
         let heartbeat = Heartbeat {
             sent_at: now,
             cursor: progress.cursor,
@@ -183,22 +174,17 @@ impl Followers {
                 .and_then(|current_at| ping_sent_at.0.checked_sub(now.0.saturating_sub(current_at.0)).map(Instant)),
             stall: progress.stall,
             next_slot: progress.next_slot,
-            rank: ranked.clone().take_while(|follower| follower.link != link).count() as u32,
-            standby_address: ranked.clone().next().map(|follower| follower.address.clone()),
+            rank,
+            standby_address: ranked.clone().next().map(get_address),
             has_checkpoint_duty: self.checkpointer == Some(link) && progress.cursor.is_some(),
-        };
-        let find_follower = |link| self.links.iter().find(|follower| follower.link == link);
-        let Some(follower) = find_follower(link).filter(|follower| follower.is_extended) else {
-            return effects.send(link, PeerMessage::Heartbeat(heartbeat));
-        };
-        let get_address = |follower: &FollowerLink| follower.address.clone();
-        let view = ClusterView {
             follower_count: self.links.len() as u32,
             store_silence: progress.store_silence,
-            relay_address: follower.delivery.relay.and_then(find_follower).map(get_address),
-            second_standby_address: ranked.clone().nth(1).filter(|_| heartbeat.rank > 1).map(get_address),
+            relay_address: find_follower(link)
+                .and_then(|follower| find_follower(follower.delivery.relay?))
+                .map(get_address),
+            second_standby_address: ranked.clone().nth(1).filter(|_| rank > 1).map(get_address),
         };
-        effects.send(link, PeerMessage::ExtendedHeartbeat(heartbeat, view));
+        effects.send(link, PeerMessage::Heartbeat(heartbeat));
     }
 
     /// Sends each follower the committed batches in memory that it lacks. It reads older ones from the bucket.
@@ -219,7 +205,6 @@ impl Followers {
     }
 
     pub fn handle_closed(&mut self, now: Instant, link: PeerLink) {
-        self.announced_links.remove(&link);
         if let Some(index) = self.links.iter().position(|follower| follower.link == link) {
             self.lost_at = Some(now);
             let address = self.links.remove(index).address;
@@ -279,7 +264,7 @@ impl Followers {
 
     pub fn resign(&self, is_deposed: bool, effects: &mut Effects) {
         for follower in &self.links {
-            if is_deposed && follower.is_extended {
+            if is_deposed {
                 effects.send(follower.link, PeerMessage::Deposed);
             }
             effects.send(follower.link, PeerMessage::NotLeader);

@@ -66,6 +66,11 @@ enum Phase {
         takeover: Takeover,
         started_below: SlotNumber,
     },
+    /// The log is fenced, and the replica is applying the rest of it.
+    Replaying {
+        claim_slot: SlotNumber,
+        started_below: SlotNumber,
+    },
     /// The log is fenced and ends at `start`. The scheduler is filling the claim's batch.
     Claiming {
         claim_slot: SlotNumber,
@@ -128,7 +133,7 @@ impl Leader {
 
     fn get_writer(&self) -> Option<&LogWriter> {
         match &self.phase {
-            Phase::Fencing { .. } | Phase::Claiming { .. } => None,
+            Phase::Fencing { .. } | Phase::Replaying { .. } | Phase::Claiming { .. } => None,
             Phase::Writing { writer } => Some(writer),
         }
     }
@@ -173,7 +178,9 @@ impl Leader {
 
     fn get_progress(&self, now: Instant) -> Progress {
         match &self.phase {
-            Phase::Fencing { started_below, .. } | Phase::Claiming { started_below, .. } => Progress {
+            Phase::Fencing { started_below, .. }
+            | Phase::Replaying { started_below, .. }
+            | Phase::Claiming { started_below, .. } => Progress {
                 cursor: None,
                 current_at: None,
                 stall: now - self.takeover_progress_at,
@@ -203,7 +210,6 @@ impl Leader {
     ) {
         let (address, position, sent_at) = match message {
             PeerMessage::Ping { address, position, sent_at } => (address, position, sent_at),
-            PeerMessage::NotLeader => return self.followers.record_extension(link),
             request => return self.handle_request(now, Some(link), request),
         };
         let progress = self.get_progress(now);
@@ -231,7 +237,7 @@ impl Leader {
         self.followers.get_address(link).filter(|_| is_stalled).map(str::to_owned)
     }
 
-    /// The same if that notice was lost, or the successor is of a release that sends none.
+    /// The same if that notice was lost.
     pub fn find_unannounced_successor(&self, now: Instant, margin: Duration) -> Option<String> {
         let stall = Some(self.get_store_wait(now)).filter(|stall| *stall >= MAX_LEADER_STALL + margin)?;
         self.followers.find_departed_standby(now - stall).map(str::to_owned)
@@ -313,7 +319,7 @@ impl Leader {
             (LeaderTag::Takeover(tag), &mut Phase::Fencing { ref mut takeover, started_below }) => {
                 match takeover.handle_response(now, &mut context.replica.reader.tail, tag, response)? {
                     Some(TakeoverEvent::Fenced { claim_slot }) => {
-                        self.start_epoch(claim_slot, started_below, context.replica)?
+                        self.phase = Phase::Replaying { claim_slot, started_below }
                     }
                     Some(TakeoverEvent::BelowFloor) => return Ok(Some(WriterEvent::BelowFloor)),
                     None => {}
@@ -350,18 +356,11 @@ impl Leader {
     }
 
     /// The claim is the only slot for the length of a PUT, so it takes everything that queued up during the takeover.
-    fn start_epoch(
-        &mut self,
-        claim_slot: SlotNumber,
-        started_below: SlotNumber,
-        replica: &mut Replica,
-    ) -> Result<(), LogError> {
-        replica.apply_from_tail()?;
+    fn start_epoch(&mut self, claim_slot: SlotNumber, started_below: SlotNumber, replica: &mut Replica) {
         let start = replica.get_cursor().head;
         self.log_time = self.log_time.max(start.time);
         self.scheduler.start_sequencer(&replica.state);
         self.phase = Phase::Claiming { claim_slot, start, started_below };
-        Ok(())
     }
 
     fn apply_committed(&mut self, context: LeaderContext<'_>) {
@@ -392,6 +391,12 @@ impl Leader {
     pub fn run_due_work(&mut self, context: LeaderContext<'_>) -> Vec<(Barrier, BarrierKeys)> {
         let LeaderContext { now: clocks, replica, clock, timeouts, effects } = context;
         let now = clocks.instant;
+        if let Phase::Replaying { claim_slot, started_below } = self.phase {
+            self.takeover_progress_at = now;
+            if !replica.is_replaying() {
+                self.start_epoch(claim_slot, started_below, replica);
+            }
+        }
         self.followers.run_due_work(now, timeouts.get_margin(), replica, effects);
         self.renew_lease(now, replica.get_cursor().resume_slot, clock.get_reading(), effects);
         self.log_time = self.log_time.max(clock.get_time(now));
@@ -405,7 +410,7 @@ impl Leader {
                 effects.wake_at(takeover.get_deadline());
                 Vec::new()
             }
-            Phase::Claiming { .. } => Vec::new(),
+            Phase::Replaying { .. } | Phase::Claiming { .. } => Vec::new(),
             Phase::Writing { writer } => {
                 let barriers = self.barriers.run_due_work(now, writer, &replica.state, effects);
                 while let Some((tag, request)) = writer.poll_request(now) {

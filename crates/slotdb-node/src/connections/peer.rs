@@ -15,7 +15,7 @@ use slotdb_format::wire::{Hello, PROTOCOL_VERSION};
 use slotdb_net::{Connection, FrameReader, FrameWriter, NetError, connect_to_any};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::link_frames::{FrameJoiner, FrameSplitter, PART_BYTES};
+use super::link_frames::{FrameJoiner, FrameSplitter, LinkFrame, PART_BYTES};
 use super::watch::start_watch;
 use super::{HANDSHAKE_TIMEOUT, STALL_TIMEOUT};
 use crate::Security;
@@ -26,8 +26,8 @@ const MAX_QUEUED_MESSAGES: usize = 65_536;
 const MAX_UNSENT_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// Messages are encoded this many at a time, between writes.
 const ENCODE_BATCH_MESSAGES: usize = 16;
-/// Received bytes that may wait for the node's thread. A larger message takes the whole quota.
-const RECEIVE_QUOTA_BYTES: usize = 8 << 20;
+/// The decoded size of the messages that may wait for the node's thread. A larger message takes the whole quota.
+const RECEIVE_QUOTA_BYTES: usize = 16 << 20;
 const MESSAGE_OVERHEAD_BYTES: usize = 256;
 /// How long a link that this node closed waits for the other side to close too.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -181,7 +181,11 @@ async fn receive_messages(mut peer: PeerAddress<'_>, link: PeerLink, mut reader:
         if let PeerMessage::Ping { address, .. } = &message {
             peer.address.get_or_insert_with(|| address.clone());
         }
-        let size_bytes = message_bytes + MESSAGE_OVERHEAD_BYTES;
+        let size_bytes = MESSAGE_OVERHEAD_BYTES
+            + match &message {
+                PeerMessage::Committed { batch, .. } => batch.get_memory_bytes(),
+                _ => message_bytes,
+            };
         let permit = quota.clone().acquire_many_owned(size_bytes.min(RECEIVE_QUOTA_BYTES) as u32).await;
         let quota = permit.expect("the semaphore is never closed");
         context.inputs.push_peer_event(Event::PeerMessage { link, message, quota });
@@ -205,7 +209,7 @@ async fn send_messages(mut receiver: mpsc::Receiver<PeerMessage>, mut writer: Fr
                     return Ok(shutdown.map_err(|_| LinkError::SlowReceiver)??);
                 }
                 for frame in messages.drain(..).filter_map(|message| splitter.add_message(message)) {
-                    writer.queue_message(&frame)?;
+                    queue_frame(&mut writer, frame)?;
                     if writer.get_queued_bytes() > MAX_UNSENT_BYTES {
                         return Err(LinkError::SlowReceiver);
                     }
@@ -221,4 +225,13 @@ async fn send_messages(mut receiver: mpsc::Receiver<PeerMessage>, mut writer: Fr
             }
         }
     }
+}
+
+/// Does not copy the payload of a batch, which all links share.
+fn queue_frame(writer: &mut FrameWriter, mut frame: LinkFrame) -> Result<(), NetError> {
+    let LinkFrame::Message(PeerMessage::Committed { batch, .. }) = &mut frame else {
+        return writer.queue_message(&frame);
+    };
+    let payload = std::mem::take(&mut batch.encoded.payload);
+    writer.queue_message_with_trailing_bytes(&frame, payload)
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use slotdb_cluster::wire::PeerMessage;
-use slotdb_cluster::{Input, Node, OperationId, Output, PeerLink};
+use slotdb_cluster::{DecodeJob, Input, Node, OperationId, Output, PeerLink};
 use slotdb_format::collections::HashMap;
 use slotdb_format::store::StoreRequest;
 use slotdb_txn::LoadRequest;
@@ -75,6 +75,7 @@ impl Outputs {
                     self.scheduler.as_ref().expect("a scheduler runs").send_commands(commands)
                 }
                 Output::StopScheduler => self.scheduler = None,
+                Output::Decode(job) => self.start_decoding(job),
                 Output::ExecuteRead(job) => reads.push(*job),
                 Output::CompleteVerdict(job) => connections::start_verdict_job(&self.context, *job),
                 Output::ReadHistory { connection_id, request_id, request } => {
@@ -109,6 +110,18 @@ impl Outputs {
             context.inputs.push_completion(Event::Input(Input::Store { operation_id, response }));
         });
         self.context.spawn_essential_task(&self.context.runtimes.commit, "store request", task);
+    }
+
+    fn start_decoding(&self, job: DecodeJob) {
+        let context = self.context.clone();
+        self.context.spawn_essential_task(&self.context.runtimes.commit, "batch decoding", async move {
+            match tokio::task::spawn_blocking(move || job.execute()).await {
+                Ok(result) => context.inputs.push_completion(Event::Input(Input::Decoded(result))),
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The runtime is shutting down.
+                Err(_) => {}
+            }
+        });
     }
 
     fn start_load(&self, operation_id: OperationId, request: LoadRequest) {

@@ -364,6 +364,9 @@ impl Process {
                 self.scheduler.as_mut().expect("a scheduler runs").send_commands(commands, true_time, random);
             }
             Output::StopScheduler => self.scheduler = None,
+            Output::Decode(job) => {
+                self.tasks.start_task(async move { TaskResult::Input(Input::Decoded(job.execute())) })
+            }
             Output::ExecuteRead(job) => self.tasks.start_task(async move { TaskResult::Read(job.execute().await) }),
             Output::CompleteVerdict(job) => {
                 self.tasks.start_task(async move { TaskResult::Verdict(job.get_connection_id(), job.execute().await) })
