@@ -18,10 +18,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-# Time for start-up, recovery and the checker, in addition to twice the measured duration.
-TIMEOUT_MARGIN_S = 60
+# Time for start-up, a neighbour's rows, recovery and the checker, in addition to twice the measured duration.
+TIMEOUT_MARGIN_S = 300
 FAILOVER = "gap surviving leaders"
 HIGH_LOAD = "--request-timeout-ms 3000 --idle-scheduling --timer-resolution-ms"
+NEIGHBOUR = "leaders memory neighbour"
+SMALL_CACHE = "-- --cache-mib 64"
 # Case name -> (flags of `bench onsale`, names of the extra fields to print).
 CASES: dict[str, tuple[str, str]] = {
     "brief": ("", "granted rejected cpu"),
@@ -60,23 +62,43 @@ CASES: dict[str, tuple[str, str]] = {
         f"4000-workers-{rate}": (f"--workers 4000 --rate {rate} {HIGH_LOAD} {resolution_ms}", "cpu leaders")
         for rate, resolution_ms in {15_000: 0, 75_000: 0, 100_000: 10, 150_000: 10, 200_000: 10, 300_000: 10}.items()
     },
+    **{
+        f"capacity-{rate}": (
+            f"--workers 12 --rate {rate} --request-timeout-ms 3000 --timer-resolution-ms 1",
+            "cpu us memory failed leaders",
+        )
+        for rate in range(200_000, 1_200_001, 100_000)
+    },
+    **{
+        kind: (f"--neighbour {kind}", NEIGHBOUR)
+        for kind in "field-updates field-checks increments rejected-creates large-inserts large-reads flood".split()
+    },
+    **{kind: (f"--neighbour {kind} {SMALL_CACHE}", NEIGHBOUR) for kind in ("exists-checks", "bulk-replacement")},
+    "backfill": ("--neighbour backfill", "leaders memory build"),
+    "expiry": ("--neighbour expiry", "leaders memory scan"),
+    "uncached-writes": (f"--neighbour uncached-writes --rate 0 --workers 1 {SMALL_CACHE}", "memory neighbour gets"),
+    "reclamation": ("--neighbour reclamation --rate 1 --workers 1", "ratios"),
+    "queue": ("--neighbour queue --neighbour-rows 10000000 --rate 0 --workers 1", "head"),
 }
 MIN_DURATIONS_S: dict[str, int] = {
     "degraded": 20,
     "single": 12,
+    "backfill": 15,
+    "expiry": 15,
+    "reclamation": 120,
     **dict.fromkeys(("pause-leader", "cut-off-leader", "leader-loses-storage", "kill-all"), 11),
 }
 # Slot policy name -> flags of `slotdb serve`. Select one with CASE:POLICY.
 POLICIES: dict[str, str] = {
     "": "",
-    "serial": "-- --window 1",
-    "pipelined": "-- --repeat-bytes 0 --hedge-factor 1000",
-    "duplicate": "-- --repeat-bytes 0",
-    "depth-1": "-- --repeat-depth 1",
-    "depth-3": "-- --repeat-depth 3",
-    "repeat-all": "-- --repeat-depth 1000",
-    "after-40": "-- --repeat-after-ms 40",
-    "interval-10": "-- --slot-interval-ms 10",
+    "serial": "--window 1",
+    "pipelined": "--repeat-bytes 0 --hedge-factor 1000",
+    "duplicate": "--repeat-bytes 0",
+    "depth-1": "--repeat-depth 1",
+    "depth-3": "--repeat-depth 3",
+    "repeat-all": "--repeat-depth 1000",
+    "after-40": "--repeat-after-ms 40",
+    "interval-10": "--slot-interval-ms 10",
 }
 # Field name -> keys of the JSON report.
 FIELDS: dict[str, list[str]] = {
@@ -106,6 +128,13 @@ FIELDS: dict[str, list[str]] = {
     "idle": ["idle_put_requests_per_second"],
     "count": ["hold_count", "order_count"],
     "cpu": ["node_cpu_cores"],
+    "us": ["node_cpu_us_per_write", "worker_cpu_us_per_write"],
+    "neighbour": ["neighbour_answered_per_second", "neighbour_p50_ms", "neighbour_p99_ms", "neighbour_refused_count"],
+    "build": ["neighbour_index_build_s"],
+    "scan": ["neighbour_scan_page_count", "neighbour_scan_ms"],
+    "gets": ["neighbour_table_gets_per_write", "neighbour_table_kib_per_write"],
+    "ratios": ["neighbour_table_to_live_ratios"],
+    "head": ["neighbour_first_head_page_count", "neighbour_first_head_ms", "neighbour_last_head_ms"],
     "memory": ["node_max_rss_mib"],
     "failed": ["unknown_count", "failed_write_p50_ms", "failed_write_p99_ms"],
 }
@@ -142,6 +171,7 @@ def run_case(name: str, arguments: argparse.Namespace) -> tuple[str, bool]:
     case, _, policy = name.partition(":")
     flags, extra_fields = CASES[case]
     duration_s = max(arguments.duration, MIN_DURATIONS_S.get(case, 0))
+    flags, _, node_flags = flags.partition(" -- ")
     common_flags = [*flags.split(), "--duration", str(duration_s), "--seed", arguments.seed]
     if "--warmup" not in common_flags:
         common_flags += ["--warmup", "1"]
@@ -150,7 +180,7 @@ def run_case(name: str, arguments: argparse.Namespace) -> tuple[str, bool]:
             command = [arguments.peer_binary, *common_flags]
         else:
             command = [arguments.binary, "bench", "onsale", "--json", "--timeline", timeline.name]
-            command += common_flags + POLICIES[policy].split()
+            command += [*common_flags, "--", *node_flags.split(), *POLICIES[policy].split()]
         # SIGINT lets the benchmark stop its child processes and delete its temporary directory.
         timeout_command = ["timeout", "--signal=INT", "--kill-after=5", str(2 * duration_s + TIMEOUT_MARGIN_S)]
         process = subprocess.run(timeout_command + command, capture_output=True, text=True, check=False)

@@ -91,6 +91,8 @@ pub enum ViolationKind {
     FailedRequest,
     /// A node exited without being told to.
     NodeCrash,
+    /// The neighbour got an answer that its own writes rule out.
+    WrongNeighbourAnswer,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -36,6 +36,8 @@ pub struct ClusterOptions {
     pub seed: u64,
     pub node_arguments: Vec<String>,
     pub has_proxies: bool,
+    pub has_http: bool,
+    pub has_disk_cache: bool,
     /// The difference between the wall clocks of two consecutive nodes.
     pub clock_skew_ms: i64,
 }

@@ -24,6 +24,8 @@ pub struct Node {
     /// Also the access key id by which the emulator recognizes the node.
     pub name: String,
     listen_address: SocketAddr,
+    http_address: SocketAddr,
+    has_disk_cache: bool,
     proxy: Option<Proxy>,
     arguments: Vec<String>,
     directory: PathBuf,
@@ -31,7 +33,7 @@ pub struct Node {
     pub disk_number: Cell<u32>,
     process: RefCell<Option<ChildProcess>>,
     crashes: RefCell<Vec<String>>,
-    _port_reservation: Option<TcpSocket>,
+    _port_reservations: Option<[TcpSocket; 2]>,
 }
 
 impl Node {
@@ -41,14 +43,13 @@ impl Node {
         directory: &Path,
         options: &ClusterOptions,
     ) -> anyhow::Result<Self> {
-        let socket = TcpSocket::new_v4()?;
-        socket.set_reuseaddr(true)?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
-        let listen_address = socket.local_addr()?;
+        let sockets = [reserve_port()?, reserve_port()?];
+        let (listen_address, http_address) = (sockets[0].local_addr()?, sockets[1].local_addr()?);
         let name = format!("node{index}");
         let directory = directory.join(&name);
         std::fs::create_dir(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let mut arguments = ["--bucket", BUCKET_URL, "--endpoint", endpoint].map(String::from).to_vec();
+        arguments.push(if options.has_http { format!("--http-listen={http_address}") } else { "--no-http".to_owned() });
         if options.clock_skew_ms != 0 {
             arguments.push(format!("--clock-offset-ms={}", (index as i64 % 3 - 1) * options.clock_skew_ms));
         }
@@ -56,14 +57,16 @@ impl Node {
         Ok(Self {
             name,
             listen_address,
+            http_address,
+            has_disk_cache: options.has_disk_cache,
             proxy: if options.has_proxies { Some(Proxy::start(listen_address).await?) } else { None },
             arguments,
             directory,
             disk_number: Cell::new(0),
             process: RefCell::new(None),
             crashes: RefCell::default(),
-            // Linux lets the node listen beside this socket, which keeps the port from other processes.
-            _port_reservation: cfg!(target_os = "linux").then_some(socket),
+            // Linux lets the node listen beside these sockets, which keep the ports from other processes.
+            _port_reservations: cfg!(target_os = "linux").then_some(sockets),
         })
     }
 
@@ -72,21 +75,21 @@ impl Node {
         self.proxy.as_ref().map_or(self.listen_address, Proxy::get_address).to_string()
     }
 
+    /// It is served if the cluster's options have `has_http`.
+    pub fn get_http_url(&self) -> String {
+        format!("http://{}", self.http_address)
+    }
+
     pub fn get_process_id(&self) -> Option<u32> {
         self.process.borrow().as_ref()?.get_id()
     }
 
     pub async fn start(&self) -> anyhow::Result<()> {
         let mut command = ChildProcess::create_command()?;
-        command.args([
-            "serve",
-            "--no-http",
-            "--listen",
-            &self.listen_address.to_string(),
-            "--advertise",
-            &self.get_address(),
-        ]);
-        command.arg("--cache-directory").arg(self.get_disk_path());
+        command.args(["serve", "--listen", &self.listen_address.to_string(), "--advertise", &self.get_address()]);
+        if self.has_disk_cache {
+            command.arg("--cache-directory").arg(self.get_disk_path());
+        }
         command.arg("--block-peers-while-exists").arg(self.get_block_path()).args(&self.arguments);
         command.env("AWS_ACCESS_KEY_ID", &self.name).env("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY);
         command.stderr(File::options().create(true).append(true).open(self.get_log_path())?);
@@ -175,4 +178,11 @@ impl Node {
     fn get_log_path(&self) -> PathBuf {
         self.directory.join("stderr.log")
     }
+}
+
+fn reserve_port() -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+    Ok(socket)
 }

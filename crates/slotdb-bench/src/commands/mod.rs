@@ -29,6 +29,9 @@ pub enum BenchCommand<C: ClusterFlags, B: BucketFlags> {
     Archive(remote::ArchiveArgs<B>),
     /// Check recorded histories against the log and report their latencies.
     Check(Box<remote::CheckArgs<C, B>>),
+    /// Load rows over HTTP, print `ready`, read a schedule and run one neighbour; see benchmarks/run_neighbour.py.
+    #[command(hide = true)]
+    Neighbour(crate::neighbour::NeighbourArgs),
     #[command(hide = true)]
     WorkerProcess,
     #[command(hide = true)]
@@ -46,6 +49,7 @@ pub fn run_bench(command: BenchCommand<impl ClusterFlags, impl BucketFlags>) -> 
         BenchCommand::Worker(args) => run_until_interrupted(remote::run_workers(*args)),
         BenchCommand::Archive(args) => create_runtime()?.block_on(remote::run_archive(args)),
         BenchCommand::Check(args) => run_until_interrupted(remote::run_check(*args)),
+        BenchCommand::Neighbour(args) => run_until_interrupted(crate::neighbour::run_neighbour(args)),
         BenchCommand::WorkerProcess => crate::worker::run_worker_process(),
         BenchCommand::RacerProcess => race::run_racer_process(),
     }

@@ -17,6 +17,7 @@ use crate::checker::{CheckerArgs, ViolationKind, check_history};
 use crate::cluster::{Cluster, ClusterOptions, Node, ResourceSample, create_bucket_options, sample_resources};
 use crate::faults::{FaultInjector, FaultName};
 use crate::history::{Clock, History};
+use crate::neighbour::{NeighbourArgs, NeighbourKind, NeighbourProcess, NeighbourReport};
 use crate::recovery::record_final_state;
 use crate::report::{Report, ReportArgs};
 use crate::worker::{Fleet, FleetOptions, LoadArgs, RouteName, Session, Target, prepare_database};
@@ -38,6 +39,12 @@ pub struct OnsaleArgs {
     /// What goes wrong halfway through the measurement.
     #[arg(long, value_enum, default_value_t = FaultName::None)]
     pub fault: FaultName,
+    /// Run one more client, which sends costly requests to the first node's HTTP API.
+    #[arg(long, value_enum, value_name = "KIND")]
+    pub neighbour: Option<NeighbourKind>,
+    /// Number of rows that the neighbour loads [default: as its kind says].
+    #[arg(long, value_name = "N", requires = "neighbour", value_parser = clap::value_parser!(u64).range(1..))]
+    pub neighbour_rows: Option<u64>,
     /// Leave the cluster idle this long before the load, and report its request rate.
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     pub idle: u32,
@@ -61,6 +68,8 @@ impl OnsaleArgs {
             seed: self.load.workload.seed,
             node_arguments: self.node_arguments.clone(),
             has_proxies: self.fault.needs_proxies(),
+            has_http: self.neighbour.is_some(),
+            has_disk_cache: !self.neighbour.is_some_and(NeighbourKind::reads_uncached_rows),
             clock_skew_ms: self.fault.get_clock_skew_ms(),
         }
     }
@@ -73,6 +82,7 @@ pub async fn run_onsale(mut args: OnsaleArgs) -> anyhow::Result<Report> {
         "--fault {} needs --nodes {min_node_count} or more",
         fault.get_name()
     );
+    ensure!(args.neighbour.is_none() || args.nodes > 0, "--neighbour needs --nodes 1 or more");
     args.load.idempotency_keys |= fault.needs_idempotency_keys();
     args.checker.require_success |= fault == FaultName::RollingRestart;
     if matches!(fault, FaultName::KillAfterFold | FaultName::KillAfterDirectAck) && args.load.route == RouteName::Auto {
@@ -100,6 +110,13 @@ async fn run_in_directory(args: &OnsaleArgs, directory: &Path) -> anyhow::Result
     Ok(report)
 }
 
+struct LoadResult {
+    /// Before the load, if it was measured.
+    idle_put_rate: Option<f64>,
+    resources: Vec<ResourceSample>,
+    neighbour: NeighbourReport,
+}
+
 struct Run<'a> {
     args: &'a OnsaleArgs,
     directory: &'a Path,
@@ -117,13 +134,14 @@ impl Run<'_> {
             async move { if let Some(path) = archive { archive_log(bucket, &path, stop).await } else { Ok(()) } }
         }));
         let work = async {
-            let (idle_put_rate, resources) = self.run_load().await?;
+            let result = self.run_load().await?;
             self.progress.set_phase("recovering from the bucket");
             self.recover_on_new_node().await?;
             stop.cancel();
-            Ok((idle_put_rate, resources))
+            Ok(result)
         };
-        let ((idle_put_rate, resources), ()) = tokio::try_join!(work, archiver.map(|result| result?))?;
+        let (LoadResult { idle_put_rate, resources, neighbour }, ()) =
+            tokio::try_join!(work, archiver.map(|result| result?))?;
 
         self.progress.set_phase("checking the history");
         let archive = Archive::complete(archive, self.bucket, self.directory).await?;
@@ -131,14 +149,17 @@ impl Run<'_> {
         let check = check_history(&history, &archive, self.args.checker, self.directory)?;
         let mut report = Report::new(&history, check, &resources, &self.args.report)?;
         report.add_number("recovery_and_check_s", (Clock::start().now() - history.get_schedule().end).as_secs_f64());
+        report.add_figures(neighbour.figures);
+        for answer in neighbour.wrong_answers {
+            report.violations.add(ViolationKind::WrongNeighbourAnswer, format_args!("{answer}"));
+        }
         if let Some(rate) = idle_put_rate {
             report.add_number("idle_put_requests_per_second", rate);
         }
         Ok(report)
     }
 
-    /// Returns the PUT rate before the load, if it was measured, and the samples taken under load.
-    async fn run_load(&self) -> anyhow::Result<(Option<f64>, Vec<ResourceSample>)> {
+    async fn run_load(&self) -> anyhow::Result<LoadResult> {
         let (args, cluster) = (self.args, self.cluster);
         let target = if cluster.nodes.is_empty() {
             Target::Embedded { endpoint: cluster.emulator.get_endpoint() }
@@ -158,11 +179,17 @@ impl Run<'_> {
         };
         let mut fleet = Fleet::start(&args.load, options).await?;
         let idle_put_rate = if args.idle > 0 { Some(self.measure_idle_put_rate().await?) } else { None };
+        let neighbour = self.start_neighbour().await?;
         let schedule = fleet.send_schedule(None).await?;
         let injector = FaultInjector::new(cluster, &args.load, self.directory, schedule);
         let on_fault = |fault: FaultName| self.progress.print_event(schedule, &fault.get_name());
         let worker_ids = fleet.get_process_ids();
-        let ((), (), resources, ()) = tokio::try_join!(
+        let run_neighbour = async {
+            let Some(neighbour) = neighbour else { return Ok(NeighbourReport::default()) };
+            neighbour.run_schedule(schedule).await
+        };
+        let (neighbour, (), (), resources, ()) = tokio::try_join!(
+            run_neighbour,
             fleet.wait_until_done(schedule),
             injector.run_faults(args.fault, &on_fault),
             sample_resources(cluster, self.bucket, &worker_ids, schedule.measure_start, schedule.end),
@@ -170,7 +197,14 @@ impl Run<'_> {
         )?;
         cluster.kill_nodes().await?;
         fleet.kill_all().await?;
-        Ok((idle_put_rate, resources))
+        Ok(LoadResult { idle_put_rate, resources, neighbour })
+    }
+
+    async fn start_neighbour(&self) -> anyhow::Result<Option<NeighbourProcess>> {
+        let Some(kind) = self.args.neighbour else { return Ok(None) };
+        self.progress.set_phase("loading the neighbour's rows");
+        let (url, endpoint) = (self.cluster.nodes[0].get_http_url(), self.cluster.emulator.get_endpoint());
+        NeighbourProcess::start(NeighbourArgs { kind, url, endpoint, rows: self.args.neighbour_rows }).await.map(Some)
     }
 
     async fn measure_idle_put_rate(&self) -> anyhow::Result<f64> {

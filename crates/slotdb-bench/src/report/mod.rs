@@ -36,7 +36,7 @@ pub struct ReportArgs {
 
 pub struct Report {
     series: Vec<(&'static str, Summary)>,
-    figures: Vec<(&'static str, Value)>,
+    figures: Vec<(String, Value)>,
     /// Empty unless it was asked for.
     timeline: String,
     pub violations: Violations,
@@ -84,7 +84,7 @@ impl Report {
             .unwrap_or_default();
         let mut report = Self { series, figures: Vec::new(), timeline, violations: check.violations };
         report.add_request_figures(history)?;
-        report.figures.extend([
+        report.add_figures([
             ("leader_change_count", json!(check.leader_change_count)),
             ("fault_count", json!(history.faults.len())),
             ("log_entry_count", json!(check.last_position.0)),
@@ -96,8 +96,12 @@ impl Report {
         Ok(report)
     }
 
-    pub fn add_number(&mut self, name: &'static str, value: f64) {
-        self.figures.push((name, round_number(value)));
+    pub fn add_number(&mut self, name: &str, value: f64) {
+        self.add_figures([(name, round_number(value))]);
+    }
+
+    pub fn add_figures(&mut self, figures: impl IntoIterator<Item = (impl Into<String>, Value)>) {
+        self.figures.extend(figures.into_iter().map(|(name, value)| (name.into(), value)));
     }
 
     /// Panics if the report has no such number.
@@ -106,8 +110,7 @@ impl Report {
     }
 
     pub fn to_json(&self) -> Map<String, Value> {
-        let mut object: Map<_, _> =
-            self.figures.iter().map(|(name, value)| ((*name).to_owned(), value.clone())).collect();
+        let mut object: Map<_, _> = self.figures.iter().map(|(name, value)| (name.clone(), value.clone())).collect();
         for (name, Summary { count, p50_ms, p99_ms, p999_ms, max_ms }) in &self.series {
             object.insert(format!("{name}_count"), json!(count));
             for (statistic, value) in [("p50", p50_ms), ("p99", p99_ms), ("p999", p999_ms), ("max", max_ms)] {
@@ -160,7 +163,7 @@ impl Report {
         let counts = history.fold_writes(count_write, WriteCounts::merge)?;
         self.add_number("acknowledged_per_second", counts.measured_count as f64 / duration_s);
         let failed_reads = history.reads.iter().filter(|record| matches!(record.result, ReadResult::Failed));
-        self.figures.extend([
+        self.add_figures([
             ("direct_acknowledgement_count", json!(counts.stored_count)),
             ("refused_count", json!(counts.refused_count)),
             ("unknown_count", json!(counts.unknown_count)),
@@ -194,7 +197,7 @@ impl Report {
         self.add_number("put_megabytes_per_second", (last.put_bytes - first.put_bytes) as f64 / 1e6 / duration_s);
         self.add_number("get_requests_per_second", get_rate);
         self.add_number("request_dollars_per_hour", (put_rate * DOLLARS_PER_PUT + get_rate * DOLLARS_PER_GET) * 3600.0);
-        self.figures.push(("bucket_object_count", json!(last.object_count)));
+        self.add_figures([("bucket_object_count", json!(last.object_count))]);
         self.add_number("bucket_megabytes", last.object_bytes as f64 / 1e6);
     }
 
@@ -206,16 +209,16 @@ impl Report {
         let get_peak_mib =
             |index: usize| samples.iter().map(|sample| sample.processes[index].resident_bytes >> 20).max();
         let node_count = first.processes.len() - 1;
-        self.figures.push(("node_cpu_cores", (0..node_count).map(get_cores).map(round_number).collect()));
-        self.figures.push(("node_max_rss_mib", (0..node_count).map(get_peak_mib).collect()));
+        self.add_figures([("node_cpu_cores", (0..node_count).map(get_cores).map(round_number).collect())]);
+        self.add_figures([("node_max_rss_mib", (0..node_count).map(get_peak_mib).collect())]);
         self.add_number("emulator_cpu_cores", get_cores(node_count));
-        self.figures.push(("emulator_max_rss_mib", json!(get_peak_mib(node_count))));
+        self.add_figures([("emulator_max_rss_mib", json!(get_peak_mib(node_count)))]);
         let worker_cores = last.worker_cpu_ms.saturating_sub(first.worker_cpu_ms) as f64 / duration_ms;
         self.add_number("worker_cpu_cores", worker_cores);
         let write_rate = self.get_number("acknowledged_per_second").max(1.0);
         self.add_number("node_cpu_us_per_write", (0..node_count).map(get_cores).sum::<f64>() * 1e6 / write_rate);
         self.add_number("worker_cpu_us_per_write", worker_cores * 1e6 / write_rate);
-        self.figures.push(("busiest_threads", describe_threads(first, last, duration_ms).into()));
+        self.add_figures([("busiest_threads", describe_threads(first, last, duration_ms).into())]);
     }
 }
 

@@ -122,7 +122,7 @@ pub fn read_message<T: DeserializeOwned>() -> anyhow::Result<T> {
 
 /// Without this, thousands of workers that share a machine with the nodes each get as much CPU time
 /// as the thread that sequences all their writes. Their own delay still counts as latency.
-fn lower_priority() -> std::io::Result<()> {
+pub fn lower_priority() -> std::io::Result<()> {
     let level = rustix::process::getpriority_process(None)?;
     Ok(rustix::process::setpriority_process(None, level.max(WORKER_NICE_LEVEL))?)
 }

@@ -63,9 +63,34 @@ fn a_rolling_restart_fails_no_request_and_the_report_is_complete() {
     assert_positive(&report, &["acknowledged_per_second", "hold_p50_ms", "hold_p99_ms", "hold_max_ms", "order_p99_ms"]);
     assert_positive(&report, &["order_max_ms", "read_p99_ms", "max_verdict_gap_ms", "visibility_max_ms"]);
     assert_positive(&report, &["put_requests_per_second", "generator_lag_p99_ms", "fault_count"]);
+    assert_positive(&report, &["node_cpu_us_per_write", "worker_cpu_us_per_write"]);
     let timeline = std::fs::read_to_string(timeline).unwrap();
     assert_eq!(timeline.lines().count(), 61);
     assert!(timeline.contains("rolling-restart"));
+}
+
+#[test]
+fn every_neighbour_that_sends_requests_gets_the_answers_that_it_expects() {
+    let kinds = "field-updates field-checks exists-checks bulk-replacement increments rejected-creates large-inserts \
+        large-reads flood uncached-writes";
+    for kind in kinds.split_whitespace() {
+        let report = run_onsale(&format!("--duration 1 --neighbour {kind} --neighbour-rows 20"));
+        assert_positive(&report, &["neighbour_answered_per_second", "neighbour_p99_ms"]);
+    }
+}
+
+#[test]
+fn every_neighbour_of_background_work_finds_its_rows() {
+    let kinds = [
+        ("backfill", "neighbour_index_build_s"),
+        ("expiry", "neighbour_scan_page_count"),
+        ("reclamation", "neighbour_table_to_live_ratios"),
+        ("queue", "neighbour_first_head_page_count"),
+    ];
+    for (kind, figure) in kinds {
+        let report = run_onsale(&format!("--duration 1 --neighbour {kind} --neighbour-rows 2000"));
+        assert!(report[figure].is_number() || report[figure][0].is_number(), "{figure} is missing from {report}");
+    }
 }
 
 #[test]
