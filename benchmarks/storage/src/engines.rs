@@ -15,7 +15,8 @@ use slotdb_format::codec::encode_value;
 use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
 use slotdb_lsm::{BaseReader, ScanRequest, scan_records};
-use slotdb_store::engine::{TableCache, TableReader};
+use slotdb_lsm::table::TableReader;
+use slotdb_store::create_table_cache;
 use slotdb_store::{ObjectClient, StorageConfig};
 use tempfile::TempDir;
 
@@ -66,7 +67,7 @@ impl Writer for Slotdb {
 
     async fn open_empty_node(&self) -> Result<impl Reader> {
         let record = read_newest(&self.0).await?.record;
-        let reader = TableCache::new(self.0.clone(), &StorageConfig::default()).open_reader(&record)?;
+        let reader = record.open_reader(&create_table_cache(self.0.clone(), &StorageConfig::default()))?;
         reader.warm_caches().await?;
         eprintln!("{} tables in {} runs", record.engine.tables.len(), reader.get_run_count());
         Ok(reader)

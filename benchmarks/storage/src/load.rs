@@ -2,14 +2,13 @@
 //! so this is only for benchmarks.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Context;
 use futures::StreamExt;
 use slotdb_checkpoint::{CheckpointRecord, Engine, collect_garbage, publish_record, read_newest};
-use slotdb_store::engine::{SlateEngine, TableCache};
-use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageConfig};
+use slotdb_lsm::compaction::TreeConfig;
+use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageConfig, create_table_cache, start_engine};
 use slotdb_txn::keyspace::FIRST_USER_KEYSPACE;
 
 use crate::rows::{Changes, RowArgs, Rows};
@@ -53,23 +52,25 @@ pub async fn load_rows(args: LoadArgs) -> anyhow::Result<()> {
 
 pub struct Loader {
     client: ObjectClient,
-    engine: SlateEngine,
+    engine: Engine,
 }
 
 impl Loader {
     pub fn new(client: ObjectClient) -> Self {
-        let cache = TableCache::new(client.clone(), &StorageConfig::default());
-        Self { client, engine: SlateEngine::new(cache, tokio::sync::watch::channel(Arc::default()).1) }
+        let cache = create_table_cache(client.clone(), &StorageConfig::default());
+        Self { client, engine: start_engine(cache, TreeConfig::default()).expect("the engine's threads start") }
     }
 
     /// Retains no older checkpoint, and leaves the floor's slot unchanged.
     pub async fn publish_changes(&mut self, changes: Changes) -> anyhow::Result<()> {
         let newest = read_newest(&self.client).await?;
-        let engine = self.engine.write_changes(&newest.record, changes).await?;
+        let (parent, changes) = (&newest.record, vec![Box::new(changes) as _]);
+        let engine = self.engine.write_changes(parent, changes, parent.cursor.head, &parent.catalog).await?;
         let number = newest.record.number.next();
         let record = CheckpointRecord { number, oldest_number: number, engine, ..newest.record };
         let publication = publish_record(&self.client, record.clone(), record, newest.floor_condition).await?;
         let (client, publication) = (self.client.clone(), publication.context("a node is running")?);
+        self.engine.start_compactions(&publication.record)?;
         if number.0.is_multiple_of(8) {
             collect_garbage(&client, &publication).await?;
         }

@@ -13,16 +13,16 @@
 //! The functions are asynchronous but need no runtime.
 
 mod collect;
+mod engine;
 mod ports;
 mod publish;
 mod read;
 mod record;
 
 pub use collect::collect_garbage;
-pub use ports::{CheckpointBucket, Engine, ListedObject, StorageError};
+pub use engine::Engine;
+pub use ports::{CheckpointBucket, ListedObject, StorageError};
 pub use publish::{Publication, Retention, publish_record, write_checkpoint};
 pub use read::{Newest, find_checkpoint, read_floor, read_newest, read_record};
-pub use record::{
-    CHECKPOINT_DIRECTORY, CheckpointRecord, EngineState, INCOMPLETE_COPY, TABLE_DIRECTORY, TableName,
-    get_checkpoint_path,
-};
+pub use record::{CHECKPOINT_DIRECTORY, CheckpointRecord, EngineState, INCOMPLETE_COPY, get_checkpoint_path};
+pub use slotdb_lsm::table::{TABLE_DIRECTORY, TableName};

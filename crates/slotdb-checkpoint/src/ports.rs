@@ -1,17 +1,14 @@
-//! What the checkpoint protocol needs from an object store and from a storage engine.
+//! What the checkpoint protocol needs from an object store.
 #![allow(async_fn_in_trait, reason = "callers name concrete types, and the simulation's futures are not Send")]
 
 use bytes::Bytes;
 use futures::Stream;
-use slotdb_format::block::Record;
 use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::Position;
-use slotdb_format::log::StateKey;
 use slotdb_format::store::{PutCondition, StoredObject};
 use slotdb_log::LogError;
-use slotdb_lsm::{LoadError, SharedBase};
-
-use super::{CheckpointRecord, EngineState};
+use slotdb_lsm::LoadError;
+use slotdb_lsm::table::TableError;
 
 /// Paths are relative to the database's prefix. A failed write may still be applied later.
 pub trait CheckpointBucket {
@@ -37,19 +34,6 @@ pub struct ListedObject {
     pub byte_count: u64,
 }
 
-/// Derives one immutable state from another. It creates table objects and never deletes any.
-pub trait Engine {
-    fn open_reader(&self, record: &CheckpointRecord) -> Result<SharedBase, StorageError>;
-
-    /// The state of checkpoint `parent.number + 1`: `parent` with `changes`, which are sorted by
-    /// key. All its tables are durable on return.
-    async fn write_changes(
-        &mut self,
-        parent: &CheckpointRecord,
-        changes: Vec<(StateKey, Option<Record>)>,
-    ) -> Result<EngineState, StorageError>;
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StorageError {
     /// A retry may succeed.
@@ -73,4 +57,14 @@ pub enum StorageError {
     Engine(String),
     #[error("{0}")]
     InvalidArgument(String),
+}
+
+impl From<TableError> for StorageError {
+    fn from(error: TableError) -> Self {
+        match error {
+            TableError::Unavailable(message) => Self::Unavailable(message),
+            TableError::Missing(name) => Self::Missing { path: name.to_string() },
+            TableError::Damaged(name, source) => Self::Damaged { path: name.to_string(), source },
+        }
+    }
 }

@@ -6,15 +6,16 @@ use slotdb_format::collections::HashSet;
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::LogCursor;
 use slotdb_format::store::{ObjectName, PutCondition};
-use slotdb_txn::{SealedLayer, collect_changes};
+use slotdb_format::time::Timestamp;
+use slotdb_txn::SealedLayer;
 
 use super::{
     CheckpointBucket, CheckpointRecord, Engine, EngineState, Newest, StorageError, find_checkpoint,
     get_checkpoint_path, read_newest, read_record,
 };
 
-/// Bounds the memory of one checkpoint. It ends with the layer that takes it past this size.
-const MAX_CHECKPOINT_BYTES: usize = 512 << 20;
+/// With a longer retention, an idle database still moves its floor this often until its garbage is gone.
+const MAX_COLLECTION_DELAY_MS: u64 = 240_000;
 
 /// How much log time stays readable before the newest checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,10 +37,10 @@ pub struct Publication {
 /// Publishes a checkpoint of those `layers` that the newest checkpoint lacks. Returns `None` if it
 /// lacks none, or if another process moved the floor first. Overwrites the floor at most once.
 ///
-/// `collected_below` is the last result of [`super::collect_garbage`] in this process, or 0.
+/// The caller then passes the published record to [`Engine::start_compactions`]. `collected_below` is the last result of [`super::collect_garbage`] in this process, or 0.
 pub async fn write_checkpoint(
     bucket: &impl CheckpointBucket,
-    engine: &mut impl Engine,
+    engine: &mut Engine,
     layers: &[Arc<SealedLayer>],
     retention: Retention,
     collected_below: SlotNumber,
@@ -47,12 +48,6 @@ pub async fn write_checkpoint(
     let Newest { record: parent, floor_condition } = read_newest(bucket).await?;
     let parent_position = parent.cursor.head.position;
     let layers = &layers[layers.partition_point(|layer| layer.get_cursor().head.position <= parent_position)..];
-    let mut total_bytes = 0;
-    let last_index = layers.iter().position(|layer| {
-        total_bytes += layer.get_memory_bytes();
-        total_bytes >= MAX_CHECKPOINT_BYTES
-    });
-    let layers = last_index.map_or(layers, |index| &layers[..=index]);
     let (Some(first_layer), Some(last_layer)) = (layers.first(), layers.last()) else { return Ok(None) };
     if first_layer.get_start_position() > parent_position {
         return Err(StorageError::InvalidArgument(format!(
@@ -66,13 +61,13 @@ pub async fn write_checkpoint(
     let retention_ms = catalog.get_history_retention_ms().unwrap_or(retention.default_ms).max(retention.min_ms);
     let find_oldest =
         find_checkpoint(bucket, &parent, |head| head.time.0.saturating_add(retention_ms) <= cursor.head.time.0);
-    let write_tables = async {
-        let changes = collect_changes(&parent.to_checkpoint(engine.open_reader(&parent)?), layers).await?;
-        engine.write_changes(&parent, changes).await
-    };
-    let (oldest, engine_state) = futures::join!(find_oldest, write_tables);
-    let (oldest, engine_state) = (oldest?, engine_state?);
+    let (oldest, engine_state) = futures::join!(find_oldest, engine.write_layers(&parent, layers));
+    let (oldest, mut engine_state) = (oldest?, engine_state?);
     check_generations(&parent, &engine_state)?;
+    if oldest.engine.tables != engine_state.tables {
+        let collect_at = Timestamp(cursor.head.time.0.saturating_add(retention_ms.min(MAX_COLLECTION_DELAY_MS)));
+        engine_state.next_due_at = engine_state.next_due_at.into_iter().chain([collect_at]).min();
+    }
 
     let record = CheckpointRecord {
         number: parent.number.next(),

@@ -1,18 +1,20 @@
 //! The checkpoint object and the names of the objects that it refers to.
 
-use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use slotdb_format::codec::{DecodeError, ObjectKind, decode_object, encode_object};
+use slotdb_format::codec::{DecodeError, ObjectKind, decode_object, encode_object, get_format_version};
 use slotdb_format::ids::{CheckpointNumber, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor};
+use slotdb_format::time::Timestamp;
 use slotdb_lsm::SharedBase;
+use slotdb_lsm::table::{Manifest, TableCache, TableName, TableReader};
 use slotdb_txn::{Catalog, Checkpoint};
 
+use super::StorageError;
+
 pub const CHECKPOINT_DIRECTORY: &str = "checkpoints";
-pub const TABLE_DIRECTORY: &str = "tables";
 
 /// The floor of a backup or restore names this checkpoint until the copy is complete.
 pub const INCOMPLETE_COPY: CheckpointNumber = CheckpointNumber(u64::MAX);
@@ -37,11 +39,16 @@ pub struct CheckpointRecord {
 
 impl CheckpointRecord {
     pub fn encode(&self) -> Bytes {
-        encode_object(ObjectKind::Checkpoint, self)
+        encode_object(ObjectKind::Checkpoint, &(self, self.engine.next_due_at))
     }
 
     pub fn decode(number: CheckpointNumber, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let record: Self = decode_object(ObjectKind::Checkpoint, bytes)?;
+        let (mut record, next_due_at): (Self, _) = match get_format_version(bytes)? {
+            // Its tables are due to be rewritten.
+            1 => (decode_object(ObjectKind::Checkpoint, bytes)?, Some(Timestamp(0))),
+            _ => decode_object(ObjectKind::Checkpoint, bytes)?,
+        };
+        record.engine.next_due_at = next_due_at;
         if record.number != number {
             return Err(DecodeError::Malformed(format!("it was written as checkpoint {}", record.number)));
         }
@@ -58,7 +65,18 @@ impl CheckpointRecord {
     }
 
     pub fn to_checkpoint(&self, reader: SharedBase) -> Checkpoint {
-        Checkpoint { cursor: self.cursor, catalog: self.catalog.clone(), reader }
+        // The entry that causes the next checkpoint must come after this one's.
+        let next_due_at = self.engine.next_due_at.map(|due_at| due_at.max(self.cursor.head.time.add_offset_ms(1)));
+        Checkpoint { cursor: self.cursor, catalog: self.catalog.clone(), reader, next_due_at }
+    }
+
+    pub fn open_reader(&self, cache: &Arc<TableCache>) -> Result<Arc<TableReader>, StorageError> {
+        Ok(cache.open_reader(&self.decode_manifest()?))
+    }
+
+    pub fn decode_manifest(&self) -> Result<Manifest, StorageError> {
+        Manifest::decode(&self.engine.metadata)
+            .map_err(|source| StorageError::Damaged { path: get_checkpoint_path(self.number), source })
     }
 }
 
@@ -70,22 +88,9 @@ pub struct EngineState {
     /// A table of a lower generation that is not in `tables` is in no later checkpoint. This is at
     /// most the next checkpoint's number, and lower while a compaction holds unpublished output.
     pub settled_below: CheckpointNumber,
-    /// Opaque to the protocol.
+    /// The encoded [`Manifest`].
     pub metadata: Bytes,
-}
-
-/// An immutable object of the engine. `Display` gives its path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TableName {
-    /// The first checkpoint that could have included the table.
-    pub generation: CheckpointNumber,
-    /// Random, so that no name is written twice.
-    #[serde(with = "postcard::fixint::le")]
-    pub id: u128,
-}
-
-impl fmt::Display for TableName {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{TABLE_DIRECTORY}/{:020}-{:032x}", self.generation.0, self.id)
-    }
+    /// When compaction or garbage collection needs another checkpoint. It is stored after the record, which format 1 ends with.
+    #[serde(skip)]
+    pub next_due_at: Option<Timestamp>,
 }

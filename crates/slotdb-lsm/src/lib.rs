@@ -3,6 +3,7 @@
 //! It knows keyspaces, keys and records, and nothing of tables or transactions.
 
 mod base;
+pub mod compaction;
 mod filter;
 mod layer;
 mod order;
@@ -14,7 +15,7 @@ pub mod table;
 
 pub use base::{BaseReader, LoadError, ScanPage, ScanRequest, SharedBase};
 pub use filter::{KeyFilter, KeyHash};
-pub use layer::Layer;
+pub use layer::{Layer, LayerBatch};
 pub use order::TreeKey;
 pub use prefetch::prefetch_bytes;
 pub use range_tombstones::{KeyRef, RangeTombstone, RangeTombstones};

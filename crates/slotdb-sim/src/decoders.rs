@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use slotdb_checkpoint::CheckpointRecord;
 use slotdb_client::Request;
 use slotdb_cluster::wire::PeerMessage;
-use slotdb_format::codec::{ObjectKind, decode_object, decode_value, encode_value};
+use slotdb_format::codec::{ObjectKind, decode_object, decode_value, encode_value, take_value};
 use slotdb_format::ids::{CheckpointNumber, IntentId, Sequence, SlotNumber, WriterId};
 use slotdb_format::log::{Batch, Entry, Floor, Slot};
 use slotdb_format::model::{Intent, Query, Submission};
@@ -59,7 +59,7 @@ pub fn check_decoders(input: &[u8]) -> usize {
         decode_value::<Hello>(input).is_ok(),
         check_slot(&object),
         Floor::decode(&object).is_ok(),
-        CheckpointRecord::decode(CheckpointNumber(1), &object).is_ok(),
+        check_checkpoint(&object),
         decode_object::<Vec<Submission>>(ObjectKind::Inbox, &object).is_ok(),
     ];
     accepted.into_iter().filter(|is_accepted| *is_accepted).count()
@@ -69,6 +69,11 @@ fn check_round_trip<T: Serialize + DeserializeOwned + PartialEq + Debug>(input: 
     let value: T = decode_value(input).ok()?;
     assert_eq!(decode_value::<T>(&encode_value(&value)).as_ref(), Ok(&value));
     Some(value)
+}
+
+fn check_checkpoint(object: &[u8]) -> bool {
+    let number: CheckpointNumber = take_value(object.get(BODY_OFFSET..).unwrap_or_default()).unwrap_or_default().0;
+    CheckpointRecord::decode(number, object).is_ok_and(|record| record.decode_manifest().is_ok())
 }
 
 fn check_slot(object: &Bytes) -> bool {

@@ -1,10 +1,25 @@
 //! Threads for work that must never delay a commit.
 
 use std::future::Future;
+use std::sync::Arc;
 
-use slotdb_checkpoint::StorageError;
+use futures::task::{FutureObj, Spawn, SpawnError};
+use slotdb_checkpoint::{Engine, StorageError};
+use slotdb_lsm::compaction::{Spawner, TreeConfig, TreeWriter};
+use slotdb_lsm::table::TableCache;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
+
+/// For checkpoints, and as many for compactions.
+const MAX_ENGINE_THREADS: usize = 8;
+
+/// An engine with threads of its own, which end when it is dropped.
+pub fn start_engine(cache: Arc<TableCache>, config: TreeConfig) -> Result<Engine, StorageError> {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).clamp(2, MAX_ENGINE_THREADS);
+    let start_threads = |name| BackgroundRuntime::new(name, thread_count).map(|runtime| Arc::new(runtime) as Spawner);
+    let spawners = [start_threads("flush")?, start_threads("compaction")?];
+    Ok(Engine::new(TreeWriter::new(config, cache, spawners, rand::random())))
+}
 
 /// A Tokio runtime whose threads have a low scheduling priority. Dropping it cancels its tasks
 /// without blocking.
@@ -31,15 +46,12 @@ impl BackgroundRuntime {
         let runtime = self.0.as_ref().expect("the runtime has not been stopped");
         AbortOnDropHandle::new(runtime.spawn(task)).await.map_err(|error| StorageError::Engine(error.to_string()))?
     }
+}
 
-    /// Returns at once. The runtime stops when `task` has finished, and cannot be used meanwhile.
-    pub fn stop_after(&mut self, task: impl Future<Output = ()> + Send + 'static) {
-        let Some(runtime) = self.0.take() else { return };
-        let (handle, owner) = (runtime.handle().clone(), Self(Some(runtime)));
-        handle.spawn(async move {
-            task.await;
-            drop(owner);
-        });
+impl Spawn for BackgroundRuntime {
+    fn spawn_obj(&self, future: FutureObj<'static, ()>) -> Result<(), SpawnError> {
+        self.0.as_ref().ok_or(SpawnError::shutdown())?.spawn(future);
+        Ok(())
     }
 }
 

@@ -12,12 +12,12 @@ use slotdb_checkpoint::StorageError;
 use slotdb_format::log::LogHead;
 use slotdb_format::model::{Consistency, InvalidInput, Query, ReadRequest, ReadResponse};
 use slotdb_format::wire::{Refusal, RequestError};
+use slotdb_lsm::table::TableCache;
 use slotdb_txn::{Snapshot, State};
 use tokio::sync::Semaphore;
 
 use self::cache::{MAX_CACHED_BYTES, Replay, ReplayCache, ReplayContents};
 use self::changes::ChangeReader;
-use crate::engine::TableCache;
 use crate::maintenance::{LogPoint, find_checkpoint_before};
 use crate::{LogScanner, ObjectClient};
 
@@ -98,7 +98,7 @@ impl History {
         match self.replays.take_replay(|replay| replay.contents.get_checkpoint().cursor == record.cursor) {
             Some(replay) => Ok(replay),
             None => Ok(Replay {
-                contents: State::new(record.to_checkpoint(self.cache.open_reader(&record)?)),
+                contents: State::new(record.to_checkpoint(record.open_reader(&self.cache)?)),
                 scanner: LogScanner::with_client(self.client.clone(), record.cursor),
             }),
         }

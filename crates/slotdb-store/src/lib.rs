@@ -3,7 +3,6 @@
 mod background;
 mod bucket;
 mod config;
-pub mod engine;
 mod history;
 mod log_scan;
 pub mod maintenance;
@@ -12,7 +11,7 @@ mod seal;
 mod service;
 mod tables;
 
-pub use background::lower_thread_priority;
+pub use background::{lower_thread_priority, start_engine};
 pub use bucket::{Bucket, BucketError, BucketOptions, ClockSample, Credentials, RequestCounts};
 pub use config::StorageConfig;
 pub use log_scan::{LogScanner, read_complete_below, recover_state};

@@ -17,7 +17,7 @@ use slotdb_format::time::Instant;
 use slotdb_log::{LogError, LogReader, LogTail, ReaderEvent, ReaderTag};
 use slotdb_txn::State;
 
-use crate::engine::TableCache;
+use crate::create_table_cache;
 use crate::{ObjectClient, StorageConfig};
 
 type Response = (ReaderTag, ObjectName, Result<Option<StoredObject>, StorageError>);
@@ -33,7 +33,7 @@ pub async fn read_complete_below(client: &ObjectClient) -> Result<SlotNumber, St
 pub async fn recover_state(store: Arc<dyn ObjectStore>) -> Result<State, StorageError> {
     let client = ObjectClient::new(store);
     let record = read_newest(&client).await?.record;
-    let reader = TableCache::new(client.clone(), &StorageConfig::default()).open_reader(&record)?;
+    let reader = record.open_reader(&create_table_cache(client.clone(), &StorageConfig::default()))?;
     let mut state = State::new(record.to_checkpoint(reader));
     let mut scanner = LogScanner::with_client(client, record.cursor);
     while let Some(batch) = scanner.read_batch().await? {

@@ -15,17 +15,22 @@ use slotdb_checkpoint::{
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::model::{ReadRequest, ReadResponse};
 use slotdb_format::wire::RequestError;
+use slotdb_lsm::compaction::TreeConfig;
+use slotdb_lsm::table::{TableCache, TableReader};
 use slotdb_txn::{Checkpoint, SealedLayer};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::background::BackgroundRuntime;
-use crate::engine::{SlateEngine, TableCache, TableReader};
 use crate::history::History;
-use crate::{ObjectClient, StorageConfig};
+use crate::{ObjectClient, StorageConfig, create_table_cache, start_engine};
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A node holds its memory layers until it sees their checkpoint, so it polls this often in each
+/// interval between checkpoints, within `MIN_POLL_INTERVAL..=MAX_POLL_INTERVAL`.
+const POLLS_PER_CHECKPOINT: u32 = 5;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MIN_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_RETENTION_MS: u64 = 5000;
@@ -62,9 +67,9 @@ impl CheckpointService {
         on_checkpoint: impl Fn(Checkpoint) + Send + Sync + 'static,
     ) -> Result<(Self, Checkpoint), StorageError> {
         let client = ObjectClient::new(store).with_floor_interval();
-        let cache = TableCache::new(client.clone(), &config);
+        let cache = create_table_cache(client.clone(), &config);
         let record = read_newest(&client).await?.record;
-        let reader = cache.open_reader(&record)?;
+        let reader = record.open_reader(&cache)?;
         warm_reader(&reader, URGENT_WARM_TIMEOUT).await;
         let checkpoint = record.to_checkpoint(reader.clone());
 
@@ -109,8 +114,11 @@ impl CheckpointService {
 }
 
 async fn follow_checkpoints(shared: Arc<Shared>, mut reader: Arc<TableReader>, on_checkpoint: impl Fn(Checkpoint)) {
+    let (mut moved_at, mut checkpoint_interval) = (Instant::now(), Duration::MAX);
     loop {
-        let _ = timeout(POLL_INTERVAL, shared.poll_requested.notified()).await;
+        let poll_interval = checkpoint_interval.max(moved_at.elapsed()) / POLLS_PER_CHECKPOINT;
+        let _ =
+            timeout(poll_interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL), shared.poll_requested.notified()).await;
         shared.history.evict_unused();
         let is_reload = shared.is_reload_requested.swap(false, Ordering::Relaxed);
         let has_moved = match open_newer_checkpoint(&shared).await {
@@ -120,6 +128,9 @@ async fn follow_checkpoints(shared: Arc<Shared>, mut reader: Arc<TableReader>, o
                 continue;
             }
         };
+        if has_moved {
+            (moved_at, checkpoint_interval) = (Instant::now(), moved_at.elapsed());
+        }
         if has_moved || !reader.has_all_metadata() {
             warm_reader(&reader, if is_reload { URGENT_WARM_TIMEOUT } else { WARM_TIMEOUT }).await;
         }
@@ -136,7 +147,7 @@ async fn open_newer_checkpoint(shared: &Shared) -> Result<Option<Arc<TableReader
         return Ok(None);
     }
     let record = read_newest(&shared.client).await?.record;
-    let reader = shared.cache.open_reader(&record)?;
+    let reader = record.open_reader(&shared.cache)?;
     shared.newest.send_replace(Arc::new(record));
     Ok(Some(reader))
 }
@@ -164,7 +175,7 @@ async fn write_checkpoints(
     publications: watch::Sender<Option<Publication>>,
 ) -> Result<(), StorageError> {
     let mut newest = shared.newest.subscribe();
-    let mut engine = SlateEngine::new(shared.cache.clone(), newest.clone());
+    let mut engine = start_engine(shared.cache.clone(), TreeConfig::default())?;
     let mut own_number = newest.borrow().number;
     loop {
         let layers = std::mem::take(&mut *shared.pending_layers.lock());
@@ -182,6 +193,9 @@ async fn write_checkpoints(
                     "published a checkpoint"
                 );
                 own_number = record.number;
+                if let Err(error) = engine.start_compactions(record) {
+                    tracing::warn!(%error, "a compaction failed and is retried");
+                }
                 publications.send_replace(Some(publication));
             }
             Err(error) => {
@@ -202,7 +216,11 @@ async fn run_collector(shared: Arc<Shared>, mut publications: watch::Receiver<Op
         let Some(publication) = publications.borrow_and_update().clone() else { continue };
         match collect_garbage(&shared.client, &publication).await {
             Ok(slot_number) => shared.collected_below.store(slot_number.0, Ordering::Relaxed),
-            Err(error) => tracing::warn!(%error, "cannot collect garbage"),
+            Err(error) => {
+                tracing::warn!(%error, "cannot collect garbage");
+                // An idle database may publish nothing further.
+                publications.mark_changed();
+            }
         }
         sleep(MIN_COLLECTION_INTERVAL).await;
     }

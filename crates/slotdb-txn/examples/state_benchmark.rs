@@ -130,6 +130,7 @@ fn commit_batch(state: &mut State, sequencer: &mut Sequencer, batch: Arc<Batch>)
 fn release_layers(state: &mut State) {
     if let Some(layer) = state.get_sealed_layers().iter().rev().nth(MAX_SEALED_LAYERS) {
         state.install_checkpoint(Checkpoint {
+            next_due_at: None,
             cursor: layer.get_cursor(),
             catalog: layer.get_catalog(),
             ..Checkpoint::empty()

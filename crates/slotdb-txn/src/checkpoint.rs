@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use slotdb_format::block::{BlockSlice, Record};
 use slotdb_format::ids::{Position, WriterId};
 use slotdb_format::log::{LogCursor, StateKey};
-use slotdb_lsm::{BaseReader, Layer, LoadError, ScanRequest, SharedBase, TreeKey};
+use slotdb_format::time::Timestamp;
+use slotdb_lsm::compaction::{Change, RowSource};
+use slotdb_lsm::{BaseReader, Layer, LayerBatch, LoadError, ScanRequest, SharedBase};
 
 use super::Catalog;
 use super::keyspace::{IDEMPOTENCY_KEYS, create_writer_key};
@@ -23,11 +26,14 @@ pub struct Checkpoint {
     pub cursor: LogCursor,
     pub catalog: Arc<Catalog>,
     pub reader: SharedBase,
+    /// When compaction or garbage collection needs another checkpoint. If the log has no entry from
+    /// that time on, the leader appends an empty one.
+    pub next_due_at: Option<Timestamp>,
 }
 
 impl Checkpoint {
     pub fn empty() -> Self {
-        Self { cursor: LogCursor::default(), catalog: Arc::default(), reader: Arc::new(EmptyBase) }
+        Self { cursor: LogCursor::default(), catalog: Arc::default(), reader: Arc::new(EmptyBase), next_due_at: None }
     }
 
     pub(super) fn get_position(&self) -> Position {
@@ -66,50 +72,47 @@ impl SealedLayer {
     }
 }
 
-/// The writes, sorted by key, that turn `base` into the state at the end of the last of `layers`.
-/// `layers` are consecutive, and the first starts at or before `base`'s position. Includes the
+/// The writes that turn `base` into the state at the end of the last of `layers`, in the order in which
+/// they apply. `layers` are consecutive, and the first starts at or before `base`'s position. Includes the
 /// writer records, merged with their stored form, and one step of the sweep. Runs off the sequencer thread.
 pub async fn collect_changes(
     base: &Checkpoint,
     layers: &[Arc<SealedLayer>],
-) -> Result<Vec<(StateKey, Option<Record>)>, LoadError> {
+) -> Result<Vec<Box<dyn RowSource>>, LoadError> {
     let mut covered_position = base.get_position();
     for layer in layers {
         assert!(layer.get_start_position() <= covered_position, "no layer holds the position after {covered_position}");
         covered_position = covered_position.max(layer.cursor.head.position);
     }
-    let mut changes = collect_writer_changes(base, layers).await?;
-    for sealed in layers.iter().rev() {
-        changes.append(&mut sealed.layer.collect_newest(base.get_position()));
-    }
-    // The layers may hold entries of format 1.
-    for (_, record) in changes.iter_mut().filter(|(key, _)| key.keyspace == IDEMPOTENCY_KEYS) {
-        if let Some(record) = record
-            && let Some(value) = remove_row_copy(&record.value)
-        {
-            record.value = value;
+    let Some(last_layer) = layers.last() else { return Ok(Vec::new()) };
+    let writer_changes = collect_writer_changes(base, layers).await?;
+    let swept_changes = sweep_records(base, last_layer.cursor.head, !writer_changes.is_empty()).await?;
+    let batches: Vec<_> = layers.iter().flat_map(|sealed| sealed.layer.list_batches(base.get_position())).collect();
+    let reduced_keys = remove_row_copies(&batches);
+
+    let mut sources: Vec<Box<dyn RowSource>> = vec![Box::new(swept_changes)];
+    sources.extend(batches.into_iter().map(|batch| Box::new(batch) as _));
+    sources.extend([Box::new(reduced_keys) as _, Box::new(writer_changes) as _]);
+    Ok(sources)
+}
+
+/// Replacements for the idempotency records of format 1 that `batches` leave in the state.
+fn remove_row_copies(batches: &[LayerBatch]) -> Vec<Change> {
+    let mut records = BTreeMap::new();
+    for batch in batches {
+        for index in (0..batch.get_row_count()).filter(|index| batch.get_keyspace(*index) == IDEMPOTENCY_KEYS) {
+            let (version, effect) = batch.get_effect(index);
+            match effect.to_record(version, None).and_then(|record| remove_row_copy(&record.value)) {
+                Some(value) => records.insert(batch.get_key(index), Record { version, value }),
+                None => records.remove(&batch.get_key(index)),
+            };
         }
     }
-    if let Some(last_layer) = layers.last() {
-        changes.append(&mut sweep_records(base, last_layer.cursor.head).await?);
-    }
-    Ok(sort_changes(changes))
+    let to_change = |((keyspace, key), record)| (StateKey { keyspace, key: Bytes::copy_from_slice(key) }, Some(record));
+    records.into_iter().map(to_change).collect()
 }
 
-/// Keeps the first change of each key. Sorting prefixes reads each key once instead of at each comparison.
-fn sort_changes(changes: Vec<(StateKey, Option<Record>)>) -> Vec<(StateKey, Option<Record>)> {
-    let keys = changes.iter().map(|(key, _)| (key.keyspace, TreeKey::new(&key.key)));
-    let mut order: Vec<_> = keys.zip(0usize..).collect();
-    order.sort_unstable();
-    order.dedup_by(|(left, _), (right, _)| left == right);
-    let mut changes: Vec<_> = changes.into_iter().map(Some).collect();
-    order.into_iter().filter_map(|(_, index)| changes[index].take()).collect()
-}
-
-async fn collect_writer_changes(
-    base: &Checkpoint,
-    layers: &[Arc<SealedLayer>],
-) -> Result<Vec<(StateKey, Option<Record>)>, LoadError> {
+async fn collect_writer_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> Result<Vec<Change>, LoadError> {
     let mut writers: BTreeMap<WriterId, (Position, WriterRecord)> = BTreeMap::new();
     for (writer_id, position, record) in layers.iter().flat_map(|layer| &layer.writers) {
         if *position > base.get_position() {

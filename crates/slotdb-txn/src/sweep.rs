@@ -12,6 +12,7 @@ use slotdb_format::limits::VERDICT_RETENTION_MS;
 use slotdb_format::log::{LogHead, StateKey, StoredValue};
 use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
+use slotdb_lsm::compaction::Change;
 use slotdb_lsm::{BaseReader, LoadError, ScanRequest, get_successor, scan_records};
 
 use super::Checkpoint;
@@ -28,8 +29,6 @@ const PAGE_RECORDS: usize = 4096;
 /// Holds the [`Progress`]. It sorts before every writer id.
 const PROGRESS_KEY: StateKey = StateKey { keyspace: WRITERS, key: Bytes::new() };
 
-type Change = (StateKey, Option<Record>);
-
 /// Part of the stored format. A checkpoint of format 1 has none, which means the default.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Progress {
@@ -41,8 +40,12 @@ struct Progress {
 }
 
 /// The next step's changes to `base`, for the checkpoint that ends at `head`. The changes of log
-/// entries take precedence over them.
-pub(super) async fn sweep_records(base: &Checkpoint, head: LogHead) -> Result<Vec<Change>, LoadError> {
+/// entries take precedence over them. Without `has_intents` a periodic pass that changed nothing is not recorded, so an idle database comes to rest.
+pub(super) async fn sweep_records(
+    base: &Checkpoint,
+    head: LogHead,
+    has_intents: bool,
+) -> Result<Vec<Change>, LoadError> {
     let reader = &*base.reader;
     let stored = reader.get(&PROGRESS_KEY).await?;
     let previous: Progress = stored.map(|record| decode_stored_value(&record.value)).unwrap_or_default();
@@ -62,7 +65,9 @@ pub(super) async fn sweep_records(base: &Checkpoint, head: LogHead) -> Result<Ve
         progress.are_row_copies_removed =
             rewrite_records(reader, IDEMPOTENCY_KEYS, last_key, remove_row_copy, &mut changes).await?;
     }
-    if progress != previous {
+    let is_due_time_alone =
+        progress == Progress { writer_pass_due_at: progress.writer_pass_due_at, ..previous.clone() };
+    if progress != previous && (has_intents || !changes.is_empty() || !is_due_time_alone) {
         changes.push((PROGRESS_KEY, Some(Record { version: head.position, value: encode_stored_value(&progress) })));
     }
     Ok(changes)

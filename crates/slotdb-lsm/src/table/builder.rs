@@ -14,7 +14,7 @@ use super::section::{Compressor, create_extent};
 use super::{CursorBlock, TableFormat, TableInfo, TableSummary};
 use crate::KeyHash;
 
-const DEFAULT_BLOCK_BYTES: usize = 16 << 10;
+pub const DEFAULT_BLOCK_BYTES: usize = 16 << 10;
 /// The object is collected in buffers of this size, which are never reallocated.
 const CHUNK_BYTES: usize = 1 << 20;
 

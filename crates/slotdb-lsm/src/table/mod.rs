@@ -28,7 +28,7 @@ mod values;
 mod verify;
 mod warming;
 
-pub use builder::TableBuilder;
+pub use builder::{DEFAULT_BLOCK_BYTES, TableBuilder};
 pub use cache::TableCache;
 pub use cursor::{CursorBlock, TableCursor};
 pub use manifest::{Manifest, Sample, TABLE_DIRECTORY, TableFormat, TableInfo, TableName, TableSummary};

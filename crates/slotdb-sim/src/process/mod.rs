@@ -9,7 +9,7 @@ mod trigger;
 
 pub use client::{ClientProcess, ClientSettings};
 pub use node::{Machine, NodeSettings};
-pub use storage::RowsByTable;
+pub use storage::EngineSettings;
 pub use trigger::{CommandKind, Interruption, Trigger};
 
 use crate::environment::Environment;

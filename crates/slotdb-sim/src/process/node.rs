@@ -1,11 +1,9 @@
 //! One machine and the node process on it, which can be paused, killed and restarted.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use parking_lot::Mutex;
 use slotdb_checkpoint::Retention;
 use slotdb_cluster::{Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink, ReadOutcome};
 use slotdb_format::ids::{ConnectionId, NodeId};
@@ -14,10 +12,9 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, NodeRole, Refusal};
 
 use super::scheduler::SchedulerThread;
-use super::storage::{BucketClient, MemoryEngine};
 use super::tasks::{TaskResult, Tasks};
-use super::{CommandKind, Context, Interruption, RowsByTable};
-use crate::environment::{Clock, Command, CommandResult, Host, Packet, SocketId, StoreCallId, Timer};
+use super::{CommandKind, Context, EngineSettings, Interruption};
+use crate::environment::{Clock, Command, CommandResult, Host, Packet, Random, SocketId, StoreCallId, Timer};
 use crate::oracle::{CheckResult, fail};
 
 #[derive(Clone, Debug)]
@@ -26,13 +23,12 @@ pub struct NodeSettings {
     pub retention: Retention,
     /// How often the driver looks for a checkpoint that another node has published.
     pub checkpoint_poll_interval: Duration,
-    pub cache_miss_probability: f64,
+    pub engine: EngineSettings,
 }
 
 pub struct Machine {
     index: usize,
     settings: NodeSettings,
-    rows_by_table: RowsByTable,
     pub clock: Clock,
     timer: Timer,
     /// The machine does nothing before this true time. It then resumes or restarts its process.
@@ -67,21 +63,13 @@ enum Waiter {
 }
 
 impl Machine {
-    pub fn new(index: usize, settings: NodeSettings, rows_by_table: RowsByTable, context: &mut Context) -> Self {
+    pub fn new(index: usize, settings: NodeSettings, context: &mut Context) -> Self {
         let random = &mut context.environment.random;
         let clock = Clock::new(Instant(random.choose(&[0, 1 << 40])));
         let start_delay = random.draw_duration(0..=50);
         let timer = Timer::new(Host::Node(index));
-        let mut machine = Self {
-            index,
-            settings,
-            rows_by_table,
-            clock,
-            timer,
-            inactive_until: Instant(0),
-            call_count: 0,
-            process: None,
-        };
+        let mut machine =
+            Self { index, settings, clock, timer, inactive_until: Instant(0), call_count: 0, process: None };
         machine.pause_process(start_delay, context);
         machine
     }
@@ -103,8 +91,7 @@ impl Machine {
                 context.environment.send_packet(socket_id, Packet::Closed { is_refused: false });
             }
         } else if let Some(process) = &mut self.process {
-            let engine = MemoryEngine { bucket: BucketClient::default(), ..process.tasks.engine.clone() };
-            *process = Process::new(self.settings.retention, engine);
+            *process = Process::new(&self.settings, &mut context.environment.random);
         }
         self.pause_process(downtime, context);
     }
@@ -206,15 +193,7 @@ impl Machine {
 
     fn resume_process(&mut self, context: &mut Context) {
         let environment = &mut context.environment;
-        let process = self.process.get_or_insert_with(|| {
-            let engine = MemoryEngine {
-                bucket: BucketClient::default(),
-                rows_by_table: self.rows_by_table.clone(),
-                random: Arc::new(Mutex::new(environment.random.fork())),
-                cache_miss_probability: self.settings.cache_miss_probability,
-            };
-            Process::new(self.settings.retention, engine)
-        });
+        let process = self.process.get_or_insert_with(|| Process::new(&self.settings, &mut environment.random));
         for (number, result) in process.unread_results.drain(..) {
             environment.repeat_result(StoreCallId { node_index: self.index, number }, result);
         }
@@ -286,7 +265,7 @@ impl Machine {
             }
         }
         deadline = process.scheduler.iter().map(SchedulerThread::get_next_arrival).fold(deadline, Instant::min);
-        let commands = process.tasks.engine.bucket.take_commands();
+        let commands = process.tasks.bucket.take_commands();
         process.unsent_commands.extend(commands.into_iter().map(|(command, sender)| (command, Waiter::Task(sender))));
         self.timer.set_deadline(deadline, &mut context.environment);
         self.send_commands(context);
@@ -318,10 +297,10 @@ impl Machine {
 }
 
 impl Process {
-    fn new(retention: Retention, engine: MemoryEngine) -> Self {
+    fn new(settings: &NodeSettings, random: &mut Random) -> Self {
         Self {
             node: None,
-            tasks: Tasks::new(engine, retention),
+            tasks: Tasks::new(settings.engine, settings.retention, random.draw_id()),
             next_poll_time: Instant(0),
             endpoints: BTreeMap::new(),
             waiters: BTreeMap::new(),

@@ -1,40 +1,43 @@
-//! The checkpoint protocol's ports in simulation: a bucket client and an in-memory storage engine.
-//!
-//! The engine's table objects are empty, and each checkpoint's rows live in a map that all nodes
-//! share. A read that misses the cache still fetches a table, so it is slow, and it fails once
-//! garbage collection has deleted that table.
+//! The real storage engine on the simulated bucket: a bucket client, a table store and a spawner.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
+use futures::task::{FutureObj, Spawn, SpawnError};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_checkpoint::{
-    CheckpointBucket, CheckpointRecord, Engine, EngineState, ListedObject, StorageError, TableName,
-};
-use slotdb_format::block::{BlockSlice, Record, RowBlock};
-use slotdb_format::codec::encode_value;
-use slotdb_format::log::StateKey;
+use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError};
+use slotdb_format::codec::DecodeError;
 use slotdb_format::store::{PutCondition, StoredObject};
-use slotdb_lsm::{BaseReader, LoadError, ScanRequest, SharedBase};
-use slotdb_txn::keyspace::{IDEMPOTENCY_KEYS, WRITERS};
+use slotdb_lsm::compaction::TreeConfig;
+use slotdb_lsm::table::{MemoryTableStore, ReadPriority, TableError, TableName, TableStore};
 
-use crate::environment::{Command, CommandResult, Random};
-use crate::workload::has_padding;
+use crate::environment::{Command, CommandResult};
 
-type Rows = Arc<BTreeMap<StateKey, Record>>;
-
-/// The rows of each checkpoint, by the newest table in it.
-pub type RowsByTable = Arc<Mutex<BTreeMap<TableName, Rows>>>;
+#[derive(Clone, Copy, Debug)]
+pub struct EngineSettings {
+    pub tree: TreeConfig,
+    pub cache_bytes: u64,
+    /// Whether a checkpoint's filters and hot blocks are loaded before the node gets it.
+    pub is_warming: bool,
+    /// A short page stands for large records.
+    pub load_page_limit: usize,
+}
 
 /// Queues the commands of one node's tasks until its driver sends them.
 #[derive(Clone, Default)]
 pub struct BucketClient {
     commands: Arc<Mutex<Vec<QueuedCommand>>>,
+    /// A copy of each table that this client has tried to write and that has not been checked.
+    pub written_tables: Arc<MemoryTableStore>,
 }
+
+/// Queues the engine's parallel tasks until the node's task pool takes them.
+#[derive(Default)]
+pub struct TaskQueue(pub Mutex<Vec<FutureObj<'static, ()>>>);
 
 type QueuedCommand = (Command, oneshot::Sender<CommandResult>);
 
@@ -86,120 +89,43 @@ impl CheckpointBucket for BucketClient {
     }
 }
 
-#[derive(Clone)]
-pub struct MemoryEngine {
-    pub bucket: BucketClient,
-    pub rows_by_table: RowsByTable,
-    pub random: Arc<Mutex<Random>>,
-    pub cache_miss_probability: f64,
-}
-
-impl MemoryEngine {
-    fn get_rows(&self, record: &CheckpointRecord) -> Rows {
-        record.engine.tables.last().map(|table| self.rows_by_table.lock()[table].clone()).unwrap_or_default()
-    }
-}
-
-impl Engine for MemoryEngine {
-    fn open_reader(&self, record: &CheckpointRecord) -> Result<SharedBase, StorageError> {
-        Ok(Arc::new(MemoryReader {
-            engine: self.clone(),
-            rows: self.get_rows(record),
-            tables: record.engine.tables.clone(),
-        }))
-    }
-
-    async fn write_changes(
-        &mut self,
-        parent: &CheckpointRecord,
-        changes: Vec<(StateKey, Option<Record>)>,
-    ) -> Result<EngineState, StorageError> {
-        assert!(changes.is_sorted_by(|left, right| left.0 < right.0), "changes are not sorted by unique keys");
-        let mut rows = Arc::unwrap_or_clone(self.get_rows(parent));
-        for (key, record) in changes {
-            if let (WRITERS | IDEMPOTENCY_KEYS, Some(record)) = (key.keyspace, &record) {
-                assert!(!has_padding(&encode_value(record)), "the verdicts under {key:?} hold a row");
+impl TableStore for BucketClient {
+    fn get_range(
+        &self,
+        name: TableName,
+        range: Range<u64>,
+        _priority: ReadPriority,
+    ) -> BoxFuture<'static, Result<Bytes, TableError>> {
+        let client = self.clone();
+        async move {
+            let object = client.get_object(&name.to_string()).await.map_err(to_unavailable)?;
+            let bytes = object.ok_or(TableError::Missing(name))?.bytes;
+            if range.end > bytes.len() as u64 {
+                return Err(TableError::Damaged(name, DecodeError::Truncated));
             }
-            match record {
-                Some(record) => rows.insert(key, record),
-                None => rows.remove(&key),
-            };
+            Ok(bytes.slice(range.start as usize..range.end as usize))
         }
-        let table = TableName { generation: parent.number.next(), id: self.random.lock().draw_id() };
-        self.rows_by_table.lock().insert(table, Arc::new(rows));
-        if !self.bucket.put_object(&table.to_string(), Bytes::new(), PutCondition::CreateOnly).await? {
-            return Err(StorageError::Unavailable(format!("the PUT of {table} conflicted")));
+        .boxed()
+    }
+
+    fn put(&self, name: TableName, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), TableError>> {
+        let (client, bytes) = (self.clone(), Bytes::from(chunks.concat()));
+        self.written_tables.objects.lock().insert(name, bytes.clone());
+        async move {
+            let is_stored = client.put_object(&name.to_string(), bytes, PutCondition::Overwrite).await;
+            is_stored.map_err(to_unavailable)?.then_some(()).ok_or_else(|| to_unavailable("the PUT conflicted"))
         }
-        // Dropping some of the parent's tables stands for a compaction.
-        let mut tables = parent.engine.tables.clone();
-        tables.retain(|_| self.random.lock().draw_bool(0.6));
-        tables.push(table);
-        Ok(EngineState { tables, settled_below: table.generation.next(), metadata: Bytes::new() })
+        .boxed()
     }
 }
 
-struct MemoryReader {
-    engine: MemoryEngine,
-    rows: Rows,
-    tables: Vec<TableName>,
+fn to_unavailable(error: impl ToString) -> TableError {
+    TableError::Unavailable(error.to_string())
 }
 
-impl MemoryReader {
-    fn draw_cache_miss(&self) -> bool {
-        !self.tables.is_empty() && self.engine.random.lock().draw_bool(self.engine.cache_miss_probability)
-    }
-
-    async fn fetch_table_on_miss(&self) -> Result<(), LoadError> {
-        if !self.draw_cache_miss() {
-            return Ok(());
-        }
-        let path = self.engine.random.lock().choose(&self.tables).to_string();
-        match self.engine.bucket.get_object(&path).await {
-            Ok(Some(_)) => Ok(()),
-            Ok(None) => Err(LoadError(StorageError::Missing { path }.to_string())),
-            Err(error) => Err(LoadError(error.to_string())),
-        }
-    }
-}
-
-impl BaseReader for MemoryReader {
-    fn get_cached(&self, key: &StateKey) -> Option<Option<Record>> {
-        (!self.draw_cache_miss()).then(|| self.rows.get(key).cloned())
-    }
-
-    fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
-        self.fetch_table_on_miss().map(|result| result.map(|()| self.rows.get(key).cloned())).boxed()
-    }
-
-    /// A short page stands for large records.
-    fn get_load_page_limit(&self) -> usize {
-        self.engine.random.lock().choose(&[2, 16, 4096, 4096, 4096])
-    }
-
-    fn get_run_count(&self) -> usize {
-        1
-    }
-
-    fn read_block<'a>(
-        &'a self,
-        _run_index: usize,
-        request: &'a ScanRequest,
-        _is_sequential: bool,
-    ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>> {
-        Box::pin(async move {
-            self.fetch_table_on_miss().await?;
-            let start = StateKey { keyspace: request.keyspace, key: request.range.start.clone() };
-            let records: Vec<(&Bytes, &Record)> = (self.rows.range(start..))
-                .take_while(|(key, _)| key.keyspace == request.keyspace && key.key < request.range.end)
-                .map(|(key, record)| (&key.key, record))
-                .collect();
-            // A short block stands for large records.
-            let is_short = self.engine.random.lock().draw_bool(0.2);
-            let omitted_count = if is_short { records.len() / 2 } else { 0 };
-            let records =
-                if request.is_reverse { &records[omitted_count..] } else { &records[..records.len() - omitted_count] };
-            let block = RowBlock::from_records(request.keyspace, records.iter().copied());
-            Ok(BlockSlice::new(block.into(), request.keyspace, &request.range, omitted_count == 0))
-        })
+impl Spawn for TaskQueue {
+    fn spawn_obj(&self, future: FutureObj<'static, ()>) -> Result<(), SpawnError> {
+        self.0.lock().push(future);
+        Ok(())
     }
 }

@@ -10,15 +10,21 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
-use slotdb_checkpoint::{Engine, Publication, Retention, StorageError, collect_garbage, read_newest, write_checkpoint};
+use slotdb_checkpoint::{
+    CheckpointRecord, Engine, Publication, Retention, StorageError, collect_garbage, read_newest, write_checkpoint,
+};
 use slotdb_cluster::{Input, ReadOutcome};
 use slotdb_format::ids::{ConnectionId, SlotNumber};
 use slotdb_format::wire::ClientResponse;
 use slotdb_lsm::LoadError;
+use slotdb_lsm::compaction::TreeWriter;
+use slotdb_lsm::table::{MemoryTableStore, TableCache, TableCursor};
 use slotdb_txn::SealedLayer;
+use slotdb_txn::keyspace::{IDEMPOTENCY_KEYS, WRITERS};
 
-use super::storage::MemoryEngine;
+use super::storage::{BucketClient, EngineSettings, TaskQueue};
 use crate::oracle::{CheckResult, fail};
+use crate::workload::has_padding;
 
 pub enum TaskResult {
     /// The scheduler has the result of a load.
@@ -31,30 +37,43 @@ pub enum TaskResult {
 enum Completion {
     Result(TaskResult),
     Opened(Result<Input, StorageError>),
-    Written(Result<Option<Box<Publication>>, StorageError>),
+    Written(Box<Engine>, Result<Option<Box<Publication>>, StorageError>),
+    Published(Result<Input, StorageError>),
     Collected(Result<SlotNumber, StorageError>),
 }
 
 pub struct Tasks {
     pool: LocalPool,
     completions: Rc<RefCell<VecDeque<Completion>>>,
-    pub engine: MemoryEngine,
+    pub bucket: BucketClient,
+    cache: Arc<TableCache>,
+    /// `None` while a checkpoint is being written.
+    engine: Option<Box<Engine>>,
+    engine_tasks: Arc<TaskQueue>,
+    is_warming: bool,
     retention: Retention,
     collected_below: SlotNumber,
     is_opening: bool,
-    is_writing: bool,
 }
 
 impl Tasks {
-    pub fn new(engine: MemoryEngine, retention: Retention) -> Self {
+    pub fn new(settings: EngineSettings, retention: Retention, first_table_id: u128) -> Self {
+        let (bucket, engine_tasks) = (BucketClient::default(), Arc::new(TaskQueue::default()));
+        let cache =
+            TableCache::with_load_page_limit(Arc::new(bucket.clone()), settings.cache_bytes, settings.load_page_limit);
+        let spawners = [engine_tasks.clone() as _, engine_tasks.clone() as _];
+        let writer = TreeWriter::new(settings.tree, cache.clone(), spawners, first_table_id);
         Self {
             pool: LocalPool::new(),
             completions: Rc::default(),
-            engine,
+            bucket,
+            cache,
+            engine: Some(Box::new(Engine::new(writer))),
+            engine_tasks,
+            is_warming: settings.is_warming,
             retention,
             collected_below: SlotNumber(0),
             is_opening: false,
-            is_writing: false,
         }
     }
 
@@ -67,24 +86,18 @@ impl Tasks {
         if std::mem::replace(&mut self.is_opening, true) {
             return;
         }
-        let engine = self.engine.clone();
-        let task = async move {
-            let record = read_newest(&engine.bucket).await?.record;
-            Ok(Input::Checkpoint(record.to_checkpoint(engine.open_reader(&record)?)))
-        };
+        let (bucket, cache, is_warming) = (self.bucket.clone(), self.cache.clone(), self.is_warming);
+        let task = async move { open_record(&read_newest(&bucket).await?.record, &cache, is_warming).await };
         self.spawn_future(task.map(Completion::Opened));
     }
 
     /// Does nothing while an earlier checkpoint is being written.
     pub fn write_checkpoint(&mut self, layers: Vec<Arc<SealedLayer>>) {
-        if std::mem::replace(&mut self.is_writing, true) {
-            return;
-        }
-        let (mut engine, retention, collected_below) = (self.engine.clone(), self.retention, self.collected_below);
+        let Some(mut engine) = self.engine.take() else { return };
+        let (bucket, retention, collected_below) = (self.bucket.clone(), self.retention, self.collected_below);
         self.spawn_future(async move {
-            let result =
-                write_checkpoint(&engine.bucket.clone(), &mut engine, &layers, retention, collected_below).await;
-            Completion::Written(result.map(|publication| publication.map(Box::new)))
+            let result = write_checkpoint(&bucket, &mut engine, &layers, retention, collected_below).await;
+            Completion::Written(engine, result.map(|publication| publication.map(Box::new)))
         });
     }
 
@@ -92,6 +105,13 @@ impl Tasks {
     pub fn poll_result(&mut self) -> CheckResult<Option<TaskResult>> {
         loop {
             self.pool.run_until_stalled();
+            let engine_tasks = std::mem::take(&mut *self.engine_tasks.0.lock());
+            if !engine_tasks.is_empty() {
+                engine_tasks
+                    .into_iter()
+                    .for_each(|task| self.pool.spawner().spawn_local(task).expect("the pool exists"));
+                continue;
+            }
             let Some(completion) = self.completions.borrow_mut().pop_front() else { return Ok(None) };
             match self.handle_completion(completion) {
                 Ok(Some(result)) => return Ok(Some(result)),
@@ -110,17 +130,21 @@ impl Tasks {
                 self.is_opening = false;
                 Ok(Some(TaskResult::Input(result?)))
             }
-            Completion::Written(result) => {
-                self.is_writing = false;
+            Completion::Written(engine, result) => {
+                let engine = self.engine.insert(engine);
                 let Some(publication) = result? else {
                     self.open_checkpoint();
                     return Ok(None);
                 };
-                let checkpoint = publication.record.to_checkpoint(self.engine.open_reader(&publication.record)?);
-                let bucket = self.engine.bucket.clone();
+                let (record, bucket, cache) = (publication.record.clone(), self.bucket.clone(), self.cache.clone());
+                let compaction_result = engine.start_compactions(&record);
+                assert_no_row_in_verdicts(&record, &bucket.written_tables);
                 self.spawn_future(async move { Completion::Collected(collect_garbage(&bucket, &publication).await) });
-                Ok(Some(TaskResult::Input(Input::Checkpoint(checkpoint))))
+                let is_warming = self.is_warming;
+                self.spawn_future(async move { Completion::Published(open_record(&record, &cache, is_warming).await) });
+                compaction_result.map(|()| None)
             }
+            Completion::Published(result) => Ok(Some(TaskResult::Input(result?))),
             Completion::Collected(result) => {
                 self.collected_below = self.collected_below.max(result?);
                 Ok(None)
@@ -132,5 +156,37 @@ impl Tasks {
         let completions = self.completions.clone();
         let task = task.map(move |completion| completions.borrow_mut().push_back(completion));
         self.pool.spawner().spawn_local(task).expect("the pool outlives its spawner");
+    }
+}
+
+async fn open_record(
+    record: &CheckpointRecord,
+    cache: &Arc<TableCache>,
+    is_warming: bool,
+) -> Result<Input, StorageError> {
+    let reader = record.open_reader(cache)?;
+    if is_warming {
+        // What is still cold is loaded on demand.
+        reader.warm_caches().await.ok();
+    }
+    Ok(Input::Checkpoint(record.to_checkpoint(reader)))
+}
+
+/// Checks the tables of `record` that are in `written_tables`, and removes them from there.
+fn assert_no_row_in_verdicts(record: &CheckpointRecord, written_tables: &Arc<MemoryTableStore>) {
+    let mut tables = record.decode_manifest().expect("the engine encoded the manifest").runs.concat();
+    tables.retain(|(name, _)| written_tables.objects.lock().contains_key(name));
+    for table in tables {
+        let mut cursor = TableCursor::new(written_tables.clone(), std::slice::from_ref(&table), None, None);
+        while let Some(block) =
+            cursor.read_block().now_or_never().expect("memory is ready").expect("the table is valid")
+        {
+            for index in
+                block.indexes.filter(|index| [WRITERS, IDEMPOTENCY_KEYS].contains(&block.rows.get_keyspace(*index)))
+            {
+                assert!(!has_padding(block.rows.get_encoded_entry(index)), "verdicts in table {} hold a row", table.0);
+            }
+        }
+        written_tables.objects.lock().remove(&table.0);
     }
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 pub use faults::{Fault, NodeFault, Target};
 pub use scenario::Scenario;
+use slotdb_checkpoint::TABLE_DIRECTORY;
 use slotdb_format::codec::encode_value;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::NodeRole;
@@ -20,7 +21,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::environment::{Bucket, Environment, Event, EventQueue, Host, Network, Packet, Random, SocketId, Store};
 use crate::oracle::{CheckResult, Oracle, Statistics, fail, require};
-use crate::process::{ClientProcess, ClientSettings, Context, Machine, RowsByTable};
+use crate::process::{ClientProcess, ClientSettings, Context, Machine};
 use crate::workload::Workload;
 
 /// More events than this in one run mean that some process is spinning.
@@ -71,9 +72,8 @@ impl Simulation {
             },
         };
         let mut context = Context { environment, oracle: Oracle::default(), triggers: Vec::new() };
-        let rows_by_table = RowsByTable::default();
         let machines = (scenario.nodes.iter().enumerate())
-            .map(|(index, settings)| Machine::new(index, settings.clone(), rows_by_table.clone(), &mut context))
+            .map(|(index, settings)| Machine::new(index, settings.clone(), &mut context))
             .collect();
         let clients = (scenario.clients.iter().enumerate())
             .map(|(index, settings)| {
@@ -140,7 +140,9 @@ impl Simulation {
                 let Environment { store, queue, random, .. } = &mut context.environment;
                 for change in store.apply_command(call, queue, random) {
                     (&change.path, &change.bytes).hash(&mut self.hasher);
-                    self.samples.iter_mut().for_each(|samples| samples.extend(change.bytes.as_deref().map(Vec::from)));
+                    // A table is decoded only in parts, after their checksums have matched.
+                    let sample = change.bytes.as_deref().filter(|_| !change.path.starts_with(TABLE_DIRECTORY));
+                    self.samples.iter_mut().for_each(|samples| samples.extend(sample.map(Vec::from)));
                     context.oracle.check_bucket_change(change, &store.bucket)?;
                 }
             }

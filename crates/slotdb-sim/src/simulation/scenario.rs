@@ -9,11 +9,12 @@ use slotdb_checkpoint::Retention;
 use slotdb_client::ClientLimits;
 use slotdb_cluster::NodeTuning;
 use slotdb_log::SlotPolicy;
+use slotdb_lsm::compaction::TreeConfig;
 use slotdb_txn::scheduler::OffloadLimits;
 
 use super::faults::{FAULT_KIND_COUNT, Fault, NodeFault, draw_faults, draw_lasting_fault, draw_stale_takeover};
 use crate::environment::{NetworkFaults, Random, StoreFaults};
-use crate::process::{ClientSettings, NodeSettings, Trigger};
+use crate::process::{ClientSettings, EngineSettings, NodeSettings, Trigger};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -146,7 +147,12 @@ impl Scenario {
             tuning: NodeTuning::default(),
             retention: Retention { default_ms: 60_000, min_ms: 0 },
             checkpoint_poll_interval: Duration::from_secs(1),
-            cache_miss_probability: 0.0,
+            engine: EngineSettings {
+                tree: TreeConfig::default(),
+                cache_bytes: 16 << 20,
+                is_warming: true,
+                load_page_limit: 4096,
+            },
         };
         Self {
             seed,
@@ -191,7 +197,28 @@ fn draw_node_settings(random: &mut Random) -> NodeSettings {
         tuning,
         retention: Retention { default_ms: random.choose(&[0, 0, 100, 1000]), min_ms: 0 },
         checkpoint_poll_interval: Duration::from_millis(random.choose(&[200, 1000])),
-        cache_miss_probability: random.choose(&[0.0, 0.02, 0.2, 1.0]),
+        engine: draw_engine_settings(random),
+    }
+}
+
+/// Tables hold a few rows, so that compactions have several tasks and steps and outlast several checkpoints.
+fn draw_engine_settings(random: &mut Random) -> EngineSettings {
+    let table_bytes = random.choose(&[400, 1500, 6000, 1 << 20]);
+    let tree = TreeConfig {
+        table_bytes,
+        block_bytes: random.choose(&[64, 300, 2000]),
+        merge_width: random.choose(&[2, 3, 4, 8]),
+        max_run_count: random.choose(&[8, 64]),
+        step_bytes: table_bytes * random.choose(&[3, 12, 1000]),
+        reclaim_interval_ms: random.choose(&[0, 500, 10_000]),
+        min_garbage_age_ms: random.choose(&[300, 3000, 120_000]),
+        ..TreeConfig::default()
+    };
+    EngineSettings {
+        tree,
+        cache_bytes: random.choose(&[0, 8000, 1 << 20, 1 << 20]),
+        is_warming: random.draw_bool(0.7),
+        load_page_limit: random.choose(&[2, 16, 4096, 4096, 4096]),
     }
 }
 

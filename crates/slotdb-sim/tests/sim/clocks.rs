@@ -57,7 +57,7 @@ fn one_wrong_clock_neither_shortens_nor_extends_a_ttl() {
 fn no_read_returns_a_row_that_expired_during_a_restart_or_an_outage() {
     for (seed, consistency) in (0..10).flat_map(|seed| [(seed, Consistency::Strong), (seed, Consistency::Local)]) {
         let mut scenario = Scenario::new_healthy(seed, 3);
-        scenario.nodes.iter_mut().for_each(|node| node.cache_miss_probability = 1.0);
+        scenario.nodes.iter_mut().for_each(|node| (node.engine.cache_bytes, node.engine.is_warming) = (0, false));
         let mut simulation = Simulation::new(scenario);
         simulation.run_scripts(0..1, |_| [create_schema(), vec![create_hold(2000)]].concat()).unwrap();
         if seed % 2 == 0 {

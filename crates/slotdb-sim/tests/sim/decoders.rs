@@ -39,7 +39,7 @@ proptest! {
 
 #[test]
 fn most_real_encodings_reach_a_decoder() {
-    // Leases, and checkpoints other than the first, are among the samples and have no decoder in the check.
+    // Leases are among the samples and have no decoder in the check.
     let accepted_count = SAMPLES.iter().filter(|sample| check_decoders(sample) > 0).count();
     assert!(accepted_count * 100 > SAMPLES.len() * 95, "{accepted_count} of {} samples decode", SAMPLES.len());
 }

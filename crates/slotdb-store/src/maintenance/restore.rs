@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use slotdb_checkpoint::{CheckpointRecord, Engine, StorageError};
+use slotdb_checkpoint::{CheckpointRecord, StorageError};
 use slotdb_format::log::{Batch, LogCursor, LogHead};
-use slotdb_txn::{State, collect_changes};
-use tokio::sync::{OnceCell, watch};
+use slotdb_lsm::compaction::TreeConfig;
+use slotdb_txn::State;
+use tokio::sync::OnceCell;
 
 use super::copy::{CopySummary, DatabaseCopy};
 use super::{LogPoint, find_checkpoint_before, retry_if_collected};
-use crate::engine::{SlateEngine, TableCache};
-use crate::{LogScanner, ObjectClient, StorageConfig};
+use crate::{LogScanner, ObjectClient, StorageConfig, create_table_cache, start_engine};
 
 /// The log is replayed in steps of this size, which bounds memory.
 const STEP_BYTES: usize = 512 << 20;
@@ -42,26 +42,25 @@ async fn write_state<'a, 'b: 'a>(
     start_copy: impl Future<Output = Result<&'a DatabaseCopy<'b>, StorageError>>,
 ) -> Result<CheckpointRecord, StorageError> {
     let mut record = find_checkpoint_before(source, point).await?;
-    let cache = TableCache::new(destination.clone(), &StorageConfig::default());
-    let mut state = State::new(record.to_checkpoint(cache.open_reader(&record)?));
+    let cache = create_table_cache(destination.clone(), &StorageConfig::default());
+    let mut state = State::new(record.to_checkpoint(record.open_reader(&cache)?));
     let scanner = LogScanner::with_client(source.clone(), record.cursor);
     let mut replay = Replay { scanner, point, head: record.cursor.head, is_finished: false };
     // The log is read before the tables, because garbage collection reaches it first.
     replay.apply_step(&mut state).await?;
     start_copy.await?.copy_tables(&record).await?;
 
-    let mut engine = SlateEngine::new(cache.clone(), watch::channel(Arc::default()).1);
+    let mut engine = start_engine(cache.clone(), TreeConfig::default())?;
     loop {
         let cursor = LogCursor { head: replay.head, ..LogCursor::default() };
         state.seal_layer(cursor);
-        let changes = collect_changes(state.get_checkpoint(), &state.get_sealed_layers()).await?;
-        let engine_state = engine.write_changes(&record, changes).await?;
+        let engine_state = engine.write_layers(&record, &state.get_sealed_layers()).await?;
         let catalog = state.get_catalog().clone();
         record = CheckpointRecord { number: record.number.next(), cursor, catalog, engine: engine_state, ..record };
         if replay.is_finished {
             return Ok(record);
         }
-        state = State::new(record.to_checkpoint(cache.open_reader(&record)?));
+        state = State::new(record.to_checkpoint(record.open_reader(&cache)?));
         replay.apply_step(&mut state).await?;
     }
 }

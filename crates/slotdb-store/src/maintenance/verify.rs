@@ -12,11 +12,12 @@ use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::log::LogHead;
 use slotdb_format::model::Submission;
 use slotdb_format::store::INBOX_DIRECTORY;
+use slotdb_lsm::table::verify_table;
+use std::sync::Arc;
 use tokio::sync::Mutex;
 
 use super::retry_if_collected;
-use crate::engine::TableCache;
-use crate::{LogScanner, ObjectClient, StorageConfig};
+use crate::{LogScanner, ObjectClient};
 
 const CONCURRENT_READS: usize = 16;
 
@@ -116,28 +117,26 @@ async fn verify_checkpoints(
     report: &mut VerifyReport,
     verified_tables: &mut HashSet<TableName>,
 ) -> Result<(), StorageError> {
-    let cache = TableCache::new(client.clone(), &StorageConfig { cache_bytes: 256 << 20, ..StorageConfig::default() });
     let mut records = Box::pin(read_records(client, &newest));
     while let Some((number, record)) = records.next().await {
         let verify_checkpoint = async {
-            let opened = record.and_then(|record| Ok((cache.open_reader(&record)?, record)));
-            let Some((reader, record)) = report.record_unless_collected(client, number, opened).await? else {
+            let manifest = record.and_then(|record| record.decode_manifest());
+            let Some(manifest) = report.record_unless_collected(client, number, manifest).await? else {
                 return Ok(());
             };
             let new_tables: Vec<_> =
-                record.engine.tables.iter().filter(|table| !verified_tables.contains(table)).collect();
-            let checks = new_tables.iter().map(|table| {
-                let (reader, table_id) = (reader.clone(), table.id);
-                tokio::spawn(async move { reader.verify_table(table_id).await })
-            });
+                manifest.runs.into_iter().flatten().filter(|(name, _)| !verified_tables.contains(name)).collect();
+            let checks = new_tables
+                .iter()
+                .map(|(name, info)| tokio::spawn(verify_table(Arc::new(client.clone()), *name, info.clone())));
             let results: Vec<_> = stream::iter(checks).buffered(CONCURRENT_READS).collect().await;
             // Every result is recorded before a failure is returned, so that another attempt repeats none.
             let mut outcome = Ok(());
-            for (table, result) in new_tables.into_iter().zip(results) {
-                let result = result.map_err(|error| StorageError::Engine(error.to_string()))?;
+            for ((name, _), result) in new_tables.into_iter().zip(results) {
+                let result = result.map_err(|error| StorageError::Engine(error.to_string()))?.map_err(Into::into);
                 match report.record_unless_collected(client, number, result).await {
                     Ok(entry_count) => {
-                        verified_tables.insert(*table);
+                        verified_tables.insert(name);
                         report.table_count += u64::from(entry_count.is_some());
                         report.table_entry_count += entry_count.unwrap_or(0);
                     }

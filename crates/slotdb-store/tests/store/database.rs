@@ -7,7 +7,9 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
-use slotdb_checkpoint::{CheckpointBucket, Publication, Retention, StorageError, collect_garbage, write_checkpoint};
+use slotdb_checkpoint::{
+    CheckpointBucket, Engine, Publication, Retention, StorageError, collect_garbage, write_checkpoint,
+};
 use slotdb_format::ids::{EpochId, IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
 use slotdb_format::log::{EpochHeader, LogCursor, SealedBatch, Slot};
 use slotdb_format::model::{
@@ -16,8 +18,8 @@ use slotdb_format::model::{
 };
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::time::{Instant, Timestamp};
-use slotdb_store::engine::{SlateEngine, TableCache};
-use slotdb_store::{ObjectClient, StorageConfig, recover_state};
+use slotdb_lsm::compaction::TreeConfig;
+use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, recover_state, start_engine};
 use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
 
 pub const TABLE: &str = "rows";
@@ -35,13 +37,12 @@ pub struct TestDatabase {
     /// The table's rows at each position, from 0.
     pub history: Vec<Rows>,
     pub fence_paths: Vec<String>,
-    engine: SlateEngine,
+    engine: Engine,
     epoch_id: Option<EpochId>,
 }
 
-pub fn create_engine(client: &ObjectClient) -> SlateEngine {
-    let cache = TableCache::new(client.clone(), &StorageConfig::default());
-    SlateEngine::new(cache, tokio::sync::watch::channel(Arc::default()).1)
+pub fn create_engine(client: &ObjectClient) -> Engine {
+    start_engine(create_table_cache(client.clone(), &StorageConfig::default()), TreeConfig::default()).unwrap()
 }
 
 pub fn create_scan() -> Query {
@@ -115,6 +116,8 @@ impl TestDatabase {
             // An attempt may publish a checkpoint that another writer left unpublished.
             while let Some(publication) = self.publish_through(&client).await.unwrap() {
                 collect_garbage(&client, &publication).await.unwrap();
+                self.engine.start_compactions(&publication.record).unwrap();
+                self.engine.wait_for_compactions().await;
             }
         }
     }

@@ -1,8 +1,6 @@
 //! Checkpoints, garbage collection, history and backups against an in-memory store.
 
-mod closing;
 mod database;
-mod engine;
 mod history;
 mod maintenance;
 mod protocol;

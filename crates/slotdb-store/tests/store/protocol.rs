@@ -124,8 +124,6 @@ async fn collection_bounds_the_bucket_and_keeps_every_fence() {
     for _ in 0..30 {
         database.run_rounds(2).await;
         database.write_fence().await;
-        // Leaves time for compactions.
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
     database.write_batches(1).await;
     database.assert_recoverable().await;
@@ -140,7 +138,7 @@ async fn collection_bounds_the_bucket_and_keeps_every_fence() {
     assert_eq!(list_paths(&database.store, "log").await, expected);
     assert_eq!(list_paths(&database.store, "checkpoints").await.len(), 3);
     let table_count = list_paths(&database.store, "tables").await.len();
-    assert!(table_count < 50, "{table_count} tables remain after 60 checkpoints");
+    assert!(table_count < 10, "{table_count} tables remain after 60 checkpoints");
 
     let oldest_position = newest.oldest_cursor.head.position;
     let mut scanner = LogScanner::new(database.store.clone(), LogCursor::default());

@@ -201,16 +201,26 @@ impl TestDatabase {
         let is_newer = |layer: &&Arc<SealedLayer>| layer.get_cursor().head.position > base.cursor.head.position;
         let Some(last_layer) = layers.last().filter(is_newer) else { return };
         let changes = block_on(collect_changes(base, &layers)).unwrap();
-        assert!(changes.is_sorted_by(|(left, _), (right, _)| left < right));
-        for (key, record) in changes {
-            match record {
+        for (source, index) in
+            changes.iter().flat_map(|source| (0..source.get_row_count()).map(move |index| (source, index)))
+        {
+            let (keyspace, key) = source.get_key(index);
+            let mut builder = slotdb_format::block::RowBlockBuilder::with_capacity(1, 0);
+            builder.append_entry(keyspace, key, source.get_record(index));
+            let key = StateKey { keyspace, key: key.to_vec().into() };
+            match builder.finish().get_record(0) {
                 Some(record) => self.base.records.insert(key, record),
                 None => self.base.records.remove(&key),
             };
         }
         let catalog = Arc::new(decode_value(&encode_value(&*last_layer.get_catalog())).unwrap());
         let reader = Arc::new(self.base.clone());
-        self.follower.install_checkpoint(Checkpoint { cursor: last_layer.get_cursor(), catalog, reader });
+        self.follower.install_checkpoint(Checkpoint {
+            cursor: last_layer.get_cursor(),
+            catalog,
+            reader,
+            next_due_at: None,
+        });
     }
 
     pub fn install_checkpoint(&mut self) {

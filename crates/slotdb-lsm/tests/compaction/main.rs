@@ -1,0 +1,5 @@
+//! Checkpoints and compactions against an in-memory store, compared with a map of the rows.
+
+mod contents;
+mod costs;
+mod tree;
