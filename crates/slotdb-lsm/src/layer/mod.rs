@@ -115,11 +115,11 @@ impl Layer {
     }
 
     /// Sets the element of `is_present` for each of `hashes` that a key of this layer has, and for
-    /// about one in 10,000 of the others.
+    /// about one in a million of the others.
     pub fn mark_present(&self, hashes: &[KeyHash], is_present: &mut [bool]) {
         for (_, index) in &self.indexes {
             for (hashes, is_present) in hashes.chunks(KEYS_PER_GROUP).zip(is_present.chunks_mut(KEYS_PER_GROUP)) {
-                index.prefetch_buckets(hashes.iter().copied());
+                index.prefetch_tags(hashes.iter().copied());
                 for (hash, is_present) in hashes.iter().zip(is_present) {
                     *is_present |= index.find_slot(*hash, |_| true).1.is_some();
                 }
@@ -158,9 +158,10 @@ impl Layer {
     /// Indexes the rows of `effects`, whose ids start at `first_id`. Returns the number of new keys.
     fn index_rows(&self, first_id: RowId, effects: &[EffectLocation]) -> usize {
         let iter_hashes = || effects.iter().map(|effect| effect.hash);
-        self.indexes.iter().for_each(|(_, index)| index.prefetch_buckets(iter_hashes()));
-        // A row whose tag no index has is a new key. The others are deferred, so that the misses of their
-        // key comparisons overlap too. Each later row of a deferred key has a matching tag as well.
+        self.indexes.iter().for_each(|(_, index)| index.prefetch_tags(iter_hashes()));
+        self.indexes[self.indexes.count() - 1].prefetch_slots(iter_hashes());
+        // A row whose fingerprint no index has is a new key. The others are deferred, so that the misses of their
+        // key comparisons overlap too. Each later row of a deferred key has a matching fingerprint as well.
         let (mut deferred, mut deferred_count) = ([(0, RowId::default()); KEYS_PER_GROUP], 0);
         let get_id = |effect_index: usize| RowId(first_id.0 + effect_index as u64);
         for (effect_index, hash) in iter_hashes().enumerate() {

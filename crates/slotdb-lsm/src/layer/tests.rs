@@ -97,17 +97,36 @@ proptest! {
 }
 
 #[test]
-fn keys_with_equal_tags_stay_distinct() {
-    let row_count = 300_000;
+fn keys_with_equal_fingerprints_stay_distinct() {
+    let (index, mut seen_keys) = (HashIndex::new(MIN_INDEX_KEYS, 0), BTreeMap::new());
+    let find_collision = |key: StateKey| {
+        let other = seen_keys.insert(index.get_fingerprint(KeyHash::new(TABLE, &key.key)), key.clone())?;
+        Some([other, key])
+    };
+    let [first, second] = (0..).map(|number| create_key(TABLE, number)).find_map(find_collision).unwrap();
+    let layer = Layer::new(Position(0), 0);
+    layer.append_batch(&create_batch(1, [vec![first.clone()]].into_iter()));
+    let mut is_present = [false];
+    layer.mark_present(&[KeyHash::new(TABLE, &second.key)], &mut is_present);
+    assert_eq!((is_present, get_record(&layer, &second, 1)), ([true], None));
+
+    layer.append_batch(&create_batch(2, [&second, &second, &first].into_iter().map(|key| vec![key.clone()])));
+    let get_versions =
+        |key| [1, 2, 3, 4].map(|position| get_record(&layer, key, position).map_or(0, |record| record.version.0));
+    assert_eq!([get_versions(&first), get_versions(&second)], [[1, 1, 1, 4], [0, 2, 3, 3]]);
+    assert_eq!(layer.get_key_count(), 2);
+}
+
+#[test]
+fn a_layer_with_several_indexes_finds_each_key_and_few_others() {
+    let row_count = 100_000;
     let layer = create_large_layer(row_count);
     assert_eq!(layer.get_key_count(), row_count as usize);
-    let absent_keys: Vec<_> = (0..row_count).map(|number| create_key(TABLE, 2 * number + 1)).collect();
-    let hashes: Vec<_> = absent_keys.iter().map(|key| KeyHash::new(TABLE, &key.key)).collect();
+    let hashes: Vec<_> = (1..=2 * row_count).map(|number| KeyHash::new(TABLE, &number.to_be_bytes())).collect();
     let mut is_present = vec![false; hashes.len()];
     layer.mark_present(&hashes, &mut is_present);
-    let false_positive_count = is_present.iter().filter(|is_present| **is_present).count();
-    assert!((1..600).contains(&false_positive_count), "{false_positive_count} false positives");
-    assert!(absent_keys.iter().all(|key| get_record(&layer, key, u64::MAX).is_none()));
+    assert!(is_present.iter().skip(1).step_by(2).all(|is_present| *is_present));
+    assert!(is_present.iter().step_by(2).filter(|is_present| **is_present).count() <= 3);
     for number in 1..=row_count {
         assert_eq!(get_record(&layer, &create_key(TABLE, 2 * number), u64::MAX), Some(create_record(number.into())));
     }
