@@ -5,7 +5,7 @@ use std::time::Duration;
 use slotdb_format::model::Route;
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::Random;
-use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
+use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target, run_scenario};
 use slotdb_sim::workload::create_order;
 
 use crate::failover::{SECOND, start_cluster, wait_for_successor};
@@ -163,5 +163,15 @@ fn slow_cluster_replaces_a_lost_leader_and_recovers_its_speed() {
             assert!(duration <= max_duration, "seed {seed} took {duration:?}");
             simulation.run_for(15 * SECOND).unwrap();
         }
+    }
+}
+
+/// Every batch from the bucket is decoded on another thread and applied in a step of its own.
+#[test]
+fn reads_and_takeovers_wait_for_the_end_of_a_replay() {
+    for seed in 0..40 {
+        let mut scenario = Scenario::from_seed(seed);
+        scenario.nodes.iter_mut().for_each(|node| node.tuning.apply_step_bytes = 0);
+        run_scenario(scenario).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
