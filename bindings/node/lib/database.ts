@@ -139,6 +139,16 @@ export class Database {
     await executeCall(this.#native, { create_index: { table, name, paths, unique } });
   }
 
+  /** Deletes a table with its rows and indexes. Fails if it does not exist. Returns the position. */
+  async dropTable(table: string): Promise<number> {
+    return executeCall(this.#native, { drop_table: { table } });
+  }
+
+  /** Deletes an index, or cancels its build. Fails if it does not exist. Returns the position. */
+  async dropIndex(table: string, name: string): Promise<number> {
+    return executeCall(this.#native, { drop_index: { table, name } });
+  }
+
   async listTables(): Promise<types.TableInfo[]> {
     return (await executeCall<wire.WireTable[]>(this.#native, "list_tables")).map(wire.decodeTable);
   }

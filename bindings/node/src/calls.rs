@@ -26,6 +26,8 @@ pub enum DatabaseCall {
     WaitUntilFolded,
     CreateTable { table: String, direct: bool },
     CreateIndex { table: String, name: String, paths: Vec<String>, unique: bool },
+    DropTable { table: String },
+    DropIndex { table: String, name: String },
     ListTables,
     ListConflicts { after: Position, limit: u32 },
     SetRetention { history_ms: Option<u64>, idempotency_key_ms: Option<u64> },
@@ -70,6 +72,8 @@ impl DatabaseCall {
                 let index = IndexDefinition::new(&name, paths);
                 database.create_index(&table, if unique { index.unique() } else { index }).await.and_then(encode_json)
             }
+            Self::DropTable { table } => encode_json(database.drop_table(&table).await?),
+            Self::DropIndex { table, name } => encode_json(database.drop_index(&table, &name).await?),
             Self::ListTables => encode_json(database.list_tables().await?),
             Self::ListConflicts { after, limit } => {
                 let conflicts = database.list_conflicts(after, limit).await?.conflicts;

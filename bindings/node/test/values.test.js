@@ -175,3 +175,12 @@ test("values outside the fast path have the text of JSON.stringify", async (cont
   await database.insert("rows", 1, value);
   assert.ok(runCommand("get", "rows", "1").includes(JSON.stringify(value)));
 });
+
+test("a dropped index and table do not exist", async (context) => {
+  const { database } = await startDatabase(context);
+  await database.createIndex("rows", "by_cart", ["cart"]);
+  const position = await database.dropIndex("rows", "by_cart");
+  await assert.rejects(database.scan("rows", { index: "by_cart" }), /does not exist/);
+  assert.ok((await database.dropTable("rows")) > position);
+  await assert.rejects(database.dropTable("rows"), InvalidInputError);
+});

@@ -136,6 +136,14 @@ impl Database {
         self.create_operation(|database| async move { database.create_index(&table, index).await })
     }
 
+    fn drop_table(&self, table: String) -> Operation {
+        self.create_operation(|database| async move { database.drop_table(&table).await })
+    }
+
+    fn drop_index(&self, table: String, name: String) -> Operation {
+        self.create_operation(|database| async move { database.drop_index(&table, &name).await })
+    }
+
     fn list_tables(&self) -> Operation {
         self.create_operation(|database| async move { database.list_tables().await })
     }

@@ -292,7 +292,7 @@ fn create_put(position: u64, table: &str, key: i64) -> Write {
 }
 
 fn create_direct_insert(position: u64) -> Write {
-    let insert = Insert { table: ORDERS.into(), key: 0.into(), value: create_value(position) };
+    let insert = Insert { table: ORDERS.into(), table_id: None, key: 0.into(), value: create_value(position) };
     Write { operation: Operation::Insert(insert), result: WriteResult::Stored, ..create_put(position, ORDERS, 0) }
 }
 

@@ -10,7 +10,7 @@ use slotdb_format::log::{Floor, LogCursor};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::SharedBase;
 use slotdb_lsm::table::{Manifest, TableCache, TableName, TableReader};
-use slotdb_txn::{Catalog, Checkpoint};
+use slotdb_txn::{Catalog, Checkpoint, Format1Catalog};
 
 use super::StorageError;
 
@@ -25,7 +25,7 @@ pub fn get_checkpoint_path(number: CheckpointNumber) -> String {
 
 /// The default is checkpoint 0, the empty database.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckpointRecord {
+pub struct CheckpointRecord<StoredCatalog = Arc<Catalog>> {
     pub number: CheckpointNumber,
     pub cursor: LogCursor,
     /// The oldest checkpoint that is retained once this one is published, and its cursor.
@@ -33,7 +33,7 @@ pub struct CheckpointRecord {
     pub oldest_cursor: LogCursor,
     /// A collector has deleted the slots below this number. It only shortens the next listing.
     pub collected_below: SlotNumber,
-    pub catalog: Arc<Catalog>,
+    pub catalog: StoredCatalog,
     pub engine: EngineState,
 }
 
@@ -45,7 +45,10 @@ impl CheckpointRecord {
     pub fn decode(number: CheckpointNumber, bytes: &[u8]) -> Result<Self, DecodeError> {
         let (mut record, next_due_at): (Self, _) = match get_format_version(bytes)? {
             // Its tables are due to be rewritten.
-            1 => (decode_object(ObjectKind::Checkpoint, bytes)?, Some(Timestamp(0))),
+            1 => (
+                decode_object::<CheckpointRecord<Format1Catalog>>(ObjectKind::Checkpoint, bytes)?.into(),
+                Some(Timestamp(0)),
+            ),
             _ => decode_object(ObjectKind::Checkpoint, bytes)?,
         };
         record.engine.next_due_at = next_due_at;
@@ -77,6 +80,22 @@ impl CheckpointRecord {
     pub fn decode_manifest(&self) -> Result<Manifest, StorageError> {
         Manifest::decode(&self.engine.metadata)
             .map_err(|source| StorageError::Damaged { path: get_checkpoint_path(self.number), source })
+    }
+}
+
+impl From<CheckpointRecord<Format1Catalog>> for CheckpointRecord {
+    fn from(record: CheckpointRecord<Format1Catalog>) -> Self {
+        let CheckpointRecord { number, cursor, oldest_number, oldest_cursor, collected_below, catalog, engine } =
+            record;
+        Self {
+            number,
+            cursor,
+            oldest_number,
+            oldest_cursor,
+            collected_below,
+            catalog: Arc::new(catalog.into()),
+            engine,
+        }
     }
 }
 

@@ -1,9 +1,10 @@
 //! How a request ends: by a response, a refusal or its timeout.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use slotdb_format::ids::{ConnectionId, IntentId, RequestId};
-use slotdb_format::model::{ReadResponse, Verdict};
+use slotdb_format::ids::{ConnectionId, IntentId, KeyspaceId, RequestId};
+use slotdb_format::model::{Operation, ReadResponse, Verdict};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 
@@ -23,7 +24,9 @@ impl Client {
             return;
         }
         match response {
-            ClientResponse::Stored { intent_id } => self.for_each_request(intent_id, Self::handle_stored),
+            ClientResponse::Stored { intent_id, table_id } => {
+                self.for_each_request(intent_id, |client, request_id| client.handle_stored(request_id, table_id));
+            }
             ClientResponse::Decided { intent_id, verdict } => {
                 self.advance_last_position(verdict.position);
                 self.for_each_request(intent_id, |client, request_id| client.handle_decided(now, request_id, &verdict));
@@ -52,12 +55,15 @@ impl Client {
         }
     }
 
-    fn handle_stored(&mut self, request_id: RequestId) {
+    fn handle_stored(&mut self, request_id: RequestId, table_id: KeyspaceId) {
         // Without a reservation the request was sent with `Route::Log`, or it resolves the insert.
         if let Some(request) = self.pending.get_mut(request_id).filter(|request| !request.is_stored())
-            && let Body::Write(write) = &request.body
+            && let Body::Write(write) = &mut request.body
             && write.has_reservation
         {
+            if let Operation::Insert(insert) = &mut Arc::make_mut(&mut write.submission).intent.operation {
+                insert.table_id = Some(table_id);
+            }
             self.unfolded.add_intent(request_id, &write.submission.intent);
             self.pending.mark_stored(request_id);
             self.complete_request(request_id, Reply::Written(Acknowledgement::Stored));

@@ -144,7 +144,12 @@ mod tests {
 
     #[test]
     fn abort_in_a_format_1_object_is_omitted() {
-        let insert = model::Operation::Insert(Insert { table: "orders".into(), key: 1.into(), value: vec![1].into() });
+        let insert = model::Operation::Insert(Insert {
+            table: "orders".into(),
+            table_id: None,
+            key: 1.into(),
+            value: vec![1].into(),
+        });
         let operations = [model::Operation::Abort, insert];
         let submissions = operations.clone().map(|operation| {
             let id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };

@@ -197,7 +197,7 @@ mod tests {
     /// a bit of the byte at `byte_index` flipped.
     fn resolve_stored_insert(byte_index: usize, mut damaged_count: usize) -> Result<model::Operation, String> {
         let id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
-        let insert = model::Insert { table: "orders".into(), key: 1.into(), value: vec![1].into() };
+        let insert = model::Insert { table: "orders".into(), table_id: None, key: 1.into(), value: vec![1].into() };
         let intent = Intent { id, settled_below: Sequence(0), operation: model::Operation::Insert(insert) };
         let bytes = encode_object(ObjectKind::Inbox, &vec![Submission { unfolded: Vec::new(), intent }]);
         let (mut resolver, mut effects, mut now) = (Resolver::default(), Effects::default(), Instant(0));

@@ -28,6 +28,10 @@ pub enum PlantedBug {
     AcknowledgeWithoutAbortList,
     AcknowledgeWithoutKeyCheck,
     DecideBeforeInboxSearch,
+    /// A stored direct insert enters whichever table has its name.
+    IgnoreTableId,
+    /// A background step appends what its job prepared, although the row has been written since.
+    IgnoreLaterWrites,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

@@ -65,6 +65,8 @@ define_endpoints! {
     GET "/v1/tables" => schema::list_tables, Some(ReadOnly), SNAPSHOT, &[];
     PUT "/v1/tables/{table}" => schema::create_table, Some(Admin), TIMEOUT, &[];
     PUT "/v1/tables/{table}/indexes/{index}" => schema::create_index, Some(Admin), TIMEOUT, &[];
+    DELETE "/v1/tables/{table}" => schema::drop_table, Some(Admin), TIMEOUT, &[];
+    DELETE "/v1/tables/{table}/indexes/{index}" => schema::drop_index, Some(Admin), TIMEOUT, &[];
     PATCH "/v1/retention" => schema::set_retention, Some(Admin), TIMEOUT, &[];
     GET "/v1/tables/{table}/rows" => read::scan_rows, Some(ReadOnly), SCAN, &[];
     POST "/v1/tables/{table}/rows" => write::insert_row, Some(ReadWrite), &["timeout_ms", "route"], &[IDEMPOTENCY_KEY];

@@ -46,7 +46,10 @@ impl Permission {
         let (required, description) = match operation {
             Operation::Transaction(_) | Operation::Insert(_) => (Self::ReadWrite, "writes"),
             Operation::Abort | Operation::ResolveKey(_) => (Self::ReadWrite, "resolving an outcome"),
-            Operation::CreateTable { .. } | Operation::CreateIndex { .. } => (Self::Admin, "schema changes"),
+            Operation::CreateTable { .. }
+            | Operation::CreateIndex { .. }
+            | Operation::DropTable { .. }
+            | Operation::DropIndex { .. } => (Self::Admin, "schema changes"),
             Operation::SetRetention { .. } => (Self::Admin, "retention changes"),
         };
         if self >= required { Ok(()) } else { Err(description) }

@@ -32,7 +32,8 @@ const SCAN_ROWS: u64 = 200;
 
 fn main() {
     let (orders, seats) = (Name::from("orders"), Name::from("seats"));
-    let create_insert = |key: Key| Operation::Insert(Insert { table: orders.clone(), key, value: create_value(256) });
+    let create_insert =
+        |key: Key| Operation::Insert(Insert { table: orders.clone(), table_id: None, key, value: create_value(256) });
     let hash_number = |number: u64| xxh3_128(&number.to_le_bytes());
     measure_writes("insert, 16-byte random key", INTENT_COUNT, |number| {
         create_insert(hash_number(number).to_le_bytes()[..].into())

@@ -16,7 +16,7 @@ impl Snapshot {
         let Query::Changes { table, range, after } = query else {
             return Err(InvalidInput::new("the query does not ask for changes").into());
         };
-        let keyspace = self.catalog.get_table(table)?.keyspace;
+        let keyspace = self.catalog.get_watched_table(table, *after)?.keyspace;
         let (mut last_position, mut time) = (*after, self.time);
         let (mut change_sets, mut change_count, mut change_bytes) = (Vec::new(), 0, 0);
         'batches: for batch in batches {

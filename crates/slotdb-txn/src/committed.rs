@@ -6,13 +6,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use slotdb_format::ids::{IntentId, Position};
+use slotdb_format::ids::{IntentId, KeyspaceId, Position};
 use slotdb_format::log::{Batch, LogCursor};
 use slotdb_format::model::{Insert, InvalidInput};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::Layer;
 
-use super::keyspace::{CATALOG, CONFLICTS};
+use super::keyspace::CONFLICTS;
 use super::load::{KeyWatches, Loader, Missing, ValueNeed};
 use super::snapshot::LayerStack;
 use super::writers::WriterRecords;
@@ -35,7 +35,8 @@ pub struct State {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DirectAdmission {
-    Allowed,
+    /// Holds the table's id.
+    Allowed(KeyspaceId),
     /// The table is unknown here or the key exists: only the log can give the answer.
     NeedsVerdict,
     /// The table is not direct, or one of its indexes cannot hold the row.
@@ -98,7 +99,7 @@ impl State {
         self.writers.apply_batch(batch);
         for (effect_index, location) in batch.entries.get_effect_locations().iter().enumerate() {
             self.conflict_count += u64::from(location.keyspace == CONFLICTS);
-            if location.keyspace == CATALOG {
+            if Catalog::is_stored_in(location.keyspace) {
                 let position = batch.first_position + u64::from(location.entry_index);
                 let effect = &batch.entries.get_effect(effect_index).to_effect();
                 Arc::make_mut(&mut self.view.head.catalog).apply_effect(effect);
@@ -204,7 +205,7 @@ impl State {
     }
 
     pub fn admit_direct_insert(&self, insert: &Insert, loaded: &LoadedRecords) -> Result<DirectAdmission, LoadRequest> {
-        let Ok(table) = self.view.head.catalog.get_table(&insert.table) else {
+        let Ok(table) = self.view.head.catalog.get_insert_table(insert) else {
             return Ok(DirectAdmission::NeedsVerdict);
         };
         if !table.options.direct {
@@ -218,7 +219,7 @@ impl State {
         }
         let mut loader = Loader::new(loaded);
         match self.view.get_record(&key, ValueNeed::NEVER, &mut loader) {
-            Ok(None) => Ok(DirectAdmission::Allowed),
+            Ok(None) => Ok(DirectAdmission::Allowed(table.keyspace)),
             Ok(Some(_)) => Ok(DirectAdmission::NeedsVerdict),
             Err(Missing) => Err(loader.into_request(self.get_checkpoint())),
         }

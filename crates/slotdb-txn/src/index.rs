@@ -62,6 +62,15 @@ impl Index {
         }
     }
 
+    /// The status once the build has reached `next_key`, or the end of the table.
+    pub fn create_build_status(&self, next_key: Option<Bytes>) -> IndexStatus {
+        match next_key {
+            Some(next_key) if self.is_rebuilding() => IndexStatus::Rebuilding { next_key },
+            Some(next_key) => IndexStatus::Building { next_key },
+            None => IndexStatus::Ready,
+        }
+    }
+
     pub fn to_info(&self) -> IndexInfo {
         IndexInfo {
             name: self.name.clone(),

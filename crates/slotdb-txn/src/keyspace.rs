@@ -8,8 +8,9 @@ use slotdb_format::ids::{KeyspaceId, Position, WriterId};
 use slotdb_format::log::{Effect, StateKey, StoredValue};
 use slotdb_format::model::Value;
 use slotdb_format::time::Timestamp;
+use slotdb_lsm::RangeTombstone;
 
-/// Table name to table definition. The empty key holds the retention settings.
+/// Table name to table definition. The empty key holds the retention settings, and the key 0xFF the last drop of a table.
 pub const CATALOG: KeyspaceId = KeyspaceId(0);
 /// Writer id to writer record. Derived from the entries' origins, so it has no logged effects.
 /// The empty key holds the progress of the sweep.
@@ -20,14 +21,25 @@ pub const IDEMPOTENCY_KEYS: KeyspaceId = KeyspaceId(2);
 pub const IDEMPOTENCY_KEY_TIMES: KeyspaceId = KeyspaceId(3);
 /// Position to the direct insert that was not applied there.
 pub const CONFLICTS: KeyspaceId = KeyspaceId(4);
-/// Expiry time, table keyspace, then row key, for exactly the stored rows with an expiry. Values are empty.
+/// Expiry time, table keyspace, then row key, for the stored rows with an expiry and for those of dropped tables.
+/// The value is empty or holds [`ListedEntries`].
 pub const EXPIRIES: KeyspaceId = KeyspaceId(5);
+/// The range tombstones that one entry adds to the catalog, numbered from 0.
+pub const RANGE_TOMBSTONES: KeyspaceId = KeyspaceId(6);
 /// Lower keyspaces are reserved.
 pub const FIRST_USER_KEYSPACE: KeyspaceId = KeyspaceId(16);
 
-/// The keyspace of the table or index that the entry at `position` creates.
+/// For each index that the last write of a row maintained: its keyspace, and the row's key in it unless it omits the row.
+pub(super) type ListedEntries = Vec<(KeyspaceId, Option<Bytes>)>;
+
+/// The keyspace of the table or index that the entry at `position` creates. It is that table's or index's id, and is never reused.
 pub(super) fn allocate_keyspace(position: Position) -> KeyspaceId {
     FIRST_USER_KEYSPACE + position.0
+}
+
+/// The inverse of [`allocate_keyspace`].
+pub(super) fn get_creation_position(keyspace: KeyspaceId) -> Position {
+    Position(keyspace.0 - FIRST_USER_KEYSPACE.0)
 }
 
 pub(super) fn create_writer_key(writer_id: WriterId) -> StateKey {
@@ -44,6 +56,25 @@ pub(super) fn parse_expiry_key(key: &Bytes) -> (Timestamp, StateKey) {
     let (expires_at, suffix) = split_ordered_key(key);
     let (keyspace, key) = split_ordered_key(&suffix);
     (Timestamp(expires_at), StateKey { keyspace: KeyspaceId(keyspace), key })
+}
+
+/// `stored` is the value of an expiry entry.
+pub(super) fn decode_listed_entries(stored: &StoredValue) -> ListedEntries {
+    if stored.get_value_bytes() == 0 { ListedEntries::new() } else { decode_stored_value(stored) }
+}
+
+/// The effects that log `tombstones`, which are all that their entry has.
+pub(super) fn create_tombstone_effects(
+    tombstones: impl IntoIterator<Item = RangeTombstone>,
+) -> impl Iterator<Item = Effect> {
+    (0..).zip(tombstones).map(|(number, tombstone)| {
+        create_effect(StateKey { keyspace: RANGE_TOMBSTONES, key: create_ordered_key(number, &[]) }, &tombstone)
+    })
+}
+
+/// The time that a key of [`EXPIRIES`] or [`IDEMPOTENCY_KEY_TIMES`] starts with.
+pub(super) fn get_key_time(key: &[u8]) -> Timestamp {
+    Timestamp(u64::from_be_bytes(*key.first_chunk().expect("a key that is ordered by time starts with 8 bytes")))
 }
 
 /// A key that sorts by `number`, then by `suffix`.

@@ -23,11 +23,11 @@ mod writer_record;
 mod writers;
 mod written_keys;
 
-pub use catalog::Catalog;
+pub use catalog::{Catalog, Format1Catalog};
 pub use checkpoint::{Checkpoint, SealedLayer, collect_changes};
 pub use committed::{DirectAdmission, State};
 pub use load::{LoadRequest, LoadedRecords};
-pub use sequencer::{Probe, Prober, Sequencer};
+pub use sequencer::{BackgroundStep, Probe, Prober, Sequencer};
 pub use snapshot::Snapshot;
 pub use state_view::StateView;
 pub use summary::WriteSummary;

@@ -10,6 +10,7 @@ mod value_need;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use slotdb_format::block::Record;
 use slotdb_format::collections::{HashMap, HashSet};
 use slotdb_format::ids::{KeyspaceId, Position};
@@ -36,6 +37,8 @@ struct PendingReads {
     previous: LoadedRecords,
     needs: LoadNeeds,
     byte_limit: usize,
+    /// A job of the background work, which delivers its own result.
+    task: Option<BoxFuture<'static, Result<(), LoadError>>>,
 }
 
 /// What one attempt of an operation read, or could not read.
@@ -112,11 +115,10 @@ impl<'a> Loader<'a> {
         })
     }
 
-    /// Up to `limit` records from `start` on. `shared` is a second source of pages.
+    /// Up to `limit` records from `start` on.
     pub fn scan(
         &mut self,
         checkpoint: &Checkpoint,
-        shared: &LoadedRecords,
         keyspace: KeyspaceId,
         start: &Bytes,
         limit: usize,
@@ -124,8 +126,7 @@ impl<'a> Loader<'a> {
         if checkpoint.is_empty() {
             return Ok(Run::default());
         }
-        let sources = [self.loaded, shared].into_iter().filter_map(|loaded| loaded.get_data(checkpoint));
-        for (request, page) in sources.flat_map(|data| &data.pages) {
+        for (request, page) in self.loaded.get_data(checkpoint).into_iter().flat_map(|data| &data.pages) {
             if request.keyspace != keyspace || request.range.start > *start {
                 continue;
             }
@@ -162,7 +163,7 @@ impl<'a> Loader<'a> {
             }
         }
         let (checkpoint, previous) = (checkpoint.clone(), loaded.clone());
-        LoadRequest(Box::new(PendingReads { checkpoint, previous, needs, byte_limit: MAX_READ_ROW_BYTES }))
+        LoadRequest(Box::new(PendingReads { checkpoint, previous, needs, byte_limit: MAX_READ_ROW_BYTES, task: None }))
     }
 }
 
@@ -183,7 +184,10 @@ impl LoadRequest {
 
     /// Performs the reads concurrently. The result includes the records loaded for earlier attempts.
     pub async fn execute(self) -> Result<LoadedRecords, LoadError> {
-        let PendingReads { checkpoint, previous, needs, byte_limit } = *self.0;
+        let PendingReads { checkpoint, previous, needs, byte_limit, task } = *self.0;
+        if let Some(task) = task {
+            return task.await.map(|()| LoadedRecords::default());
+        }
         let LoadNeeds { missing_keys, missing_scans, sorts, used_keys, watches } = needs;
         let (reader, position) = (&*checkpoint.reader, checkpoint.get_position());
         let watch = Arc::new(KeyWatch::new(position, missing_keys.iter().map(|(key, _)| key)));
@@ -208,16 +212,10 @@ impl LoadRequest {
         Ok(LoadedRecords(Some(Arc::new(data))))
     }
 
-    /// Bounds the result of a long chain of requests that only moves forward: a new page replaces
-    /// the earlier pages of its keyspace and all earlier records.
-    pub(super) fn discard_consumed_results(mut self) -> Self {
-        let PendingReads { previous, needs: LoadNeeds { missing_scans: scans, .. }, .. } = &mut *self.0;
-        if let (Some(data), false) = (&previous.0, scans.is_empty()) {
-            let is_kept = |page: &ScanRequest| scans.iter().all(|scan| scan.keyspace != page.keyspace);
-            let pages = data.pages.iter().filter(|(request, _)| is_kept(request)).cloned().collect();
-            previous.0 = Some(Arc::new(LoadedData { pages, records: HashMap::default(), byte_count: 0, ..**data }));
-        }
-        self
+    pub(super) fn from_task(task: impl Future<Output = Result<(), LoadError>> + Send + 'static) -> Self {
+        let mut request = Loader::new(&LoadedRecords::default()).into_request(&Checkpoint::empty());
+        request.0.task = Some(Box::pin(task));
+        request
     }
 }
 
@@ -233,10 +231,6 @@ impl LoadedRecords {
     /// truncated load stopped. That takes it past the load's limit.
     pub fn get_byte_count(&self) -> usize {
         self.0.as_ref().map_or(0, |data| data.byte_count)
-    }
-
-    pub(super) fn is_current(&self, checkpoint: &Checkpoint) -> bool {
-        self.get_data(checkpoint).is_some()
     }
 
     fn get_data(&self, checkpoint: &Checkpoint) -> Option<&LoadedData> {

@@ -222,7 +222,7 @@ impl Snapshot {
     fn collect_unfolded_records(&self, inserts: &[Insert]) -> UnfoldedRecords {
         let mut records = UnfoldedRecords::new();
         for insert in inserts {
-            if let Some(table) = self.catalog.get_table(&insert.table).ok().filter(|table| table.options.direct) {
+            if let Some(table) = self.catalog.get_insert_table(insert).ok().filter(|table| table.options.direct) {
                 let value = StoredValue::Live { value: insert.value.clone(), expires_at: None };
                 records.entry(table.create_row_key(&insert.key)).or_insert(Record { version: Position(0), value });
             }

@@ -92,6 +92,12 @@ class AsyncDatabase(BaseDatabase):
     async def create_index(self, table: str, name: str, paths: Sequence[str], *, unique: bool = False) -> None:
         await self._native.create_index(table, name, paths, unique)
 
+    async def drop_table(self, table: str) -> int:
+        return await self._native.drop_table(table)
+
+    async def drop_index(self, table: str, name: str) -> int:
+        return await self._native.drop_index(table, name)
+
     async def list_tables(self) -> list[TableInfo]:
         return await self._native.list_tables()
 

@@ -101,6 +101,14 @@ class Database(BaseDatabase):
         """Builds an index on the JSON fields at `paths` and waits until it is ready."""
         self._native.create_index(table, name, paths, unique).wait()
 
+    def drop_table(self, table: str) -> int:
+        """Deletes a table with its rows and indexes. Fails if it does not exist. Returns the position."""
+        return self._native.drop_table(table).wait()
+
+    def drop_index(self, table: str, name: str) -> int:
+        """Deletes an index, or cancels its build. Fails if it does not exist. Returns the position."""
+        return self._native.drop_index(table, name).wait()
+
     def list_tables(self) -> list[TableInfo]:
         return self._native.list_tables().wait()
 

@@ -246,7 +246,7 @@ impl Worker {
 
 pub fn create_order(key: impl Into<Key>, period: i64, tag: i64) -> Operation {
     let value = json!({TAG_FIELD: tag, INDEXED_FIELD: period}).into();
-    Operation::Insert(Insert { table: ORDERS.into(), key: key.into(), value })
+    Operation::Insert(Insert { table: ORDERS.into(), table_id: None, key: key.into(), value })
 }
 
 pub fn create_increment(counter: i64, delta: i64, tag: i64) -> Vec<Mutation> {

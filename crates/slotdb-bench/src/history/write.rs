@@ -104,7 +104,7 @@ impl Write {
         match self {
             Self::Order(order) | Self::Import(order) => {
                 let (key, value) = (order.get_key(), Value::Bytes(order.generate_body()));
-                return Operation::Insert(Insert { table: tables.get_name(Table::Orders), key, value });
+                return Operation::Insert(Insert { table: tables.get_name(Table::Orders), table_id: None, key, value });
             }
             Self::Hold { hold, ttl_ms, .. } => {
                 let value = Value::Json(format!(r#"{{"cart":"{:x}"}}"#, hold.cart_id).into());

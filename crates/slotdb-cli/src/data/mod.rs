@@ -23,6 +23,10 @@ pub enum DataCommand {
     CreateTable(Invocation<schema::CreateTableArgs>),
     /// Create an index on JSON fields and wait until it is built.
     CreateIndex(Invocation<schema::CreateIndexArgs>),
+    /// Delete a table with its rows and indexes.
+    DropTable(Invocation<schema::DropTableArgs>),
+    /// Delete an index.
+    DropIndex(Invocation<schema::DropIndexArgs>),
     /// Set how long history and idempotency keys are kept.
     SetRetention(Invocation<schema::RetentionArgs>),
     /// Read one row.
@@ -81,6 +85,8 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::Tables(invocation) => invocation.run(schema::list_tables).await,
         DataCommand::CreateTable(invocation) => invocation.run(schema::create_table).await,
         DataCommand::CreateIndex(invocation) => invocation.run(schema::create_index).await,
+        DataCommand::DropTable(invocation) => invocation.run(schema::drop_table).await,
+        DataCommand::DropIndex(invocation) => invocation.run(schema::drop_index).await,
         DataCommand::SetRetention(invocation) => invocation.run(schema::set_retention).await,
         DataCommand::Get(invocation) => invocation.run(read::get_row).await,
         DataCommand::Scan(invocation) => invocation.run(read::scan_rows).await,

@@ -1,9 +1,11 @@
 //! Tables, indexes and retention.
 
 use std::fmt::Write;
+use std::io::IsTerminal;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::ensure;
 use serde_json::json;
 use slotdb::{Database, IndexDefinition, TableInfo, TableOptions};
 
@@ -28,6 +30,28 @@ pub struct CreateIndexArgs {
     /// Reject a transaction that gives two rows the same indexed values.
     #[arg(long)]
     unique: bool,
+}
+
+#[derive(clap::Args)]
+pub struct DropTableArgs {
+    table: String,
+    #[command(flatten)]
+    confirmation: ConfirmationArgs,
+}
+
+#[derive(clap::Args)]
+pub struct DropIndexArgs {
+    table: String,
+    index: String,
+    #[command(flatten)]
+    confirmation: ConfirmationArgs,
+}
+
+#[derive(clap::Args)]
+struct ConfirmationArgs {
+    /// Do not ask for confirmation. The command asks only if standard input is a terminal.
+    #[arg(long, short)]
+    yes: bool,
 }
 
 #[derive(clap::Args)]
@@ -69,6 +93,35 @@ pub async fn create_index(
     let result = json!({ "table": args.table, "index": args.index });
     printer.print_item(&result, |_| format!("index {} is ready", args.index))?;
     Ok(ExitCode::SUCCESS)
+}
+
+pub async fn drop_table(args: DropTableArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    args.confirmation.confirm_drop(&format!("table {:?} with all its rows", args.table)).await?;
+    let position = database.drop_table(&args.table).await?;
+    let result = json!({ "table": args.table, "position": position });
+    printer.print_item(&result, |_| format!("table {} is dropped at position {position}", args.table))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub async fn drop_index(args: DropIndexArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    args.confirmation.confirm_drop(&format!("index {:?} of table {:?}", args.index, args.table)).await?;
+    let position = database.drop_index(&args.table, &args.index).await?;
+    let result = json!({ "table": args.table, "index": args.index, "position": position });
+    printer.print_item(&result, |_| format!("index {} is dropped at position {position}", args.index))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl ConfirmationArgs {
+    async fn confirm_drop(&self, description: &str) -> anyhow::Result<()> {
+        if self.yes || !std::io::stdin().is_terminal() {
+            return Ok(());
+        }
+        eprint!("Drop {description}? [y/N] ");
+        let answer = tokio::task::spawn_blocking(|| std::io::stdin().lines().next().transpose()).await??;
+        let is_confirmed = answer.is_some_and(|answer| matches!(&*answer.trim().to_lowercase(), "y" | "yes"));
+        ensure!(is_confirmed, "the drop was not confirmed; nothing has changed");
+        Ok(())
+    }
 }
 
 pub async fn set_retention(

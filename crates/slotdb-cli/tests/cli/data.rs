@@ -163,3 +163,23 @@ fn a_stopped_watch_reports_a_position_past_the_writes_outside_its_range() {
         assert!(position >= unwatched_position.as_u64().unwrap(), "{message}");
     }
 }
+
+#[test]
+fn a_dropped_table_ends_its_watch_and_stays_in_earlier_snapshots() {
+    let (server, _directory) = start_database();
+    run_json(&server, &["create-index", "seats", "by_cart", "cart", "--unique"], 0);
+    run_json(&server, &["put", "seats", "1", r#"{"cart":1}"#], 0);
+    run_json(&server, &["drop-index", "seats", "by_cart"], 0);
+    server.run_client(&["scan", "seats", "--index", "by_cart"]).expect_error("does not exist");
+    let position = run_json(&server, &["put", "seats", "2", r#"{"cart":1}"#], 0)[0]["position"].to_string();
+
+    let watch = server.create_client_command(&["watch", "seats", "--after", &position]).spawn().unwrap();
+    run_json(&server, &["drop-table", "seats"], 0);
+    let stderr = String::from_utf8(watch.wait_with_output().unwrap().stderr).unwrap();
+    assert!(stderr.contains("does not exist"), "{stderr}");
+    server.run_client(&["drop-table", "seats"]).expect_error("does not exist");
+    run_json(&server, &["create-table", "seats"], 0);
+    assert_eq!(run_json(&server, &["scan", "seats"], 0).len(), 0);
+    assert_eq!(run_json(&server, &["scan", "seats", "--at-position", &position], 0).len(), 2);
+    server.run_client(&["watch", "seats", "--after", &position]).expect_error("was dropped after position");
+}

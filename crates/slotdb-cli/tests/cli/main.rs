@@ -9,4 +9,6 @@ mod process;
 mod providers;
 mod security;
 mod servers;
+mod store;
 mod transfer;
+mod upgrade;

@@ -58,6 +58,8 @@ fn each_token_has_its_permissions_and_no_secret_is_logged() {
     run("read-write", &["create-table", "rows"]).expect_error("does not permit schema changes");
     run("read-write", &["set-retention", "--history-seconds", "90"]).expect_error("does not permit retention");
     run("admin", &["create-table", "rows"]).expect_exit_code(0);
+    run("read-write", &["drop-table", "rows"]).expect_error("does not permit schema changes");
+    run("read-write", &["drop-index", "rows", "index"]).expect_error("does not permit schema changes");
     run("read-only", &["put", "rows", "a", "1"]).expect_error("does not permit writes");
     run("read-only", &["resolve", "--idempotency-key", "k"]).expect_error("does not permit resolving");
     run("read-write", &["put", "rows", "a", "2"]).expect_exit_code(0);
@@ -125,6 +127,11 @@ async fn http_requires_tls_and_a_token_with_the_permission() {
         (read_write, "PUT", "/v1/tables/t/rows/1", 200),
         (None, "GET", "/v1/tables/t/rows/1", 401),
         (read_only, "GET", "/v1/tables/t/rows/1", 200),
+        (read_write, "DELETE", "/v1/tables/t/indexes/absent", 403),
+        (admin, "DELETE", "/v1/tables/t/indexes/absent", 400),
+        (read_write, "DELETE", "/v1/tables/t", 403),
+        (admin, "DELETE", "/v1/tables/t", 200),
+        (admin, "DELETE", "/v1/tables/t", 400),
     ] {
         let request = client.request(method.parse().unwrap(), format!("{}{path}", node.http_urls));
         let request = if method == "PUT" { request.body("{}") } else { request };

@@ -1,11 +1,14 @@
 //! Read-your-writes for inserts that the direct path has acknowledged.
 
+use slotdb_format::ids::KeyspaceId;
 use slotdb_format::model::KeyRange;
 
 use super::*;
 
+const TABLE_ID: KeyspaceId = KeyspaceId(20);
+
 fn create_insert(table: &str, key: i64) -> Request {
-    let insert = Insert { table: table.into(), key: key.into(), value: vec![0; 100].into() };
+    let insert = Insert { table: table.into(), table_id: None, key: key.into(), value: vec![0; 100].into() };
     Request::Write { operation: Operation::Insert(insert), route: Route::Direct }
 }
 
@@ -13,7 +16,7 @@ impl Scenario {
     fn store_insert(&mut self, table: &str, key: i64) -> StartedRequest {
         let started = self.start_request(create_insert(table, key));
         assert_eq!(self.take_submissions()[0].1, Route::Direct);
-        self.respond(ClientResponse::Stored { intent_id: started.intent_id.unwrap() });
+        self.respond(ClientResponse::Stored { intent_id: started.intent_id.unwrap(), table_id: TABLE_ID });
         assert_eq!(self.get_result(started), Some(&Ok(Reply::Written(Acknowledgement::Stored))));
         started
     }
@@ -32,6 +35,7 @@ fn stored_insert_is_attached_and_unsettled_until_it_is_decided() {
     let insert = scenario.store_insert("orders", 1);
     let (transaction, submission) = scenario.send_transaction();
     assert_eq!((Some(submission.unfolded[0].id), submission.intent.settled_below), (insert.intent_id, Sequence(0)));
+    assert!(matches!(&submission.unfolded[0].operation, Operation::Insert(row) if row.table_id == Some(TABLE_ID)));
     scenario.commit_intent(insert, 5);
     scenario.commit_intent(transaction, 6);
     let (_, submission) = scenario.send_transaction();

@@ -82,6 +82,7 @@ impl Ingress {
                     && (self.key_checks.is_key_unused(pending, &replica.state)
                         || is_planted(PlantedBug::AcknowledgeWithoutKeyCheck))
                     && self.direct_path.may_acknowledge(pending.route, now - pending.received_at)
+                    && let Some(response) = pending.create_acknowledgement()
                 {
                     pending.inbox_state = InboxState::Stored;
                     self.flow.record_acknowledgement(&mut pending.charge);
@@ -89,7 +90,7 @@ impl Ingress {
                     effects.counters.direct_insert_count += 1;
                     self.direct_path.record_acknowledgement(now, intent_id);
                     self.key_checks.record_acknowledgement(&pending.submission);
-                    pending.respond(ClientResponse::Stored { intent_id }, effects);
+                    pending.respond(response, effects);
                 }
             }
         }

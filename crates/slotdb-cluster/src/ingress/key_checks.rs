@@ -125,7 +125,8 @@ impl KeyChecks {
         for (_, intent_id) in self.without_barrier.iter().take_while(|(time, _)| *time < result.started_at) {
             if let Some(pending) = pending.get_mut(intent_id)
                 && let Some(insert) = pending.decode_insert()
-                && result.written_keys.contains(&insert.key.as_bytes()[..])
+                // The catalog has a table under its name.
+                && [insert.key.as_bytes(), insert.table.as_bytes()].iter().any(|key| result.written_keys.contains(*key))
             {
                 pending.inbox_state = InboxState::Queued;
             }
@@ -210,7 +211,7 @@ impl KeyChecks {
             state.get_position() < head.position && summary.affects_query(state, &create_query())
         });
         let is_absent = match state.admit_direct_insert(&insert, &LoadedRecords::default()) {
-            Ok(admission) => matches!(admission, DirectAdmission::Allowed),
+            Ok(admission) => matches!(admission, DirectAdmission::Allowed(_)),
             // Memory has no record, and the checkpoint has none unless it is later than the first lookup.
             Err(_) => state.get_checkpoint().cursor.head.position <= pending.admitted_position,
         };

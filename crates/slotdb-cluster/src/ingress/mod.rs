@@ -201,8 +201,10 @@ impl Ingress {
             }
             self.forward_queue.push(pending.submission.clone());
             pending.forward_generation = Some(self.forward_generation);
-        } else if pending.inbox_state == InboxState::Stored {
-            effects.respond(connection_id, ClientResponse::Stored { intent_id });
+        } else if pending.inbox_state == InboxState::Stored
+            && let Some(response) = pending.create_acknowledgement()
+        {
+            effects.respond(connection_id, response);
         }
     }
 

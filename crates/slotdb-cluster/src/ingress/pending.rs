@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotdb_format::ids::{ConnectionId, Position};
+use slotdb_format::ids::{ConnectionId, KeyspaceId, Position};
 use slotdb_format::model::{self, Insert, Route};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, EncodedSubmission};
@@ -61,6 +61,21 @@ impl Pending {
     /// Whether the state is known not to have applied the id before it arrived.
     pub fn is_checked(&self, state_generation: u32) -> bool {
         self.checked_generation == Some(state_generation)
+    }
+
+    /// Binds the direct insert to the table that has its name now.
+    pub fn set_table_id(&mut self, table_id: KeyspaceId) {
+        if let Ok(mut submission) = self.submission.decode()
+            && let model::Operation::Insert(insert) = &mut submission.intent.operation
+        {
+            insert.table_id = Some(table_id);
+            self.submission = EncodedSubmission::from(&submission);
+        }
+    }
+
+    /// `None` unless [`Self::set_table_id`] has run.
+    pub fn create_acknowledgement(&self) -> Option<ClientResponse> {
+        Some(ClientResponse::Stored { intent_id: self.submission.get_id(), table_id: self.decode_insert()?.table_id? })
     }
 
     pub fn is_resend_due(&self, now: Instant) -> bool {

@@ -117,7 +117,8 @@ impl Ingress {
             return Ok(None);
         }
         match direct_insert.map(|insert| replica.state.admit_direct_insert(&insert, loaded)).transpose()? {
-            Some(DirectAdmission::Allowed) if self.direct_path.is_open(pending.route) => {
+            Some(DirectAdmission::Allowed(table_id)) if self.direct_path.is_open(pending.route) => {
+                pending.set_table_id(table_id);
                 (pending.inbox_state, pending.admitted_position) = (InboxState::Storing, replica.state.get_position());
                 self.key_checks.add_insert(pending.received_at, intent_id);
             }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Name, Transaction, Value};
+use super::{Insert, Name, Transaction};
 use crate::ids::{IntentId, Sequence};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,14 +47,15 @@ pub enum Operation {
         history_ms: Option<u64>,
         idempotency_key_ms: Option<u64>,
     },
-}
-
-/// A row with a client-made key. The first row with a key wins.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Insert {
-    pub table: Name,
-    pub key: Key,
-    pub value: Value,
+    /// Deletes a table with its rows and indexes. Invalid if it does not exist.
+    DropTable {
+        name: Name,
+    },
+    /// Deletes an index, also while it is being built. Invalid if it does not exist.
+    DropIndex {
+        table: Name,
+        name: Name,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod decimal;
 mod index_key;
+mod insert;
 mod intent;
 pub mod json;
 mod key;
@@ -13,7 +14,8 @@ mod verdict;
 
 pub use decimal::Decimal;
 pub use index_key::encode_entry_key;
-pub use intent::{Insert, Intent, Operation, Route, Submission, TableOptions};
+pub use insert::Insert;
+pub use intent::{Intent, Operation, Route, Submission, TableOptions};
 pub use key::split_parts;
 pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
 pub use query::{

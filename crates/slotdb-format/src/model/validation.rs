@@ -61,7 +61,8 @@ impl Operation {
         match self {
             Self::Transaction(transaction) => transaction.validate(),
             Self::Insert(insert) => insert.validate(),
-            Self::CreateTable { name, .. } => validate_table_name(name),
+            Self::CreateTable { name, .. } | Self::DropTable { name } => validate_table_name(name),
+            Self::DropIndex { table, name } => validate_table_name(table).and(validate_index_name(name)),
             Self::CreateIndex { table, name, paths, .. } => {
                 validate_table_name(table)?;
                 validate_index_name(name)?;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::EncodedSubmission;
 use crate::codec::{DecodeError, decode_value, take_value};
-use crate::ids::{IntentId, Position, RequestId};
+use crate::ids::{IntentId, KeyspaceId, Position, RequestId};
 use crate::log::DatabaseSeal;
 use crate::model::{InvalidInput, ReadRequest, ReadResponse, Route, Submission, Verdict};
 
@@ -57,6 +57,8 @@ pub enum ClientResponse {
     /// The insert is durable in the inbox. `Decided` follows when it is folded.
     Stored {
         intent_id: IntentId,
+        /// The client sets it as [`crate::model::Insert::table_id`] in every copy that it sends from now on.
+        table_id: KeyspaceId,
     },
     /// The intent is in the committed log, and this node has applied it.
     Decided {

@@ -149,7 +149,12 @@ mod tests {
     use crate::wire::{ClientRequest, RequestFrame, decode_request_frame};
 
     fn create_submissions() -> Vec<Submission> {
-        let insert = Operation::Insert(Insert { table: "orders".into(), key: 1.into(), value: vec![7; 300].into() });
+        let insert = Operation::Insert(Insert {
+            table: "orders".into(),
+            table_id: None,
+            key: 1.into(),
+            value: vec![7; 300].into(),
+        });
         let create_intent = |sequence, operation| Intent {
             id: IntentId { writer_id: WriterId(9), sequence: Sequence(sequence) },
             settled_below: Sequence(1),

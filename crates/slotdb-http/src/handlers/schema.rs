@@ -1,4 +1,4 @@
-//! Tables, indexes and retention. Each change is idempotent by itself.
+//! Tables, indexes and retention. Each change is idempotent by itself, except that a repeated drop is invalid.
 
 use std::time::Duration;
 
@@ -48,6 +48,17 @@ pub async fn create_index(call: Call) -> CallResult {
     let database = call.get_database()?;
     database.create_index(call.get_table(), if unique { definition.unique() } else { definition }).await?;
     Ok(Json(json!({ "position": database.get_last_position() })).into_response())
+}
+
+pub async fn drop_table(call: Call) -> CallResult {
+    let position = call.get_database()?.drop_table(call.get_table()).await?;
+    Ok(Json(json!({ "position": position })).into_response())
+}
+
+pub async fn drop_index(call: Call) -> CallResult {
+    let index = call.require_parameter::<String>("index")?;
+    let position = call.get_database()?.drop_index(call.get_table(), &index).await?;
+    Ok(Json(json!({ "position": position })).into_response())
 }
 
 pub async fn set_retention(call: Call) -> CallResult {

@@ -118,7 +118,7 @@ mod tests {
     fn create_forward(value_sizes: &[usize], inbox_name: Option<InboxName>) -> PeerMessage {
         let create_submission = |&size_bytes: &usize| {
             let id = IntentId { writer_id: WriterId(1), sequence: Sequence(size_bytes as u64) };
-            let insert = Insert { table: "orders".into(), key: 1.into(), value: vec![7; size_bytes].into() };
+            let insert = Insert::new("orders", 1, vec![7; size_bytes]);
             let intent = Intent { id, settled_below: Sequence(0), operation: Operation::Insert(insert) };
             EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent })
         };

@@ -78,9 +78,12 @@ impl Channels {
             SchedulerOutput::Compute(job) => {
                 drop(context.runtimes.commit.spawn_blocking(move || channels.run_job(job)))
             }
-            SchedulerOutput::Load(load) => context.spawn_essential_task(&context.runtimes.client, "load", async move {
-                channels.send_input(SchedulerInput::Completion(load.execute().await));
-            }),
+            SchedulerOutput::Load(load) => {
+                let runtime = if load.is_background() { &context.runtimes.read } else { &context.runtimes.client };
+                context.spawn_essential_task(runtime, "load", async move {
+                    channels.send_input(SchedulerInput::Completion(load.execute().await));
+                })
+            }
         }
     }
 

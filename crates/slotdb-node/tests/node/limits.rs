@@ -33,7 +33,12 @@ async fn send_request(connection: &mut Connection, request: &ClientRequest) -> R
 }
 
 fn create_insert(sequence: u64, value_bytes: usize) -> ClientRequest {
-    let insert = Insert { table: TABLE.into(), key: (sequence as i64).into(), value: vec![7; value_bytes].into() };
+    let insert = Insert {
+        table: TABLE.into(),
+        table_id: None,
+        key: (sequence as i64).into(),
+        value: vec![7; value_bytes].into(),
+    };
     let id = IntentId { writer_id: WriterId(1), sequence: Sequence(sequence) };
     let intent = Intent { id, settled_below: Sequence(0), operation: Operation::Insert(insert) };
     ClientRequest::Submit { submission: Arc::new(Submission { unfolded: Vec::new(), intent }), route: Route::Log }

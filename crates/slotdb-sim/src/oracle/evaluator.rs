@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use slotdb_format::ids::IntentId;
 use slotdb_format::log::{Origin, StoredOutcome, StoredReason};
 use slotdb_format::model::{
     Check, Comparison, Condition, Conflict, FailedCheck, FailureReason, Insert, InvalidInput, Key, Mutation,
@@ -26,23 +25,25 @@ pub struct Evaluator {
 }
 
 impl Evaluator {
-    /// Applies `operation` at the last position and returns its verdict. `logged` only settles what
-    /// the product may choose: rejecting a range check conservatively, and when to drop an expired key.
-    pub fn apply_operation(&mut self, operation: &Operation, logged: &Origin) -> Verdict {
+    /// Applies `operation` at the last position and returns its verdict. `logged` and `has_effects` only settle what
+    /// the product may choose: rejecting a range check conservatively, when to drop an expired key,
+    /// and which table a node stored an insert for.
+    pub fn apply_operation(&mut self, operation: &Operation, logged: &Origin, has_effects: bool) -> Verdict {
         let result = match operation {
             Operation::Transaction(transaction) => match &transaction.idempotency_key {
                 Some(key) => return self.apply_with_key(key, Some(transaction), logged),
                 None => self.apply_transaction(transaction, logged),
             },
             Operation::ResolveKey(key) => return self.apply_with_key(key, None, logged),
-            Operation::Insert(insert) => self.apply_insert(logged.intent_id, insert),
+            Operation::Insert(insert) => self.apply_insert(insert, logged, has_effects),
             Operation::CreateTable { name, options } => {
-                self.tables
-                    .tables
-                    .entry(name.clone())
-                    .or_insert(Table { is_direct: options.direct, ..Table::default() });
-                Ok(())
+                let table =
+                    Table { is_direct: options.direct, created_at: self.tables.get_position(), ..Table::default() };
+                let is_direct = self.tables.tables.entry(name.clone()).or_insert(table).is_direct;
+                if is_direct == options.direct { Ok(()) } else { Err(create_invalid_outcome()) }
             }
+            Operation::DropTable { name } => self.drop_table(name),
+            Operation::DropIndex { table, name } => self.drop_index(table, name),
             Operation::CreateIndex { table, name, paths, is_unique } => self
                 .get_table(table)
                 .map(|table| drop(table.indexes.insert(name.clone(), (paths[0].clone(), *is_unique)))),
@@ -53,6 +54,21 @@ impl Evaluator {
             Operation::Abort => Err(Outcome::Aborted),
         };
         self.create_verdict(result)
+    }
+
+    fn drop_table(&mut self, name: &Name) -> Evaluation {
+        let table = self.tables.tables.remove(name).ok_or_else(create_invalid_outcome)?;
+        let table = Table { dropped_at: Some(self.tables.get_position()), ..table };
+        self.tables.dropped_tables.entry(name.clone()).or_default().push(table);
+        Ok(())
+    }
+
+    fn drop_index(&mut self, table: &Name, name: &Name) -> Evaluation {
+        let position = self.tables.get_position();
+        let table = self.get_table(table)?;
+        let index = table.indexes.remove(name).ok_or_else(create_invalid_outcome)?;
+        table.dropped_indexes.push((position, name.clone(), index));
+        Ok(())
     }
 
     fn apply_with_key(&mut self, key: &str, transaction: Option<&Transaction>, logged: &Origin) -> Verdict {
@@ -72,15 +88,26 @@ impl Evaluator {
         verdict
     }
 
-    fn apply_insert(&mut self, intent_id: IntentId, insert: &Insert) -> Evaluation {
-        let (Insert { table, key, value }, position) = (insert, self.tables.get_position());
+    fn apply_insert(&mut self, insert: &Insert, logged: &Origin, has_effects: bool) -> Evaluation {
+        let (Insert { table, key, value, .. }, position) = (insert, self.tables.get_position());
+        let insert = Insert::new(table.clone(), key.clone(), value.clone());
+        let conflict = Conflict { position, intent_id: logged.intent_id, insert };
+        // A node may have stored the insert for a direct table that has been dropped since.
+        let mut dropped_tables = self.tables.dropped_tables.get(table).into_iter().flatten();
+        if matches!(logged.outcome, StoredOutcome::Invalid(_))
+            && has_effects
+            && dropped_tables.any(|table| table.is_direct)
+        {
+            self.tables.conflicts.push(conflict);
+            return Err(create_invalid_outcome());
+        }
         let is_direct = self.get_table(table)?.is_direct;
         let row = self.tables.get_row(table, key, position);
         if row.as_ref().is_some_and(|row| row.value == *value) {
             return Ok(());
         }
         if is_direct && self.tables.get_stored_row(table, key, position).is_some() {
-            self.tables.conflicts.push(Conflict { position, intent_id, insert: insert.clone() });
+            self.tables.conflicts.push(conflict);
         } else if row.is_none() {
             let row = Row { key: key.clone(), value: value.clone(), version: position, expires_at: None };
             return self.commit_writes(vec![(table.clone(), key.clone(), Some(row))]);
@@ -118,13 +145,15 @@ impl Evaluator {
                     .map_or(Ok(()), |reason| Err(create_rejection(table, key, reason, row)))
             }
             Check::RangeUnchanged { table, index, range, position } => {
+                self.get_table(table)?;
+                let is_replaced = self.tables.is_dropped_between(table, *position, now);
                 let [old, new] =
                     [*position, now].map(|position| self.tables.scan_rows(table, index.as_ref(), range, position, &[]));
                 match &logged.outcome {
                     StoredOutcome::Rejected(failed) if failed.reason == StoredReason::RangeChanged => {
                         Err(create_rejection(&failed.table, &failed.key, FailureReason::RangeChanged, None))
                     }
-                    _ if old == new => Ok(()),
+                    _ if old.unwrap_or_default() == new.unwrap_or_default() && !is_replaced => Ok(()),
                     _ => Err(create_rejection(table, &Key::default(), FailureReason::RangeChanged, None)),
                 }
             }

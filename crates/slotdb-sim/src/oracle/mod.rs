@@ -4,6 +4,7 @@
 //! the slots it derives the committed log, which it evaluates again on a naive model. Each response
 //! is checked at the instant at which it leaves a node, and again when the client reports it.
 
+mod drops;
 mod evaluator;
 mod log;
 mod objects;
@@ -104,7 +105,10 @@ impl Oracle {
     /// Checks a response as it leaves a node.
     pub fn check_response(&mut self, response: &ClientResponse) -> CheckResult {
         match response {
-            ClientResponse::Stored { intent_id } => self.check_stored(*intent_id),
+            ClientResponse::Stored { intent_id, table_id } => {
+                self.record_table_id(*intent_id, *table_id)?;
+                self.check_stored(*intent_id)
+            }
             ClientResponse::Decided { intent_id, verdict } => self.check_verdict(*intent_id, verdict),
             ClientResponse::Read { result: Ok(response), .. } => {
                 require!(response.position <= self.get_position(), Durability, "{response:?} is uncommitted");
@@ -162,6 +166,7 @@ impl Oracle {
         require!(self.is_durable(intent_id), Durability, "{intent_id} was acknowledged, but is not in the bucket");
         require!(!self.is_aborted(intent_id), Durability, "{intent_id} was acknowledged after its abort");
         self.intents.entry(intent_id).and_modify(|record| _ = record.stored_at.get_or_insert(self.now));
+        self.check_entered_table(intent_id)?;
         self.check_race(intent_id)
     }
 
@@ -232,7 +237,9 @@ impl Oracle {
             "{intent_id} is aborted after its acknowledgement"
         );
         let operation = if is_abort { &Operation::Abort } else { &record.operation };
-        let mut expected = self.evaluator.apply_operation(operation, origin);
+        let mut expected = self.evaluator.apply_operation(operation, origin, !is_effect_free);
+        let is_drop = matches!(operation, Operation::DropTable { .. }) && expected.outcome == Outcome::Committed;
+        self.statistics.dropped_table_count += u64::from(is_drop);
         let seen_row = rejections::take_row(&mut expected);
         self.statistics.large_rejection_count += u64::from(seen_row.as_ref().is_some_and(rejections::is_large));
         let seen_version = seen_row.map(|row| row.version);
@@ -258,6 +265,7 @@ impl Oracle {
             let is_ordered = is_abort || self.intents[&insert_id].entry.is_some();
             require!(is_ordered, ReadYourWrites, "{intent_id} is logged before its client's stored insert {insert_id}");
         }
+        self.check_entered_table(intent_id)?;
         self.check_race(intent_id)
     }
 

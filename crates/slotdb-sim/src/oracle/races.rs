@@ -19,7 +19,7 @@ impl Oracle {
     /// Passes unless the intent is both acknowledged as stored and logged as rejected.
     pub(super) fn check_race(&self, intent_id: IntentId) -> CheckResult {
         let loser = &self.intents[&intent_id];
-        let (Operation::Insert(insert), Some(stored_at), Some((_, verdict))) =
+        let (Operation::Insert(insert), Some(stored_at), Some((logged_at, verdict))) =
             (&loser.operation, loser.stored_at, &loser.entry)
         else {
             return Ok(());
@@ -27,7 +27,8 @@ impl Oracle {
         if !matches!(verdict.outcome, Outcome::Rejected(_)) {
             return Ok(());
         }
-        let versions = self.evaluator.tables.tables[&insert.table].versions.get(&insert.key);
+        let table = self.evaluator.tables.find_table(&insert.table, *logged_at);
+        let versions = table.and_then(|table| table.versions.get(&insert.key));
         let first_position = versions.and_then(|versions| versions.keys().next());
         let is_winner = |record: &&IntentRecord| record.entry.as_ref().map(|(position, _)| position) == first_position;
         let Some(winner @ IntentRecord { entry: Some((position, _)), .. }) = self.intents.values().find(is_winner)

@@ -27,8 +27,8 @@ pub struct StartedRead {
     pub query: Query,
     pub consistency: Consistency,
     started_at: Instant,
-    revealed_position: Position,
-    session_position: Position,
+    pub(super) revealed_position: Position,
+    pub(super) session_position: Position,
     stored_insert_count: usize,
 }
 
@@ -190,7 +190,11 @@ impl Oracle {
         );
         let tables = &self.evaluator.tables;
         let mut expected: Vec<(Position, Change)> = Vec::new();
-        for (key, versions) in tables.tables[table].versions.iter().filter(|(key, _)| range.contains(key)) {
+        let has_passed_drop = tables.is_dropped_between(table, after, response.position);
+        require!(!has_passed_drop, DroppedTable, "a watch of {table} after {after} returned {response:?}");
+        for (key, versions) in
+            tables.iter_tables(table).flat_map(|table| &table.versions).filter(|(key, _)| range.contains(key))
+        {
             for (&position, row) in versions.range(after.next()..response.position.next()) {
                 let kind = row
                     .clone()

@@ -34,6 +34,7 @@ define_statistics! {
     /// Committed transactions with a range check.
     serializable_commit_count,
     direct_insert_count,
+    dropped_table_count,
     refused_count,
     unknown_outcome_count,
     read_count,

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::model::{Conflict, Decimal, Insert, Key, KeyRange, Name, Query, QueryResult, Row, Value};
 use slotdb_format::time::Timestamp;
+use slotdb_txn::keyspace::FIRST_USER_KEYSPACE;
 
 pub type Document = BTreeMap<String, f64>;
 
@@ -27,8 +28,12 @@ fn create_number_key(number: f64) -> Key {
 #[derive(Debug, Default)]
 pub struct Table {
     pub is_direct: bool,
+    pub created_at: Position,
+    pub dropped_at: Option<Position>,
     /// The indexed field and whether it is unique, by index name.
     pub indexes: BTreeMap<Name, (String, bool)>,
+    /// Each with the position of its drop, oldest first.
+    pub dropped_indexes: Vec<(Position, Name, (String, bool))>,
     /// `None` is a deletion.
     pub versions: BTreeMap<Key, BTreeMap<Position, Option<Row>>>,
 }
@@ -36,12 +41,41 @@ pub struct Table {
 #[derive(Debug, Default)]
 pub struct Tables {
     pub tables: BTreeMap<Name, Table>,
+    pub dropped_tables: BTreeMap<Name, Vec<Table>>,
     /// The log time of each position from 1 on.
     pub times: Vec<Timestamp>,
     pub conflicts: Vec<Conflict>,
 }
 
+impl Table {
+    /// The stored format defines it.
+    pub fn get_id(&self) -> KeyspaceId {
+        FIRST_USER_KEYSPACE + self.created_at.0
+    }
+
+    fn find_index(&self, name: &Name, position: Position) -> Option<&(String, bool)> {
+        let dropped =
+            self.dropped_indexes.iter().find(|(dropped_at, other, _)| other == name && position < *dropped_at);
+        dropped.map(|(.., index)| index).or(self.indexes.get(name))
+    }
+}
+
 impl Tables {
+    /// Every table that has had `name`, oldest first.
+    pub fn iter_tables(&self, name: &Name) -> impl Iterator<Item = &Table> + use<'_> {
+        self.dropped_tables.get(name).into_iter().flatten().chain(self.tables.get(name))
+    }
+
+    pub fn find_table(&self, name: &Name, position: Position) -> Option<&Table> {
+        self.iter_tables(name)
+            .find(|table| table.created_at <= position && table.dropped_at.is_none_or(|at| position < at))
+    }
+
+    /// Whether a table called `name` was dropped after `after`, up to `last`.
+    pub fn is_dropped_between(&self, name: &Name, after: Position, last: Position) -> bool {
+        self.iter_tables(name).filter_map(|table| table.dropped_at).any(|at| after < at && at <= last)
+    }
+
     pub fn get_position(&self) -> Position {
         Position(self.times.len() as u64)
     }
@@ -83,8 +117,8 @@ impl Tables {
         position: Position,
         unfolded: &[Insert],
     ) -> Option<Vec<Row>> {
-        let table = self.tables.get(table_name)?;
-        let index = if let Some(name) = index { Some(table.indexes.get(name)?) } else { None };
+        let table = self.find_table(table_name, position)?;
+        let index = if let Some(name) = index { Some(table.find_index(name, position)?) } else { None };
         let keys = table.versions.keys().chain(unfolded.iter().map(|insert| &insert.key));
         let rows = keys.filter(|key| index.is_some() || range.contains(key));
         let rows: BTreeMap<&Key, Row> =
@@ -105,7 +139,9 @@ impl Tables {
         if self.get_stored_row(table, key, position).is_some() {
             return self.get_row(table, key, position);
         }
-        let insert = unfolded.iter().find(|insert| insert.table == *table && insert.key == *key)?;
+        let table_id = self.find_table(table, position).filter(|table| table.is_direct)?.get_id();
+        let is_in_table = |insert: &Insert| insert.table == *table && insert.table_id.is_none_or(|id| id == table_id);
+        let insert = unfolded.iter().find(|insert| is_in_table(insert) && insert.key == *key)?;
         Some(Row { key: key.clone(), value: insert.value.clone(), version: Position(0), expires_at: None })
     }
 
@@ -117,6 +153,6 @@ impl Tables {
 
     /// The last write of the key, even if that was a deletion or has expired.
     pub fn get_stored_row(&self, table: &Name, key: &Key, position: Position) -> Option<&Option<Row>> {
-        Some(self.tables.get(table)?.versions.get(key)?.range(..=position).next_back()?.1)
+        Some(self.find_table(table, position)?.versions.get(key)?.range(..=position).next_back()?.1)
     }
 }

@@ -20,6 +20,8 @@ pub enum Property {
     Freshness,
     /// An acknowledged direct insert loses its key only to a write that raced with it.
     DirectInsertRace,
+    /// An acknowledged direct insert enters no later table of the same name, and a watch does not pass a drop.
+    DroppedTable,
     /// Log time advances as true time does, and no read returns a row long after its expiry.
     Expiry,
     /// A rule of the application: for example, transfers preserve the total balance.

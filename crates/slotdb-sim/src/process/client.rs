@@ -242,6 +242,12 @@ impl ClientProcess {
             (Expectation::Read(StartedRead { query: Query::Scan { index: Some(_), .. }, .. }), Err(_)) => Ok(()),
             // The time may be too far ahead of a node whose clock is wrong.
             (Expectation::Read(StartedRead { consistency: Consistency::AtTime(_), .. }), Err(_)) => Ok(()),
+            (Expectation::Read(read), Err(ClientError::InvalidInput(_))) if oracle.may_lack_table(read) => Ok(()),
+            (Expectation::Write(intent_id), Err(error @ ClientError::InvalidInput(_)))
+                if oracle.may_refuse_insert(*intent_id) =>
+            {
+                oracle.check_write_result(*intent_id, Err(error), session)
+            }
             (_, Err(ClientError::InvalidInput(error))) if !matches!(expectation, Expectation::Resolve(_)) => {
                 fail!(VerdictAgreement, "a valid request was reported as invalid: {error}")
             }

@@ -3,12 +3,14 @@
 //! A workload first creates the schema, then draws independent operations. A multi-step operation
 //! continues from its results, and checks its application's invariant on what it reads.
 
+mod drops;
 mod large_values;
 mod operations;
 mod schema;
 
 use std::collections::VecDeque;
 
+pub use drops::BASKETS;
 pub use large_values::has_padding;
 use operations::{create_booking, create_transfer, draw_operation};
 pub use operations::{
@@ -66,6 +68,8 @@ pub struct Workload {
     is_script_running: bool,
     is_watching: bool,
     has_large_values: bool,
+    /// The share of the operations that use the table which is dropped.
+    basket_share: f64,
     /// No new operation starts.
     pub is_stopped: bool,
 }
@@ -75,9 +79,19 @@ impl Workload {
         Self { is_stopped: false, ..Self::new_scripted(create_schema()) }
     }
 
-    /// The random workload of a scenario. For one `seed` in 20 it also writes rows up to the size limit.
+    /// The random workload of a scenario. For one `seed` in 20 it also writes rows up to the size limit,
+    /// and for one in 5 it also drops a table.
     pub fn from_seed(seed: u64) -> Self {
-        Self { has_large_values: seed % 20 == 6, ..Self::new_random() }
+        Self {
+            has_large_values: seed % 20 == 6,
+            basket_share: if seed % 5 == 3 { 0.3 } else { 0.0 },
+            ..Self::new_random()
+        }
+    }
+
+    /// Only creates, uses and drops one table.
+    pub fn new_dropping() -> Self {
+        Self { basket_share: 1.0, ..Self::new_random() }
     }
 
     /// Runs `script` in order, each request until it succeeds, and nothing else.
@@ -87,6 +101,7 @@ impl Workload {
             is_script_running: false,
             is_watching: false,
             has_large_values: false,
+            basket_share: 0.0,
             is_stopped: true,
         }
     }
@@ -106,6 +121,9 @@ impl Workload {
         }
         if self.has_large_values && random.draw_bool(0.03) {
             return Some(Step::new(large_values::draw_large_write(random), Continuation::Done));
+        }
+        if self.basket_share > 0.0 && random.draw_bool(self.basket_share) {
+            return Some(drops::draw_basket_operation(last_position, random));
         }
         let step = draw_operation(last_position, log_time, random);
         let is_second_watch =

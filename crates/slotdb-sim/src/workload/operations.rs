@@ -215,6 +215,7 @@ pub fn create_booking(
 pub fn create_order(order_id: i64, cart: impl Into<f64>, route: Route) -> Request {
     let insert = Insert {
         table: ORDERS.into(),
+        table_id: None,
         key: order_id.into(),
         value: create_value([("cart", cart.into()), ("paid", 0.0)]),
     };

@@ -4,6 +4,7 @@ mod clocks;
 mod damage;
 mod decoders;
 mod direct_inserts;
+mod drops;
 mod failover;
 mod model_check;
 #[cfg(debug_assertions)]

@@ -14,7 +14,7 @@ use slotdb_sim::workload::{Workload, create_order, create_schema};
 /// The search stops at the first seed that shows the bug, which is usually below 100.
 const MAX_SEED_COUNT: u64 = 3000;
 
-fn assert_caught(bug: PlantedBug, run_seed: fn(u64) -> CheckResult<RunReport>, expected: Property) {
+pub fn assert_caught(bug: PlantedBug, run_seed: fn(u64) -> CheckResult<RunReport>, expected: Property) {
     set_planted_bug(Some(bug));
     let seed = (0..MAX_SEED_COUNT).find(|seed| run_seed(*seed).is_err_and(|violation| violation.property == expected));
     set_planted_bug(None);

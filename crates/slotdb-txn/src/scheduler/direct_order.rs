@@ -2,8 +2,12 @@
 //!
 //! A submission that uses a direct table is held until a recent search of the inbox has been sequenced.
 //! An insert from the inbox that must wait reserves its key, and later writes of that key wait for it.
+//!
+//! An insert in the inbox has its table's id, but a copy that was sent earlier has not. So the name of a dropped
+//! direct table is used again only after a later search, which folds the acknowledged inserts first.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use slotdb_format::collections::HashMap;
 use slotdb_format::model::{Check, Key, Name, Operation, Submission};
@@ -15,6 +19,10 @@ use crate::Catalog;
 
 /// Past this size, forwarded submissions that would be held are dropped; their nodes send them again.
 const MAX_HELD_BYTES: usize = 64 << 20;
+
+/// A search covers the second after its start, so this selects one that starts a second after the arrival. By then
+/// a node that still sees the dropped table is too stale for the direct path, and gives no new insert that table's id.
+const NAME_REUSE_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct DirectOrder {
@@ -43,6 +51,13 @@ impl DirectOrder {
     }
 
     pub fn find_obstacle(&self, work: &Work, catalog: &Catalog) -> Option<Obstacle> {
+        if let Operation::CreateTable { name, .. } = &work.submission.intent.operation
+            && catalog.is_dropped_direct_table(name)
+            && !self.is_covered(work.received_at.map(|received_at| received_at + NAME_REUSE_DELAY))
+            && !is_planted(PlantedBug::IgnoreTableId)
+        {
+            return Some(Obstacle::Search);
+        }
         if self.is_open(work.received_at) || work.has_reserved_key {
             return None;
         }

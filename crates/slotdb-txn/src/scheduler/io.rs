@@ -117,6 +117,11 @@ pub struct Load {
 }
 
 impl Load {
+    /// Whether it is a job of the background work, which may parse many rows and which no client waits for.
+    pub fn is_background(&self) -> bool {
+        self.work.is_none()
+    }
+
     pub async fn execute(self) -> Completion {
         let result = self.request.execute().await;
         let loaded = result.inspect_err(|error| tracing::warn!(%error, "a load failed and will be retried")).ok();

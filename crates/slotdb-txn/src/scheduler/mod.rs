@@ -5,6 +5,7 @@
 //! load steps aside. See `journal/sequencer-thread.md`.
 
 mod arrivals;
+mod background_lane;
 mod costly_lane;
 mod direct_order;
 mod fair_queue;
@@ -20,6 +21,8 @@ use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 
 use self::arrivals::{Arrival, Arrivals, Item, Marker, Stage};
+pub use self::background_lane::BACKGROUND_INTERVAL;
+use self::background_lane::BackgroundLane;
 use self::costly_lane::CostlyLane;
 use self::direct_order::DirectOrder;
 use self::io::Completed;
@@ -35,8 +38,6 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 const STEP_COST: usize = 256 << 10;
 /// The JSON of one costly submission that this thread scans itself, in about a millisecond. A worker scans more.
 const MAX_INLINE_JSON_BYTES: usize = 1 << 20;
-/// How often the node should send the log time to an idle scheduler, which then looks for background work.
-pub const BACKGROUND_INTERVAL: Duration = Duration::from_millis(10);
 const LOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Below these sizes, handing work to another thread costs more latency than it saves.
@@ -67,12 +68,6 @@ enum BatchState {
     Due,
 }
 
-enum BackgroundStep {
-    DueAt(Instant),
-    Loading,
-    Loaded(LoadedRecords),
-}
-
 struct Queues {
     arrivals: Arrivals,
     /// Cheap work that has stepped aside and may continue.
@@ -81,7 +76,7 @@ struct Queues {
     load_pools: LoadPools,
     failed_loads: VecDeque<(Instant, Box<Work>)>,
     direct_order: DirectOrder,
-    background_step: BackgroundStep,
+    background: BackgroundLane,
     batch_state: BatchState,
     time: Timestamp,
     min_compressed_bytes: usize,
@@ -102,7 +97,7 @@ impl Scheduler {
             load_pools: LoadPools::default(),
             failed_loads: VecDeque::new(),
             direct_order: DirectOrder::default(),
-            background_step: BackgroundStep::DueAt(Instant(0)),
+            background: BackgroundLane::default(),
             batch_state: BatchState::Claim,
             time: Timestamp(0),
             min_compressed_bytes: limits.min_compressed_bytes,
@@ -204,10 +199,7 @@ impl Queues {
             Completed::Loaded { work: Some(work), loaded: None } => {
                 self.failed_loads.push_back((now + LOAD_RETRY_DELAY, work));
             }
-            Completed::Loaded { work: None, loaded } => {
-                self.background_step =
-                    loaded.map_or(BackgroundStep::DueAt(now + LOAD_RETRY_DELAY), BackgroundStep::Loaded);
-            }
+            Completed::Loaded { work: None, .. } => self.background.record_finished_job(now),
         }
     }
 
@@ -241,11 +233,7 @@ impl Queues {
     }
 
     fn get_deadline(&self, now: Instant, sequencer: &Sequencer) -> Instant {
-        let is_background_due = match self.background_step {
-            BackgroundStep::DueAt(due_at) => due_at <= now,
-            BackgroundStep::Loading => false,
-            BackgroundStep::Loaded(_) => true,
-        };
+        let is_background_due = self.background.is_ready(now, sequencer);
         match has_room(sequencer) {
             true if self.has_cheap_work() || self.costly.is_ready(false) || is_background_due => now,
             true => self.failed_loads.front().map_or(Instant::NEVER, |(retry_at, _)| *retry_at),
@@ -429,19 +417,12 @@ impl Queues {
     }
 
     fn run_background_step(&mut self, now: Instant, sequencer: &mut Sequencer) {
-        let loaded = match &mut self.background_step {
-            BackgroundStep::DueAt(due_at) if *due_at <= now => LoadedRecords::default(),
-            BackgroundStep::Loaded(loaded) => std::mem::take(loaded),
-            BackgroundStep::DueAt(_) | BackgroundStep::Loading => return,
-        };
-        self.background_step = match sequencer.run_background_step(&loaded, self.time) {
-            Ok(()) if sequencer.has_index_work() && !self.costly.is_congested => BackgroundStep::DueAt(now),
-            Ok(()) => BackgroundStep::DueAt(now + BACKGROUND_INTERVAL),
-            Err(request) => {
-                self.outputs.push_back(SchedulerOutput::Load(Load { work: None, request }));
-                BackgroundStep::Loading
-            }
-        };
+        if self.background.is_ready(now, sequencer) {
+            sequencer.set_index_builds_paused(self.costly.is_congested);
+            let requests = self.background.run_step(now, self.time, sequencer);
+            self.outputs
+                .extend(requests.into_iter().map(|request| SchedulerOutput::Load(Load { work: None, request })));
+        }
     }
 
     fn is_batch_due(&self, sequencer: &Sequencer) -> bool {
@@ -454,6 +435,7 @@ impl Queues {
 
     fn close_batch(&mut self, now: Instant, sequencer: &mut Sequencer) {
         self.batch_state = BatchState::Open;
+        self.background.record_closed_batch();
         self.costly.record_closed_batch(sequencer.get_last_position());
         let is_offloaded = sequencer.get_open_bytes() >= self.min_compressed_bytes;
         let Some((time, entries)) = sequencer.take_batch() else {

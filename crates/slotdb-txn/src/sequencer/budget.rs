@@ -49,7 +49,7 @@ impl Sequencer {
             writers: WriterRecords::default(),
             overlay: self.overlay.clone(),
             catalog: self.catalog.clone(),
-            background: self.background.clone(),
+            background: self.background.copy_cursors(),
             ..*self
         })
     }

@@ -27,14 +27,17 @@ pub(super) fn evaluate_insert(
     intent_id: IntentId,
     insert: &Insert,
 ) -> Result<Decision, Missing> {
-    let table = match view.catalog.get_table(&insert.table) {
-        Ok(table) => table,
-        Err(error) => return Ok(Outcome::Invalid(error).into()),
+    let (mut decision, may_be_acknowledged) = match view.catalog.get_insert_table(insert) {
+        Ok(table) => (Decision::from_result(create_row(view, table, insert))?, table.options.direct),
+        Err(error) => {
+            let was_direct = insert.table_id.is_some() || view.catalog.is_dropped_direct_table(&insert.table);
+            (Outcome::Invalid(error).into(), was_direct)
+        }
     };
-    let mut decision = Decision::from_result(create_row(view, table, insert))?;
-    if table.options.direct && !matches!(decision.outcome, Outcome::Committed) {
+    if may_be_acknowledged && !matches!(decision.outcome, Outcome::Committed) {
         let key = StateKey { keyspace: CONFLICTS, key: create_ordered_key(view.position.0, &[]) };
-        let conflict = Conflict { position: view.position, intent_id, insert: insert.clone() };
+        let conflict =
+            Conflict { position: view.position, intent_id, insert: Insert { table_id: None, ..insert.clone() } };
         decision.effects.push(create_effect(key, &conflict));
     }
     Ok(decision)
@@ -43,7 +46,7 @@ pub(super) fn evaluate_insert(
 /// The entry that `intent` gets if it is an insert and its row is absent. `None` if that also depends on an index.
 pub(super) fn create_insert_entry(catalog: &Catalog, intent: &Intent) -> Option<Entry> {
     let Operation::Insert(insert) = &intent.operation else { return None };
-    let table = catalog.get_table(&insert.table).ok().filter(|table| table.indexes.is_empty())?;
+    let table = catalog.get_insert_table(insert).ok().filter(|table| table.indexes.is_empty())?;
     let effects = vec![Effect { key: table.create_row_key(&insert.key), value: Some(create_value(insert)) }];
     Some(Decision { effects, ..Outcome::Committed.into() }.into_entry(intent))
 }

@@ -26,6 +26,7 @@ use slotdb_format::log::{Effect, Entries, Entry, Origin, StoredVerdict};
 use slotdb_format::model::{Intent, Operation, Outcome, Submission};
 use slotdb_format::time::Timestamp;
 
+pub use self::background::BackgroundStep;
 use self::background::BackgroundWork;
 pub(crate) use self::budget::{Budget, Deferral};
 pub(super) use self::idempotency::remove_row_copy;
@@ -70,7 +71,7 @@ impl Sequencer {
             overlay: Overlay::new(state.head.position),
             catalog: state.head.catalog.clone(),
             catalog_position: Position(0),
-            background: BackgroundWork::default(),
+            background: BackgroundWork::new(&state.head.catalog),
             last_time: state.head.time,
             state,
         }
@@ -214,7 +215,9 @@ impl Sequencer {
         self.last_time = self.get_batch_time(time);
         entry.origin.iter().for_each(|origin| self.record_origin(origin));
         for effect in &entry.effects {
-            self.background.observe_effect(effect);
+            if effect.value.is_some() {
+                self.background.observe_write(effect.key.keyspace, &effect.key.key, self.overlay.get_next_position());
+            }
             if effect.key.keyspace == CATALOG {
                 Arc::make_mut(&mut self.catalog).apply_effect(effect);
                 self.catalog_position = self.overlay.get_next_position();
@@ -255,6 +258,8 @@ fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision,
         Operation::CreateIndex { table, name, paths, is_unique } => {
             Decision::from_result(schema::create_index(view, table, name, paths, *is_unique))
         }
+        Operation::DropTable { name } => Decision::from_result(schema::drop_table(view, name)),
+        Operation::DropIndex { table, name } => Decision::from_result(schema::drop_index(view, table, name)),
         Operation::Abort => Ok(Outcome::Aborted.into()),
         Operation::ResolveKey(key) => idempotency::evaluate_with_key(view, key, None),
         Operation::SetRetention { history_ms, idempotency_key_ms } => {

@@ -12,7 +12,7 @@ use slotdb_lsm::get_successor;
 use super::view::{Stop, View};
 use crate::catalog::Table;
 use crate::index::Index;
-use crate::keyspace::{EXPIRIES, create_ordered_key, parse_expiry_key};
+use crate::keyspace::{EXPIRIES, create_ordered_key, get_creation_position, parse_expiry_key};
 
 const EXPIRIES_PER_ROUND: usize = 64;
 const MAX_EXPIRY_ROUNDS: usize = 256;
@@ -37,7 +37,9 @@ pub(super) fn check_range(
         return Err(InvalidInput(format!("the range check's position {position} is past the end of the log")).into());
     }
     let keyspace = index.map_or(table.keyspace, |index| index.keyspace);
-    let changed_key = if position < view.state.get_history_start() {
+    let is_replaced = view.catalog.may_be_replaced_after(table, position)
+        || index.is_some_and(|index| position < get_creation_position(index.keyspace));
+    let changed_key = if is_replaced || position < view.state.get_history_start() {
         Some(Bytes::new())
     } else {
         let uncommitted = view.overlay.iter_range(keyspace, range).find(|(_, write)| write.position > position);
@@ -79,11 +81,12 @@ fn find_expired_row(
     range: &KeyRange,
     position: Position,
 ) -> Result<Option<Bytes>, Stop> {
-    let first_time = view.state.get_time_at(position).0.saturating_add(1).max(view.background.expiries.earliest.0);
+    let first_time =
+        view.state.get_time_at(position).0.saturating_add(1).max(view.background.expiries.get_earliest_time().0);
     if first_time > view.time.0 {
         return Ok(None);
     }
-    let mut start = create_ordered_key(first_time, &[]).max(view.background.expiries.next_key.clone());
+    let mut start = create_ordered_key(first_time, &[]).max(view.background.expiries.get_first_key().clone());
     let end = create_ordered_key(view.time.0.saturating_add(1), &[]);
     for _ in 0..MAX_EXPIRY_ROUNDS {
         let mut run = view.scan(EXPIRIES, &start, EXPIRIES_PER_ROUND)?;

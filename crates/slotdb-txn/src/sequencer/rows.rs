@@ -1,7 +1,5 @@
 //! Turns row writes into effects: the rows themselves, their expiry entries and their index entries.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use slotdb_format::block::Record;
 use slotdb_format::collections::HashMap;
@@ -13,8 +11,7 @@ use super::json_evaluator::EntryKeys;
 use super::view::{Stop, View};
 use crate::catalog::Table;
 use crate::index::{Index, create_entry_value};
-use crate::keyspace::{create_effect, create_expiry_key};
-use crate::load::Missing;
+use crate::keyspace::{ListedEntries, create_effect, create_expiry_key};
 
 /// Rows with their index and expiry entries.
 const MAX_EFFECT_BYTES: usize = 2 * MAX_INTENT_BYTES;
@@ -83,11 +80,12 @@ where
     if rows.iter().any(|row| is_indexed(row.table)) {
         append_index_effects(view, rows, &mut effects)?;
     }
-    for RowWrite { key, old, new, .. } in writes {
+    for RowWrite { table, key, old, new } in writes {
         let [old_expiry, new_expiry] = [&old, &new].map(|value| value.as_ref().and_then(StoredValue::get_expiry));
         if old_expiry != new_expiry {
             effects.extend(old_expiry.map(|time| Effect { key: create_expiry_key(time, &key), value: None }));
-            effects.extend(new_expiry.map(|time| create_effect(create_expiry_key(time, &key), &())));
+            let unlisted_expiry = new_expiry.filter(|_| !is_indexed(table));
+            effects.extend(unlisted_expiry.map(|time| create_effect(create_expiry_key(time, &key), &())));
         }
         if old.is_some() || new.is_some() {
             effects.push(Effect { key, value: new });
@@ -127,6 +125,12 @@ fn append_index_effects(
                     .extend(old_key.filter(|key| Some(key) != new_key.as_ref()).map(|key| Effect { key, value: None }));
                 effects.extend(new_key.map(|key| Effect { key, value: Some(write.create_entry_value()) }));
             }
+        }
+        // The expiry entry lists the index entries, so that reclaiming them needs no read of the row.
+        if let Some((time, keys)) = write.new.as_ref().and_then(StoredValue::get_expiry).zip(new_keys) {
+            let listed: ListedEntries =
+                keys.iter().map(|(keyspace, key)| (*keyspace, key.clone().ok().flatten())).collect();
+            effects.push(create_effect(create_expiry_key(time, &write.key), &listed));
         }
         check_effect_bytes(added_bytes)?;
     }
@@ -191,17 +195,4 @@ fn create_violation(
 
 fn get_live_owner(view: &View<'_, '_>, entry: &StoredValue) -> Option<Bytes> {
     entry.get_live_value(view.time).map(|owner| owner.as_bytes().clone())
-}
-
-/// The key of the unexpired row that has the unique entry `key`, once `index_writes` are applied.
-pub(super) fn get_owner(
-    view: &mut View<'_, '_>,
-    index_writes: &BTreeMap<StateKey, Option<StoredValue>>,
-    key: &StateKey,
-) -> Result<Option<Bytes>, Missing> {
-    let entry = match index_writes.get(key) {
-        Some(entry) => entry.clone(),
-        None => view.get(key)?.map(|record| record.value),
-    };
-    Ok(entry.and_then(|entry| get_live_owner(view, &entry)))
 }

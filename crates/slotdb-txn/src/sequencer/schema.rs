@@ -1,20 +1,22 @@
-//! Changes to the catalog: tables, settings, and indexes with their incremental builds.
-
-use std::collections::BTreeMap;
+//! Changes to the catalog: tables, indexes and settings. A drop is one entry, whatever the size of what it drops.
 
 use bytes::Bytes;
+use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_INDEXES_PER_TABLE, MAX_TABLES};
 use slotdb_format::log::{Effect, StateKey};
-use slotdb_format::model::{InvalidInput, Key, Name, TableOptions};
-use slotdb_lsm::get_successor;
+use slotdb_format::model::{InvalidInput, Name, TableOptions};
+use slotdb_lsm::{RangeTombstone, get_successor};
 
-use super::background::{MAX_STEP_BYTES, MAX_STEP_KEYS};
-use super::rows::get_owner;
+use super::background::{IndexedRow, create_entry_effects};
 use super::view::{Stop, View};
-use crate::catalog::{Retention, Table};
-use crate::index::{Index, IndexStatus, create_entry_value};
-use crate::keyspace::allocate_keyspace;
+use crate::catalog::{Catalog, Retention, Table};
+use crate::index::{Index, IndexStatus};
+use crate::keyspace::{FIRST_USER_KEYSPACE, allocate_keyspace, create_tombstone_effects};
 use crate::load::Missing;
+
+/// The most rows, and roughly the most bytes of JSON, that the entry which creates an index also indexes.
+const MAX_FIRST_STEP_ROWS: usize = 512;
+const MAX_FIRST_STEP_BYTES: usize = 512 << 10;
 
 pub(super) fn create_table(view: &View<'_, '_>, name: &Name, options: TableOptions) -> Result<Vec<Effect>, Stop> {
     match view.catalog.get_table(name) {
@@ -30,6 +32,21 @@ pub(super) fn create_table(view: &View<'_, '_>, name: &Name, options: TableOptio
             Ok(vec![table.to_effect()])
         }
     }
+}
+
+pub(super) fn drop_table(view: &View<'_, '_>, name: &Name) -> Result<Vec<Effect>, Stop> {
+    let table = view.catalog.get_table(name)?;
+    let keyspaces = table.iter_live_keyspaces().chain(table.obsolete_keyspaces.iter().map(|(keyspace, _)| *keyspace));
+    let tombstones = delete_keyspaces(view.catalog, keyspaces.collect(), view.position);
+    Ok(table.create_drop_effects(view.position).into_iter().chain(tombstones).collect())
+}
+
+pub(super) fn drop_index(view: &View<'_, '_>, table: &Name, name: &Name) -> Result<Vec<Effect>, Stop> {
+    let mut table = view.catalog.get_table(table)?.clone();
+    let Some(index) = table.indexes.extract_if(.., |index| index.name == *name).next() else {
+        return Err(InvalidInput(format!("index {name:?} of table {:?} does not exist", table.name)).into());
+    };
+    Ok(delete_keyspaces(view.catalog, vec![index.keyspace], view.position).chain([table.to_effect()]).collect())
 }
 
 pub(super) fn set_retention(view: &View<'_, '_>, history_ms: Option<u64>, idempotency_key_ms: Option<u64>) -> Effect {
@@ -62,101 +79,79 @@ pub(super) fn create_index(
                 (allocate_keyspace(view.position), IndexStatus::Building { next_key: Bytes::new() });
             let index_number = table.indexes.len();
             table.indexes.push(Index { name: name.clone(), keyspace, paths: paths.to_vec(), is_unique, status });
-            return Ok(build_index(view, table, index_number, &Bytes::new())?);
+            return Ok(start_build(view, table, index_number)?);
         }
     };
     Err(InvalidInput(format!("cannot create index {name:?} of table {:?}: {problem}", table.name)).into())
 }
 
-/// The next step of building an index or of deleting a failed one; empty if there is none.
-pub(super) fn continue_index_work(view: &mut View<'_, '_>) -> Result<Vec<Effect>, Missing> {
-    for table in view.catalog.iter_tables() {
-        for (index_number, index) in table.indexes.iter().enumerate() {
-            if let Some(next_key) = index.get_next_build_key() {
-                return build_index(view, table.clone(), index_number, &next_key);
-            }
+/// Indexes the first rows of `table`.
+fn start_build(view: &mut View<'_, '_>, table: Table, index_number: usize) -> Result<Vec<Effect>, Missing> {
+    let index = &table.indexes[index_number];
+    let mut run = view.scan(table.keyspace, &Bytes::new(), MAX_FIRST_STEP_ROWS)?;
+    run.truncate(MAX_FIRST_STEP_ROWS);
+    let (mut next_key, mut rows, mut step_bytes) = (run.last_key.as_deref().map(get_successor), Vec::new(), 0);
+    for (key, record) in run.into_present_records() {
+        step_bytes += key.len() + record.value.get_value_bytes() * index.paths.len();
+        if step_bytes > MAX_FIRST_STEP_BYTES {
+            next_key = Some(key);
+            break;
         }
-        if let Some(&(keyspace, ref next_key)) = table.obsolete_keyspaces.first() {
-            let (mut run, mut table) = (view.scan(keyspace, next_key, MAX_STEP_KEYS)?, table.clone());
-            run.truncate(MAX_STEP_KEYS);
-            match &run.last_key {
-                Some(last_key) => table.obsolete_keyspaces[0].1 = get_successor(last_key),
-                None => drop(table.obsolete_keyspaces.remove(0)),
-            }
-            let deletions =
-                run.into_present_records().map(|(key, _)| Effect { key: StateKey { keyspace, key }, value: None });
-            return Ok(deletions.chain([table.to_effect()]).collect());
-        }
+        rows.extend(IndexedRow::new(index, StateKey { keyspace: table.keyspace, key }, &record.value, view.time));
     }
-    Ok(Vec::new())
-}
-
-/// Adds the entries of the rows from `next_key` on, and records the progress in the catalog.
-fn build_index(
-    view: &mut View<'_, '_>,
-    mut table: Table,
-    index_number: usize,
-    next_key: &Bytes,
-) -> Result<Vec<Effect>, Missing> {
-    let (status, mut effects) = match create_entries(view, &table, &table.indexes[index_number], next_key) {
-        Ok((effects, Some(next_key))) if table.indexes[index_number].is_rebuilding() => {
-            (IndexStatus::Rebuilding { next_key }, effects)
-        }
-        Ok((effects, Some(next_key))) => (IndexStatus::Building { next_key }, effects),
-        Ok((effects, None)) => (IndexStatus::Ready, effects),
-        Err(BuildStop::Missing) => return Err(Missing),
-        Err(BuildStop::Failed(error)) => {
-            table.obsolete_keyspaces.push((table.indexes[index_number].keyspace, Bytes::new()));
-            (IndexStatus::Failed(error), Vec::new())
-        }
+    let (mut effects, status) = match create_entry_effects(index, rows, view.time, |_| None) {
+        Ok(effects) => (effects, index.create_build_status(next_key)),
+        Err(error) => (Vec::new(), IndexStatus::Failed(error.0)),
     };
-    table.indexes[index_number].status = status;
-    effects.push(table.to_effect());
+    effects.extend(create_status_effects(view.catalog, table, index_number, status, view.position));
     Ok(effects)
 }
 
-enum BuildStop {
-    Missing,
-    Failed(String),
+/// Sets the status of an index in the entry at `position`, and deletes its entries if its build has failed.
+pub(super) fn create_status_effects(
+    catalog: &Catalog,
+    mut table: Table,
+    index_number: usize,
+    status: IndexStatus,
+    position: Position,
+) -> Vec<Effect> {
+    let index = &mut table.indexes[index_number];
+    let failed_keyspaces = matches!(status, IndexStatus::Failed(_)).then(|| vec![index.keyspace]);
+    index.status = status;
+    let tombstones = failed_keyspaces.into_iter().flat_map(|keyspaces| delete_keyspaces(catalog, keyspaces, position));
+    tombstones.chain([table.to_effect()]).collect()
 }
 
-impl From<Missing> for BuildStop {
-    fn from(Missing: Missing) -> Self {
-        Self::Missing
+/// The effects of an entry at `position` that deletes what format 1 left of failed builds; empty if it left nothing.
+pub(super) fn delete_obsolete_keyspaces(catalog: &Catalog, position: Position) -> Vec<Effect> {
+    let (mut keyspaces, mut effects) = (Vec::new(), Vec::new());
+    for mut table in catalog.iter_tables().filter(|table| !table.obsolete_keyspaces.is_empty()).cloned() {
+        keyspaces.extend(table.obsolete_keyspaces.drain(..).map(|(keyspace, _)| keyspace));
+        effects.push(table.to_effect());
     }
+    if !keyspaces.is_empty() {
+        effects.extend(delete_keyspaces(catalog, keyspaces, position));
+    }
+    effects
 }
 
-/// Returns the entries and the key of the next step, if the table has more rows.
-fn create_entries(
-    view: &mut View<'_, '_>,
-    table: &Table,
-    index: &Index,
-    next_key: &Bytes,
-) -> Result<(Vec<Effect>, Option<Bytes>), BuildStop> {
-    let mut run = view.scan(table.keyspace, next_key, MAX_STEP_KEYS)?;
-    run.truncate(MAX_STEP_KEYS);
-    let (mut last_key, mut entries, mut step_bytes) = (run.last_key.take(), Vec::new(), 0);
-    for (row_key, record) in run.into_present_records() {
-        let Some(value) = record.value.get_live_value(view.time) else { continue };
-        let entry_key = index.create_entry_key(&row_key, value).map_err(|error| BuildStop::Failed(error.0))?;
-        entries.extend(entry_key.map(|entry_key| (entry_key, row_key.clone(), record.value.get_expiry())));
-        step_bytes += row_key.len() + value.as_bytes().len() * index.paths.len();
-        if step_bytes > MAX_STEP_BYTES {
-            last_key = Some(row_key);
-            break;
-        }
-    }
-    view.get_all(entries.iter().filter(|_| index.is_unique).map(|(entry_key, ..)| entry_key))?;
-    let mut index_writes = BTreeMap::new();
-    for (entry_key, row_key, expires_at) in entries {
-        if index.is_unique
-            && let Some(owner) = get_owner(view, &index_writes, &entry_key)?.filter(|owner| *owner != row_key)
-        {
-            let [first, second, values] = [owner, row_key, entry_key.key].map(Key::from_encoded);
-            return Err(BuildStop::Failed(format!("rows {first} and {second} both have the indexed values {values}")));
-        }
-        index_writes.insert(entry_key, Some(create_entry_value(&row_key, expires_at)));
-    }
-    let effects = index_writes.into_iter().map(|(key, value)| Effect { key, value }).collect();
-    Ok((effects, last_key.map(|last_key| get_successor(&last_key))))
+/// The tombstones of `keyspaces` for the entry at `position`. Each covers the whole gap between two keyspaces
+/// that stay in use, and replaces the earlier ones there. So the size of the catalog bounds their number.
+fn delete_keyspaces(
+    catalog: &Catalog,
+    mut keyspaces: Vec<KeyspaceId>,
+    position: Position,
+) -> impl Iterator<Item = Effect> + use<> {
+    let mut remaining = catalog.collect_live_keyspaces();
+    keyspaces.sort_unstable();
+    remaining.retain(|keyspace| keyspaces.binary_search(keyspace).is_err());
+    let create_tombstone = |keyspace: KeyspaceId| {
+        let start = remaining.range(..keyspace).next_back().map_or(FIRST_USER_KEYSPACE, |previous| previous.next());
+        let end = remaining.range(keyspace..).next().copied().unwrap_or(allocate_keyspace(position).next());
+        let [start, end] = [start, end].map(|keyspace| StateKey { keyspace, key: Bytes::new() });
+        RangeTombstone { start, end, position }
+    };
+    let mut tombstones: Vec<_> = keyspaces.into_iter().map(create_tombstone).collect();
+    tombstones.dedup();
+    create_tombstone_effects(tombstones)
 }

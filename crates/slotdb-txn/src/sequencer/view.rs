@@ -87,7 +87,7 @@ impl View<'_, '_> {
     /// The keys from `start` on, examining at most `limit` in each source.
     pub fn scan(&mut self, keyspace: KeyspaceId, start: &Bytes, limit: usize) -> Result<Run, Missing> {
         let checkpoint = self.state.get_checkpoint();
-        let stored = self.loader.scan(checkpoint, &self.background.loaded, keyspace, start, limit)?;
+        let stored = self.loader.scan(checkpoint, keyspace, start, limit)?;
         let range = KeyRange { start: start.clone(), ..KeyRange::all() };
         let request = ScanRequest { keyspace, range, is_reverse: false, limit };
         let writes = self.overlay.iter_range(keyspace, &request.range);

@@ -1,8 +1,6 @@
 //! Row expiry and its reclaiming.
 
 use slotdb_format::model::*;
-use slotdb_txn::LoadedRecords;
-use slotdb_txn::keyspace::{CATALOG, WRITERS};
 
 use crate::harness::*;
 
@@ -39,14 +37,13 @@ fn a_new_leader_reclaims_checkpointed_rows_when_due_and_is_idle_until_then() {
     assert_eq!((database.load_count, database.sequencer.get_open_bytes()), (load_count, 0));
 
     database.time.0 += 1;
-    let result = database.sequencer.run_background_step(&LoadedRecords::default(), database.time);
-    assert!(result.is_err());
+    database.sequencer.run_background_step(database.time);
     database.commit_all();
-    assert_eq!(database.get_row("seats", 19), None, "reads see the expiry before the load completes");
+    assert_eq!(database.get_row("seats", 19), None, "reads see the expiry before a job has read it");
 
     database.finish_background_work();
     database.flush_to_checkpoint();
-    assert_eq!(database.base.records.keys().find(|key| ![CATALOG, WRITERS].contains(&key.keyspace)), None);
+    assert_eq!(database.find_stored_row(), None);
 }
 
 #[test]
@@ -60,7 +57,7 @@ fn many_expiries_are_reclaimed_in_bounded_steps() {
     database.finish_background_work();
     assert!(database.state.get_position() > position + 1);
     database.flush_to_checkpoint();
-    assert_eq!(database.base.records.keys().find(|key| ![CATALOG, WRITERS].contains(&key.keyspace)), None);
+    assert_eq!(database.find_stored_row(), None);
 }
 
 #[test]

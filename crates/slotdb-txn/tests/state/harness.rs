@@ -1,6 +1,6 @@
 //! A leader with a sequencer, a follower that writes checkpoints, and a checkpoint with no cache.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use futures::executor::block_on;
 use futures::future::{BoxFuture, ready};
 use slotdb_format::block::{BlockSlice, Record, RowBlock};
 use slotdb_format::codec::{decode_value, encode_value};
-use slotdb_format::ids::{IntentId, Position, Sequence, WriterId};
+use slotdb_format::ids::{IntentId, KeyspaceId, Position, Sequence, WriterId};
 use slotdb_format::log::{Batch, Entry, LogCursor, LogHead, StateKey};
 use slotdb_format::model::*;
 use slotdb_format::time::Timestamp;
@@ -135,8 +135,12 @@ impl TestDatabase {
         self.run_with_loads(|this, loaded| this.state.get_intent_status(intent_id, loaded))
     }
 
+    /// Runs one step, and then the jobs that it starts.
     pub fn run_background_step(&mut self) {
-        self.run_with_loads(|this, loaded| this.sequencer.run_background_step(loaded, this.time));
+        for load in self.sequencer.run_background_step(self.time).loads {
+            block_on(load.execute()).unwrap();
+            self.load_count += 1;
+        }
     }
 
     /// Runs and commits background steps until several in a row append nothing.
@@ -213,7 +217,9 @@ impl TestDatabase {
                 None => self.base.records.remove(&key),
             };
         }
-        let catalog = Arc::new(decode_value(&encode_value(&*last_layer.get_catalog())).unwrap());
+        let catalog: Arc<Catalog> = Arc::new(decode_value(&encode_value(&*last_layer.get_catalog())).unwrap());
+        let tombstones = catalog.get_range_tombstones();
+        self.base.records.retain(|key, record| !tombstones.is_deleted((key.keyspace, &key.key), record.version));
         let reader = Arc::new(self.base.clone());
         self.follower.install_checkpoint(Checkpoint {
             cursor: last_layer.get_cursor(),
@@ -260,6 +266,16 @@ impl TestDatabase {
         self.follower.apply_batch(&batch);
         self.committed.push(batch);
         self.replace_leader();
+    }
+
+    /// A key of the checkpoint that belongs to a row, an index entry, an expiry or an idempotency key.
+    pub fn find_stored_row(&self) -> Option<&StateKey> {
+        self.base.records.keys().find(|key| key.keyspace != keyspace::WRITERS && !Catalog::is_stored_in(key.keyspace))
+    }
+
+    /// The tables and indexes that have a record in the checkpoint.
+    pub fn collect_user_keyspaces(&self) -> BTreeSet<KeyspaceId> {
+        self.base.records.keys().map(|key| key.keyspace).filter(|id| *id >= keyspace::FIRST_USER_KEYSPACE).collect()
     }
 
     pub fn summarize_uncommitted(&self) -> WriteSummary {
@@ -319,7 +335,7 @@ pub fn create_index(table: &str, path: &str, is_unique: bool) -> Operation {
 }
 
 pub fn create_insert(table: &str, key: impl Into<Key>, text: &str) -> Insert {
-    Insert { table: table.into(), key: key.into(), value: create_json(text) }
+    Insert { table: table.into(), table_id: None, key: key.into(), value: create_json(text) }
 }
 
 pub fn create_transaction(checks: Vec<Check>, mutations: impl IntoIterator<Item = Mutation>) -> Operation {

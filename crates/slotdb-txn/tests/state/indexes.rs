@@ -1,7 +1,5 @@
 //! Secondary and unique indexes, and their builds.
 
-use std::collections::BTreeSet;
-
 use proptest::prelude::*;
 use slotdb_format::log::{Batch, StoredValue};
 use slotdb_format::model::*;
@@ -57,14 +55,12 @@ fn a_failed_build_reports_the_rows_is_deleted_and_can_be_repeated() {
     let mut database = TestDatabase::new();
     database.commit(write_rows((0..20).map(|key| put_number(key, key % 19))));
     database.flush_to_checkpoint();
-    let get_keyspaces =
-        |database: &TestDatabase| database.base.records.keys().map(|key| key.keyspace).collect::<BTreeSet<_>>();
-    let keyspaces = get_keyspaces(&database);
+    let keyspaces = database.collect_user_keyspaces();
     database.commit(create_index("seats", "n", true));
     database.finish_background_work();
     assert_eq!(get_index_info(&database).build_error.unwrap(), "rows (0) and (19) both have the indexed values (0)");
     database.flush_to_checkpoint();
-    assert_eq!(get_keyspaces(&database), keyspaces);
+    assert_eq!(database.collect_user_keyspaces(), keyspaces);
     database.commit(write_rows([put_number(19, 19)]));
     database.commit(create_index("seats", "n", true));
     database.finish_background_work();
@@ -278,4 +274,25 @@ proptest! {
 
 fn generate_float() -> impl Strategy<Value = f64> {
     prop_oneof![any::<f64>(), -2e19..2e19, (-20..20).prop_map(|count| f64::from(count) / 8.0)]
+}
+
+#[test]
+fn the_entries_that_format_1_left_of_a_failed_build_are_deleted() {
+    let mut database = TestDatabase::new();
+    database.commit(write_rows([put_number(1, 1)]));
+    database.flush_to_checkpoint();
+    let keyspaces = database.collect_user_keyspaces();
+    database.submit(create_index("seats", "n", true));
+    database.close_batch();
+    let mut entry = database.uncommitted.pop_back().unwrap().entries.get_entry(0).to_entry();
+    let index_keyspace = u8::try_from(entry.effects[0].key.keyspace.0).unwrap();
+    let Some(StoredValue::Live { value, .. }) = &mut entry.effects[1].value else { panic!("expected a table") };
+    // The table ends with the index's status and no obsolete keyspace. Now the build has failed, and there is one.
+    *value = [&value.as_bytes()[..value.as_bytes().len() - 2], &[2, 0, 1, index_keyspace, 0]].concat().into();
+    database.commit_entry(entry);
+    database.flush_to_checkpoint();
+    assert_ne!(database.collect_user_keyspaces(), keyspaces);
+    database.finish_background_work();
+    database.flush_to_checkpoint();
+    assert_eq!(database.collect_user_keyspaces(), keyspaces);
 }

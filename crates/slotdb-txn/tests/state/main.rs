@@ -1,6 +1,8 @@
 //! The state machine without a log or a network: scenarios, and random histories against a model.
 
+mod background;
 mod costs;
+mod drops;
 mod exactly_once;
 mod expiry;
 mod fields;

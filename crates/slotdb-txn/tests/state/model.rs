@@ -59,7 +59,7 @@ impl ModelState {
     }
 
     pub fn merge_unfolded(&mut self, unfolded: &[Insert]) {
-        for Insert { table, key, value } in unfolded.iter().filter(|insert| &*insert.table == "orders").cloned() {
+        for Insert { table, key, value, .. } in unfolded.iter().filter(|insert| &*insert.table == "orders").cloned() {
             let row = Row { key: key.clone(), value, version: Position(0), expires_at: None };
             self.rows.entry((table, key)).or_insert(Some(row));
         }
@@ -110,7 +110,7 @@ impl ModelState {
     }
 
     fn apply_insert(&mut self, intent_id: IntentId, insert: &Insert) -> Outcome {
-        let Insert { table, key, value } = insert.clone();
+        let Insert { table, key, value, .. } = insert.clone();
         let row = self.get_row(&table, &key);
         if row.as_ref().is_some_and(|row| row.value == value) {
             Outcome::Committed

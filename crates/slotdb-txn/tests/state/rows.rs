@@ -87,7 +87,7 @@ fn the_direct_path_admits_only_new_keys_of_direct_tables() {
     let mut admit_insert = |table, key: i64| {
         database.run_with_loads(|this, loaded| this.state.admit_direct_insert(&create_insert(table, key, "1"), loaded))
     };
-    assert_eq!(admit_insert("orders", 2), DirectAdmission::Allowed);
+    assert!(matches!(admit_insert("orders", 2), DirectAdmission::Allowed(_)));
     assert_eq!(admit_insert("orders", 1), DirectAdmission::NeedsVerdict);
     assert_eq!(admit_insert("missing", 1), DirectAdmission::NeedsVerdict);
     assert!(matches!(admit_insert("seats", 1), DirectAdmission::Invalid(_)));

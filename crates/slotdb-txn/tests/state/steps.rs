@@ -147,7 +147,12 @@ fn generate_query() -> impl Strategy<Value = Query> {
 }
 
 fn generate_insert() -> impl Strategy<Value = Insert> {
-    (generate_table(), generate_key(), generate_value()).prop_map(|(table, key, value)| Insert { table, key, value })
+    (generate_table(), generate_key(), generate_value()).prop_map(|(table, key, value)| Insert {
+        table,
+        table_id: None,
+        key,
+        value,
+    })
 }
 
 fn generate_table() -> impl Strategy<Value = Name> {

@@ -57,6 +57,17 @@ impl Database {
         }
     }
 
+    /// Deletes a table with its rows and indexes, in one log entry whatever its size. Fails if it does not exist.
+    /// Its watches end with an error. Snapshots at earlier positions still have it.
+    pub async fn drop_table(&self, table: &str) -> Result<Position> {
+        self.change_schema(Operation::DropTable { name: table.into() }).await
+    }
+
+    /// Deletes an index, or cancels its build. Fails if it does not exist.
+    pub async fn drop_index(&self, table: &str, index: &str) -> Result<Position> {
+        self.change_schema(Operation::DropIndex { table: table.into(), name: index.into() }).await
+    }
+
     pub async fn list_tables(&self) -> Result<Vec<TableInfo>> {
         match self.query(Query::Tables).await?.result {
             QueryResult::Tables(tables) => Ok(tables),

@@ -87,7 +87,7 @@ impl WriteReport {
 impl Database {
     /// Writes a row with a client-made key. The first row with a key wins, and an identical one is accepted again.
     pub async fn insert(&self, table: &str, key: impl Into<Key>, value: impl Into<Value>) -> Result<InsertReceipt> {
-        let insert = Insert { table: table.into(), key: key.into(), value: value.into() };
+        let insert = Insert { table: table.into(), table_id: None, key: key.into(), value: value.into() };
         let receipt = self.submit(Operation::Insert(insert)).await.into_receipt()?;
         Ok(InsertReceipt { verdict: receipt.verdict.map(Verdict::check_valid).transpose()? })
     }

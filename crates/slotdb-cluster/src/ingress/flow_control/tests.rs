@@ -70,7 +70,7 @@ impl Model {
     fn submit_write(&mut self, connection_id: ConnectionId, value_bytes: usize, is_costly: bool) -> bool {
         self.write_count += 1;
         let id = IntentId { writer_id: WriterId(1), sequence: Sequence(self.write_count) };
-        let insert = Insert { table: "orders".into(), key: 1.into(), value: vec![0; value_bytes].into() };
+        let insert = Insert::new("orders", 1, vec![0; value_bytes]);
         let intent = Intent { id, settled_below: Sequence(0), operation: Operation::Insert(insert) };
         let submission = EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent });
         if !self.flow.may_admit(connection_id, submission.get_byte_count(), self.pressure) {

@@ -1,0 +1,14 @@
+"""Dropping tables and indexes."""
+
+import pytest
+import slotdb
+
+
+def test_a_dropped_index_and_table_do_not_exist(database, table):
+    database.create_index(table, "by_cart", ["cart"])
+    position = database.drop_index(table, "by_cart")
+    with pytest.raises(slotdb.InvalidInputError, match="does not exist"):
+        database.scan(table, index="by_cart")
+    assert database.drop_table(table) > position
+    with pytest.raises(slotdb.InvalidInputError, match="does not exist"):
+        database.drop_table(table)

@@ -1,0 +1,44 @@
+//! When background steps run, and how much of each batch they fill. See `journal/background-work.md`.
+
+use std::time::Duration;
+
+use slotdb_format::time::{Instant, Timestamp};
+
+use crate::{LoadRequest, Sequencer};
+
+/// How often the node should send the log time to an idle scheduler, which then looks for background work.
+pub const BACKGROUND_INTERVAL: Duration = Duration::from_millis(10);
+/// Background entries fill this much of a batch, which adds little to its PUT. They also get as many bytes as
+/// the other entries have. Reclaiming a row logs less than writing it, so it keeps up with any write rate.
+const MIN_BATCH_SHARE_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(super) struct BackgroundLane {
+    due_at: Instant,
+    /// What background steps have added to the open batch.
+    open_bytes: usize,
+}
+
+impl BackgroundLane {
+    pub fn is_ready(&self, now: Instant, sequencer: &Sequencer) -> bool {
+        let other_bytes = sequencer.get_open_bytes() - self.open_bytes;
+        self.due_at <= now && self.open_bytes < MIN_BATCH_SHARE_BYTES + other_bytes
+    }
+
+    /// Returns the jobs to start.
+    pub fn run_step(&mut self, now: Instant, time: Timestamp, sequencer: &mut Sequencer) -> Vec<LoadRequest> {
+        let previous_bytes = sequencer.get_open_bytes();
+        let step = sequencer.run_background_step(time);
+        self.open_bytes += sequencer.get_open_bytes() - previous_bytes;
+        self.due_at = if step.has_more_work { now } else { now + BACKGROUND_INTERVAL };
+        step.loads
+    }
+
+    pub fn record_finished_job(&mut self, now: Instant) {
+        self.due_at = now;
+    }
+
+    pub fn record_closed_batch(&mut self) {
+        self.open_bytes = 0;
+    }
+}

@@ -1,0 +1,178 @@
+//! Builds an index of the rows that predate it.
+//!
+//! Every write after the index's creation maintains it. So a job may read any later snapshot, and a
+//! step skips the rows that have been written since. Adding an entry twice is harmless.
+
+use bytes::Bytes;
+use slotdb_format::block::{Record, RowBlock};
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::KeyspaceId;
+use slotdb_format::log::{Effect, StateKey, StoredValue};
+use slotdb_format::model::{InvalidInput, Key, KeyRange};
+use slotdb_format::time::Timestamp;
+use slotdb_lsm::{LoadError, ScanRequest, break_if, get_successor};
+
+use super::pipeline::{JobBudget, Pipeline};
+use crate::catalog::Table;
+use crate::index::{Index, IndexStatus, create_entry_value};
+use crate::{Catalog, LoadRequest, Snapshot};
+
+/// Log time between two records of a build's progress. Each changes the catalog, which delays strong reads.
+const PROGRESS_INTERVAL_MS: u64 = 1000;
+/// What a job's read budget is charged for each row, besides its size.
+const ROW_OVERHEAD_BYTES: usize = 128;
+
+pub(super) struct IndexBuild {
+    pub table_keyspace: KeyspaceId,
+    pub index: Index,
+    /// Where the next job starts. `None` once a job has reached the end of the table.
+    unscanned_key: Option<Bytes>,
+    progress_due_at: Timestamp,
+    pub pipeline: Pipeline<BuildChunk>,
+}
+
+pub(super) struct BuildChunk {
+    pub rows: Vec<IndexedRow>,
+    /// `None` in the last chunk of the table.
+    pub next_key: Option<Bytes>,
+}
+
+/// A row that the index does not omit.
+pub(in crate::sequencer) struct IndexedRow {
+    key: StateKey,
+    expires_at: Option<Timestamp>,
+    entry_key: Result<StateKey, InvalidInput>,
+    /// What a unique index has under `entry_key` at the job's snapshot.
+    stored_entry: Option<StoredValue>,
+}
+
+impl IndexBuild {
+    /// The first index of `catalog` that is not built, from its recorded progress on.
+    pub fn find_next(catalog: &Catalog) -> Option<Self> {
+        let mut indexes = catalog.iter_tables().flat_map(|table| table.indexes.iter().map(move |index| (table, index)));
+        indexes.find_map(|(table, index)| {
+            Some(Self {
+                unscanned_key: Some(index.get_next_build_key()?),
+                table_keyspace: table.keyspace,
+                index: index.clone(),
+                progress_due_at: Timestamp(0),
+                pipeline: Pipeline::default(),
+            })
+        })
+    }
+
+    /// The table and the number of the index in it, if `catalog` has the index and it is not built.
+    pub fn find_index<'a>(&self, catalog: &'a Catalog) -> Option<(&'a Table, usize)> {
+        let table = catalog.find_table_by_keyspace(self.table_keyspace)?;
+        let is_unbuilt = |index: &Index| index.keyspace == self.index.keyspace && index.get_next_build_key().is_some();
+        Some((table, table.indexes.iter().position(is_unbuilt)?))
+    }
+
+    pub fn receive_chunks(&mut self) {
+        if let Some((_, last_chunk)) = self.pipeline.receive_chunks() {
+            self.unscanned_key = last_chunk.next_key.clone();
+        }
+    }
+
+    /// Starts the next job on `snapshot`, the committed state, if that has the index.
+    pub fn start_job(&mut self, snapshot: &Snapshot, time: Timestamp) -> Option<LoadRequest> {
+        let start = self.unscanned_key.as_ref().filter(|_| self.pipeline.has_capacity(time))?;
+        self.find_index(&snapshot.catalog)?;
+        let start = StateKey { keyspace: self.table_keyspace, key: start.clone() };
+        Some(self.pipeline.start_job(
+            snapshot.position,
+            time,
+            prepare_chunks(snapshot.clone(), self.index.clone(), start),
+        ))
+    }
+
+    /// The status to record, if any, in the entry at `time` that indexes the rows below `next_key`.
+    pub fn advance_status(&mut self, next_key: Option<Bytes>, time: Timestamp) -> Option<IndexStatus> {
+        if next_key.is_some() && time < self.progress_due_at {
+            return None;
+        }
+        self.progress_due_at = Timestamp(time.0 + PROGRESS_INTERVAL_MS);
+        Some(self.index.create_build_status(next_key))
+    }
+}
+
+impl IndexedRow {
+    /// `None` if `stored`, the row under `key`, is not live at `time` or `index` omits it.
+    pub fn new(index: &Index, key: StateKey, stored: &StoredValue, time: Timestamp) -> Option<Self> {
+        let entry_key = index.create_entry_key(&key.key, stored.get_live_value(time)?).transpose()?;
+        Some(Self { key, expires_at: stored.get_expiry(), entry_key, stored_entry: None })
+    }
+}
+
+/// The entries of `rows` in an entry at log time `time`, or why the build fails.
+/// `get_later_write` gives the record of a key that has been written since `rows` were read.
+pub(in crate::sequencer) fn create_entry_effects(
+    index: &Index,
+    rows: Vec<IndexedRow>,
+    time: Timestamp,
+    get_later_write: impl Fn(&StateKey) -> Option<Option<Record>>,
+) -> Result<Vec<Effect>, InvalidInput> {
+    let mut effects = Vec::with_capacity(rows.len() + 1);
+    let mut owners: HashMap<Bytes, Bytes> = HashMap::default();
+    for IndexedRow { key, expires_at, entry_key, stored_entry } in rows {
+        if expires_at.is_some_and(|expires_at| expires_at <= time) || get_later_write(&key).is_some() {
+            continue;
+        }
+        let entry_key = entry_key?;
+        if index.is_unique {
+            let entry = get_later_write(&entry_key).map_or(stored_entry, |record| Some(record?.value));
+            let stored_owner = entry.and_then(|entry| Some(entry.get_live_value(time)?.as_bytes().clone()));
+            let owner = owners.insert(entry_key.key.clone(), key.key.clone()).or(stored_owner);
+            if let Some(owner) = owner.filter(|owner| *owner != key.key) {
+                let [first, second, values] = [owner, key.key, entry_key.key].map(Key::from_encoded);
+                return Err(InvalidInput(format!("rows {first} and {second} both have the indexed values {values}")));
+            }
+        }
+        effects.push(Effect { key: entry_key, value: Some(create_entry_value(&key.key, expires_at)) });
+    }
+    Ok(effects)
+}
+
+/// Parses the rows from `start` on.
+async fn prepare_chunks(snapshot: Snapshot, index: Index, start: StateKey) -> Result<Vec<BuildChunk>, LoadError> {
+    let StateKey { keyspace, key: start } = start;
+    let request =
+        ScanRequest { keyspace, range: KeyRange { start, ..KeyRange::all() }, is_reverse: false, limit: usize::MAX };
+    let (mut scanner, mut budget, mut chunks) =
+        (snapshot.create_scanner(&request), JobBudget::new(&snapshot), Vec::new());
+    loop {
+        let mut rows = Vec::new();
+        let visit = |block: &RowBlock, row_index| {
+            budget.add_read_bytes(ROW_OVERHEAD_BYTES);
+            if let Some(Record { value, .. }) = block.get_record(row_index) {
+                budget.add_read_bytes(value.get_value_bytes() * index.paths.len());
+                // A shared key would keep the block, with its values, in memory.
+                let key = StateKey { keyspace, key: Bytes::copy_from_slice(block.get_key(row_index)) };
+                if let Some(row) = IndexedRow::new(&index, key, &value, snapshot.time) {
+                    budget.add_effects(1, row.key.key.len() + row.entry_key.as_ref().map_or(0, |key| key.key.len()));
+                    rows.push(row);
+                }
+            }
+            break_if(budget.is_chunk_full())
+        };
+        let next_key = scanner.visit_entries(visit).await?.map(|last_key| get_successor(&last_key));
+        if index.is_unique {
+            load_stored_entries(&snapshot, &mut rows).await?;
+        }
+        budget.finish_chunk();
+        let is_last = next_key.is_none() || budget.is_job_full();
+        chunks.push(BuildChunk { rows, next_key });
+        if is_last {
+            return Ok(chunks);
+        }
+    }
+}
+
+async fn load_stored_entries(snapshot: &Snapshot, rows: &mut [IndexedRow]) -> Result<(), LoadError> {
+    let keys: Vec<StateKey> = rows.iter().filter_map(|row| row.entry_key.clone().ok()).collect();
+    let records = snapshot.get_records(&keys).await?;
+    for (row, record) in rows.iter_mut().filter(|row| row.entry_key.is_ok()).zip(records) {
+        row.stored_entry = record.map(|record| record.value);
+    }
+    Ok(())
+}

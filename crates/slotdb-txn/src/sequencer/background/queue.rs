@@ -1,0 +1,177 @@
+//! Consumes a keyspace that is ordered by time: the expiries, or the times of idempotency keys.
+//!
+//! A key is due a fixed delay after its time. A job takes only keys that are due at its snapshot's
+//! log time, and every key written later has a later due time, so no key appears behind the cursor.
+//! One range tombstone, which each step extends, deletes the consumed keys.
+//!
+//! The queue keeps a lower bound of its earliest time, so nothing is read until a key may be due.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use slotdb_format::block::RowBlock;
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::log::{Effect, StateKey};
+use slotdb_format::model::KeyRange;
+use slotdb_format::time::Timestamp;
+use slotdb_lsm::{LoadError, RangeTombstone, ScanRequest, break_if, get_successor};
+
+use super::expiry::ExpiredRows;
+use super::pipeline::{JobBudget, Pipeline};
+use crate::keyspace::{EXPIRIES, IDEMPOTENCY_KEYS, create_ordered_key, get_key_time, split_ordered_key};
+use crate::{Catalog, LoadRequest, Snapshot};
+
+/// What a job's read budget is charged for each queue key, besides its size. A removed key is only skipped.
+const KEY_OVERHEAD_BYTES: usize = 128;
+
+pub(in crate::sequencer) struct TimeQueue {
+    keyspace: KeyspaceId,
+    /// Every lower key is consumed.
+    consumed_key: Bytes,
+    /// Where the next job starts.
+    unscanned: Cursor,
+    /// The earliest time among the keys that were written from each position on. Both ascend.
+    written_times: VecDeque<(Position, Timestamp)>,
+    /// The delay that the jobs in `pipeline` assume. `None` if no key is ever due.
+    delay_ms: Option<u64>,
+    pub(super) pipeline: Pipeline<QueueChunk>,
+}
+
+#[derive(Clone)]
+struct Cursor {
+    next_key: Bytes,
+    /// No key from `next_key` on has a lower time.
+    earliest: Timestamp,
+}
+
+pub(super) struct QueueChunk {
+    /// Each applies unless its key has been written after the job's snapshot.
+    pub effects: Vec<Effect>,
+    has_consumed_keys: bool,
+    end: Cursor,
+}
+
+impl TimeQueue {
+    pub(super) fn new(keyspace: KeyspaceId, catalog: &Catalog) -> Self {
+        let tombstone = catalog.get_range_tombstones().find_covering((keyspace, &[]));
+        let consumed_key = tombstone.map(|tombstone| tombstone.end.key.clone()).unwrap_or_default();
+        let unscanned = Cursor { next_key: consumed_key.clone(), earliest: Timestamp(0) };
+        let (written_times, pipeline) = Default::default();
+        Self { keyspace, consumed_key, unscanned, written_times, delay_ms: None, pipeline }
+    }
+
+    pub(super) fn copy_cursor(&self) -> Self {
+        let unscanned = Cursor { next_key: self.consumed_key.clone(), earliest: self.get_earliest_time() };
+        let (consumed_key, (written_times, pipeline)) = (self.consumed_key.clone(), Default::default());
+        Self { consumed_key, unscanned, written_times, pipeline, ..*self }
+    }
+
+    /// The first key that may exist.
+    pub fn get_first_key(&self) -> &Bytes {
+        &self.consumed_key
+    }
+
+    /// No key has a lower time.
+    pub fn get_earliest_time(&self) -> Timestamp {
+        if self.pipeline.has_chunk() { Timestamp(0) } else { self.unscanned.earliest }
+    }
+
+    /// No key that no job has taken is due before this log time.
+    pub(super) fn get_due_time(&self) -> Timestamp {
+        Timestamp(self.delay_ms.map_or(u64::MAX, |delay_ms| self.unscanned.earliest.0.saturating_add(delay_ms)))
+    }
+
+    /// Records that the entry at `position` adds `key`.
+    pub(super) fn observe_key(&mut self, key: &[u8], position: Position) {
+        let time = get_key_time(key);
+        debug_assert!(key >= &self.unscanned.next_key[..], "a key of time {time:?} is written behind the cursor");
+        self.unscanned.earliest = self.unscanned.earliest.min(time);
+        while self.written_times.pop_back_if(|(_, earliest)| *earliest >= time).is_some() {}
+        self.written_times.push_back((position, time));
+    }
+
+    pub(super) fn set_delay(&mut self, delay_ms: Option<u64>) {
+        if std::mem::replace(&mut self.delay_ms, delay_ms) != delay_ms {
+            self.discard_jobs();
+        }
+    }
+
+    pub(super) fn discard_jobs(&mut self) {
+        self.unscanned = Cursor { next_key: self.consumed_key.clone(), earliest: self.get_earliest_time() };
+        self.pipeline = Pipeline::default();
+    }
+
+    /// Takes the result of the last job, and starts the next if a key may be due at `snapshot`, the committed state.
+    pub(super) fn advance_jobs(&mut self, snapshot: &Snapshot, time: Timestamp) -> Option<LoadRequest> {
+        if let Some((position, last_chunk)) = self.pipeline.receive_chunks() {
+            let later_time = self.written_times.iter().find(|(written, _)| written > position).map(|(_, time)| *time);
+            self.unscanned = last_chunk.end.clone();
+            self.unscanned.earliest = self.unscanned.earliest.min(later_time.unwrap_or(Timestamp(u64::MAX)));
+        }
+        let oldest_position = self.pipeline.get_oldest_position().unwrap_or(snapshot.position);
+        while self.written_times.pop_front_if(|(position, _)| *position <= oldest_position).is_some() {}
+        let last_time = Timestamp(snapshot.time.0.checked_sub(self.delay_ms?)?);
+        (self.unscanned.earliest <= last_time && self.pipeline.has_capacity(time)).then(|| {
+            let job = prepare_chunks(snapshot.clone(), self.keyspace, self.unscanned.next_key.clone(), last_time);
+            self.pipeline.start_job(snapshot.position, time, job)
+        })
+    }
+
+    /// Moves past `chunk`. Returns the tombstone for the entry at `position`, unless `chunk` had no key.
+    pub(super) fn consume_chunk(&mut self, chunk: &QueueChunk, position: Position) -> Option<RangeTombstone> {
+        self.consumed_key = chunk.end.next_key.clone();
+        let [start, end] =
+            [Bytes::new(), self.consumed_key.clone()].map(|key| StateKey { keyspace: self.keyspace, key });
+        chunk.has_consumed_keys.then_some(RangeTombstone { start, end, position })
+    }
+}
+
+/// Prepares the keys of `keyspace` from `start` on whose time is at most `last_time`.
+async fn prepare_chunks(
+    snapshot: Snapshot,
+    keyspace: KeyspaceId,
+    start: Bytes,
+    last_time: Timestamp,
+) -> Result<Vec<QueueChunk>, LoadError> {
+    let end_key = create_ordered_key(last_time.0 + 1, &[]).max(start.clone());
+    let request =
+        ScanRequest { keyspace, range: KeyRange { start, ..KeyRange::all() }, is_reverse: false, limit: usize::MAX };
+    let (mut scanner, mut budget, mut chunks) =
+        (snapshot.create_scanner(&request), JobBudget::new(&snapshot), Vec::new());
+    loop {
+        let (mut effects, mut expired_rows) = (Vec::new(), ExpiredRows::new(&snapshot));
+        let (mut has_consumed_keys, mut later_time) = (false, None);
+        let visit = |block: &RowBlock, index| {
+            let key = block.get_key(index);
+            budget.add_read_bytes(key.len() + KEY_OVERHEAD_BYTES);
+            let record = block.get_record(index);
+            if key >= &end_key[..] {
+                later_time = Some(get_key_time(key));
+                budget.add_effects(1, 0);
+                return break_if(record.is_some() || budget.is_chunk_full());
+            }
+            let Some(record) = record else { return break_if(budget.is_chunk_full()) };
+            has_consumed_keys = true;
+            let key = Bytes::copy_from_slice(key);
+            if keyspace == EXPIRIES {
+                expired_rows.add_row(&key, &record.value, &mut budget);
+            } else {
+                budget.add_effects(1, key.len());
+                let key = StateKey { keyspace: IDEMPOTENCY_KEYS, key: split_ordered_key(&key).1 };
+                effects.push(Effect { key, value: None });
+            }
+            break_if(budget.is_chunk_full())
+        };
+        let last_key = scanner.visit_entries(visit).await?;
+        effects.append(&mut expired_rows.create_effects(&mut budget).await?);
+        budget.finish_chunk();
+        let (end, is_last) = match last_key.filter(|_| later_time.is_none()) {
+            Some(key) => (Cursor { next_key: get_successor(&key), earliest: get_key_time(&key) }, budget.is_job_full()),
+            None => (Cursor { next_key: end_key.clone(), earliest: later_time.unwrap_or(Timestamp(u64::MAX)) }, true),
+        };
+        chunks.push(QueueChunk { effects, has_consumed_keys, end });
+        if is_last {
+            return Ok(chunks);
+        }
+    }
+}
