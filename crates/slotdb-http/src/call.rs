@@ -4,6 +4,7 @@
 //! misspelled one would change the meaning of the request.
 
 use std::fmt::Display;
+use std::net::IpAddr;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use slotdb::json::{ObjectWriter, append_object};
 use slotdb::{Consistency, Database, Position, Timestamp};
 
 use crate::budget::Reservation;
+use crate::callers::Caller;
 use crate::error::ApiError;
 use crate::server::Context;
 
@@ -34,11 +36,14 @@ const MAX_BODY_BYTES: usize = 16 << 20;
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 /// A write occupies the node's client until its timeout, even if its caller has gone.
 const MAX_TIMEOUT_MS: u64 = 3_600_000;
+/// What an undecided write holds besides its body.
+const WRITE_OVERHEAD_BYTES: usize = 1 << 10;
 
 pub type CallResult = Result<Response, ApiError>;
 
 pub struct Call {
     pub context: Arc<Context>,
+    pub caller: Arc<Caller>,
     pub headers: HeaderMap,
     pub body: Bytes,
     /// From the path and the query, percent-decoded.
@@ -66,27 +71,55 @@ impl Call {
         {
             return Err(ApiError::for_invalid_input(format!("the header {name} does not apply to this request")));
         }
+        let source_address = parts.extensions.get::<Option<IpAddr>>().copied().flatten();
+        let caller = context.callers.get_caller(source_address, &parts.headers);
         let mut reservation = Reservation::default();
         let body = match body.is_end_stream() {
             true => Bytes::new(),
-            false => tokio::time::timeout(context.stall_timeout, read_body(&context, body, &mut reservation))
+            false => tokio::time::timeout(context.stall_timeout, read_body(&caller, body, &mut reservation))
                 .await
                 .map_err(|_| {
                 let message = format!("the body did not arrive within {} ms", context.stall_timeout.as_millis());
                 ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
             })??,
         };
-        Ok(Self { context, headers: parts.headers, body, parameters, _body_reservation: reservation })
+        Ok(Self { context, caller, headers: parts.headers, body, parameters, _body_reservation: reservation })
     }
 
     /// The client with the request's `timeout_ms` and snapshot parameters.
     pub fn get_database(&self) -> Result<Database, ApiError> {
+        match self.context.callers.direct_inserts.has_unfolded_insert() {
+            true => self.get_direct_database(),
+            false => self.configure_database(&self.caller.database),
+        }
+    }
+
+    /// Like [`Self::get_database`], but always the client that holds the direct inserts of all callers.
+    pub fn get_direct_database(&self) -> Result<Database, ApiError> {
+        self.configure_database(&self.context.callers.direct_inserts.database)
+    }
+
+    /// Runs `write`, which counts against the caller's budget until it ends, even if this future is dropped.
+    pub async fn run_write<T: Send + 'static>(
+        &self,
+        write: impl Future<Output = slotdb::Result<T>> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let mut reservation = Reservation::default();
+        self.caller.write_budget.reserve_all_bytes(&mut reservation, self.body.len() + WRITE_OVERHEAD_BYTES)?;
+        let task = tokio::spawn(async move {
+            let _reservation = reservation;
+            write.await
+        });
+        Ok(task.await.expect("a write does not panic, and the runtime outlives its tasks")?)
+    }
+
+    fn configure_database(&self, database: &Database) -> Result<Database, ApiError> {
         let timeout_ms = self.parse_parameter("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
         if !(1..=MAX_TIMEOUT_MS).contains(&timeout_ms) {
             let message = format!("timeout_ms is {timeout_ms}, but must be from 1 to {MAX_TIMEOUT_MS}");
             return Err(ApiError::for_invalid_input(message));
         }
-        let database = self.context.database.with_timeout(Duration::from_millis(timeout_ms));
+        let database = database.with_timeout(Duration::from_millis(timeout_ms));
         let min_position = self.parse_parameter("min_position")?.map(Position);
         let snapshot = (self.parse_parameter("at_position")?, self.parse_parameter("at_time_ms")?);
         let consistency = match (self.get_parameter("consistency"), min_position, snapshot) {
@@ -134,41 +167,58 @@ impl Call {
 
     /// Parses a JSON object, whatever the content type, so `curl -d` needs no header. An empty body is `{}`.
     pub fn parse_body<T: DeserializeOwned>(&self) -> Result<T, ApiError> {
-        let create_error = |cause: &dyn Display| ApiError::for_invalid_input(format!("invalid request body: {cause}"));
-        let json = match self.body.trim_ascii_start() {
-            [] => b"{}",
-            [b'{', ..] => &self.body[..],
-            _ => return Err(create_error(&"expected a JSON object")),
-        };
-        // Tracking the path of a field is slower, so it is done only to describe a failure.
-        serde_json::from_slice(json).map_err(|error| {
-            match serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(json)) {
-                Err(error_with_path) => create_error(&error_with_path),
-                Ok(_) => create_error(&error),
-            }
-        })
+        parse_json(&self.body)
+    }
+
+    /// Like [`Self::parse_body`] followed by `convert`, for a body that may be large.
+    pub async fn convert_body<T: DeserializeOwned, R: Send + 'static>(
+        &self,
+        convert: impl FnOnce(T) -> Result<R, ApiError> + Send + 'static,
+    ) -> Result<R, ApiError> {
+        let body = self.body.clone();
+        self.caller.run_json_work(body.len(), move || convert(parse_json(&body)?)).await
     }
 
     /// The response to a read. It may be refused for its size, so a write must not use it.
     pub fn create_read_response(&self, result: &impl Serialize) -> CallResult {
-        self.create_json_response(serde_json::to_vec(result)?)
+        self.create_json_response(serde_json::to_vec(result)?, Reservation::default())
     }
 
     /// The object with the fields that `write_fields` adds. `size_bytes` estimates its size.
-    pub fn create_row_response(
+    pub async fn create_row_response(
         &self,
         size_bytes: usize,
-        write_fields: impl FnOnce(&mut ObjectWriter<'_>) -> serde_json::Result<()>,
+        write_fields: impl FnOnce(&mut ObjectWriter<'_>) -> serde_json::Result<()> + Send + 'static,
     ) -> CallResult {
-        let mut text = Vec::with_capacity(size_bytes);
-        append_object(&mut text, write_fields)?;
-        self.create_json_response(text)
+        let mut reservation = Reservation::default();
+        self.caller.response_budget.reserve_bytes(&mut reservation, size_bytes)?;
+        let encode_object = move || {
+            let mut text = Vec::with_capacity(size_bytes);
+            append_object(&mut text, write_fields).map(|()| text)
+        };
+        self.create_json_response(self.caller.run_json_work(size_bytes, encode_object).await?, reservation)
     }
 
-    fn create_json_response(&self, text: Vec<u8>) -> CallResult {
-        let body = self.context.response_budget.track_buffer(text)?;
+    fn create_json_response(&self, text: Vec<u8>, reservation: Reservation) -> CallResult {
+        let body = self.caller.response_budget.track_buffer(text, reservation)?;
         Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
     }
+}
+
+fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+    let create_error = |cause: &dyn Display| ApiError::for_invalid_input(format!("invalid request body: {cause}"));
+    let json = match body.trim_ascii_start() {
+        [] => b"{}",
+        [b'{', ..] => body,
+        _ => return Err(create_error(&"expected a JSON object")),
+    };
+    // Tracking the path of a field is slower, so it is done only to describe a failure.
+    serde_json::from_slice(json).map_err(|error| {
+        match serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(json)) {
+            Err(error_with_path) => create_error(&error_with_path),
+            Ok(_) => create_error(&error),
+        }
+    })
 }
 
 fn parse_query(query: &str, known_names: &[&str]) -> Result<Vec<(String, String)>, ApiError> {
@@ -190,7 +240,7 @@ fn parse_query(query: &str, known_names: &[&str]) -> Result<Vec<(String, String)
 }
 
 /// Reserves bytes as they arrive, so a declared length alone takes nothing from other callers.
-async fn read_body(context: &Context, body: Body, reservation: &mut Reservation) -> Result<Bytes, ApiError> {
+async fn read_body(caller: &Caller, body: Body, reservation: &mut Reservation) -> Result<Bytes, ApiError> {
     let check_size = |size_bytes: u64| match size_bytes <= MAX_BODY_BYTES as u64 {
         true => Ok(()),
         false => {
@@ -204,7 +254,7 @@ async fn read_body(context: &Context, body: Body, reservation: &mut Reservation)
         let chunk = chunk.map_err(|error| ApiError::for_invalid_input(format!("cannot read the body: {error}")))?;
         let size_bytes = buffer.len() + chunk.len();
         check_size(size_bytes as u64)?;
-        context.request_budget.reserve_bytes(reservation, size_bytes)?;
+        caller.request_budget.reserve_bytes(reservation, size_bytes)?;
         buffer.extend_from_slice(&chunk);
     }
     Ok(buffer.into())

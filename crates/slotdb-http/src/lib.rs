@@ -1,12 +1,13 @@
 //! The HTTP/JSON API, metrics and health checks of one node.
 //!
 //! Layers: `server` accepts and limits connections. `endpoints` lists the routes and runs the steps
-//! that all share: `access`, then `call`. `handlers` turn a call into requests of one embedded
-//! client, which owns retries and deduplication. The server keeps no state for a caller.
+//! that all share: `access`, then `call`. `handlers` turn a call into requests of its caller's
+//! embedded client, which owns retries and deduplication. A caller needs no session.
 
 mod access;
 mod budget;
 mod call;
+mod callers;
 mod endpoints;
 mod error;
 mod handlers;

@@ -3,7 +3,7 @@
 //! Every wait on a caller has a timeout, and connections, watches and buffered bytes have limits.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -14,9 +14,10 @@ use axum::http::HeaderValue;
 use axum::http::header::CONNECTION;
 use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use slotdb::{ConnectOptions, Database};
 use slotdb_node::{NodeError, NodeHandle, bind_listener, check_listen_address};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -26,7 +27,7 @@ use tokio_io_timeout::TimeoutStream;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
-use crate::budget::ByteBudget;
+use crate::callers::Callers;
 use crate::endpoints::create_router;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
@@ -37,8 +38,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the request line and the headers.
 const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
-/// Scans and multi-row gets in progress. Each can produce megabytes before the budget counts them.
-const MAX_BULK_READS: usize = 128;
 /// Connections past `max_connections` that are open for their one request. The oldest is closed
 /// for a new one, so idle connections cannot keep a health check out.
 const MAX_OVERFLOW_CONNECTIONS: usize = 256;
@@ -51,7 +50,8 @@ pub struct HttpOptions {
     /// Watches may use a quarter of them. A further connection gets one response, which is 503
     /// except for health checks and metrics.
     pub max_connections: usize,
-    /// The limit for request bodies in memory, and the same limit for unsent read results.
+    /// The limit for request bodies in memory, and the same limit for unsent results and for undecided
+    /// writes. One caller may use three quarters of each.
     pub max_buffered_bytes: usize,
     /// A connection is closed if it is idle, takes to send its headers or its body, or accepts no
     /// output, for this long.
@@ -75,14 +75,11 @@ impl HttpOptions {
 /// What all requests of one server share.
 pub(crate) struct Context {
     pub node: NodeHandle,
-    pub database: Database,
+    pub callers: Callers,
     /// Set before the first insert that may take the direct path.
     pub has_direct_inserts: AtomicBool,
     pub stall_timeout: Duration,
     pub keep_alive_interval: Duration,
-    pub request_budget: ByteBudget,
-    pub response_budget: ByteBudget,
-    pub bulk_reads: Semaphore,
     pub watches: Arc<Semaphore>,
     pub metrics: Metrics,
     pub shutdown: CancellationToken,
@@ -105,15 +102,12 @@ impl HttpServer {
         let (tasks, shutdown) = (TaskTracker::new(), CancellationToken::new());
         let max_connections = options.max_connections.min(Semaphore::MAX_PERMITS);
         let context = Arc::new(Context {
-            database: Database::from_node(node.clone(), ConnectOptions::default()),
+            callers: Callers::new(&node, options.max_buffered_bytes),
             metrics: Metrics::new(&node),
             node,
             has_direct_inserts: AtomicBool::new(false),
             stall_timeout: options.stall_timeout,
             keep_alive_interval: options.keep_alive_interval,
-            request_budget: ByteBudget::new(options.max_buffered_bytes),
-            response_budget: ByteBudget::new(options.max_buffered_bytes),
-            bulk_reads: Semaphore::new(MAX_BULK_READS),
             watches: Arc::new(Semaphore::new(max_connections / 4)),
             shutdown: shutdown.clone(),
         });
@@ -184,27 +178,38 @@ async fn answer_overflow_request(request: Request, next: Next) -> Response {
 
 async fn serve_socket(context: &Context, router: Router, stream: TcpStream) {
     let _ = stream.set_nodelay(true);
+    let source_address = stream.peer_addr().ok().map(|address| address.ip());
     let Some(security) = context.node.get_security() else {
-        return serve_stream(context, router, stream).await;
+        return serve_stream(context, router, source_address, stream).await;
     };
     // Anyone who reaches the port can cause these failures, so they must not fill the log by default.
     match tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, Box::pin(security.get_server_tls().accept(stream))).await {
-        Ok(Ok(stream)) => serve_stream(context, router, stream).await,
+        Ok(Ok(stream)) => serve_stream(context, router, source_address, stream).await,
         Ok(Err(error)) => tracing::debug!(%error, "an HTTPS handshake failed"),
         Err(_) => tracing::debug!("an HTTPS handshake timed out"),
     }
 }
 
-async fn serve_stream(context: &Context, router: Router, stream: impl AsyncRead + AsyncWrite + Send + 'static) {
+async fn serve_stream(
+    context: &Context,
+    router: Router,
+    source_address: Option<IpAddr>,
+    stream: impl AsyncRead + AsyncWrite + Send + 'static,
+) {
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(context.stall_timeout));
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(source_address);
+        router.call(request)
+    });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(context.stall_timeout)
         .max_buf_size(CONNECTION_BUFFER_BYTES)
         // Without vectored writes, hyper would copy a response out of the buffer that the budget counts.
         .writev(true)
-        .serve_connection(TokioIo::new(Box::pin(stream)), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(Box::pin(stream)), service);
     let mut connection = std::pin::pin!(connection);
     // A token of its own keeps the polls of all connections from sharing one lock.
     let result = match context.shutdown.child_token().run_until_cancelled(connection.as_mut()).await {

@@ -56,22 +56,24 @@ pub async fn get_row(call: Call) -> CallResult {
         return Err(ApiError::new(StatusCode::NOT_FOUND, "row_absent", message).with_position(lookup.position));
     };
     let etag = [(ETAG, format!("\"{}\"", row.version))];
-    let response = call.create_row_response(estimate_row_bytes([&row]), |object| {
+    let response = call.create_row_response(estimate_row_bytes([&row]), move |object| {
         JsonRow::from(row).write_fields(object)?;
         object.add_field("position", lookup.position)
     });
-    Ok((etag, response?).into_response())
+    Ok((etag, response.await?).into_response())
 }
 
 pub async fn get_rows(call: Call) -> CallResult {
-    let keys = call.parse_body::<GetBody>()?.keys.into_iter().map(|address| (address.table, address.key.0)).collect();
-    let _permit = call.context.bulk_reads.acquire().await;
+    let collect_keys =
+        |body: GetBody| Ok(body.keys.into_iter().map(|address| (address.table, address.key.0)).collect());
+    let keys = call.convert_body(collect_keys).await?;
     let response = call.get_database()?.query(Query::Get { keys }).await?;
     let QueryResult::Rows(rows) = response.result else { return Err(create_mismatch_error()) };
-    call.create_row_response(estimate_row_bytes(rows.iter().flatten()), |object| {
+    call.create_row_response(estimate_row_bytes(rows.iter().flatten()), move |object| {
         append_array(object.start_field("rows"), rows.into_iter().map(|row| row.map(JsonRow::from)))?;
         object.add_field("position", response.position)
     })
+    .await
 }
 
 pub async fn scan_rows(call: Call) -> CallResult {
@@ -82,7 +84,6 @@ pub async fn scan_rows(call: Call) -> CallResult {
         (range, position) = parse_cursor(&call, cursor)?;
         database = database.with_consistency(Consistency::AtPosition(position));
     }
-    let _permit = call.context.bulk_reads.acquire().await;
     let mut result = read_page(&call, &database, &range).await?;
     // The first page may include unfolded inserts, which the pages at its position would lack.
     let is_current = cursor.or(call.get_parameter("at_position")).or(call.get_parameter("at_time_ms")).is_none();
@@ -90,17 +91,17 @@ pub async fn scan_rows(call: Call) -> CallResult {
         let position = database.wait_until_folded().await?;
         result = read_page(&call, &database.with_consistency(Consistency::AtPosition(position)), &range).await?;
     }
-    call.create_row_response(estimate_row_bytes(&result.rows), |object| {
+    call.create_row_response(estimate_row_bytes(&result.rows), move |object| {
         append_array(object.start_field("rows"), result.rows.into_iter().map(|row| Some(JsonRow::from(row))))?;
         object.add_field("position", result.position)?;
         object.add_field("cursor", result.cursor)?;
         object.add_field("range_check", result.range_check)
     })
+    .await
 }
 
 pub async fn list_conflicts(call: Call) -> CallResult {
     let after = Position(call.parse_parameter("after")?.unwrap_or(0));
-    let _permit = call.context.bulk_reads.acquire().await;
     let page = call.get_database()?.list_conflicts(after, parse_limit(&call)?).await?;
     let conflicts = page.conflicts.into_iter().map(JsonConflict::from).collect();
     call.create_read_response(&ConflictsResult { conflicts, position: page.position })

@@ -13,18 +13,23 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use slotdb::json::{JsonChangeSet, JsonObject};
-use slotdb::model::Query;
+use slotdb::model::{ChangeKind, Query};
 use slotdb::{ChangeSet, Consistency, Position, Watch};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::read::parse_range;
+use crate::budget::Reservation;
 use crate::call::{Call, CallResult, LAST_EVENT_ID};
+use crate::callers::Caller;
 use crate::error::ApiError;
 use crate::server::Context;
 
 struct Feed {
     context: Arc<Context>,
+    caller: Arc<Caller>,
     watch: Watch,
+    /// Covers the change sets that `watch` has read and not yet returned.
+    buffered_reservation: Reservation,
     /// The id of the last event. It must stay within the retained history, which can be as short as 5 s.
     sent_position: Position,
     _permit: OwnedSemaphorePermit,
@@ -48,7 +53,14 @@ pub async fn watch_changes(call: Call) -> CallResult {
     }
 
     let watch = database.watch(table, range, after);
-    let feed = Feed { context: call.context.clone(), watch, sent_position: after, _permit: permit };
+    let feed = Feed {
+        context: call.context.clone(),
+        caller: call.caller.clone(),
+        watch,
+        buffered_reservation: Reservation::default(),
+        sent_position: after,
+        _permit: permit,
+    };
     let changes = stream::unfold(Some(feed), async |feed| {
         let mut feed = feed?;
         Some(match feed.read_event().await {
@@ -64,17 +76,24 @@ pub async fn watch_changes(call: Call) -> CallResult {
 
 impl Feed {
     async fn read_event(&mut self) -> Result<Bytes, ApiError> {
+        let is_drained = self.watch.iter_buffered().next().is_none();
+        if is_drained {
+            self.buffered_reservation = Reservation::default();
+        }
         let result = tokio::time::timeout(self.context.keep_alive_interval, self.wait_for_advance()).await;
         let Some(change_set) = result.unwrap_or(Ok(None))? else {
             self.sent_position = self.watch.get_resume_position();
             return Ok(format_progress(self.sent_position));
         };
+        if is_drained {
+            let buffered_bytes = self.watch.iter_buffered().map(count_change_bytes).sum();
+            self.caller.response_budget.reserve_bytes(&mut self.buffered_reservation, buffered_bytes)?;
+        }
         self.sent_position = change_set.position;
-        let change_set = JsonChangeSet::from(change_set);
-        let mut event = format!("id: {}\nevent: change\ndata: ", change_set.position).into_bytes();
-        change_set.append_to(&mut event)?;
-        event.extend_from_slice(b"\n\n");
-        self.context.response_budget.track_buffer(event)
+        let (mut reservation, change_bytes) = (Reservation::default(), count_change_bytes(&change_set));
+        self.caller.response_budget.reserve_bytes(&mut reservation, change_bytes)?;
+        let event = self.caller.run_json_work(change_bytes, move || format_change(change_set)).await?;
+        self.caller.response_budget.track_buffer(event, reservation)
     }
 
     /// Returns the next change set, or `None` once the watch has passed `sent_position` without one.
@@ -86,6 +105,19 @@ impl Feed {
             }
         }
     }
+}
+
+fn count_change_bytes(change_set: &ChangeSet) -> usize {
+    let get_value_bytes =
+        |kind: &ChangeKind| if let ChangeKind::Put { value, .. } = kind { value.as_bytes().len() } else { 0 };
+    change_set.changes.iter().map(|change| change.key.as_bytes().len() + get_value_bytes(&change.kind)).sum()
+}
+
+fn format_change(change_set: ChangeSet) -> serde_json::Result<Vec<u8>> {
+    let mut event = format!("id: {}\nevent: change\ndata: ", change_set.position).into_bytes();
+    JsonChangeSet::from(change_set).append_to(&mut event)?;
+    event.extend_from_slice(b"\n\n");
+    Ok(event)
 }
 
 fn format_progress(position: Position) -> Bytes {

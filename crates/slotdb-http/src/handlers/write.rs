@@ -12,10 +12,13 @@ use axum::response::IntoResponse;
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
-use slotdb::json::{JsonKey, JsonTransaction, JsonVerdict, deserialize_present, parse_value_fields};
-use slotdb::model::MutationKind;
+use slotdb::json::{
+    JsonKey, JsonTransaction, JsonVerdict, deserialize_present, estimate_row_bytes, parse_value_fields,
+};
+use slotdb::model::{MutationKind, Outcome};
 use slotdb::{FailureReason, IntentId, Position, Route, TransactionBuilder, Value, Verdict};
 
+use crate::budget::Reservation;
 use crate::call::{Call, CallResult, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH};
 use crate::error::ApiError;
 
@@ -36,16 +39,15 @@ struct ResolveBody {
 }
 
 pub async fn commit_transaction(call: Call) -> CallResult {
-    let transaction: JsonTransaction = call.parse_body()?;
-    if transaction
-        .idempotency_key
-        .as_deref()
-        .zip(get_idempotency_key(&call)?)
-        .is_some_and(|(field, header)| field != header)
-    {
-        return Err(ApiError::for_invalid_input("the field idempotency_key and the header Idempotency-Key differ"));
-    }
-    create_verdict_response(commit_with_key(&call, transaction.into_builder(&call.get_database()?)?).await?)
+    let (database, header_key) = (call.get_database()?, get_idempotency_key(&call)?.map(str::to_owned));
+    let build_transaction = move |transaction: JsonTransaction| {
+        if transaction.idempotency_key.as_ref().zip(header_key).is_some_and(|(field, header)| *field != header) {
+            return Err(ApiError::for_invalid_input("the field idempotency_key and the header Idempotency-Key differ"));
+        }
+        Ok(transaction.into_builder(&database)?)
+    };
+    let verdict = commit_with_key(&call, call.convert_body(build_transaction).await?).await?;
+    create_verdict_response(&call, verdict, StatusCode::CONFLICT).await
 }
 
 pub async fn put_row(call: Call) -> CallResult {
@@ -62,8 +64,8 @@ pub async fn delete_row(call: Call) -> CallResult {
 }
 
 pub async fn insert_row(call: Call) -> CallResult {
-    let InsertBody { key, value, value_base64 } = call.parse_body()?;
-    let (database, value) = (call.get_database()?, parse_value_fields(value, value_base64)?);
+    let parse_row = |body: InsertBody| Ok((body.key, parse_value_fields(body.value, body.value_base64)?));
+    let (key, value) = call.convert_body(parse_row).await?;
     let route = match call.get_parameter("route") {
         None | Some("log") => Route::Log,
         Some("auto") => Route::Auto,
@@ -72,16 +74,19 @@ pub async fn insert_row(call: Call) -> CallResult {
     };
     if get_idempotency_key(&call)?.is_some() {
         // A key records a verdict, so it takes the log on every route.
-        let transaction = database.transaction().create(call.get_table(), key.0, value);
-        return create_verdict_response(commit_with_key(&call, transaction).await?);
+        let transaction = call.get_database()?.transaction().create(call.get_table(), key.0, value);
+        return create_verdict_response(&call, commit_with_key(&call, transaction).await?, StatusCode::CONFLICT).await;
     }
     if route != Route::Log {
         call.context.has_direct_inserts.store(true, Ordering::Release);
     }
-    let receipt = database.with_route(route).insert(call.get_table(), key.0, value).await?;
+    let database = if route == Route::Log { call.get_database()? } else { call.get_direct_database()? };
+    let table = call.get_table().to_owned();
+    let receipt = call.run_write(async move { database.with_route(route).insert(&table, key.0, value).await }).await?;
     match receipt.verdict {
-        Some(verdict) => create_verdict_response(verdict),
+        Some(verdict) => create_verdict_response(&call, verdict, StatusCode::CONFLICT).await,
         None => {
+            call.context.callers.direct_inserts.record_stored_insert();
             let result = json!({ "outcome": "stored" });
             Ok((StatusCode::ACCEPTED, Json(result)).into_response())
         }
@@ -90,19 +95,22 @@ pub async fn insert_row(call: Call) -> CallResult {
 
 pub async fn resolve_outcome(call: Call) -> CallResult {
     let database = call.get_database()?;
-    let verdict = match call.parse_body()? {
+    let verdict = match call.convert_body(Ok).await? {
         ResolveBody { intent_id: Some(text), idempotency_key: None } => {
             let intent_id = text.parse::<IntentId>().map_err(|error| ApiError::for_invalid_input(error.to_string()))?;
-            database.resolve_intent(intent_id).await?
+            call.run_write(async move { database.resolve_intent(intent_id).await }).await?
         }
-        ResolveBody { intent_id: None, idempotency_key: Some(key) } => database.resolve_key(&key).await?,
+        ResolveBody { intent_id: None, idempotency_key: Some(key) } => {
+            call.run_write(async move { database.resolve_key(&key).await }).await?
+        }
         _ => return Err(ApiError::for_invalid_input("exactly one of intent_id and idempotency_key is required")),
     };
-    Ok(Json(JsonVerdict::from(verdict)).into_response())
+    create_verdict_response(&call, verdict, StatusCode::OK).await
 }
 
 pub async fn wait_until_folded(call: Call) -> CallResult {
-    Ok(Json(json!({ "position": call.get_database()?.wait_until_folded().await? })).into_response())
+    let position = call.get_direct_database()?.wait_until_folded().await?.max(call.caller.database.get_last_position());
+    Ok(Json(json!({ "position": position })).into_response())
 }
 
 /// Commits one mutation under the request's `If-Match` and `If-None-Match`.
@@ -125,17 +133,18 @@ async fn mutate_row(call: &Call, kind: MutationKind) -> CallResult {
         Some(_) => return Err(ApiError::for_invalid_input("If-None-Match must be *")),
     };
     let verdict = commit_with_key(call, transaction.add_mutation(table, key, kind)).await?;
-    match verdict.get_failed_check().map(|check| &check.reason) {
-        None | Some(FailureReason::UniqueViolation { .. }) => create_verdict_response(verdict),
-        Some(_) => Ok((StatusCode::PRECONDITION_FAILED, Json(JsonVerdict::from(verdict))).into_response()),
-    }
+    let failure_status = match verdict.get_failed_check().map(|check| &check.reason) {
+        None | Some(FailureReason::UniqueViolation { .. }) => StatusCode::CONFLICT,
+        Some(_) => StatusCode::PRECONDITION_FAILED,
+    };
+    create_verdict_response(call, verdict, failure_status).await
 }
 
-async fn commit_with_key(call: &Call, transaction: TransactionBuilder) -> Result<Verdict, ApiError> {
-    Ok(match get_idempotency_key(call)? {
-        Some(key) => transaction.idempotency_key(key).commit().await?,
-        None => transaction.commit().await?,
-    })
+async fn commit_with_key(call: &Call, mut transaction: TransactionBuilder) -> Result<Verdict, ApiError> {
+    if let Some(key) = get_idempotency_key(call)? {
+        transaction = transaction.idempotency_key(key);
+    }
+    call.run_write(transaction.commit()).await
 }
 
 /// The IETF draft quotes the key and most callers do not. Both mean the same key.
@@ -147,7 +156,17 @@ fn remove_quotes(text: &str) -> &str {
     text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(text)
 }
 
-fn create_verdict_response(verdict: Verdict) -> CallResult {
-    let status = if verdict.is_committed() { StatusCode::OK } else { StatusCode::CONFLICT };
-    Ok((status, Json(JsonVerdict::from(verdict))).into_response())
+/// A verdict is never refused. If the caller's budget has no room for the row of a rejection, that is left out.
+async fn create_verdict_response(call: &Call, mut verdict: Verdict, failure_status: StatusCode) -> CallResult {
+    let status = if verdict.is_committed() { StatusCode::OK } else { failure_status };
+    let (mut reservation, mut row_bytes) = (Reservation::default(), 0);
+    if let Outcome::Rejected(failed_check) = &mut verdict.outcome {
+        // Base64 adds a third.
+        row_bytes = estimate_row_bytes(&failed_check.row) * 4 / 3;
+        if call.caller.response_budget.reserve_bytes(&mut reservation, row_bytes).is_err() {
+            failed_check.row = None;
+        }
+    }
+    let text = call.caller.run_json_work(row_bytes, move || serde_json::to_vec(&JsonVerdict::from(verdict))).await?;
+    Ok((status, [(CONTENT_TYPE, "application/json")], reservation.attach_buffer(text)).into_response())
 }

@@ -92,6 +92,52 @@ async fn caller_that_does_not_read_holds_the_budget_until_it_is_disconnected() {
 }
 
 #[tokio::test]
+async fn abandoned_writes_fill_only_the_share_of_their_caller() {
+    let cluster = Cluster::start_with_options(|options| options.max_buffered_bytes = 4 << 20).await;
+    let create_put = |caller: usize| {
+        let request = cluster.create_request(0, "PUT /v1/tables/t/rows/1?timeout_ms=600000");
+        request.header("X-Forwarded-For", format!("192.0.2.{caller}")).body(format!("\"{}\"", "x".repeat(900_000)))
+    };
+    let fault_id = cluster.emulator.add_fault(Fault::new(FaultKind::InternalError)).unwrap();
+    // An admitted write waits for the bucket, until this caller disconnects.
+    let is_refused = async |caller| {
+        create_put(caller).timeout(Duration::from_secs(2)).send().await.is_ok_and(|response| response.status() == 503)
+    };
+    let flood = async { while !is_refused(0).await {} };
+    tokio::time::timeout(TEST_TIMEOUT, flood).await.expect("three abandoned writes fill the share");
+    // Another caller has the same share with a probability of 1 in 256.
+    let mut refusals = Vec::new();
+    while refusals.last() != Some(&false) {
+        assert!(refusals.len() < 4, "no other caller was admitted");
+        refusals.push(is_refused(refusals.len() + 1).await);
+    }
+    cluster.emulator.remove_fault(fault_id).unwrap();
+    wait_until_response(|| create_put(0), 200).await;
+}
+
+#[tokio::test]
+async fn a_rejection_omits_a_row_that_the_budget_cannot_hold() {
+    let cluster = Cluster::start_with_options(|options| options.max_buffered_bytes = 1_400_000).await;
+    for (key, value_bytes, has_row) in [(1, 500_000, true), (2, 1_000_000, false)] {
+        let create_put = || cluster.create_request(0, &format!("PUT /v1/tables/t/rows/{key}"));
+        expect_status(create_put().body(format!("\"{}\"", "x".repeat(value_bytes))), 200).await;
+        let verdict = expect_status(create_put().header("If-None-Match", "*").body("1"), 412).await;
+        assert_eq!(verdict["failed_check"]["row"].is_object(), has_row);
+    }
+}
+
+#[tokio::test]
+async fn every_caller_reads_an_unfolded_insert() {
+    let cluster = Cluster::start().await;
+    for key in 0..5 {
+        let insert = cluster.create_request(1, "POST /v1/tables/t/rows?route=direct");
+        assert!(insert.body(format!(r#"{{"key":{key},"value":1}}"#)).send().await.unwrap().status().is_success());
+        let get = cluster.create_request(1, &format!("GET /v1/tables/t/rows/{key}?consistency=local"));
+        expect_status(get.header("X-Forwarded-For", format!("192.0.2.{key}")), 200).await;
+    }
+}
+
+#[tokio::test]
 async fn readiness_follows_the_bucket_and_metrics_count_requests() {
     let cluster = Cluster::start().await;
     expect_status(cluster.create_request(0, "PUT /v1/tables/t/rows/1").body("1"), 200).await;

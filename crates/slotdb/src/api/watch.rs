@@ -88,6 +88,11 @@ impl Watch {
         self.buffered.front().map_or(self.examined_position, |change_set| Position(change_set.position.0 - 1))
     }
 
+    /// The change sets that have been read, and that the next calls return without waiting.
+    pub fn iter_buffered(&self) -> impl Iterator<Item = &ChangeSet> {
+        self.buffered.iter()
+    }
+
     /// The stream ends after its first error.
     pub fn into_stream(self) -> impl Stream<Item = Result<ChangeSet>> + Send {
         futures::stream::try_unfold(self, |mut watch| async { Ok(Some((watch.next_change_set().await?, watch))) })
