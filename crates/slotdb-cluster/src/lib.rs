@@ -179,7 +179,10 @@ impl Node {
                 &mut self.replica,
                 &mut self.effects,
             ),
-            Input::ClientClosed(connection_id) => self.ingress.handle_closed(connection_id),
+            Input::ClientClosed(connection_id) => {
+                self.reads.handle_closed(connection_id);
+                self.ingress.handle_closed(connection_id);
+            }
             Input::Peer { link, message: PeerMessage::RequestLogTime { requested_at } } => {
                 if let Role::Leader(_) = self.role {
                     self.effects.send(link, PeerMessage::LogTime { requested_at, time: self.clock.get_time(instant) });

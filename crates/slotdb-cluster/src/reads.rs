@@ -81,6 +81,8 @@ enum Plan {
 #[derive(Default)]
 pub(super) struct Reads {
     waiting: Vec<ReadRetry>,
+    /// Closed since `waiting` was last examined.
+    closed_connections: BTreeSet<ConnectionId>,
     /// The arrival of the first read that no barrier request covers.
     unrequested_since: Option<Instant>,
     requested_at: Instant,
@@ -178,6 +180,13 @@ impl Reads {
         now - self.oldest_barrier_read_at.unwrap_or(now)
     }
 
+    /// The next scan discards the waiting reads of `connection_id`, which no longer count against any budget.
+    pub fn handle_closed(&mut self, connection_id: ConnectionId) {
+        if !self.waiting.is_empty() {
+            self.closed_connections.insert(connection_id);
+        }
+    }
+
     pub fn take_waiting(&mut self) -> Vec<ReadRetry> {
         std::mem::take(&mut self.waiting)
     }
@@ -250,6 +259,8 @@ impl Reads {
         }
         self.last_scan = Some((now, position));
         let mut watch_filter = WatchFilter::new(replica, std::mem::replace(&mut self.watched_position, position));
+        let closed_connections = std::mem::take(&mut self.closed_connections);
+        self.waiting.retain(|read| !closed_connections.contains(&read.connection_id));
         let capacity = self.waiting.len();
         for mut read in std::mem::replace(&mut self.waiting, Vec::with_capacity(capacity)) {
             watch_filter.advance_watch(&mut read.request.query);

@@ -117,3 +117,72 @@ async fn a_local_read_is_refused_once_the_node_is_stale() {
     let result = count_rows(database.with_timeout(Duration::from_secs(2))).await;
     assert!(matches!(result, Err(Error::Refused(RefusalReason::Unavailable(_)))), "{result:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_stop_when_their_caller_has_gone() {
+    let emulator = start_emulator();
+    let nodes = start_uncached_node(&emulator).await;
+    let other = connect_client(&nodes).await.with_consistency(Consistency::Local).with_route(Route::Log);
+    assert!(other.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
+    for (is_closed, timeout) in [(true, Duration::from_secs(3600)), (false, Duration::from_secs(2))] {
+        let clients = futures::future::join_all((0..16).map(|_| connect_client(&nodes))).await;
+        let read_count = nodes[0].get_status().await.unwrap().read_count;
+        block_table_reads(&emulator);
+        // These take every permit of the node.
+        let handles = clients.iter().map(|client| client.with_consistency(Consistency::Local).with_timeout(timeout));
+        let reads: JoinSet<_> = handles.flat_map(|client| (0..32).map(move |_| count_rows(client.clone()))).collect();
+        wait_until("the reads have started", async || {
+            nodes[0].get_status().await.unwrap().read_count >= read_count + 512
+        })
+        .await;
+        if is_closed {
+            futures::future::join_all(clients.iter().map(Database::close)).await;
+        }
+        assert!(reads.join_all().await.iter().all(Result::is_err));
+        assert!(other.get(TABLE, -1).await.unwrap().row.is_some());
+        emulator.clear_faults();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cheap_read_passes_the_costly_reads_of_its_connection() {
+    const READ_COUNT: u64 = 600;
+    let emulator = start_emulator();
+    let nodes = start_uncached_node(&emulator).await;
+    let database = connect_client(&nodes).await.with_consistency(Consistency::Local).with_route(Route::Log);
+    assert!(database.insert(TABLE, -1, vec![1]).await.unwrap().is_accepted());
+    block_table_reads(&emulator);
+    let get_all_rows =
+        |database: Database| async move { database.get_many((0..ROW_COUNT).map(|key| (TABLE, key))).await };
+    let reads: JoinSet<_> = (0..READ_COUNT).map(|_| get_all_rows(database.with_timeout(10 * TIMEOUT))).collect();
+    wait_until("the reads have arrived", async || nodes[0].get_status().await.unwrap().read_count >= READ_COUNT).await;
+    assert!(database.get(TABLE, -1).await.unwrap().row.is_some());
+    emulator.clear_faults();
+    for lookups in reads.join_all().await {
+        assert!(lookups.unwrap().iter().all(|lookup| lookup.row.is_some()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_watch_from_history_returns_large_rows_with_a_bounded_number_of_reads() {
+    const WRITE_COUNT: i64 = 60;
+    let emulator = start_emulator();
+    let mut options = create_options(&emulator);
+    (options.tuning.backlog_bytes, options.storage.history_retention) = (1, Duration::from_secs(3600));
+    let nodes = [start_node(options).await.unwrap()];
+    let database = connect_client(&nodes).await.with_route(Route::Log);
+    let start_position = database.get_last_position();
+    for key in 0..WRITE_COUNT {
+        assert!(database.insert(TABLE, key, vec![7; 1_000_000]).await.unwrap().is_accepted());
+    }
+    let count_slot_reads =
+        Fault::new(FaultKind::Delay { delay_ms: 0 }).with_operation(Operation::Get).with_key_substring("log/");
+    let fault_id = emulator.add_fault(count_slot_reads).unwrap();
+    let mut watch = database.watch(TABLE, KeyRange::all(), start_position);
+    for key in 0..WRITE_COUNT {
+        assert_eq!(watch.next_change_set().await.unwrap().changes[0].key, key.into());
+    }
+    // A scan also reads past the end of the log, by as many slots as it has found.
+    let read_count = emulator.get_fault_status(fault_id).unwrap().injected_count as i64;
+    assert!((WRITE_COUNT..8 * WRITE_COUNT).contains(&read_count), "{read_count}");
+}

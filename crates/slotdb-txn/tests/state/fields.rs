@@ -171,3 +171,22 @@ fn values_that_only_format_1_accepted_can_be_checked_updated_and_indexed() {
     database.commit(create_index("seats", "n", false));
     assert_eq!(database.scan_keys("seats", Some("n"), KeyRange::all()), [2, 4, 0, 3, 5, 1].map(Key::from));
 }
+
+#[test]
+fn edits_of_several_rows_apply_in_order_and_the_first_failure_decides() {
+    let mut database = TestDatabase::new();
+    let increment = |key: i64, delta| {
+        mutate_seat(key, MutationKind::Increment { path: "n".into(), delta, floor: Some(0), ceiling: Some(9) })
+    };
+    let set_expiry = mutate_seat(1, MutationKind::SetExpiry { ttl_ms: Some(60_000) });
+    let mutations =
+        [increment(1, 5), increment(2, 1), set_expiry, increment(1, 4), put_seat(2, r#"{"n":7}"#), increment(2, 2)];
+    database.commit(write_rows(mutations));
+    assert_eq!([1, 2].map(|key| database.get_text("seats", key).unwrap()), [r#"{"n":9}"#; 2]);
+    assert!(database.get_row("seats", 1).unwrap().expires_at.is_some());
+    let mutations = [increment(1, -1), increment(2, -1), increment(2, 2), increment(1, -9), create_seat(1, "1", None)];
+    let failed_check = expect_rejection(database.execute(write_rows(mutations)));
+    assert_eq!((failed_check.key, failed_check.reason), (2.into(), FailureReason::AboveCeiling { path: "n".into() }));
+    let mutations = [increment(1, -1), create_seat(2, "1", None), increment(1, -9)];
+    assert_eq!(expect_rejection(database.execute(write_rows(mutations))).reason, FailureReason::RowExists);
+}

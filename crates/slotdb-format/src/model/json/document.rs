@@ -77,3 +77,63 @@ fn encode_node(node: &Node, buffers: &Buffers) -> Vec<u8> {
     debug_assert_eq!(output.len(), node.get_byte_count());
     output
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::option;
+    use proptest::prelude::*;
+    use serde_json::{Value as Json, json};
+
+    use super::*;
+
+    /// Spellings of five names.
+    const NAMES: [&str; 7] = [r#""a""#, r#""\u0061""#, r#""b""#, r#""ab""#, r#""a\u0062""#, r#""q\"""#, r#""\\""#];
+
+    fn generate_object(value: impl Strategy<Value = String>) -> impl Strategy<Value = String> {
+        vec((prop::sample::select(&NAMES[..]), value), 0..24).prop_map(|members| {
+            let members: Vec<_> = members.iter().map(|(name, value)| format!("{name} :\t{value}")).collect();
+            format!("{{ {}\n}}", members.join(" , "))
+        })
+    }
+
+    fn generate_text() -> impl Strategy<Value = String> {
+        let scalars = ["-1.5", "null", r#""}\"{, a long string: \\""#, r#"[{"a":"]"}, []]"#, "{}"];
+        prop::sample::select(scalars.to_vec()).prop_map(str::to_owned).prop_recursive(2, 64, 12, generate_object)
+    }
+
+    /// Returns `false` if a value along `names` is not an object.
+    fn replace_in_model(model: &mut Json, names: &[&str], field: Option<Json>) -> bool {
+        let Some(object) = model.as_object_mut() else { return false };
+        match (names, field) {
+            ([name], Some(field)) => _ = object.insert((*name).to_owned(), field),
+            ([name, ..], None) if names.len() == 1 || !object.contains_key(*name) => _ = object.remove(*name),
+            (_, field) => return replace_in_model(object.entry(names[0]).or_insert(json!({})), &names[1..], field),
+        }
+        true
+    }
+
+    proptest! {
+        #[test]
+        fn reads_and_updates_agree_with_a_decoded_model(
+            text in generate_object(generate_text()),
+            updates in vec((vec(prop::sample::select(&["a", "b", "ab", "q\"", "\\", "new"][..]), 1..4), option::of(generate_text())), 0..80),
+        ) {
+            let parse_json = |text: &[u8]| serde_json::from_slice::<Json>(text).unwrap();
+            let mut model = parse_json(text.as_bytes());
+            let mut document = Document::new(&Value::Json(format!(" {text} ").into()));
+            for (names, field) in updates {
+                let (path, field) = (names.join("."), field.map(Bytes::from));
+                let expected = names.iter().try_fold(&model, |value, name| value.as_object()?.get(*name));
+                prop_assert_eq!(document.get_field(&path).map(|text| parse_json(text.as_bytes())), expected.cloned());
+                let mut updated = document.clone();
+                let is_valid = replace_in_model(&mut model, &names, field.as_deref().map(parse_json));
+                prop_assert_eq!(updated.replace_field(&path, field.as_ref()).is_ok(), is_valid);
+                if is_valid {
+                    prop_assert_eq!(&parse_json(updated.encode_updated_value().unwrap().as_bytes()), &model);
+                    document = updated;
+                }
+            }
+        }
+    }
+}
