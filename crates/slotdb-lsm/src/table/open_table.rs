@@ -21,7 +21,7 @@ use super::{ReadPriority, TableCache, TableError, TableInfo, TableName};
 /// One request reads parts that are at most this far apart. Transferring the gap costs under 1 ms.
 const MAX_GAP_BYTES: u64 = 32 << 10;
 /// Parts are combined only within an aligned span of this size.
-const MAX_COMBINED_BYTES: u64 = 2 << 20;
+const MAX_COMBINED_BYTES: u64 = 1 << 20;
 
 pub struct OpenTable {
     pub name: TableName,
@@ -86,7 +86,7 @@ impl OpenTable {
             let stored = self.cache.store.get_range(self.name, location.extent.get_range(), priority).await?;
             self.decode_part(location, &stored)
         };
-        self.cache.parts.get_or_insert_async(&(self.name, location.extent.offset), fetch).await
+        self.fetch_once(location.extent, priority, fetch).await
     }
 
     /// Loads a part for a sequential scan, from the readahead.
@@ -101,7 +101,7 @@ impl OpenTable {
                 self.cache.readahead.read_range(&*self.cache.store, self.name, &self.info, range, direction).await?;
             self.decode_part(location, &stored)
         };
-        self.cache.parts.get_or_insert_async(&(self.name, location.extent.offset), fetch).await
+        self.fetch_once(location.extent, ReadPriority::Bulk, fetch).await
     }
 
     /// `locations` are in ascending order. Neighbours that are not cached are read by one request.
@@ -120,25 +120,56 @@ impl OpenTable {
 
     /// Reads `span`, which [`group_into_spans`] made, with one request. Tasks that miss its first part share it.
     pub async fn load_span(&self, span: &[PartLocation], priority: ReadPriority) -> Result<Vec<Part>, TableError> {
-        let guard = match self.cache.parts.get_value_or_guard_async(&(self.name, span[0].extent.offset)).await {
-            Ok(_) => return try_join_all(span.iter().map(|location| self.load_part(*location, priority))).await,
-            Err(guard) => guard,
+        let mut parts = Vec::new();
+        let fetch = async {
+            let range = span[0].extent.offset..span[span.len() - 1].extent.get_range().end;
+            let bytes = self.cache.store.get_range(self.name, range.clone(), priority).await?;
+            for location in span {
+                parts.push(self.decode_part(*location, slice_extent(&bytes, range.start, location.extent))?);
+            }
+            for (location, part) in span.iter().zip(&parts).skip(1) {
+                self.cache.parts.insert((self.name, location.extent.offset), part.clone());
+            }
+            Ok(parts[0].clone())
         };
-        let range = span[0].extent.offset..span[span.len() - 1].extent.get_range().end;
-        let bytes = self.cache.store.get_range(self.name, range.clone(), priority).await?;
-        let decode_part =
-            |location: &PartLocation| self.decode_part(*location, slice_extent(&bytes, range.start, location.extent));
-        let parts: Vec<Part> = span.iter().map(decode_part).collect::<Result<_, _>>()?;
-        for (location, part) in span.iter().zip(&parts).skip(1) {
-            self.cache.parts.insert((self.name, location.extent.offset), part.clone());
+        let first_part = self.fetch_once(span[0].extent, priority, fetch).await?;
+        if parts.is_empty() {
+            parts.push(first_part);
+            parts.extend(try_join_all(span[1..].iter().map(|location| self.load_part(*location, priority))).await?);
         }
-        // This fails only if another task has inserted the part.
-        let _ = guard.insert(parts[0].clone());
         Ok(parts)
     }
 
     pub fn has_readahead(&self, extent: Extent) -> bool {
         self.cache.readahead.contains(self.name, extent.offset)
+    }
+
+    /// Runs `fetch` and caches its result, unless the part at `extent` is cached or another task is fetching it.
+    async fn fetch_once(
+        &self,
+        extent: Extent,
+        priority: ReadPriority,
+        fetch: impl Future<Output = Result<Part, TableError>>,
+    ) -> Result<Part, TableError> {
+        let (parts, key) = (&self.cache.parts, (self.name, extent.offset));
+        if priority == ReadPriority::Interactive {
+            return parts.get_or_insert_async(&key, fetch).await;
+        }
+        if let Some(part) = parts.get(&key) {
+            return Ok(part);
+        }
+        // This request may wait in a long queue, so it is shared under a key that no interactive read waits for.
+        let queued_key = (self.name, !extent.offset);
+        let guard = match parts.get_value_or_guard_async(&queued_key).await {
+            Ok(part) => return Ok(part),
+            Err(guard) => guard,
+        };
+        let part = fetch.await?;
+        // Inserting hands the part to the waiting tasks.
+        let _ = guard.insert(part.clone());
+        parts.remove(&queued_key);
+        parts.insert(key, part.clone());
+        Ok(part)
     }
 
     /// One request reads the filter and the index.

@@ -16,8 +16,8 @@ use crate::base::ReadDepth;
 
 /// A scan that misses a block also reads the next ones that it may need, up to this many in all.
 const MAX_FETCHED_BLOCKS: usize = 8;
-/// Blocks that lie within this many bytes have few separated values between them.
-const MAX_DENSE_BYTES: u64 = 256 << 10;
+/// A scan does not fetch more than this in the hope of needing it, or to reach a later block.
+const MAX_UNNEEDED_BYTES: u64 = 256 << 10;
 /// The separated values that one step of a scan reads, besides the one that passes this size.
 const MAX_JOINED_VALUE_BYTES: usize = 256 << 10;
 
@@ -81,17 +81,21 @@ impl TableScan<'_> {
         let (table, location) = (self.table, self.metadata.locate_block(block_index));
         let next_blocks = self.get_next_blocks(MAX_FETCHED_BLOCKS);
         let next_bytes = self.metadata.index.get_byte_range(next_blocks.clone());
-        let is_dense = next_bytes.end - next_bytes.start <= MAX_DENSE_BYTES;
+        let block_bytes: u64 = next_blocks.clone().map(|index| self.metadata.index.get_extent(index).length).sum();
+        let has_few_values = next_bytes.end - next_bytes.start - block_bytes <= MAX_UNNEEDED_BYTES;
         let is_long = self.is_sequential && next_blocks != self.block_indexes;
-        if is_dense && (is_long || table.has_readahead(location.extent)) {
+        if has_few_values && (is_long || table.has_readahead(location.extent)) {
             return Ok(table.load_scanned_part(location, &self.get_direction()).await?.into_block());
         }
         let entries_per_block = (table.info.entry_count as usize / self.metadata.index.get_block_count()).max(1);
-        let needed_block_count = self.request.limit.div_ceil(entries_per_block).saturating_add(1);
-        let (block_indexes, priority) = match self.is_sequential {
-            true => (next_blocks, ReadPriority::Bulk),
-            false => (self.get_next_blocks(needed_block_count.min(MAX_FETCHED_BLOCKS)), ReadPriority::Interactive),
+        let needed_block_count = match (block_bytes > MAX_UNNEEDED_BYTES, self.is_sequential) {
+            // Format 1 keeps large values in their blocks.
+            (true, _) => 1,
+            (false, true) => MAX_FETCHED_BLOCKS,
+            (false, false) => self.request.limit.div_ceil(entries_per_block).min(MAX_FETCHED_BLOCKS - 1) + 1,
         };
+        let block_indexes = self.get_next_blocks(needed_block_count);
+        let priority = if self.is_sequential { ReadPriority::Bulk } else { ReadPriority::Interactive };
         let locations: Vec<_> = block_indexes.clone().map(|index| self.metadata.locate_block(index)).collect();
         Ok(table.load_parts(&locations, priority).await?.swap_remove(block_index - block_indexes.start).into_block())
     }

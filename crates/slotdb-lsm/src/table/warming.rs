@@ -225,5 +225,7 @@ async fn load_hot_span(table: &OpenTable, span: &[PartLocation]) -> Result<(), T
     table.load_span(span, ReadPriority::Warming).await?;
     // A full cache would first evict a part that has not been read since it was inserted.
     span.iter().for_each(|location| table.mark_hot(location.extent));
+    // Decoding a span takes about a millisecond, and the responses to many may be ready.
+    yield_once().await;
     Ok(())
 }

@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::executor::block_on;
 use futures::future::try_join_all;
 use rand::rngs::StdRng;
@@ -53,6 +54,21 @@ fn concurrent_misses_share_their_reads() {
     let reader = store.open_reader(&[store.write_run(&draw_rows(&mut random, 1000, 300..301), u64::MAX)], 16 << 20);
     let request = create_request(500..900, 200);
     block_on(try_join_all((0..50).map(|_| scan_records(&*reader, &request)))).unwrap();
+    assert_eq!(store.take_read_totals().0, 2);
+}
+
+#[test]
+fn bulk_reads_share_a_request_for_which_no_interactive_read_waits() {
+    let (store, mut random) = create_store();
+    let reader = store.open_reader(&[store.write_run(&draw_rows(&mut random, 10, 100..101), u64::MAX)], 16 << 20);
+    block_on(reader.load_metadata()).unwrap();
+    store.take_read_totals();
+    let key = create_key(1, 4);
+    let mut bulk_reads: Vec<_> = (0..50).map(|_| reader.get_with_priority(&key, ReadPriority::Bulk)).collect();
+    assert!(bulk_reads.iter_mut().all(|read| read.now_or_never().is_none()));
+    let mut read = reader.get(&key);
+    assert!((0..2).any(|_| (&mut read).now_or_never().is_some()));
+    block_on(try_join_all(bulk_reads)).unwrap();
     assert_eq!(store.take_read_totals().0, 2);
 }
 
