@@ -1,8 +1,7 @@
 //! Benchmarks of checkpointed state. See README.md.
 
-mod compare;
-mod engines;
 mod load;
+mod read;
 mod rows;
 
 use clap::Parser;
@@ -12,8 +11,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 enum Command {
-    /// Measure one engine on the on-sale's rows.
-    Compare(compare::CompareArgs),
+    /// Measure random reads of rows that are ten times the cache.
+    Read(read::ReadArgs),
     /// Add on-sale rows to a stopped database on the emulator, bypassing the log.
     Load(load::LoadArgs),
 }
@@ -21,7 +20,7 @@ enum Command {
 #[tokio::main(worker_threads = 4)]
 async fn main() -> anyhow::Result<()> {
     match Command::parse() {
-        Command::Compare(args) => compare::run_comparison(args).await,
+        Command::Read(args) => read::measure_reads(args).await,
         Command::Load(args) => load::load_rows(args).await,
     }
 }

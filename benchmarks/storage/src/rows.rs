@@ -7,7 +7,7 @@ use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::{Key, Value};
 
-pub const VENUE_COUNT: u64 = 3000;
+const VENUE_COUNT: u64 = 3000;
 /// Above every event that `slotdb bench` sells.
 const FIRST_EVENT_ID: u64 = 1 << 30;
 
@@ -40,10 +40,6 @@ impl Rows {
 
     pub fn get_checkpoint_count(&self) -> u64 {
         self.args.rows.div_ceil(self.get_rows_per_checkpoint())
-    }
-
-    pub fn get_seats_per_venue(&self) -> u64 {
-        self.get_checkpoint_count() * self.get_rows_per_checkpoint() / 4 / VENUE_COUNT
     }
 
     pub fn create_order_key(&self, id: u128) -> StateKey {
