@@ -82,10 +82,6 @@ impl Sequencer {
             self.advance_queue(keyspace, time, &mut step);
         }
         self.advance_index_build(time, &mut step);
-        // An idle database gets its next checkpoint, which publishes a compaction, only after an entry.
-        if let Some(due_at) = self.state.get_checkpoint().next_due_at.filter(|due_at| *due_at <= time) {
-            self.advance_time(due_at, time);
-        }
         step
     }
 
