@@ -16,7 +16,6 @@ pub mod table;
 pub use base::{BaseReader, LoadError, ScanPage, ScanRequest, SharedBase};
 pub use filter::{KeyFilter, KeyHash};
 pub use layer::{Layer, LayerBatch};
-pub use order::TreeKey;
 pub use prefetch::prefetch_bytes;
 pub use range_tombstones::{KeyRef, RangeTombstone, RangeTombstones};
 pub use run::{Run, get_successor};

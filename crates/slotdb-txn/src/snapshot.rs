@@ -75,6 +75,12 @@ impl Snapshot {
         self.stack.layers.iter().find_map(|layer| layer.get(key, hash, self.position))
     }
 
+    /// As [`Self::get_from_memory`], for an evaluation: its memo identifies a value by its address.
+    pub(super) fn get_shared_from_memory(&self, key: &StateKey) -> Option<Option<Record>> {
+        let hash = KeyHash::new(key.keyspace, &key.key);
+        self.stack.layers.iter().find_map(|layer| layer.get_shared(key, hash, self.position))
+    }
+
     /// For each of `keys`, `false` only if neither a layer nor the checkpoint has it.
     pub(super) fn probe_keys(&self, keys: &[(KeyspaceId, &[u8])], hashes: &[KeyHash]) -> Vec<bool> {
         let mut may_exist = self.stack.checkpoint.reader.probe_keys(keys);

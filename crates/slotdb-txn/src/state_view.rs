@@ -43,7 +43,7 @@ impl StateView {
         need: ValueNeed,
         loader: &mut Loader<'_>,
     ) -> Result<Option<Record>, Missing> {
-        self.head.get_from_memory(key).map_or_else(|| loader.get_row(self, key, need), Ok)
+        self.head.get_shared_from_memory(key).map_or_else(|| loader.get_row(self, key, need), Ok)
     }
 
     /// Every write after this position is in memory.

@@ -82,11 +82,6 @@ impl<B: AsRef<[u8]>> EntryBuffer<B> {
         self.get_entry_bytes().len()
     }
 
-    /// Encoded size of one entry.
-    pub fn get_entry_byte_count(&self, entry_index: usize) -> usize {
-        self.get_byte_range(entry_index).len()
-    }
-
     #[inline]
     pub fn get_entry(&self, entry_index: usize) -> EntryRef<'_> {
         let effects = &self.effects[self.get_effect_indexes(entry_index)];
@@ -103,7 +98,7 @@ impl<B: AsRef<[u8]>> EntryBuffer<B> {
     }
 
     #[inline]
-    pub fn get_effect_indexes(&self, entry_index: usize) -> Range<usize> {
+    fn get_effect_indexes(&self, entry_index: usize) -> Range<usize> {
         let start = entry_index.checked_sub(1).map_or(0, |previous| self.entries[previous].effects_end);
         start as usize..self.entries[entry_index].effects_end as usize
     }

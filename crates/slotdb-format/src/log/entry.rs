@@ -84,13 +84,6 @@ impl StoredValue {
     }
 }
 
-impl Entry {
-    /// Encoded size of an outcome other than `Committed`.
-    pub fn get_outcome_bytes(&self) -> usize {
-        self.origin.as_ref().map_or(0, |origin| origin.outcome.get_failure_bytes())
-    }
-}
-
 impl Effect {
     /// Size of the key and the value, without framing.
     pub fn get_payload_bytes(&self) -> usize {

@@ -107,11 +107,15 @@ impl Layer {
         self.end_row_id.store(RowId::new(batch_index + 1, 0).0, Release);
     }
 
-    /// The state of `key` at `position`, or `None` if this layer does not write it by then.
+    /// The state of `key` at `position`, or `None` if this layer does not write it by then. A small value is a copy.
     pub fn get(&self, key: &StateKey, hash: KeyHash, position: Position) -> Option<Option<Record>> {
-        let is_match = |id| self.rows.get(id).has_key((key.keyspace, &key.key));
-        let newest_id = self.indexes.iter().find_map(|(_, index)| index.find_slot(hash, is_match).1)?;
-        self.rows.find_version(self.rows.get(newest_id), position).map(Row::to_record)
+        self.find_row(key, hash, position).map(Row::to_record)
+    }
+
+    /// As [`Self::get`], but a value of any size shares its batch's buffer and retains it. Each call for one
+    /// version gives the same address.
+    pub fn get_shared(&self, key: &StateKey, hash: KeyHash, position: Position) -> Option<Option<Record>> {
+        self.find_row(key, hash, position).map(Row::to_shared_record)
     }
 
     /// Sets the element of `is_present` for each of `hashes` that a key of this layer has, and for
@@ -134,11 +138,10 @@ impl Layer {
         spans.map(|span| LayerBatch { layer: self.clone(), span }).collect()
     }
 
-    /// The newest version of each key written after `position`.
-    pub fn collect_newest(&self, position: Position) -> Vec<(StateKey, Option<Record>)> {
-        let end_id = self.get_end_id();
-        let rows = self.rows.iter(self.rows.find_first_id_after(position, end_id), end_id);
-        rows.filter(|row| !row.is_overwritten()).map(|row| (row.get_effect().to_state_key(), row.to_record())).collect()
+    fn find_row(&self, key: &StateKey, hash: KeyHash, position: Position) -> Option<Row<'_>> {
+        let is_match = |id| self.rows.get(id).has_key((key.keyspace, &key.key));
+        let newest_id = self.indexes.iter().find_map(|(_, index)| index.find_slot(hash, is_match).1)?;
+        self.rows.find_version(self.rows.get(newest_id), position)
     }
 
     fn get_end_id(&self) -> RowId {

@@ -179,6 +179,10 @@ impl<'a> Row<'a> {
         self.get_effect().to_record(self.get_position(), Some(&self.batch.buffer))
     }
 
+    pub fn to_shared_record(self) -> Option<Record> {
+        self.get_effect().to_record_ref(self.get_position()).to_record(&self.batch.buffer)
+    }
+
     pub fn is_overwritten(self) -> bool {
         self.location.link.load(Relaxed) & OVERWRITTEN_FLAG != 0
     }

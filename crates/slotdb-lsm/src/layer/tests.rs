@@ -194,12 +194,16 @@ fn a_reader_on_another_thread_sees_every_applied_position() {
 }
 
 #[test]
-fn a_small_value_does_not_retain_its_batch() {
+fn a_small_value_retains_its_batch_only_on_request() {
     let layer = Layer::new(Position(0), 0);
     let batch = create_batch(1, (0..100).map(|number| vec![create_key(TABLE, number)]));
     layer.append_batch(&batch);
     let record = get_record(&layer, &create_key(TABLE, 7), 100);
+    let key = create_key(TABLE, 7);
+    let shared = layer.get_shared(&key, KeyHash::new(TABLE, &key.key), Position(100)).flatten();
     let buffer = batch.entries.get_buffer().clone();
     drop((layer, batch));
+    assert!(shared == record && !buffer.is_unique());
+    drop(shared);
     assert!(record.is_some() && buffer.is_unique());
 }
