@@ -45,11 +45,26 @@ The leader's own listing can still fold an object before its barrier is requeste
 
 The test of the one-second fold had its row folded before the kill in 10 of 50 seeds. Each seed now inserts until one is unfolded.
 
-## Open: a store clock that steps back
+## A store clock that steps back
 
 Seed 12281 failed `DirectInsertRace`, the only failure in seeds 9000 to 14999. An insert was acknowledged at 5.7 s, the store's clock went back a day at
-6.4 s, and another row with the key started at 8.1 s, still without a leader. The inferred cause is the sort by modification time. Not tried: sorting by the
-writing node's estimate of log time, stored in the inbox object.
+6.4 s, and another row with the key started at 8.1 s, still without a leader. The cause was the sort by modification time: a scripted
+test of that sequence failed at its first seed.
+
+| Option | Result |
+|---|---|
+| Sort by the writing node's estimate of log time | Not built. It is still a clock |
+| Record in the later object that its node saw the earlier insert | Impossible while the PUT runs beside the search: the bucket then looks the same whichever insert was acknowledged |
+| Mark an insert as acknowledged by a second PUT | Not built. It adds a PUT to every direct insert |
+| The number in the object's name is a Lamport clock: above every number in a listing of less than 1 s before the submission | Chosen. No format changes, and it needs no GET |
+
+A node that has not written to the inbox in the last second waits for one LIST before its PUT, and one that keeps writing lists twice a second more.
+The simulation's failover limits still hold. The latency on real processes was not measured.
+
+Since the order is now known from the listing, a search reads in that order, and the 64 MiB parts of a large one are in order too.
+
+Reading the code showed a second way to lose, which no seed had found. A leader without a recent search held a fold request, and its search skipped
+that object as already queued, so a later insert that the search did find overtook it. Such a request no longer marks its object as queued.
 
 ## Costs
 

@@ -3,6 +3,8 @@
 //! Every attempt uses a new name, so an ambiguous PUT needs no read and no object is overwritten.
 //! A duplicate is folded as a no-op.
 
+mod numbering;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
 use slotdb_log::{Backoff, get_transfer_time};
 
+use self::numbering::Numbering;
 use super::effects::{Effects, Operation};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
@@ -55,10 +58,15 @@ impl SubmissionQueue {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct InboxTag {
-    /// The number in the name of the object's first attempt.
-    first_number: u64,
-    name: InboxName,
+pub(super) enum InboxTag {
+    List {
+        started_at: Instant,
+    },
+    /// `object_number` is the same for every attempt at one object.
+    Put {
+        object_number: u64,
+        name: InboxName,
+    },
 }
 
 struct UnstoredObject {
@@ -70,8 +78,11 @@ struct UnstoredObject {
 pub(super) struct InboxWriter {
     node_id: NodeId,
     pub queue: SubmissionQueue,
+    /// Submissions that wait for a listing, with the time at which they left `queue`.
+    unlisted: VecDeque<(Instant, SubmissionGroup)>,
+    listed: SubmissionQueue,
     unstored: BTreeMap<u64, UnstoredObject>,
-    last_number: u64,
+    numbering: Numbering,
     next_object_at: Instant,
 }
 
@@ -80,33 +91,39 @@ impl InboxWriter {
         Self {
             node_id,
             queue: SubmissionQueue::default(),
+            unlisted: VecDeque::new(),
+            listed: SubmissionQueue::default(),
             unstored: BTreeMap::new(),
-            last_number: 0,
+            numbering: Numbering::default(),
             next_object_at: Instant(0),
         }
     }
 
     /// `object_interval` is the shortest time between two objects.
     pub fn run_due_work(&mut self, now: Instant, object_interval: Duration, effects: &mut Effects) {
-        if !self.queue.is_empty()
+        self.unlisted.extend(std::iter::from_fn(|| self.queue.take_group()).map(|group| (now, group)));
+        self.numbering.run_due_work(now, self.unlisted.back().map(|(arrived_at, _)| *arrived_at), effects);
+        while let Some((_, group)) = self.unlisted.pop_front_if(|(time, _)| self.numbering.is_covered(*time)) {
+            group.into_iter().for_each(|submission| self.listed.push(submission));
+        }
+        if !self.listed.is_empty()
             && self.unstored.len() < MAX_OBJECTS_IN_FLIGHT
             && effects.is_due(now, self.next_object_at)
-            && let Some(submissions) = self.queue.take_group()
+            && let Some(submissions) = self.listed.take_group()
         {
             let bytes = submissions.encode_inbox_object();
-            self.last_number += 1;
-            self.unstored.insert(self.last_number, UnstoredObject { submissions, bytes, retry: Backoff::default() });
+            let object = UnstoredObject { submissions, bytes, retry: Backoff::default() };
+            self.unstored.insert(self.numbering.allocate_number(), object);
             self.next_object_at = now + object_interval;
             effects.wake_at(self.next_object_at);
         }
-        for (&first_number, object) in &mut self.unstored {
+        for (&object_number, object) in &mut self.unstored {
             if effects.is_due(now, object.retry.due_at) {
                 object.retry.start_hedged_attempt(now, HEDGE_DELAY + get_transfer_time(object.bytes.len()));
-                self.last_number += 1;
-                let name = InboxName { node_id: self.node_id, number: self.last_number };
+                let name = InboxName { node_id: self.node_id, number: self.numbering.allocate_number() };
                 let (chunks, condition) = (vec![object.bytes.clone()], PutCondition::CreateOnly);
                 let request = StoreRequest::Put { name: ObjectName::Inbox(name), chunks, condition };
-                effects.start_store_request(Operation::WriteInbox(InboxTag { first_number, name }), request);
+                effects.start_store_request(Operation::WriteInbox(InboxTag::Put { object_number, name }), request);
             }
         }
     }
@@ -118,10 +135,13 @@ impl InboxWriter {
         tag: InboxTag,
         response: &StoreResponse,
     ) -> Option<(InboxName, SubmissionGroup)> {
-        if *response == StoreResponse::Done {
-            return Some((tag.name, self.unstored.remove(&tag.first_number)?.submissions));
+        match tag {
+            InboxTag::List { started_at } => self.numbering.handle_response(now, started_at, response),
+            InboxTag::Put { object_number, name } if *response == StoreResponse::Done => {
+                return Some((name, self.unstored.remove(&object_number)?.submissions));
+            }
+            InboxTag::Put { object_number, .. } => self.unstored.get_mut(&object_number)?.retry.record_failure(now),
         }
-        self.unstored.get_mut(&tag.first_number)?.retry.record_failure(now);
         None
     }
 
@@ -129,6 +149,8 @@ impl InboxWriter {
     pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
         let has_pending = |group: &SubmissionGroup| group.iter().any(|submission| is_pending(&submission.get_id()));
         self.queue.0.retain(has_pending);
+        self.unlisted.retain(|(_, group)| has_pending(group));
+        self.listed.0.retain(has_pending);
         self.unstored.retain(|_, object| has_pending(&object.submissions));
     }
 }

@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use slotdb_format::ids::NodeId;
 use slotdb_format::store::{InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, StoreRequest, StoreResponse};
-use slotdb_format::time::{Instant, Timestamp};
+use slotdb_format::time::Instant;
 use slotdb_format::wire::SubmissionGroup;
 use slotdb_log::{Backoff, LogError};
 
@@ -41,8 +42,14 @@ pub(super) enum SearchError {
 
 pub(super) struct FoundObject {
     pub name: InboxName,
-    pub modified_at: Timestamp,
     pub submissions: SubmissionGroup,
+}
+
+/// Sorts each object after those that its node had listed before writing it.
+pub(super) type FoldOrder = (u64, NodeId);
+
+pub(super) fn get_fold_order(name: InboxName) -> FoldOrder {
+    (name.number, name.node_id)
 }
 
 #[derive(Default)]
@@ -56,18 +63,31 @@ pub(super) struct InboxSearch {
     search_number: u64,
     /// `None` once the listing has arrived.
     listing: Option<Backoff>,
-    unread: BTreeMap<InboxName, UnreadObject>,
+    unread: BTreeMap<FoldOrder, UnreadObject>,
+    /// While set, only the first unread object is requested.
+    pub is_throttled: bool,
     error: Option<SearchError>,
 }
 
 impl InboxSearch {
     /// `search_number` must differ from that of the caller's earlier searches.
     pub fn new(now: Instant, search_number: u64) -> Self {
-        Self { started_at: now, search_number, listing: Some(Backoff::default()), unread: BTreeMap::new(), error: None }
+        Self {
+            started_at: now,
+            search_number,
+            listing: Some(Backoff::default()),
+            unread: BTreeMap::new(),
+            is_throttled: false,
+            error: None,
+        }
     }
 
     pub fn is_finished(&self) -> bool {
         self.listing.is_none() && self.unread.is_empty()
+    }
+
+    pub fn get_first_unread(&self) -> Option<FoldOrder> {
+        self.unread.keys().next().copied()
     }
 
     /// Why the search has missed objects, if it has.
@@ -82,8 +102,12 @@ impl InboxSearch {
         effects: &mut Effects,
     ) {
         let listing = self.listing.as_mut().map(|retry| (None, retry));
-        let reads = self.unread.iter_mut().map(|(&name, object)| (Some(name), &mut object.retry));
-        for (name, retry) in listing.into_iter().chain(reads.take(MAX_CONCURRENT_READS)) {
+        let reads = self
+            .unread
+            .iter_mut()
+            .map(|(&(number, node_id), object)| (Some(InboxName { node_id, number }), &mut object.retry));
+        let read_count = if self.is_throttled { 1 } else { MAX_CONCURRENT_READS };
+        for (name, retry) in listing.into_iter().chain(reads.take(read_count)) {
             if effects.is_due(now, retry.due_at) {
                 retry.start_hedged_attempt(now, HEDGE_DELAY);
                 effects.wake_at(retry.due_at);
@@ -109,7 +133,7 @@ impl InboxSearch {
                 self.listing.take()?;
                 self.error = (names.len() >= MAX_LISTED_INBOX_OBJECTS).then_some(SearchError::TruncatedListing);
                 let unknown_names = names.into_iter().filter(|name| !is_known(name));
-                self.unread = unknown_names.map(|name| (name, UnreadObject::default())).collect();
+                self.unread = unknown_names.map(|name| (get_fold_order(name), UnreadObject::default())).collect();
             }
             (None, _) => self.listing.as_mut()?.record_failure(now),
         }
@@ -117,12 +141,12 @@ impl InboxSearch {
     }
 
     fn handle_object(&mut self, now: Instant, name: InboxName, response: StoreResponse) -> Option<FoundObject> {
-        let unread = self.unread.get_mut(&name)?;
+        let unread = self.unread.get_mut(&get_fold_order(name))?;
         unread.retry.record_failure(now);
         let found = match response {
             StoreResponse::NotFound => None,
             StoreResponse::Found(object) => match decode_inbox_object(&object.bytes) {
-                Ok(submissions) => Some(FoundObject { name, modified_at: object.modified_at, submissions }),
+                Ok(submissions) => Some(FoundObject { name, submissions }),
                 Err(source) => {
                     unread.decode_attempt_count += 1;
                     if unread.decode_attempt_count < MAX_DECODE_ATTEMPTS {
@@ -135,7 +159,7 @@ impl InboxSearch {
             },
             _ => return None,
         };
-        self.unread.remove(&name);
+        self.unread.remove(&get_fold_order(name));
         found
     }
 }

@@ -4,7 +4,7 @@
 //! It tells the scheduler when a search has ended, since a submission that uses a direct table waits for one that
 //! started less than [`MAX_SEARCH_AGE`] before its arrival. A new leader's first search runs beside its fences.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use slotdb_format::collections::HashSet;
@@ -17,13 +17,15 @@ use slotdb_format::wire::SubmissionGroup;
 use super::LeaderTag;
 use super::scheduler_link::SchedulerLink;
 use crate::effects::{Effects, Operation};
-use crate::inbox_search::{FoundObject, InboxSearch, MAX_SEARCH_AGE, SearchError, SearchTag};
+use crate::inbox_search::{
+    FoldOrder, FoundObject, InboxSearch, MAX_SEARCH_AGE, SearchError, SearchTag, get_fold_order,
+};
 
 /// Finds the objects of nodes that died or cannot reach the leader, within a second in all.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
 /// While searches find such objects, their writers are waiting for it.
 const BUSY_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
-/// Past this size, a search's objects are queued before it has finished.
+/// Past this size, a search's objects are queued up to the first unread one, and only that one is read.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy)]
@@ -41,8 +43,10 @@ pub(super) struct FoldTask {
     search: Option<InboxSearch>,
     search_count: u64,
     next_search_at: Instant,
-    found: Vec<FoundObject>,
+    found: BTreeMap<FoldOrder, FoundObject>,
     found_bytes: usize,
+    /// The scheduler holds what arrives from this time on, until another search has finished.
+    covered_until: Instant,
 }
 
 impl FoldTask {
@@ -54,6 +58,8 @@ impl FoldTask {
         inbox_name: Option<InboxName>,
         scheduler: &mut SchedulerLink,
     ) {
+        // Objects that the search finds overtake held submissions, so it must find this one too.
+        let inbox_name = inbox_name.filter(|name| now < self.covered_until || self.queued.contains(name));
         if scheduler.has_capacity() && inbox_name.is_none_or(|name| self.queued.insert(name)) {
             scheduler.submit_group(now, submissions, inbox_name);
         }
@@ -84,22 +90,24 @@ impl FoldTask {
         if let Some(object) = search.handle_response(now, tag, response, is_queued) {
             self.next_search_at = self.next_search_at.min(search.started_at + BUSY_SEARCH_INTERVAL);
             self.found_bytes += object.submissions.get_byte_count();
-            self.found.push(object);
+            self.found.insert(get_fold_order(object.name), object);
+        }
+        if search.is_finished() || self.found_bytes >= MAX_BUFFERED_BYTES {
+            let first_unread = search.get_first_unread();
+            self.queue_found_objects(first_unread, scheduler);
         }
         if let Some(search) = self.search.take_if(|search| search.is_finished()) {
-            self.queue_found_objects(scheduler);
             self.finish_search(&search, scheduler);
-        } else if self.found_bytes >= MAX_BUFFERED_BYTES {
-            self.queue_found_objects(scheduler);
         }
     }
 
-    fn queue_found_objects(&mut self, scheduler: &mut SchedulerLink) {
-        let mut objects = std::mem::take(&mut self.found);
-        self.found_bytes = 0;
-        objects.retain(|object| self.queued.insert(object.name));
-        objects.sort_by_key(|object| (object.modified_at, object.name));
-        scheduler.fold_objects(objects.into_iter().map(|object| (object.name, object.submissions)).collect());
+    /// Queues the found objects that precede `first_unread`, or all of them.
+    fn queue_found_objects(&mut self, first_unread: Option<FoldOrder>, scheduler: &mut SchedulerLink) {
+        let later = first_unread.map(|order| self.found.split_off(&order)).unwrap_or_default();
+        self.found_bytes = later.values().map(|object| object.submissions.get_byte_count()).sum();
+        let objects = std::mem::replace(&mut self.found, later).into_values();
+        let objects = objects.filter(|object| self.queued.insert(object.name));
+        scheduler.fold_objects(objects.map(|object| (object.name, object.submissions)).collect());
     }
 
     fn finish_search(&mut self, search: &InboxSearch, scheduler: &mut SchedulerLink) {
@@ -109,7 +117,8 @@ impl FoldTask {
             Some(SearchError::Damaged(error)) => tracing::error!(%error, "an inbox object cannot be folded"),
             None => {}
         }
-        scheduler.finish_search(search.started_at + MAX_SEARCH_AGE);
+        self.covered_until = search.started_at + MAX_SEARCH_AGE;
+        scheduler.finish_search(self.covered_until);
     }
 
     /// `has_capacity` says that the leader's queue can take more submissions.
@@ -132,6 +141,7 @@ impl FoldTask {
             self.search = Some(InboxSearch::new(now, self.search_count));
         }
         if let Some(search) = self.search.as_mut().filter(|_| has_capacity) {
+            search.is_throttled = self.found_bytes >= MAX_BUFFERED_BYTES;
             search.start_due_requests(now, |tag| Operation::Lead(LeaderTag::Fold(FoldTag::Search(tag))), effects);
         }
     }

@@ -41,11 +41,7 @@ fn store_insert_and_kill_nodes(seed: u64) -> CheckResult<(Simulation, usize)> {
         simulation.inject_fault(Fault::Node(Target::Node(node_index), kill));
     }
     start_request(&mut simulation, follower_index, create_order(1, 0, Route::Direct));
-    for _ in 0..1000 {
-        if simulation.get_statistics().direct_insert_count == 0 {
-            simulation.run_for(Duration::from_millis(1))?;
-        }
-    }
+    run_until(&mut simulation, |simulation| simulation.get_statistics().direct_insert_count > 0)?;
     // Its client has only this node, which stays down longer, so it does not send the insert again in time.
     let kill = NodeFault::Kill { downtime: 30 * SECOND, closes_sockets: false };
     simulation.inject_fault(Fault::Node(Target::Node(follower_index), kill));
@@ -81,6 +77,43 @@ fn run_write_after_a_restart(seed: u64) -> CheckResult {
     simulation.run_to_end().map(drop)
 }
 
+/// Two inserts of one key are in the inbox when a leader first commits. The second started over 2 s after the first was
+/// acknowledged, and has the earlier modification time. Returns whether both were still unfolded at the restart.
+fn run_insert_after_a_store_clock_step(seed: u64) -> CheckResult<bool> {
+    let (mut simulation, leader_index, first_index) = start_cluster(seed)?;
+    let second_index = 3 - leader_index - first_index;
+    let kill = |downtime| NodeFault::Kill { downtime, closes_sockets: false };
+    simulation.inject_fault(Fault::Node(Target::Node(leader_index), kill(8 * SECOND)));
+    simulation.inject_fault(Fault::Node(Target::Node(second_index), kill(3 * SECOND)));
+    let restarted_at = simulation.get_time() + 3 * SECOND;
+    start_request(&mut simulation, first_index, create_order(1, 0, Route::Direct));
+    run_until(&mut simulation, |simulation| simulation.get_statistics().direct_insert_count > 0)?;
+    simulation.inject_fault(Fault::Node(Target::Node(first_index), kill(30 * SECOND)));
+    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -86_400_000 });
+    simulation.run_for(restarted_at - simulation.get_time() + Duration::from_millis(seed * 15))?;
+    let count_objects =
+        |simulation: &mut Simulation| simulation.get_bucket_mut().list_objects(INBOX_DIRECTORY, None).len();
+    let object_count = count_objects(&mut simulation);
+    start_request(&mut simulation, second_index, create_order(1, 1, Route::Direct));
+    run_until(&mut simulation, |simulation| count_objects(simulation) > object_count)?;
+    simulation.inject_fault(Fault::Node(Target::Node(second_index), kill(30 * SECOND)));
+    simulation.run_for(SECOND)?;
+    let are_both_unfolded =
+        count_objects(&mut simulation) > object_count && simulation.get_oracle().list_open_inserts().len() == 2;
+    simulation.run_for(10 * SECOND)?;
+    simulation.run_to_end().map(|_| are_both_unfolded)
+}
+
+/// Runs until `is_done` holds, for at most a second.
+fn run_until(simulation: &mut Simulation, is_done: impl Fn(&mut Simulation) -> bool) -> CheckResult {
+    for _ in 0..1000 {
+        if !is_done(simulation) {
+            simulation.run_for(Duration::from_millis(1))?;
+        }
+    }
+    Ok(())
+}
+
 /// `run_seed` passes, and shows a lost insert with `bug`.
 fn assert_needs_defense(run_seed: fn(u64) -> CheckResult, bug: PlantedBug) {
     (0..40).for_each(|seed| run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
@@ -98,6 +131,13 @@ fn insert_of_a_reported_key_is_not_acknowledged_by_a_stale_node() {
 #[test]
 fn write_after_a_restart_does_not_displace_an_acknowledged_insert() {
     assert_needs_defense(run_write_after_a_restart, PlantedBug::DecideBeforeInboxSearch);
+}
+
+#[test]
+fn store_clock_step_does_not_reorder_unfolded_inserts() {
+    let run_seed =
+        |seed| run_insert_after_a_store_clock_step(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    assert_ne!((0..40).filter(|seed| run_seed(*seed)).count(), 0, "no seed left both inserts in the inbox");
 }
 
 #[test]
