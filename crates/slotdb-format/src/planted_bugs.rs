@@ -28,6 +28,8 @@ pub enum PlantedBug {
     AcknowledgeWithoutAbortList,
     AcknowledgeWithoutKeyCheck,
     DecideBeforeInboxSearch,
+    /// The sequencer trusts a probe although its overlay has released later writes.
+    TrustStaleProbe,
     /// A stored direct insert enters whichever table has its name.
     IgnoreTableId,
     /// A background step appends what its job prepared, although the row has been written since.

@@ -48,4 +48,9 @@ define_statistics! {
     stray_slot_count,
     /// Requests for the newest checkpoint, after a failed floor check or load.
     reload_count,
+    /// See `SchedulerCounters`.
+    costly_count,
+    worker_evaluation_count,
+    oversized_load_count,
+    delayed_load_count,
 }

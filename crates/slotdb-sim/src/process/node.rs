@@ -213,6 +213,7 @@ impl Machine {
             if let Some(scheduler) = &mut process.scheduler {
                 let random = &mut context.environment.random;
                 let (reports, step_at) = scheduler.run_step(now.instant, true_time, &process.tasks, random);
+                scheduler.add_counts(&mut context.oracle.statistics);
                 reports.into_iter().for_each(|report| node.handle_input(now, report));
                 deadline = deadline.min(self.clock.to_true_time(step_at.min(now.instant + Duration::from_secs(1))));
             }

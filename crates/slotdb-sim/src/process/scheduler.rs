@@ -12,6 +12,7 @@ use slotdb_txn::scheduler::{Command, Completion, JobResult, Report, Scheduler, S
 
 use super::tasks::{TaskResult, Tasks};
 use crate::environment::Random;
+use crate::oracle::Statistics;
 
 /// All instants are true times, except `now`.
 pub struct SchedulerThread {
@@ -72,6 +73,14 @@ impl SchedulerThread {
         }
         let to_input = |report: Report| Input::Scheduled { operation_id: self.operation_id, report };
         (reports.into_iter().map(to_input).collect(), deadline)
+    }
+
+    pub fn add_counts(&mut self, statistics: &mut Statistics) {
+        let counters = self.scheduler.take_counters();
+        statistics.costly_count += counters.costly_count;
+        statistics.worker_evaluation_count += counters.worker_evaluation_count;
+        statistics.oversized_load_count += counters.oversized_load_count;
+        statistics.delayed_load_count += counters.delayed_load_count;
     }
 
     /// When the next message arrives.

@@ -10,7 +10,7 @@ use slotdb_client::ClientLimits;
 use slotdb_cluster::NodeTuning;
 use slotdb_log::SlotPolicy;
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_txn::scheduler::OffloadLimits;
+use slotdb_txn::scheduler::{LoadLimits, OffloadLimits};
 
 use super::faults::{FAULT_KIND_COUNT, Fault, NodeFault, draw_faults, draw_lasting_fault, draw_stale_takeover};
 use crate::environment::{NetworkFaults, Random, StoreFaults};
@@ -190,6 +190,8 @@ fn draw_node_settings(random: &mut Random) -> NodeSettings {
         offload_limits: OffloadLimits {
             min_prepared_bytes: random.choose(&[0, 300, defaults.offload_limits.min_prepared_bytes]),
             min_compressed_bytes: random.choose(&[0, 200, defaults.offload_limits.min_compressed_bytes]),
+            max_inline_json_bytes: random.choose(&[0, 2000, defaults.offload_limits.max_inline_json_bytes]),
+            load_limits: draw_load_limits(random),
         },
         ..defaults
     };
@@ -198,6 +200,15 @@ fn draw_node_settings(random: &mut Random) -> NodeSettings {
         retention: Retention { default_ms: random.choose(&[0, 0, 100, 1000]), min_ms: 0 },
         checkpoint_poll_interval: Duration::from_millis(random.choose(&[200, 1000])),
         engine: draw_engine_settings(random),
+    }
+}
+
+/// With tiny limits, ordinary rows take the paths of large ones: truncated loads, full pools and the costly lane.
+fn draw_load_limits(random: &mut Random) -> LoadLimits {
+    let defaults = LoadLimits::default();
+    LoadLimits {
+        bytes_per_key: random.choose(&[[1, 1], [1, 1000], defaults.bytes_per_key]),
+        max_reserved_bytes: random.choose(&[[1, 1], defaults.max_reserved_bytes]),
     }
 }
 

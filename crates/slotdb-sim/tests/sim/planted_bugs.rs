@@ -73,6 +73,17 @@ fn run_reads_ahead_of_the_leader(seed: u64) -> CheckResult<RunReport> {
     simulation.run_to_end()
 }
 
+/// Workers prepare every submission, and commits are fast enough to overtake a stalled worker.
+fn run_contention_on_a_fast_store(seed: u64) -> CheckResult<RunReport> {
+    let mut scenario = Scenario { put_latency_ms: 8, ..Scenario::new_healthy(seed, 1) };
+    scenario.nodes[0].tuning.offload_limits.min_prepared_bytes = 0;
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_scripts(0..1, |_| create_schema())?;
+    (0..8).for_each(|_| simulation.add_client(ClientSettings::new_pinned(0), Workload::new_random()));
+    simulation.run_for(Duration::from_secs(3))?;
+    simulation.run_to_end()
+}
+
 /// A follower without peers stores an insert, and a client of the leader resolves its id. With an odd
 /// seed the follower's PUT is delayed until after the abort.
 fn run_resolve_of_direct_insert(seed: u64) -> CheckResult<RunReport> {
@@ -147,6 +158,11 @@ fn strong_read_that_trusts_the_lease_is_caught() {
 #[test]
 fn strong_page_that_ignores_writes_in_flight_is_caught() {
     assert_caught(PlantedBug::StrongPageIgnoresWrites, run_reads_ahead_of_the_leader, Property::Linearizability);
+}
+
+#[test]
+fn trusting_a_stale_probe_is_caught() {
+    assert_caught(PlantedBug::TrustStaleProbe, run_contention_on_a_fast_store, Property::VerdictAgreement);
 }
 
 #[test]

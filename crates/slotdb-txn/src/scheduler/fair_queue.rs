@@ -36,10 +36,12 @@ impl<Flow: Copy + Eq + Hash, Item> FairQueue<Flow, Item> {
     /// Returns the next item and its cost.
     pub fn pop(&mut self) -> Option<(Item, usize)> {
         let ((served_cost, _), flow) = self.order.pop_first()?;
-        self.served_cost = served_cost;
+        self.served_cost = self.served_cost.max(served_cost);
         let items = self.items.get_mut(&flow).expect("a scheduled flow has items");
         let (item, cost) = items.pop_front().expect("a scheduled flow has items");
         if items.is_empty() {
+            // Otherwise flows that keep starting with one item each would stay ahead of every other flow.
+            self.served_cost += cost.div_ceil(self.items.len()) as u64;
             self.items.remove(&flow);
         } else {
             self.schedule_flow(flow, served_cost + cost as u64);
@@ -66,5 +68,20 @@ mod tests {
         queue.push('c', 'c', 100);
         order.extend(std::iter::from_fn(|| queue.pop()).map(|(item, _)| item));
         assert_eq!(order, "abbbcabbba");
+    }
+
+    #[test]
+    fn flows_with_one_item_at_a_time_do_not_starve_a_flow_with_many() {
+        let mut queue = FairQueue::default();
+        (0..300).for_each(|_| queue.push('a', 'a', 10));
+        "bc".chars().for_each(|flow| queue.push(flow, flow, 10));
+        let mut served_count = 0;
+        for _ in 0..300 {
+            match queue.pop().unwrap().0 {
+                'a' => served_count += 1,
+                flow => queue.push(flow, flow, 10),
+            }
+        }
+        assert!((75..=125).contains(&served_count), "served_count is {served_count}");
     }
 }

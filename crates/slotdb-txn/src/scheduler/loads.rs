@@ -3,11 +3,25 @@
 use super::fair_queue::FairQueue;
 use super::work::{Flow, Work};
 
-/// What a cheap and a costly submission may load for each key, and in all.
-const BYTES_PER_KEY: [usize; 2] = [32 << 10, slotdb_format::limits::MAX_VALUE_BYTES];
+/// What one submission may load.
 const MAX_REQUEST_BYTES: usize = slotdb_format::limits::MAX_EVALUATED_BYTES;
-/// For all cheap and all costly submissions. The first allows 4,096 keys in flight.
-const MAX_RESERVED_BYTES: [usize; 2] = [128 << 20, 256 << 20];
+
+/// Each limit for cheap and for costly submissions.
+#[derive(Clone, Copy, Debug)]
+pub struct LoadLimits {
+    pub bytes_per_key: [usize; 2],
+    /// For all loads together. By default, cheap submissions may have 4,096 keys in flight.
+    pub max_reserved_bytes: [usize; 2],
+}
+
+impl Default for LoadLimits {
+    fn default() -> Self {
+        Self {
+            bytes_per_key: [32 << 10, slotdb_format::limits::MAX_VALUE_BYTES],
+            max_reserved_bytes: [128 << 20, 256 << 20],
+        }
+    }
+}
 
 pub(super) struct LoadPermit {
     pool_index: usize,
@@ -21,10 +35,16 @@ struct Pool {
 }
 
 /// Cheap and costly submissions have a pool each, so the former never wait for the latter.
-#[derive(Default)]
-pub(super) struct LoadPools([Pool; 2]);
+pub(super) struct LoadPools {
+    pools: [Pool; 2],
+    limits: LoadLimits,
+}
 
 impl LoadPools {
+    pub fn new(limits: LoadLimits) -> Self {
+        Self { pools: Default::default(), limits }
+    }
+
     /// Returns `work` with a permit to load `key_count` keys, or keeps it for [`Self::poll_permitted`].
     pub fn acquire_permit(&mut self, mut work: Box<Work>, key_count: usize) -> Option<Box<Work>> {
         let pool_index = usize::from(work.is_costly());
@@ -32,9 +52,9 @@ impl LoadPools {
             return Some(work);
         }
         self.release_permit(&mut work);
-        let byte_count = (key_count.max(1) * BYTES_PER_KEY[pool_index]).min(MAX_REQUEST_BYTES);
-        let pool = &mut self.0[pool_index];
-        if !pool.waiting.is_empty() || pool.reserved_bytes >= MAX_RESERVED_BYTES[pool_index] {
+        let byte_count = (key_count.max(1) * self.limits.bytes_per_key[pool_index]).min(MAX_REQUEST_BYTES);
+        let pool = &mut self.pools[pool_index];
+        if !pool.waiting.is_empty() || pool.reserved_bytes >= self.limits.max_reserved_bytes[pool_index] {
             pool.waiting.push(work.get_flow(), work, byte_count);
             return None;
         }
@@ -43,17 +63,17 @@ impl LoadPools {
 
     /// The next waiting work for which there is room now.
     pub fn poll_permitted(&mut self) -> Option<Box<Work>> {
-        (0..self.0.len()).find_map(|pool_index| {
-            let pool = &mut self.0[pool_index];
+        (0..self.pools.len()).find_map(|pool_index| {
+            let pool = &mut self.pools[pool_index];
             let (work, byte_count) =
-                (pool.reserved_bytes < MAX_RESERVED_BYTES[pool_index]).then(|| pool.waiting.pop())??;
+                (pool.reserved_bytes < self.limits.max_reserved_bytes[pool_index]).then(|| pool.waiting.pop())??;
             Some(self.grant_permit(work, LoadPermit { pool_index, byte_count }))
         })
     }
 
     pub fn release_permit(&mut self, work: &mut Work) {
         if let Some(permit) = work.load_permit.take() {
-            self.0[permit.pool_index].reserved_bytes -= permit.byte_count;
+            self.pools[permit.pool_index].reserved_bytes -= permit.byte_count;
         }
     }
 
@@ -65,7 +85,7 @@ impl LoadPools {
     }
 
     fn grant_permit(&mut self, mut work: Box<Work>, permit: LoadPermit) -> Box<Work> {
-        self.0[permit.pool_index].reserved_bytes += permit.byte_count;
+        self.pools[permit.pool_index].reserved_bytes += permit.byte_count;
         work.load_permit = Some(permit);
         work
     }

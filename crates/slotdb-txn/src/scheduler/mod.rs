@@ -17,6 +17,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use slotdb_format::collections::HashMap;
+use slotdb_format::ids::Position;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 
@@ -27,6 +29,7 @@ use self::costly_lane::CostlyLane;
 use self::direct_order::DirectOrder;
 use self::io::Completed;
 pub use self::io::{Command, Completion, Job, JobResult, Load, Report, SchedulerInput, SchedulerOutput};
+pub use self::loads::LoadLimits;
 use self::loads::LoadPools;
 use self::work::{MAX_CHEAP_COST, Work};
 use crate::sequencer::{Budget, Deferral};
@@ -36,8 +39,6 @@ use crate::{LoadRequest, LoadedRecords, Probe, Sequencer};
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// The cheap work between two looks at the inputs: about a quarter of a millisecond.
 const STEP_COST: usize = 256 << 10;
-/// The JSON of one costly submission that this thread scans itself, in about a millisecond. A worker scans more.
-const MAX_INLINE_JSON_BYTES: usize = 1 << 20;
 const LOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Below these sizes, handing work to another thread costs more latency than it saves.
@@ -45,12 +46,31 @@ const LOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct OffloadLimits {
     pub min_prepared_bytes: usize,
     pub min_compressed_bytes: usize,
+    /// The JSON of one costly submission that this thread scans itself. The default takes about a millisecond.
+    pub max_inline_json_bytes: usize,
+    pub load_limits: LoadLimits,
 }
 
 impl Default for OffloadLimits {
     fn default() -> Self {
-        Self { min_prepared_bytes: 12 << 10, min_compressed_bytes: 128 << 10 }
+        Self {
+            min_prepared_bytes: 12 << 10,
+            min_compressed_bytes: 128 << 10,
+            max_inline_json_bytes: 1 << 20,
+            load_limits: LoadLimits::default(),
+        }
     }
+}
+
+/// How often submissions have left the cheap path.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SchedulerCounters {
+    pub costly_count: u64,
+    pub worker_evaluation_count: u64,
+    /// Loads of more bytes than their permits allowed. A cheap submission's is truncated.
+    pub oversized_load_count: u64,
+    /// Loads that waited for room in their pool.
+    pub delayed_load_count: u64,
 }
 
 pub struct Scheduler {
@@ -79,7 +99,8 @@ struct Queues {
     background: BackgroundLane,
     batch_state: BatchState,
     time: Timestamp,
-    min_compressed_bytes: usize,
+    limits: OffloadLimits,
+    counters: SchedulerCounters,
     /// For each inbox object, how many of its submissions have not been sequenced.
     unsequenced_counts: HashMap<InboxName, usize>,
     /// What the next [`Report::Progress`] holds.
@@ -94,13 +115,14 @@ impl Scheduler {
             arrivals: Arrivals::new(limits.min_prepared_bytes),
             resumed: VecDeque::new(),
             costly: CostlyLane::default(),
-            load_pools: LoadPools::default(),
+            load_pools: LoadPools::new(limits.load_limits),
             failed_loads: VecDeque::new(),
             direct_order: DirectOrder::default(),
             background: BackgroundLane::default(),
             batch_state: BatchState::Claim,
             time: Timestamp(0),
-            min_compressed_bytes: limits.min_compressed_bytes,
+            limits,
+            counters: SchedulerCounters::default(),
             unsequenced_counts: HashMap::default(),
             finished_bytes: 0,
             finished_objects: Vec::new(),
@@ -124,6 +146,11 @@ impl Scheduler {
 
     pub fn poll_output(&mut self) -> Option<SchedulerOutput> {
         self.queues.outputs.pop_front()
+    }
+
+    /// Returns the counts since the last call.
+    pub fn take_counters(&mut self) -> SchedulerCounters {
+        std::mem::take(&mut self.queues.counters)
     }
 
     fn handle_command(&mut self, command: Command) {
@@ -151,9 +178,7 @@ impl Scheduler {
             }
             (Command::AdvanceState(state), Some(sequencer)) => {
                 queues.costly.record_commit(state.get_position());
-                let used_positions =
-                    queues.arrivals.get_oldest_position().into_iter().chain(queues.costly.evaluating_at);
-                sequencer.advance_state(state, used_positions.min());
+                sequencer.advance_state(state, queues.get_oldest_used_position());
             }
             (Command::AppendTick, Some(sequencer)) if sequencer.get_open_bytes() == 0 => {
                 sequencer.append_tick(queues.time)
@@ -170,6 +195,12 @@ impl Queues {
             0 => self.finished_objects.push(name),
             _ => _ = self.unsequenced_counts.insert(name, submission_count),
         }
+    }
+
+    /// The overlay must keep every write after this position.
+    fn get_oldest_used_position(&self) -> Option<Position> {
+        let probed_position = self.arrivals.get_oldest_position().filter(|_| !is_planted(PlantedBug::TrustStaleProbe));
+        probed_position.into_iter().chain(self.costly.evaluating_at).min()
     }
 
     fn handle_completed(&mut self, now: Instant, completed: Completed) {
@@ -190,6 +221,7 @@ impl Queues {
             }
             Completed::Loaded { work: Some(mut work), loaded: Some(loaded) } => {
                 if loaded.get_byte_count() > work.load_permit.as_ref().map_or(0, |permit| permit.byte_count) {
+                    self.counters.oversized_load_count += 1;
                     work.mark_costly(loaded.get_byte_count());
                     self.load_pools.release_cheap_permit(&mut work);
                 }
@@ -222,6 +254,7 @@ impl Queues {
             self.close_batch(now, sequencer);
         }
         while let Some(work) = self.load_pools.poll_permitted() {
+            self.counters.delayed_load_count += 1;
             self.resume_work(work);
         }
         self.report_progress(sequencer);
@@ -333,6 +366,7 @@ impl Queues {
         {
             let open_bytes = sequencer.get_open_bytes();
             step_cost += work.cost;
+            self.counters.costly_count += 1;
             if self.costly.is_abandoned(now, &work) {
                 self.finish_work(&mut work);
             } else if let Some(work) = self.admit_work(work, sequencer) {
@@ -358,7 +392,7 @@ impl Queues {
     fn sequence_work(&mut self, mut work: Box<Work>, probe: Probe, sequencer: &mut Sequencer) {
         let mut budget = match work.memo.take() {
             Some(memo) => Budget::new(usize::MAX, usize::MAX, Some(memo)),
-            None if work.is_costly() => Budget::new(MAX_INLINE_JSON_BYTES, usize::MAX, None),
+            None if work.is_costly() => Budget::new(self.limits.max_inline_json_bytes, usize::MAX, None),
             None => Budget::new(MAX_CHEAP_COST, MAX_CHEAP_COST, None),
         };
         match sequencer.sequence_within_budget(&work.submission, probe, &work.loaded, self.time, &mut budget) {
@@ -387,7 +421,10 @@ impl Queues {
         }
     }
 
-    fn start_evaluation(&mut self, work: Box<Work>, sequencer: &Sequencer) {
+    fn start_evaluation(&mut self, work: Box<Work>, sequencer: &mut Sequencer) {
+        self.counters.worker_evaluation_count += 1;
+        // Nothing is released during an evaluation, and the next one may start before any other commit.
+        sequencer.release_committed(self.get_oldest_used_position());
         self.costly.evaluating_at = Some(sequencer.get_released_position());
         let (copy, time) = (sequencer.create_copy(), self.time);
         self.outputs.push_back(SchedulerOutput::Compute(Job::new(move || {
@@ -437,7 +474,7 @@ impl Queues {
         self.batch_state = BatchState::Open;
         self.background.record_closed_batch();
         self.costly.record_closed_batch(sequencer.get_last_position());
-        let is_offloaded = sequencer.get_open_bytes() >= self.min_compressed_bytes;
+        let is_offloaded = sequencer.get_open_bytes() >= self.limits.min_compressed_bytes;
         let Some((time, entries)) = sequencer.take_batch() else {
             return self.outputs.push_back(SchedulerOutput::Report(Report::EmptyClaim));
         };

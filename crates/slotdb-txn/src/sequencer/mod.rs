@@ -170,8 +170,13 @@ impl Sequencer {
         if checkpoint_position > self.state.get_checkpoint().get_position() {
             self.writers.evict_idle(checkpoint_position, self.last_time);
         }
-        self.overlay.release_batches(probed_position.unwrap_or(state.get_position()));
         self.state = state;
+        self.release_committed(probed_position);
+    }
+
+    /// Removes the committed entries from the overlay, except those after `probed_position`.
+    pub(crate) fn release_committed(&mut self, probed_position: Option<Position>) {
+        self.overlay.release_batches(probed_position.unwrap_or(self.state.get_position()));
     }
 
     fn sequence_intent(

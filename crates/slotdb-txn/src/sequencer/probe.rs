@@ -10,6 +10,7 @@ use std::sync::Arc;
 use slotdb_format::ids::Position;
 use slotdb_format::log::{EntriesBuilder, KeyHash};
 use slotdb_format::model::{Key, Name, Operation, Submission};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
 use super::Sequencer;
@@ -105,7 +106,9 @@ impl Sequencer {
 
     /// Whether the probed rows are absent, unless the overlay has them.
     pub(super) fn are_written_rows_absent(&self, probe: Probe) -> bool {
-        probe.absent_at >= Some(self.overlay.get_released_position()) && probe.catalog_position == self.catalog_position
+        let oldest_position =
+            if is_planted(PlantedBug::TrustStaleProbe) { Position(0) } else { self.overlay.get_released_position() };
+        probe.absent_at >= Some(oldest_position) && probe.catalog_position == self.catalog_position
     }
 }
 

@@ -27,7 +27,7 @@ struct Scenario {
 
 impl Scenario {
     fn start(database: TestDatabase) -> Self {
-        let limits = OffloadLimits { min_prepared_bytes: usize::MAX, min_compressed_bytes: usize::MAX };
+        let limits = OffloadLimits { min_prepared_bytes: usize::MAX, min_compressed_bytes: usize::MAX, ..OffloadLimits::default() };
         let (loads, jobs, batches) = Default::default();
         let mut scenario =
             Self { state: database.state, scheduler: Scheduler::new(limits), now: Instant(1), loads, jobs, batches };
