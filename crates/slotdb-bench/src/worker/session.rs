@@ -93,9 +93,9 @@ impl Session {
 
     /// Fails only if the request was invalid or could not be recorded.
     pub async fn execute_write(&self, write: Write, scheduled_at: UnixMicros) -> anyhow::Result<WriteResult> {
-        let operation = write.to_operation(&self.tables);
+        let submission = self.database.submit(write.to_operation(&self.tables));
         let (started_at, seen_position) = (self.clock.now(), self.seen_position.get());
-        let report = self.database.submit(operation).await;
+        let report = submission.await;
         let timing = Timing { scheduled_at, started_at, completed_at: self.clock.now() };
         let result = match report.result {
             Ok(Acknowledgement::Stored) => WriteResult::Stored,

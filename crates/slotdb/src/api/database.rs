@@ -116,8 +116,8 @@ impl Database {
         self.sessions.close().await;
     }
 
-    pub(super) async fn execute_request(&self, request: Request) -> Completion {
-        self.sessions.execute_request(request, self.timeout).await
+    pub(super) fn execute_request(&self, request: Request) -> impl Future<Output = Completion> {
+        self.sessions.execute_request(request, self.timeout)
     }
 }
 

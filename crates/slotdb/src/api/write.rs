@@ -1,5 +1,6 @@
 //! Submitting intents, inserts, and resolving unknown outcomes.
 
+use futures::FutureExt;
 use slotdb_client::{Reply, Request};
 use slotdb_format::model::{Insert, Operation};
 
@@ -105,20 +106,22 @@ impl Database {
 
     /// Submits any operation. The other write methods are built on this one.
     #[doc(hidden)]
-    pub async fn submit(&self, operation: Operation) -> WriteReport {
-        self.execute_write(Request::Write { operation, route: self.route }).await
+    pub fn submit(&self, operation: Operation) -> impl Future<Output = WriteReport> {
+        self.execute_write(Request::Write { operation, route: self.route })
     }
 
-    pub(super) async fn commit_operation(&self, operation: Operation) -> Result<Verdict> {
-        self.submit(operation).await.into_verdict()?.check_valid()
+    pub(super) fn commit_operation(&self, operation: Operation) -> impl Future<Output = Result<Verdict>> {
+        self.submit(operation).map(|report| report.into_verdict()?.check_valid())
     }
 
-    async fn execute_write(&self, request: Request) -> WriteReport {
-        let completion = self.execute_request(request).await;
-        let result = completion.result.and_then(|reply| match reply {
-            Reply::Written(acknowledgement) => Ok(acknowledgement),
-            _ => Err(create_mismatch_error()),
-        });
-        WriteReport { intent_id: completion.intent_id, result }
+    /// Each `async fn` on this path would add a copy of `request` to the future of every write in flight.
+    fn execute_write(&self, request: Request) -> impl Future<Output = WriteReport> {
+        self.execute_request(request).map(|completion| {
+            let result = completion.result.and_then(|reply| match reply {
+                Reply::Written(acknowledgement) => Ok(acknowledgement),
+                _ => Err(create_mismatch_error()),
+            });
+            WriteReport { intent_id: completion.intent_id, result }
+        })
     }
 }

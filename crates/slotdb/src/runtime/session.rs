@@ -72,15 +72,16 @@ impl Sessions {
 
     /// If the future is dropped, a request that has reached the driver continues and its result is discarded.
     pub async fn execute_request(&self, request: Request, timeout: Duration) -> Completion {
-        let (responder, receiver) = oneshot::channel();
-        let completion = async {
-            self.send_command(Command::Start { request, start: Instant::now(), timeout, responder }).await;
-            receiver.await
-        };
+        let (start, (responder, receiver)) = (Instant::now(), oneshot::channel());
         // Under Tokio's budget, a task that joins N requests would poll all of them for every 128 that advance.
-        // The driver answers every request that it starts, even when it is dropped.
-        if let Ok(completion) = coop::unconstrained(completion).await {
-            return completion;
+        if let Some(commands) = &self.get_session().commands
+            && let Ok(permit) = coop::unconstrained(commands.reserve()).await
+        {
+            permit.send(Command::Start { request, start, timeout, responder });
+            // The driver answers every request that it starts, even when it is dropped.
+            if let Ok(completion) = coop::unconstrained(receiver).await {
+                return completion;
+            }
         }
         // A closed client answers at once, and a caller that retries must still yield.
         coop::consume_budget().await;
@@ -96,7 +97,9 @@ impl Sessions {
     }
 
     pub async fn close(&self) {
-        self.send_command(Command::Close).await;
+        if let Some(commands) = &self.get_session().commands {
+            _ = commands.send(Command::Close).await;
+        }
     }
 
     pub fn get_last_position(&self) -> Position {
@@ -105,12 +108,6 @@ impl Sessions {
 
     pub fn advance_last_position(&self, position: Position) {
         self.last_position.fetch_max(position.0, Ordering::AcqRel);
-    }
-
-    async fn send_command(&self, command: Command) {
-        if let Some(commands) = &self.get_session().commands {
-            _ = commands.send(command).await;
-        }
     }
 
     fn get_session(&self) -> &Session {
