@@ -1,5 +1,7 @@
 # The pace of an index build
 
+This pacing was replaced; see `background-work.md`.
+
 ## Problem
 
 The interface benchmark built an index of 30,000 rows in 1.4 s on an idle cluster without storage latency. At that rate
