@@ -47,7 +47,7 @@ pub(crate) struct FlowControl {
     large: Lane,
     max_wait: Duration,
     min_queue_count: usize,
-    /// The latest answer, and the first one after the latest silence of `max_wait`.
+    /// The latest answer, and the first one after the latest outage.
     answered_at: Instant,
     answering_since: Instant,
     failover_until: Instant,
@@ -152,9 +152,11 @@ impl FlowControl {
 
     /// The submission's entry has been applied. An answer from a lookup says nothing about the way to the leader.
     pub(super) fn record_answer(&mut self, now: Instant, charge: &Charge) {
-        if now - std::mem::replace(&mut self.answered_at, now) > self.max_wait {
+        // An overloaded cluster may answer in bursts, and the time between them is no outage.
+        if now - self.answered_at > self.max_wait && !self.small.window.was_lowered_recently(now) {
             self.answering_since = now;
         }
+        self.answered_at = now;
         if let Some(flight) = &charge.flight {
             self.get_lane(charge).window.record_answer(flight);
         }

@@ -66,7 +66,7 @@ pub(super) struct Ingress {
     forward_generation: u32,
     /// Incremented when every id must be looked up again.
     state_generation: u32,
-    /// The time that each write acknowledged since the last `run_due_work` spent on this node.
+    /// The time that each write acknowledged since the last report spent on this node.
     write_durations: Vec<Duration>,
     health: LeaderHealth,
     forward_queue: ForwardQueue,
@@ -133,7 +133,7 @@ impl Ingress {
         } else {
             MemoryPressure::Low
         };
-        for (submission, route) in submissions {
+        for (mut submission, route) in submissions {
             let intent_id = submission.get_id();
             if self.pending.contains_key(&intent_id) {
                 self.handle_duplicate(now, connection_id, &submission, effects);
@@ -141,8 +141,12 @@ impl Ingress {
                 effects.counters.refusal_count += u64::from(refusal == Refusal::Overloaded);
                 effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error: refusal.into() });
             } else {
+                let charge = self.flow.add_submission(now, connection_id, &submission);
+                if charge.flight.is_none() {
+                    submission.detach_from_arena();
+                }
                 let pending = Pending {
-                    charge: self.flow.add_submission(now, connection_id, &submission),
+                    charge,
                     is_withheld: submission.is_abort(),
                     submission,
                     route,
@@ -247,6 +251,7 @@ impl Ingress {
             let get_snapshot = || state.get_snapshot_at(position).expect("no checkpoint passes an unanswered batch");
             self.answer_with_verdict(now, &pending, &verdict, get_snapshot, effects);
         }
+        self.report_write_durations(effects);
     }
 
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {
@@ -329,8 +334,12 @@ impl Ingress {
         if self.is_forward_due {
             self.forwarded_at = now;
         }
+        self.report_write_durations(effects);
+    }
+
+    fn report_write_durations(&mut self, effects: &mut Effects) {
         if !self.write_durations.is_empty() {
-            effects.push(Output::RecordWriteDurations(std::mem::take(&mut self.write_durations)));
+            effects.push(Output::RecordWriteDurations(self.write_durations.split_off(0)));
         }
     }
 

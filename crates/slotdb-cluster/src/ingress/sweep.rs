@@ -104,6 +104,7 @@ impl Ingress {
         let is_timed_out = pending.is_resend_due(now);
         if is_timed_out {
             pending.resent_at = Some(now);
+            pending.submission.detach_from_arena();
             // A writer can settle a refused id without any entry that would answer its resolver.
             pending.checked_generation.take_if(|_| pending.submission.is_abort());
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 
 use super::EncodedSubmission;
@@ -40,12 +40,12 @@ pub enum RequestFrame {
     Other(ClientRequest),
 }
 
-/// A submission gets its own copy of its bytes, so that one that stays pending keeps no others allocated.
-pub fn decode_request_frame(body: &[u8]) -> Result<RequestFrame, DecodeError> {
+/// A submission is copied out of `body` by [`EncodedSubmission::copy_from_slice`], which may use `arena`.
+pub fn decode_request_frame(body: &[u8], arena: &mut BytesMut) -> Result<RequestFrame, DecodeError> {
     const SUBMIT_TAG: u32 = 0;
     match take_value(body)? {
         (SUBMIT_TAG, [submission @ .., route]) => Ok(RequestFrame::Submit {
-            submission: EncodedSubmission::from_bytes(Bytes::copy_from_slice(submission))?,
+            submission: EncodedSubmission::copy_from_slice(submission, arena)?,
             route: decode_value(&[*route])?,
         }),
         _ => decode_value(body).map(RequestFrame::Other),

@@ -1,7 +1,7 @@
 //! Submissions as bytes. A node validates a submission once, and then keeps, forwards and stores the bytes that
 //! the client sent.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::codec::{
@@ -12,6 +12,8 @@ use crate::model::{Intent, Submission};
 
 /// Larger submissions have their own queues, so that they delay no smaller one.
 pub const MAX_SMALL_SUBMISSION_BYTES: usize = 16 << 10;
+
+const ARENA_BYTES: usize = 16 << 10;
 
 /// Variant indexes of [`crate::model::Operation`].
 const INSERT_TAG: u32 = 1;
@@ -28,9 +30,29 @@ pub struct EncodedSubmission {
 impl EncodedSubmission {
     /// Decodes `bytes` only up to the variant of the intent's operation.
     pub fn from_bytes(bytes: Bytes) -> Result<Self, DecodeError> {
-        let ((_unfolded, id, _settled_below, operation_tag), _) =
-            take_value::<(Vec<Intent>, IntentId, Sequence, u32)>(&bytes)?;
+        let (id, operation_tag) = decode_header(&bytes)?;
         Ok(Self { bytes, id, operation_tag })
+    }
+
+    /// As [`Self::from_bytes`], with a copy of `source`. Short inserts share the buffers of `arena`, which saves two
+    /// allocations for each. Any other submission may wait for seconds, and must keep no other bytes allocated.
+    pub fn copy_from_slice(source: &[u8], arena: &mut BytesMut) -> Result<Self, DecodeError> {
+        let (id, operation_tag) = decode_header(source)?;
+        if operation_tag != INSERT_TAG || source.len() > ARENA_BYTES / 8 {
+            return Ok(Self { bytes: Bytes::copy_from_slice(source), id, operation_tag });
+        }
+        if arena.capacity() < source.len() {
+            *arena = BytesMut::with_capacity(ARENA_BYTES);
+        }
+        arena.extend_from_slice(source);
+        Ok(Self { bytes: arena.split().freeze(), id, operation_tag })
+    }
+
+    /// Stops keeping the buffer of an arena allocated.
+    pub fn detach_from_arena(&mut self) {
+        if self.is_insert() && self.bytes.len() <= ARENA_BYTES / 8 {
+            self.bytes = Bytes::copy_from_slice(&self.bytes);
+        }
     }
 
     pub fn get_id(&self) -> IntentId {
@@ -62,6 +84,13 @@ impl EncodedSubmission {
     pub fn decode(&self) -> Result<Submission, DecodeError> {
         decode_shared(&self.bytes)
     }
+}
+
+/// The id of an encoded submission's intent, and the variant index of its operation.
+fn decode_header(bytes: &[u8]) -> Result<(IntentId, u32), DecodeError> {
+    let ((_unfolded, id, _settled_below, operation_tag), _) =
+        take_value::<(Vec<Intent>, IntentId, Sequence, u32)>(bytes)?;
+    Ok((id, operation_tag))
 }
 
 impl From<&Submission> for EncodedSubmission {
@@ -189,14 +218,28 @@ mod tests {
 
     #[test]
     fn request_frame_has_the_encoding_of_its_submission() {
+        let mut arena = BytesMut::new();
         for (submission, route) in create_submissions().into_iter().zip([Route::Auto, Route::Direct, Route::Log]) {
             let expected = RequestFrame::Submit { submission: (&submission).into(), route };
             let body = encode_value(&ClientRequest::Submit { submission: submission.into(), route });
-            assert_eq!(decode_request_frame(&body), Ok(expected));
-            assert!((0..20).all(|length| decode_request_frame(&body[..length]).is_err()));
+            assert_eq!(decode_request_frame(&body, &mut arena), Ok(expected));
+            assert!((0..20).all(|length| decode_request_frame(&body[..length], &mut arena).is_err()));
         }
-        let ping = decode_request_frame(&encode_value(&ClientRequest::Ping));
+        let ping = decode_request_frame(&encode_value(&ClientRequest::Ping), &mut arena);
         assert_eq!(ping, Ok(RequestFrame::Other(ClientRequest::Ping)));
+    }
+
+    #[test]
+    fn only_inserts_keep_an_arena_allocated_and_only_until_they_are_detached() {
+        let mut arena = BytesMut::new();
+        let mut copy_submission =
+            |submission| EncodedSubmission::copy_from_slice(&encode_value(submission), &mut arena).unwrap();
+        let submissions = create_submissions();
+        let mut copies: Vec<_> = submissions.iter().map(&mut copy_submission).collect();
+        assert_eq!(Vec::from_iter(copies.iter().map(|copy| copy.as_bytes().is_unique())), [false, true, true]);
+        copies[0].detach_from_arena();
+        assert!(copies[0].as_bytes().is_unique());
+        assert_eq!(copies[0].decode().unwrap(), submissions[0]);
     }
 
     #[test]

@@ -3,12 +3,14 @@
 //! Whatever can be answered without state is answered here. A connection whose requests wait for the node's thread
 //! is not read, and one that keeps sending yields to the others.
 
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{self, Poll, ready};
 
+use bytes::BytesMut;
 use slotdb_cluster::{Input, ReadJob};
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame};
@@ -28,6 +30,11 @@ use crate::reads::start_inline_read;
 
 /// After handling this much, the task lets the other connections of its thread run.
 const YIELD_BYTES: usize = 32 << 10;
+
+thread_local! {
+    /// Shared by the connections of a thread, so that an idle connection holds no buffer.
+    static ARENA: RefCell<BytesMut> = RefCell::default();
+}
 
 #[derive(Debug, thiserror::Error)]
 enum CloseReason {
@@ -130,7 +137,8 @@ impl Session<'_> {
         let initial_bytes = self.reader.get_buffered_bytes();
         loop {
             let buffered_bytes = self.reader.get_buffered_bytes();
-            let Some(frame) = self.reader.decode_buffered_with(decode_request_frame)? else { break };
+            let decode_body = |body: &[u8]| ARENA.with_borrow_mut(|arena| decode_request_frame(body, arena));
+            let Some(frame) = self.reader.decode_buffered_with(decode_body)? else { break };
             self.is_input_stalled = false;
             match frame {
                 RequestFrame::Submit { submission, route } => self.checker.add_submission(submission, route),
