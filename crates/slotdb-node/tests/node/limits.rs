@@ -17,13 +17,13 @@ use super::*;
 
 const HELLO: Hello = Hello { protocol_version: PROTOCOL_VERSION, is_peer: false, database_id: None, token: None };
 
-async fn open_connection(node: &NodeHandle) -> Connection {
+pub(super) async fn open_connection(node: &NodeHandle) -> Connection {
     let mut connection = Connection::connect(&node.get_address().to_string(), None).await.unwrap();
     connection.send_hello(&HELLO).await.unwrap();
     connection
 }
 
-async fn read_response(connection: &mut Connection) -> Result<ClientResponse, NetError> {
+pub(super) async fn read_response(connection: &mut Connection) -> Result<ClientResponse, NetError> {
     tokio::time::timeout(TIMEOUT, connection.reader.read_message()).await.expect("the node answers or closes")
 }
 
@@ -32,7 +32,7 @@ async fn send_request(connection: &mut Connection, request: &ClientRequest) -> R
     read_response(connection).await
 }
 
-fn create_insert(sequence: u64, value_bytes: usize) -> ClientRequest {
+pub(super) fn create_insert(sequence: u64, value_bytes: usize) -> ClientRequest {
     let insert = Insert {
         table: TABLE.into(),
         table_id: None,
@@ -44,7 +44,7 @@ fn create_insert(sequence: u64, value_bytes: usize) -> ClientRequest {
     ClientRequest::Submit { submission: Arc::new(Submission { unfolded: Vec::new(), intent }), route: Route::Log }
 }
 
-fn is_committed(response: &ClientResponse) -> bool {
+pub(super) fn is_committed(response: &ClientResponse) -> bool {
     matches!(response, ClientResponse::Decided { verdict, .. } if verdict.outcome == Outcome::Committed)
 }
 

@@ -1,6 +1,7 @@
 //! Nodes on real sockets against the emulator.
 
 mod cluster;
+mod fairness;
 mod limits;
 mod reads;
 mod startup;
