@@ -1,5 +1,7 @@
 # The engine under the checkpoints
 
+This is the choice of format 1. `table-format.md` and `compaction.md` describe what replaced it.
+
 ## Problem
 
 State must grow past memory, an empty node must serve within 3 s, and stale checkpointers must be

@@ -13,7 +13,7 @@ mod run;
 mod scanner;
 pub mod table;
 
-pub use base::{BaseReader, LoadError, ScanPage, ScanRequest, SharedBase};
+pub use base::{BaseReader, HeaderReader, LoadError, ScanPage, ScanRequest, SharedBase};
 pub use filter::{KeyFilter, KeyHash};
 pub use layer::{Layer, LayerBatch};
 pub use prefetch::prefetch_bytes;

@@ -35,5 +35,3 @@ pub use manifest::{Manifest, Sample, TABLE_DIRECTORY, TableFormat, TableInfo, Ta
 pub use reader::TableReader;
 pub use store::{MemoryTableStore, ReadPriority, TableError, TableStore};
 pub use verify::verify_table;
-
-pub use crate::base::HeaderReader;

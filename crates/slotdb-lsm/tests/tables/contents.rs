@@ -11,8 +11,8 @@ use slotdb_format::ids::Position;
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::{KeyRange, Value};
 use slotdb_format::time::Timestamp;
-use slotdb_lsm::table::{HeaderReader, ReadPriority, TableBuilder, TableCursor, TableError, verify_table};
-use slotdb_lsm::{BaseReader, ScanRequest, Scanner};
+use slotdb_lsm::table::{ReadPriority, TableBuilder, TableCursor, TableError, verify_table};
+use slotdb_lsm::{BaseReader, HeaderReader, ScanRequest, Scanner};
 
 use crate::fixture::{Entries, LoggingStore, create_key, draw_bytes, draw_rows, read_cursor, scan_all};
 

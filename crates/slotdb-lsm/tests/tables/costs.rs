@@ -9,8 +9,8 @@ use futures::future::try_join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use slotdb_format::ids::Position;
-use slotdb_lsm::table::{HeaderReader, Manifest, ReadPriority, TableCache};
-use slotdb_lsm::{BaseReader, ScanRequest, Scanner, scan_records};
+use slotdb_lsm::table::{Manifest, ReadPriority, TableCache};
+use slotdb_lsm::{BaseReader, HeaderReader, ScanRequest, Scanner, scan_records};
 
 use crate::fixture::{LoggingStore, create_key, create_request, draw_rows, scan_all};
 
