@@ -58,8 +58,12 @@ Each change by itself, one run each unless stated:
 | Shared writer records: a seal with 4,000 writers | 1-3 ms | 0.12 ms |
 | The same with 100,000 writers | 37 ms | 5 ms |
 
+In a profile of three real nodes at 147,000 on-sale writes a second (`111bb8d`, load average 160, one run), the layer's append took about 0.07 µs
+of each node's thread for a write and the writer records 0.03 µs. Inlined iterators and zeroing, of which apply has an unknown part, took 0.07 µs more.
+
 ## Wrong guesses
 
+- **Copying every small value out of a layer** kept readers from retaining batches, but the sequencer's memo identifies a row by its address. Evaluations now share the buffer.
 - **One cache line for each bucket looked optimal,** and made probes twice as slow as the `hashbrown` table that it replaced (120-173 ns for 8 layers,
   which then held fewer keys). That table's control bytes stay in a cache; 14 bytes a key do not. Only the comparison with the old code showed it.
   The tag array has a price: probers and the appender now share its lines.
