@@ -88,12 +88,22 @@ latency is ignored. That needs no message from the leader, so credits were not b
 
 ### Limited links
 
-`benchmarks/slow-link` with 24 workers for 10 s, under a load average of 45 to 125. A cell is thousands of writes/s and hold p99 in ms.
+`benchmarks/slow-link` with 24 workers for 10 s, under a load average of about 150. A cell is thousands of writes/s and hold p99 in ms.
 
-Each pair ran at the same time.
+The two builds of a row ran at the same time, in two pairs of runs. The new one also has the other changes of those minutes.
+
+| Link and load | Forwarding bytes only | New ingress |
+|---|---|---|
+| 200 Mbit/s, 15,000/s | 15.2, 250; 15.1, 432 | 15.1, 215; 15.1, 289 |
+| 200 Mbit/s, 60,000/s | 35.5, 7,627; 40.8, 5,685 | 43.3, 5,557; 48.4, 3,802 |
+| 100 Mbit/s, 60,000/s | 19.2, 5,176; 19.8, 4,912 | 24.0, 3,676; 23.5, 3,741 |
+
+Both builds are far slower than on a quiet machine, so the p99 of 6 s above may have been noise too. At a load average of 70, before
+that correction, the second row gave 46.2, 1,660 and 46.9, 2,329 against 50.2, 1,654 and 49.6, 1,974.
 
 ## Left open
 
+- The thread counts are unchanged. The client threads would need 1.7 cores at 500,000 writes/s, and there are six.
 - A node that sees only costly requests cannot tell them from overload, and lowers its window until a cheap one passes them.
 - Shares are by connection. A client with many connections gets many.
 - More than a window of costly requests on one connection delays that connection's cheap ones.
