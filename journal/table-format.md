@@ -86,3 +86,9 @@ the cache, through the emulator's `brief` profile. The load average was 110 to 1
 
 Cached scans were compared with the release at 10,000 reads and 10,000 writes a second, twice each. Both made 52 to 54 GETs a
 second. The latencies were those of the overloaded machine (p99 87 and 482 ms for the release, 317 and 1,917 ms here) and need an idle one.
+
+## 200 million rows
+
+`scale.py --rows 200000000 --duration 25 --interval 8`, once, at a load average of 125. The largest node peaked at 1,243 MiB
+(1,173 with SlateDB), and two empty nodes served a strong read after 1.8 and 1.6 s (1.0 s with SlateDB, on a quieter machine; 1.0 to 2.4 s on a
+busy one). Hold p99 was 98 ms, with the generator itself 17 ms late at p99.
