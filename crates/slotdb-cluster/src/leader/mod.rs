@@ -432,7 +432,10 @@ impl Leader {
         self.scheduler.update_state(&replica.state, is_congested);
         let mut awaited_time = Timestamp(0);
         if let Phase::Writing { writer } = &self.phase {
-            awaited_time = self.barriers.take_awaited_time();
+            // Without writes, only an empty entry leads to the checkpoint that compaction or collection needs.
+            let pending_times = replica.state.get_snapshot().get_time().add_offset_ms(1)..=self.log_time;
+            let due_at = replica.state.get_checkpoint().next_due_at.filter(|due_at| pending_times.contains(due_at));
+            awaited_time = self.barriers.take_awaited_time().max(due_at.unwrap_or_default());
             if now - self.slot_started_at >= PRESENCE_INTERVAL && self.followers.needs_presence(now) {
                 self.slot_started_at = now;
                 self.scheduler.append_tick();
