@@ -1,6 +1,7 @@
 //! Simulation, model checking and decoder tests.
 
 mod clocks;
+mod compaction;
 mod damage;
 mod decoders;
 mod direct_inserts;
