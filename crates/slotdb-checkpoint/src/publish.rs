@@ -14,8 +14,11 @@ use super::{
     get_checkpoint_path, read_newest, read_record,
 };
 
-/// With a longer retention, an idle database still moves its floor this often until its garbage is gone.
+/// An idle database with garbage to collect moves its floor after the retention, but within this range.
+const MIN_COLLECTION_DELAY_MS: u64 = 60_000;
 const MAX_COLLECTION_DELAY_MS: u64 = 240_000;
+/// Checkpoints that only wait for compactions are this far apart, which leaves reads time to finish on each.
+const MIN_IDLE_INTERVAL_MS: u64 = 5000;
 
 /// How much log time stays readable before the newest checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,10 +67,11 @@ pub async fn write_checkpoint(
     let (oldest, engine_state) = futures::join!(find_oldest, engine.write_layers(&parent, layers));
     let (oldest, mut engine_state) = (oldest?, engine_state?);
     check_generations(&parent, &engine_state)?;
-    if oldest.engine.tables != engine_state.tables {
-        let collect_at = Timestamp(cursor.head.time.0.saturating_add(retention_ms.min(MAX_COLLECTION_DELAY_MS)));
-        engine_state.next_due_at = engine_state.next_due_at.into_iter().chain([collect_at]).min();
-    }
+    let get_time_after = |delay_ms| Timestamp(cursor.head.time.0.saturating_add(delay_ms));
+    let compact_at = engine_state.next_due_at.map(|due_at| due_at.max(get_time_after(MIN_IDLE_INTERVAL_MS)));
+    let collect_at = (oldest.engine.tables != engine_state.tables)
+        .then(|| get_time_after(retention_ms.clamp(MIN_COLLECTION_DELAY_MS, MAX_COLLECTION_DELAY_MS)));
+    engine_state.next_due_at = compact_at.into_iter().chain(collect_at).min();
 
     let record = CheckpointRecord {
         number: parent.number.next(),
