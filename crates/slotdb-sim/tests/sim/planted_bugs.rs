@@ -185,3 +185,19 @@ fn skipping_the_floor_check_after_fencing_is_caught() {
 fn skipping_the_floor_check_after_the_claim_is_caught() {
     assert_caught(PlantedBug::SkipFloorCheckAfterClaim, run_stale_takeover, Property::Durability);
 }
+
+#[test]
+fn dropping_a_removal_above_an_older_run_is_caught() {
+    assert_caught(PlantedBug::DropRemovalAboveOlderRun, run_random_faults, Property::SnapshotRead);
+}
+
+#[test]
+fn dropping_the_entries_outside_a_compacted_span_is_caught() {
+    assert_caught(PlantedBug::DropEntriesOutsideSpan, run_random_faults, Property::SnapshotRead);
+}
+
+/// The publication refuses a table of a settled generation.
+#[test]
+fn collecting_the_output_of_a_running_compaction_is_caught() {
+    assert_caught(PlantedBug::CollectCompactionOutput, run_random_faults, Property::NoCrash);
+}
