@@ -92,8 +92,9 @@ mod tests {
 
     fn generate_object(value: impl Strategy<Value = String>) -> impl Strategy<Value = String> {
         vec((prop::sample::select(&NAMES[..]), value), 0..24).prop_map(|members| {
-            let members: Vec<_> = members.iter().map(|(name, value)| format!("{name} :\t{value}")).collect();
-            format!("{{ {}\n}}", members.join(" , "))
+            let (colon, comma) = if members.len() % 3 == 0 { (" :\t", " , ") } else { (":", ",") };
+            let members: Vec<_> = members.iter().map(|(name, value)| format!("{name}{colon}{value}")).collect();
+            format!("{{ {}\n}}", members.join(comma))
         })
     }
 

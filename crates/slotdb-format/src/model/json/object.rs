@@ -6,8 +6,9 @@ use super::parser::parse_object;
 use super::tokens::decode_string;
 use crate::collections::HashMap;
 
-/// An object with more members gets a hash index once it has been searched this many times.
-const MAX_LINEAR_SEARCHES: usize = 16;
+/// An object gets a hash index once it has more members, and has been searched more often, than these.
+const MAX_LINEAR_MEMBERS: usize = 16;
+const MAX_LINEAR_SEARCHES: usize = 3;
 
 /// The texts that spans refer to: the parsed value, then the names and values of updates.
 #[derive(Clone, Default)]
@@ -74,7 +75,8 @@ impl Buffers {
     fn has_name(&self, member: &Member, name: &str) -> bool {
         let text = self.get_text(member.quoted_name);
         let content = &text[1..text.len() - 1];
-        member.value.is_some()
+        (content.first() == name.as_bytes().first() || content.first() == Some(&b'\\'))
+            && member.value.is_some()
             && if content.len() > name.len() {
                 content[..=name.len()].contains(&b'\\') && self.decode_name(member.quoted_name) == name
             } else {
@@ -84,6 +86,11 @@ impl Buffers {
 }
 
 impl Span {
+    /// This span, one separator and `next`, if that is how they lie in one buffer.
+    fn join(self, next: Self) -> Option<Self> {
+        (self.buffer_index == next.buffer_index && self.end + 1 == next.start).then_some(Self { end: next.end, ..self })
+    }
+
     fn get_byte_count(self) -> usize {
         (self.end - self.start) as usize
     }
@@ -119,11 +126,20 @@ impl Node {
             (_, span) => return output.extend_from_slice(span.map_or(&[], |span| buffers.get_text(span))),
         };
         output.push(b'{');
-        for member in members {
-            let Some(value) = &member.value else { continue };
-            output.extend_from_slice(buffers.get_text(member.quoted_name));
-            output.push(b':');
-            value.append_text(buffers, output);
+        let mut members = members.iter().filter(|member| member.value.is_some()).peekable();
+        while let Some(member) = members.next() {
+            if let Some(mut run) = member.get_compact_span() {
+                // Members that only a comma separates are copied together.
+                while let Some(next) = members.peek().and_then(|next| run.join(next.get_compact_span()?)) {
+                    run = next;
+                    members.next();
+                }
+                output.extend_from_slice(buffers.get_text(run));
+            } else if let Some(value) = &member.value {
+                output.extend_from_slice(buffers.get_text(member.quoted_name));
+                output.push(b':');
+                value.append_text(buffers, output);
+            }
             output.push(b',');
         }
         output.pop_if(|byte| *byte == b',');
@@ -132,6 +148,11 @@ impl Node {
 }
 
 impl Member {
+    /// The text of an unchanged member that has no whitespace around its colon.
+    fn get_compact_span(&self) -> Option<Span> {
+        self.quoted_name.join(self.value.as_ref()?.get_span()?)
+    }
+
     fn get_byte_count(&self) -> usize {
         self.value.as_ref().map_or(0, |value| self.quoted_name.get_byte_count() + value.get_byte_count() + 2)
     }
@@ -175,7 +196,7 @@ impl Object {
     /// The index of the last member called `name`.
     fn find_member(&mut self, buffers: &Buffers, name: &str) -> Option<usize> {
         self.search_count += 1;
-        if self.search_count.min(self.members.len()) <= MAX_LINEAR_SEARCHES {
+        if self.search_count <= MAX_LINEAR_SEARCHES || self.members.len() <= MAX_LINEAR_MEMBERS {
             return self.members.iter().rposition(|member| buffers.has_name(member, name));
         }
         let name_index = self.name_index.get_or_insert_with(|| Box::new(NameIndex::new(buffers, &self.members)));
