@@ -71,7 +71,15 @@ CASES: dict[str, tuple[str, str]] = {
     },
     **{
         kind: (f"--neighbour {kind}", NEIGHBOUR)
-        for kind in "field-updates field-checks increments rejected-creates large-inserts large-reads flood".split()
+        for kind in [
+            "field-updates",
+            "field-checks",
+            "increments",
+            "rejected-creates",
+            "large-inserts",
+            "large-reads",
+            "flood",
+        ]
     },
     **{kind: (f"--neighbour {kind} {SMALL_CACHE}", NEIGHBOUR) for kind in ("exists-checks", "bulk-replacement")},
     "backfill": ("--neighbour backfill", "leaders memory build"),

@@ -86,9 +86,13 @@ def run_case(arguments: argparse.Namespace, directory: Path, processes: ExitStac
     try:
         if not arguments.alone:
             load_flags = f"--start-at {start_s} --warmup {WARMUP_S} --duration {arguments.duration}".split()
-            workers = start_process("workers", [*bench, "worker", *node_flags, *load_flags, "--output-directory", histories])
+            workers = start_process(
+                "workers", [*bench, "worker", *node_flags, *load_flags, "--output-directory", histories]
+            )
             read_line("workers", workers, "histories written")
-            checker = start_process("checker", [*bench, "check", histories, *bucket_flags, *node_flags, "--final-state", "--json"])
+            checker = start_process(
+                "checker", [*bench, "check", histories, *bucket_flags, *node_flags, "--final-state", "--json"]
+            )
             figures = json.loads(read_line("checker", checker, ""))
             report |= {key: figures[key] for key in REPORTED_KEYS}
         result = json.loads(read_line("neighbour", neighbour, "done "))
