@@ -2,7 +2,7 @@
 
 The harness had to offer, record and check 60 million writes beside three nodes on one 32-core machine, which leaves
 about 8 us of CPU a write for the generator, the history and the client. Every figure here was taken while the machine
-was compiling (load average 80 to 130), so CPU times are inflated by cache misses and rates mean little.
+was compiling (load average 45 to 130), so CPU times are inflated by cache misses and rates mean little.
 
 ## The worker
 
@@ -40,7 +40,10 @@ implied. An order id that did repeat would show as a wrong decision or a wrong f
 replayed in parallel by the unchanged model. Values are compared by XXH3-64, as reads already were.
 
 The archive takes 37 bytes a write and the histories 36, against 250 for both before. The parent's peak memory was 756 MiB with
-6 million records and 738 MiB with 17 million, most of them refusals.
+6 million records and 738 MiB with 17 million, most of them refusals. The largest accepted load was 283,000 writes/s for 30 s, with
+9.1 million entries: the final state took 8 s to read and the check 7 s, at a peak of 1.1 GiB. The emulator used 0.51 cores for 169 MB/s, and
+14 workers 11.5 us a write. The workers also offered and recorded 1,000,000 writes/s for 15 s, but nine in ten were refused. No run of 60 million
+accepted writes has been checked.
 
 ## Neighbours
 
