@@ -146,3 +146,63 @@ impl FoldTask {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::ids::{IntentId, NodeId, Sequence, WriterId};
+    use slotdb_format::model::{self, Insert, Intent, Submission};
+    use slotdb_format::store::StoredObject;
+    use slotdb_format::time::Timestamp;
+    use slotdb_format::wire::EncodedSubmission;
+    use slotdb_txn::scheduler::{Command, OffloadLimits};
+
+    use super::*;
+    use crate::Output;
+
+    /// Their numbers ascend, and their node ids descend.
+    const NAMES: [InboxName; 3] = [
+        InboxName { node_id: NodeId(3), number: 1 },
+        InboxName { node_id: NodeId(2), number: 2 },
+        InboxName { node_id: NodeId(1), number: 3 },
+    ];
+
+    /// Runs a leader's first search, whose GETs are answered last to first. Each object has a value of `value_bytes`.
+    /// The leader has had a request to fold `forwarded_name`. Returns the objects in the order of their folds.
+    fn list_folded_objects(forwarded_name: Option<InboxName>, value_bytes: usize) -> Vec<InboxName> {
+        let insert =
+            Insert { table: "orders".into(), table_id: None, key: 1.into(), value: vec![1; value_bytes].into() };
+        let id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
+        let intent = Intent { id, settled_below: Sequence(0), operation: model::Operation::Insert(insert) };
+        let group = SubmissionGroup::from(vec![EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent })]);
+        let (mut task, mut effects, now) = (FoldTask::default(), Effects::default(), Instant(1));
+        let mut scheduler = SchedulerLink::start_scheduler(OffloadLimits::default(), &mut effects);
+        task.handle_forward(now, group.clone(), forwarded_name, &mut scheduler);
+        task.run_due_work(now, Position(0), true, &mut effects);
+        while let Some(Output::Store { operation_id, request }) = effects.outputs.pop_back() {
+            let Some(Operation::Lead(LeaderTag::Fold(tag))) = effects.finish_operation(operation_id) else {
+                panic!("{request:?} has no fold tag")
+            };
+            let (version, modified_at) = Default::default();
+            let response = match request {
+                StoreRequest::ListInbox => StoreResponse::Listed(NAMES.into()),
+                _ => StoreResponse::Found(StoredObject { bytes: group.encode_inbox_object(), version, modified_at }),
+            };
+            task.handle_response(now, tag, response, &mut scheduler);
+            task.run_due_work(now, Position(0), true, &mut effects);
+        }
+        scheduler.send_commands(now, Timestamp(0), Timestamp(0), &mut effects);
+        let Some(Output::Schedule(commands)) = effects.outputs.pop_back() else { panic!("expected commands") };
+        let get_objects = |command| if let Command::Fold(objects) = command { objects } else { Vec::new() };
+        commands.into_iter().flat_map(get_objects).map(|(name, _)| name).collect()
+    }
+
+    #[test]
+    fn search_finds_an_object_whose_fold_request_is_held() {
+        assert_eq!(list_folded_objects(Some(NAMES[0]), 1), NAMES);
+    }
+
+    #[test]
+    fn search_past_the_buffer_size_folds_in_order() {
+        assert_eq!(list_folded_objects(None, MAX_BUFFERED_BYTES / 2), NAMES);
+    }
+}
