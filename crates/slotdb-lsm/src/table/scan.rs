@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::future::{join, join_all};
 use slotdb_format::block::{BlockSlice, RowBlock};
 
 use super::cache::Part;
@@ -16,6 +17,8 @@ use crate::base::ReadDepth;
 
 /// A scan that misses a block also reads the next ones that it may need, up to this many in all.
 const MAX_FETCHED_BLOCKS: usize = 8;
+/// A sequential scan that opens a table also opens up to this many of the next ones.
+const MAX_PREFETCHED_TABLES: usize = 16;
 /// A scan does not fetch more than this in the hope of needing it, or to reach a later block.
 const MAX_UNNEEDED_BYTES: u64 = 256 << 10;
 /// The separated values that one step of a scan reads, besides the one that passes this size.
@@ -41,7 +44,13 @@ pub async fn read_first_block(
     let ScanRequest { keyspace, ref range, is_reverse, .. } = *request;
     let mut tables = run.find_tables(keyspace, &range.start, &range.end).iter();
     while let Some(table) = take_next(&mut tables, is_reverse) {
-        let metadata = table.load_metadata(ReadPriority::Bulk).await?;
+        let metadata = match table.get_metadata() {
+            None if is_sequential => {
+                let prefetch = prefetch_metadata(tables.as_slice(), is_reverse);
+                Box::pin(join(table.load_metadata(ReadPriority::Bulk), prefetch)).await.0?
+            }
+            _ => table.load_metadata(ReadPriority::Bulk).await?,
+        };
         let block_indexes = metadata.index.find_blocks(keyspace, &range.start, &range.end);
         let scan = TableScan { table, metadata, request, is_sequential, depth, block_indexes };
         if let Some(slice) = scan.read_first_block().await? {
@@ -49,6 +58,18 @@ pub async fn read_first_block(
         }
     }
     Ok(None)
+}
+
+/// Loads the metadata of the first of `tables` in scan order, which saves a round trip for each.
+/// A failure is reported by the scan that needs the table.
+async fn prefetch_metadata(tables: &[Arc<OpenTable>], is_reverse: bool) {
+    let (mut tables, mut byte_count) = (tables.iter(), 0);
+    let next_tables = std::iter::from_fn(|| take_next(&mut tables, is_reverse)).take(MAX_PREFETCHED_TABLES);
+    let loads = next_tables.map_while(|table| {
+        byte_count += table.info.index.length + table.info.filter.length;
+        (byte_count <= MAX_UNNEEDED_BYTES).then(|| table.load_metadata(ReadPriority::Bulk))
+    });
+    join_all(Vec::from_iter(loads)).await;
 }
 
 impl TableScan<'_> {
