@@ -186,6 +186,7 @@ fn draw_node_settings(random: &mut Random) -> NodeSettings {
         layer_age: Duration::from_millis(random.choose(&[50, 200, 200, 1000])),
         max_memory_state_bytes: if random.draw_bool(0.1) { 20_000 } else { defaults.max_memory_state_bytes },
         backlog_bytes: random.choose(&[500, 8000, defaults.backlog_bytes]),
+        apply_step_bytes: random.choose(&[0, 4000, defaults.apply_step_bytes]),
         min_direct_followers: 2,
         offload_limits: OffloadLimits {
             min_prepared_bytes: random.choose(&[0, 300, defaults.offload_limits.min_prepared_bytes]),
