@@ -148,6 +148,11 @@ impl Scheduler {
         self.queues.outputs.pop_front()
     }
 
+    /// The sequencer keeps every entry after this position in memory.
+    pub fn get_released_position(&self) -> Option<Position> {
+        self.sequencer.as_ref().map(|sequencer| sequencer.get_released_position())
+    }
+
     /// Returns the counts since the last call.
     pub fn take_counters(&mut self) -> SchedulerCounters {
         std::mem::take(&mut self.queues.counters)

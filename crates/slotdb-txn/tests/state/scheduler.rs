@@ -150,6 +150,23 @@ fn much_json_is_scanned_by_a_worker_while_cheap_writes_continue() {
 }
 
 #[test]
+fn committed_batches_are_released_between_evaluations_on_workers() {
+    let mut database = TestDatabase::new();
+    (1..=3).for_each(|key| _ = database.commit(put_large_row(key)));
+    let mut scenario = Scenario::start(database);
+    scenario.submit(None, (0..4).map(|sequence| (1, sequence, write_rows([1, 2, 3].map(increment_seat)))));
+    let mut committed_position = scenario.state.get_position();
+    for _ in 0..3 {
+        let JobResult::Completion(completion) = scenario.jobs.remove(0).execute() else { panic!("expected a completion") };
+        scenario.send_input(SchedulerInput::Completion(completion));
+        assert_eq!((scenario.close_batch(), scenario.jobs.len()), (vec![1], 1));
+        assert_eq!(scenario.scheduler.get_released_position(), Some(committed_position));
+        scenario.commit_batches();
+        committed_position = scenario.state.get_position();
+    }
+}
+
+#[test]
 fn waiting_submission_is_dropped_unless_its_node_sends_it_again() {
     let mut scenario = Scenario::start(TestDatabase::new());
     scenario.submit(None, (1..=4).map(|writer| (writer, 0, put_large_row(1))));
