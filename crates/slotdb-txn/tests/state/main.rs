@@ -15,6 +15,7 @@ mod ranges;
 mod reads;
 mod rows;
 mod scans;
+mod scheduler;
 mod steps;
 mod stored_verdicts;
 mod validation;

@@ -27,7 +27,11 @@ struct Scenario {
 
 impl Scenario {
     fn start(database: TestDatabase) -> Self {
-        let limits = OffloadLimits { min_prepared_bytes: usize::MAX, min_compressed_bytes: usize::MAX, ..OffloadLimits::default() };
+        let limits = OffloadLimits {
+            min_prepared_bytes: usize::MAX,
+            min_compressed_bytes: usize::MAX,
+            ..OffloadLimits::default()
+        };
         let (loads, jobs, batches) = Default::default();
         let mut scenario =
             Self { state: database.state, scheduler: Scheduler::new(limits), now: Instant(1), loads, jobs, batches };
@@ -47,8 +51,13 @@ impl Scenario {
         while let Some(output) = self.scheduler.poll_output() {
             match output {
                 SchedulerOutput::Report(Report::Batch { time, entries, .. }) => {
-                    let position = self.batches.last().map_or(self.state.get_position(), |last| last.get_last_position());
-                    self.batches.push(Arc::new(Batch { first_position: position.next(), time, entries: entries.entries }));
+                    let position =
+                        self.batches.last().map_or(self.state.get_position(), |last| last.get_last_position());
+                    self.batches.push(Arc::new(Batch {
+                        first_position: position.next(),
+                        time,
+                        entries: entries.entries,
+                    }));
                 }
                 SchedulerOutput::Report(_) => {}
                 SchedulerOutput::Compute(job) => self.jobs.push(job),
@@ -72,7 +81,11 @@ impl Scenario {
         let batch_count = self.batches.len();
         self.send_command(Command::CloseBatch);
         let intents = self.batches[batch_count..].iter().flat_map(|batch| batch.entries.iter());
-        intents.filter_map(|entry| entry.get_intent()).map(|(intent_id, _)| intent_id.writer_id).map(|WriterId(id)| id).collect()
+        intents
+            .filter_map(|entry| entry.get_intent())
+            .map(|(intent_id, _)| intent_id.writer_id)
+            .map(|WriterId(id)| id)
+            .collect()
     }
 
     fn commit_batches(&mut self) {
@@ -157,7 +170,9 @@ fn committed_batches_are_released_between_evaluations_on_workers() {
     scenario.submit(None, (0..4).map(|sequence| (1, sequence, write_rows([1, 2, 3].map(increment_seat)))));
     let mut committed_position = scenario.state.get_position();
     for _ in 0..3 {
-        let JobResult::Completion(completion) = scenario.jobs.remove(0).execute() else { panic!("expected a completion") };
+        let JobResult::Completion(completion) = scenario.jobs.remove(0).execute() else {
+            panic!("expected a completion")
+        };
         scenario.send_input(SchedulerInput::Completion(completion));
         assert_eq!((scenario.close_batch(), scenario.jobs.len()), (vec![1], 1));
         assert_eq!(scenario.scheduler.get_released_position(), Some(committed_position));
