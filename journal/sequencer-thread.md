@@ -59,3 +59,13 @@ CPU time of the sequencer's thread for each write at 150,000 writes/s from 24 wo
 | Finished submissions freed by the next job, holds prefetched, and no small job while another runs | 1.06 |
 
 The first profile was a surprise: 27% of the thread was waking workers, and 18% dropping reference counts of buffers that other threads had allocated.
+
+## Two faults found by reading
+
+- The overlay was released only when a commit arrived with no evaluation on a worker. Back-to-back evaluations left no such
+  moment, so it grew, and each evaluation copied it. It is now also released before each evaluation.
+- A flow that emptied did not advance the fair queue's virtual time. Two writers with one costly submission at a time kept a
+  writer with a backlog at 1 of 300 turns. It now gets between a quarter and five twelfths in that test.
+
+With tiny limits drawn for each node, 4,000 seeds had 106,790 turns of the costly lane, 11,962 evaluations on a worker,
+70,912 loads past their permits and 54,540 that waited for a pool, with no wrong result.
