@@ -2,4 +2,5 @@
 
 mod contents;
 mod costs;
+mod format1;
 mod tree;

@@ -170,6 +170,12 @@ impl TestTree {
     }
 
     pub fn assert_contents(&self) {
+        let stored = self.read_stored_rows();
+        let difference = stored.iter().zip(&self.rows).find(|(left, right)| left != right);
+        assert_eq!((stored.len(), difference), (self.rows.len(), None), "checkpoint {}", self.head.number);
+    }
+
+    pub fn read_stored_rows(&self) -> BTreeMap<StateKey, Record> {
         let mut stored = BTreeMap::new();
         for run in self.published.manifest.runs.iter().rev() {
             assert!(!run.is_empty() && run.windows(2).all(|pair| pair[0].1.last_key < pair[1].1.first_key));
@@ -185,8 +191,7 @@ impl TestTree {
             }
         }
         stored.retain(|key, record| !self.head.tombstones.is_deleted((key.keyspace, &key.key), record.version));
-        let difference = stored.iter().zip(&self.rows).find(|(left, right)| left != right);
-        assert_eq!((stored.len(), difference), (self.rows.len(), None), "checkpoint {}", self.head.number);
+        stored
     }
 }
 
