@@ -30,7 +30,9 @@ class BaseDatabase:
         if isinstance(addresses, str):
             addresses = [address.strip() for address in addresses.split(",")]
         pem = None if ca_certificate is None else Path(ca_certificate).read_bytes()
-        self._native = _native.Database(list(addresses), token, pem, tls_server_name, database_id).with_options(**options)
+        self._native = _native.Database(list(addresses), token, pem, tls_server_name, database_id).with_options(
+            **options
+        )
 
     def with_options(self, **options: Unpack[Options]) -> Self:
         """Returns a handle with other settings that shares this one's connection and last position."""
