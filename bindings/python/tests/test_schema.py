@@ -4,7 +4,7 @@ import pytest
 import slotdb
 
 
-def test_a_dropped_index_and_table_do_not_exist(database, table):
+def test_a_dropped_index_and_table_do_not_exist(database: slotdb.Database, table: str) -> None:
     database.create_index(table, "by_cart", ["cart"])
     position = database.drop_index(table, "by_cart")
     with pytest.raises(slotdb.InvalidInputError, match="does not exist"):
