@@ -18,7 +18,7 @@ use serde::Serialize;
 use slotdb::json::JsonKey;
 use slotdb::limits::{MAX_MUTATIONS, MAX_TTL_MS};
 use slotdb::model::MutationKind;
-use slotdb::{Database, Error, FailedCheck, FailureReason, RefusalReason, TransactionBuilder, Verdict};
+use slotdb::{Database, Error, FailedCheck, FailureReason, RefusalReason};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -29,8 +29,10 @@ use crate::data::output::{Printer, format_key};
 
 /// A batch ends with the row that takes it to this size.
 const BATCH_BYTES: usize = 256 << 10;
-const MAX_SEND_COUNT: u32 = 6;
+/// How often a batch is sent again after an unknown outcome.
+const MAX_UNKNOWN_RETRY_COUNT: u32 = 5;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 const CHANGED_FILE_MESSAGE: &str = "the file changed after it was checked";
 
 #[derive(clap::Args)]
@@ -231,7 +233,7 @@ impl Writer<'_> {
             imported_count += 1;
         }
         let describe_batch = || format!("the batch that starts on line {}", batch.rows[0].line_number);
-        let verdict = commit_with_retries(transaction).await.with_context(describe_batch)?;
+        let verdict = commit_with_retries(|| transaction.clone().commit()).await.with_context(describe_batch)?;
         if let Some(failed_check) = verdict.get_failed_check() {
             let row = batch.rows.iter().find(|row| row.key == failed_check.key);
             let location = row.map_or_else(describe_batch, |row| format!("line {}", row.line_number));
@@ -242,17 +244,22 @@ impl Writer<'_> {
     }
 }
 
-/// The idempotency key makes a repeat safe, even after an unknown outcome.
-async fn commit_with_retries(transaction: TransactionBuilder) -> Result<Verdict, Error> {
-    for retry_count in 0..MAX_SEND_COUNT - 1 {
-        match transaction.clone().commit().await {
-            Err(Error::OutcomeUnknown { .. } | Error::Refused(RefusalReason::Overloaded)) => {
-                tokio::time::sleep(FIRST_RETRY_DELAY * (1 << retry_count)).await;
-            }
+/// The idempotency key makes a repeat safe, even after an unknown outcome. An overloaded node is making
+/// progress and has applied nothing of a refused batch, so refusals for overload are retried without a limit.
+async fn commit_with_retries<T, F>(mut commit: impl FnMut() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let (mut unknown_count, mut retry_delay) = (0, FIRST_RETRY_DELAY);
+    loop {
+        match commit().await {
+            Err(Error::Refused(RefusalReason::Overloaded | RefusalReason::QueueFull)) => {}
+            Err(Error::OutcomeUnknown { .. }) if unknown_count < MAX_UNKNOWN_RETRY_COUNT => unknown_count += 1,
             result => return result,
         }
+        tokio::time::sleep(retry_delay).await;
+        retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
     }
-    transaction.commit().await
 }
 
 fn describe_rejection(check: &FailedCheck) -> String {
@@ -269,4 +276,27 @@ fn format_summary(summary: &Summary) -> String {
     let notes = [(summary.resumed_count, "were committed by an earlier run"), (summary.expired_count, "had expired")];
     let notes = notes.iter().filter(|(count, _)| *count > 0).map(|(count, note)| format!("; {count} more {note}"));
     format!("imported {} rows{}", summary.imported_count, notes.collect::<String>())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_refusals_for_overload_are_retried_without_a_limit() {
+        for (reason, expected) in [
+            (RefusalReason::Overloaded, Some(1001)),
+            (RefusalReason::QueueFull, Some(1001)),
+            (RefusalReason::Closed, None),
+        ] {
+            let mut send_count = 0;
+            let commit = || {
+                send_count += 1;
+                ready(if send_count > 1000 { Ok(send_count) } else { Err(Error::Refused(reason.clone())) })
+            };
+            assert_eq!(commit_with_retries(commit).await.ok(), expected, "{reason}");
+        }
+    }
 }
