@@ -45,7 +45,7 @@ use slotdb_format::model::{
 };
 use slotdb_format::time::Instant;
 use slotdb_format::wire::ClientRequest;
-use throttle::Throttle;
+use throttle::{SizeClass, Throttle};
 use unfolded::UnfoldedInserts;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -102,7 +102,8 @@ impl Client {
         {
             return Err(RefusalReason::QueueFull.into());
         }
-        if is_new_intent && !self.throttle.is_write_allowed(now, self.pending.get_waiting_count()) {
+        let class = SizeClass::from_size(size_bytes);
+        if is_new_intent && !self.throttle.is_write_allowed(now, class, self.pending.count_waiting(class)) {
             return Err(RefusalReason::Overloaded.into());
         }
         let unsettled_count = match &body {
@@ -309,6 +310,7 @@ impl Client {
     /// Builds the next attempt of a request and returns it with its approximate size.
     fn create_message(&mut self, now: Instant, request_id: RequestId) -> (ClientRequest, usize) {
         let pending = self.pending.get_mut(request_id).expect("a queued request is in the table");
+        pending.sent_at = now;
         let (is_stored, size_bytes) = (pending.is_stored(), pending.size_bytes);
         let read_timeouts = pending.get_read_timeouts(now, self.link.get_node_count());
         match &mut pending.body {

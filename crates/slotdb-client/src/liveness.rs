@@ -23,6 +23,8 @@ pub(super) struct Liveness {
     ping_time: Option<Instant>,
     /// The shortest handshake or ping of this connection.
     round_trip: Duration,
+    /// The latest one, which includes the queues between the client and the node.
+    latest_round_trip: Duration,
     /// When the large requests sent so far should have reached the node.
     upload_end: Instant,
 }
@@ -37,7 +39,8 @@ enum Probe {
 impl Liveness {
     pub fn new(handshake_duration: Duration) -> Self {
         let (probe, upload_end) = (Probe::Idle, Instant::default());
-        Self { probe, is_ping_queued: false, ping_time: None, round_trip: handshake_duration, upload_end }
+        let (round_trip, latest_round_trip) = (handshake_duration, handshake_duration);
+        Self { probe, is_ping_queued: false, ping_time: None, round_trip, latest_round_trip, upload_end }
     }
 
     pub fn handle_sent(&mut self, now: Instant, size_bytes: usize) {
@@ -58,8 +61,21 @@ impl Liveness {
 
     pub fn handle_pong(&mut self, now: Instant) {
         if let Some(ping_time) = self.ping_time.take() {
-            self.round_trip = self.round_trip.min(now - ping_time);
+            self.latest_round_trip = now - ping_time;
+            self.round_trip = self.round_trip.min(self.latest_round_trip);
         }
+    }
+
+    /// Queues a ping unless one is unanswered, so that `get_round_trip` stays current.
+    pub fn request_ping(&mut self, now: Instant) {
+        if self.ping_time.is_none() {
+            (self.is_ping_queued, self.ping_time) = (true, Some(now));
+        }
+    }
+
+    /// The latest round trip, or the age of the unanswered ping if that is longer.
+    pub fn get_round_trip(&self, now: Instant) -> Duration {
+        self.latest_round_trip.max(self.ping_time.map_or(Duration::ZERO, |ping_time| now - ping_time))
     }
 
     /// Returns `false` once a ping is unanswered for `ping_timeout` plus the network's share.

@@ -13,11 +13,14 @@ use slotdb_format::model::{Operation, ReadRequest, ReadTimeouts, Route, Submissi
 use slotdb_format::time::Instant;
 
 use super::SequentialMap;
+use super::throttle::SizeClass;
 
 pub(super) struct PendingRequest {
     pub body: Body,
     pub size_bytes: usize,
     pub start: Instant,
+    /// When the latest attempt was transmitted; `start` before the first.
+    pub sent_at: Instant,
     /// `None` once the caller has its reply and only the fold is awaited.
     deadline: Option<Instant>,
     phase: Phase,
@@ -57,7 +60,12 @@ pub(super) enum Phase {
 impl PendingRequest {
     pub fn new(body: Body, size_bytes: usize, start: Instant, deadline: Instant) -> Self {
         let phase = if matches!(body, Body::WaitUntilFolded(_)) { Phase::Delayed(deadline) } else { Phase::Queued };
-        Self { body, size_bytes, start, deadline: Some(deadline), phase, refusal_count: 0, last_refusal: None }
+        let deadline = Some(deadline);
+        Self { body, size_bytes, start, sent_at: start, deadline, phase, refusal_count: 0, last_refusal: None }
+    }
+
+    pub fn get_size_class(&self) -> SizeClass {
+        SizeClass::from_size(self.size_bytes)
     }
 
     /// `None` once the caller has its reply.
@@ -110,6 +118,8 @@ pub(super) struct PendingRequests {
     deadlines: BTreeSet<(Instant, RequestId)>,
     queued: BTreeSet<RequestId>,
     delayed: BTreeSet<(Instant, RequestId)>,
+    /// The number of `deadlines` of each `SizeClass`.
+    waiting_counts: [usize; 2],
     in_flight_count: usize,
     stored_in_flight_count: usize,
     total_bytes: usize,
@@ -122,7 +132,10 @@ impl PendingRequests {
             Some(id) => self.by_writer.entry(id.writer_id).or_default().push(id.sequence.0, request_id),
             None => {}
         }
-        self.deadlines.extend(request.deadline.map(|deadline| (deadline, request_id)));
+        if let Some(deadline) = request.deadline {
+            self.deadlines.insert((deadline, request_id));
+            self.waiting_counts[request.get_size_class() as usize] += 1;
+        }
         self.total_bytes += request.size_bytes;
         self.enter_phase(request_id, request.phase, request.is_stored());
         self.requests.push(request_id.0, request);
@@ -143,6 +156,7 @@ impl PendingRequests {
         }
         if let Some(deadline) = request.deadline {
             self.deadlines.remove(&(deadline, request_id));
+            self.waiting_counts[request.get_size_class() as usize] -= 1;
         }
         self.total_bytes -= request.size_bytes;
         self.leave_phase(request_id, request.phase, request.is_stored());
@@ -160,6 +174,7 @@ impl PendingRequests {
         let Some(request) = self.requests.get_mut(request_id.0) else { return };
         let (Some(deadline), phase) = (request.deadline.take(), request.phase) else { return };
         self.deadlines.remove(&(deadline, request_id));
+        self.waiting_counts[request.get_size_class() as usize] -= 1;
         self.leave_phase(request_id, phase, false);
         self.enter_phase(request_id, phase, true);
     }
@@ -230,6 +245,11 @@ impl PendingRequests {
     /// Requests whose caller is waiting.
     pub fn get_waiting_count(&self) -> usize {
         self.deadlines.len()
+    }
+
+    /// Requests of `class` whose caller is waiting.
+    pub fn count_waiting(&self, class: SizeClass) -> usize {
+        self.waiting_counts[class as usize]
     }
 
     pub fn get_total_bytes(&self) -> usize {

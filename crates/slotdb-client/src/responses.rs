@@ -9,6 +9,7 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 
 use super::pending::{Body, PendingRequest, Phase};
+use super::throttle::is_verdict_late;
 use super::{Acknowledgement, Client, ClientError, ClientOutput, RefusalReason, Reply, derive_first_intent_id};
 
 /// The delay before a refused request is sent again, unless it goes to a node that it has not tried.
@@ -72,11 +73,24 @@ impl Client {
 
     fn handle_decided(&mut self, now: Instant, request_id: RequestId, verdict: &Verdict) {
         let Some(request) = self.remove_request(request_id) else { return };
-        self.throttle.record_verdict(now, now - request.start, request.get_timeout(), self.pending.get_waiting_count());
+        self.update_throttle(now, &request);
         let verdict = verdict.clone();
         match request.get_intent_id().filter(|_| request.is_stored()) {
             Some(intent_id) => self.outputs.push_back(ClientOutput::Folded { intent_id, verdict }),
             None => self.complete_request(request_id, Reply::Written(Acknowledgement::Decided(verdict))),
+        }
+    }
+
+    /// `request` has received its verdict.
+    fn update_throttle(&mut self, now: Instant, request: &PendingRequest) {
+        let class = request.get_size_class();
+        if !request.get_timeout().is_some_and(|timeout| is_verdict_late(now - request.start, timeout)) {
+            self.throttle.record_timely_verdict(class);
+        } else if let Some(liveness) = self.link.get_liveness() {
+            liveness.request_ping(now);
+            let transit_delay = (request.sent_at - request.start) + liveness.get_round_trip(now);
+            let waiting_count = self.pending.count_waiting(class);
+            self.throttle.record_late_verdict(now, class, waiting_count, request.start, transit_delay);
         }
     }
 
@@ -91,7 +105,7 @@ impl Client {
         let Some(request) = self.pending.get_mut(request_id).filter(|request| request.is_in_flight()) else { return };
         request.refusal_count += 1;
         request.last_refusal = Some(error.clone().into());
-        let (refusal_count, is_stored) = (request.refusal_count, request.is_stored());
+        let (refusal_count, is_stored, class) = (request.refusal_count, request.is_stored(), request.get_size_class());
         let is_write = matches!(request.body, Body::Write(_));
         let is_ambiguous = matches!(&request.body, Body::Write(write) if write.is_ambiguous);
         self.pending.set_phase(request_id, Phase::Delayed(now + RETRY_DELAY));
@@ -114,7 +128,7 @@ impl Client {
             }
             RequestError::Refused(Refusal::Overloaded) if is_write => {
                 self.fail_request(request_id, error.clone().into());
-                self.throttle.record_refusal(now, self.pending.get_waiting_count());
+                self.throttle.record_refusal(now, class, self.pending.count_waiting(class));
             }
             // The insert was folded, and its verdict is no longer retained.
             RequestError::Invalid(_) if is_stored => {

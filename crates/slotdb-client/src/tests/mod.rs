@@ -2,6 +2,7 @@
 
 mod failover;
 mod outcomes;
+mod throttle;
 mod unfolded;
 
 use std::collections::BTreeMap;

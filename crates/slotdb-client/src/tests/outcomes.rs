@@ -37,6 +37,7 @@ fn late_verdict_limits_new_writes_only_if_it_was_near_the_timeout() {
         let started: Vec<StartedRequest> = (0..20).map(|_| start_write(&mut scenario).unwrap()).collect();
         scenario.run_step();
         scenario.now = scenario.now + Duration::from_secs(2);
+        scenario.take_messages();
         scenario.commit_intent(started[0], 1);
         assert_eq!(start_write(&mut scenario).is_ok(), is_allowed, "timeout of {timeout_s} s");
     }
