@@ -68,3 +68,49 @@ fn late_or_refused_large_write_limits_only_large_writes() {
         assert_eq!((scenario.fill_limit(LARGE_BYTES), scenario.fill_limit(SMALL_BYTES)), (0, 200));
     }
 }
+
+/// Offers 6 writes a millisecond for 30 s to a first-in, first-out bottleneck that takes 2. The bottleneck is the
+/// node if `max_queue_count` is given, which then refuses the excess; otherwise it is the link, and pings wait too.
+/// Returns the numbers of verdicts and of unknown outcomes.
+fn run_overload(max_queue_count: Option<usize>) -> (usize, usize) {
+    let (mut scenario, mut queue, mut responses) = (Scenario::new(), VecDeque::new(), VecDeque::new());
+    for _ in 0..30_000 {
+        scenario.advance_with_progress(Duration::from_millis(1));
+        for _ in 0..6 {
+            _ = scenario.client.start_request(scenario.now, create_transaction(SMALL_BYTES), TIMEOUT);
+        }
+        scenario.run_step();
+        for message in scenario.take_messages() {
+            let ClientRequest::Submit { submission, .. } = message else {
+                match max_queue_count {
+                    Some(_) => scenario.respond(ClientResponse::Pong),
+                    None => queue.push_back(ClientResponse::Pong),
+                }
+                continue;
+            };
+            let intent_id = submission.intent.id;
+            if max_queue_count.is_some_and(|max_count| queue.len() >= max_count) {
+                scenario.respond(ClientResponse::SubmitFailed { intent_id, error: Refusal::Overloaded.into() });
+            } else {
+                let verdict = Verdict { position: Position(1), outcome: Outcome::Committed };
+                queue.push_back(ClientResponse::Decided { intent_id, verdict });
+            }
+        }
+        let due_at = scenario.now + Duration::from_millis(70);
+        responses.extend(queue.drain(..queue.len().min(2)).map(|response| (due_at, response)));
+        while let Some((_, response)) = responses.pop_front_if(|(due_at, _)| *due_at <= scenario.now) {
+            scenario.respond(response);
+        }
+    }
+    let verdict_count = scenario.results.values().filter(|result| result.is_ok()).count();
+    let is_unknown = |result: &&Result<_, _>| matches!(result, Err(ClientError::OutcomeUnknown { .. }));
+    (verdict_count, scenario.results.values().filter(is_unknown).count())
+}
+
+#[test]
+fn overload_keeps_the_bottleneck_busy_without_unknown_outcomes() {
+    for max_queue_count in [Some(400), None] {
+        let (verdict_count, unknown_count) = run_overload(max_queue_count);
+        assert!(verdict_count >= 58_000 && unknown_count == 0, "{verdict_count} verdicts, {unknown_count} unknown");
+    }
+}
