@@ -352,6 +352,9 @@ impl Node {
             }
         }
         self.run_role(now);
+        if matches!(&self.role, Role::Leader(leader) if leader.is_active()) {
+            self.clock.record_leadership();
+        }
         self.reads.run_due_work((instant, &self.clock), &self.replica, &mut self.effects);
         let has_checkpoint_duty = match &self.role {
             Role::Leader(leader) => leader.has_checkpoint_duty(),
