@@ -12,8 +12,8 @@ use slotdb_format::log::StateKey;
 
 use super::output::{JobContext, RunOutput};
 use super::{TableRun, to_key_ref};
-use crate::table::TableError;
-use crate::{KeyRef, LayerBatch};
+use crate::table::{TableError, TableReader};
+use crate::{BaseReader, KeyRef, LayerBatch};
 
 /// Tables that are being built or uploaded, which bounds a checkpoint's memory.
 const PARALLELISM: usize = 16;
@@ -57,11 +57,11 @@ struct RowReference {
     row_index: u32,
 }
 
-/// The writes of a later element of `sources` override those of an earlier one.
+/// The writes of a later element of `sources` override those of an earlier one. The run will lie above those of `parent`.
 pub(super) async fn flush_rows(
     context: Arc<JobContext>,
     sources: Vec<Box<dyn RowSource>>,
-    keeps_removals: bool,
+    parent: Arc<TableReader>,
 ) -> Result<TableRun, TableError> {
     // The margin lets a partition that is larger than estimated fit in one table.
     let split_keys = Arc::new(find_split_keys(&sources, context.config.table_bytes / 8 * 7));
@@ -77,7 +77,7 @@ pub(super) async fn flush_rows(
 
     let start_partition = |index: usize| {
         let parts = chunks.iter_mut().map(|partitions| std::mem::take(&mut partitions[index])).collect();
-        write_partition(context.clone(), sources.clone(), parts, keeps_removals)
+        write_partition(context.clone(), sources.clone(), parts, parent.clone())
     };
     let tasks = (0..partition_count).map(start_partition).collect();
     Ok(context.run_tasks(tasks, PARALLELISM).await?.concat())
@@ -152,7 +152,7 @@ async fn write_partition(
     context: Arc<JobContext>,
     sources: Sources,
     parts: Vec<Vec<RowReference>>,
-    keeps_removals: bool,
+    parent: Arc<TableReader>,
 ) -> Result<TableRun, TableError> {
     let mut rows = parts.concat();
     drop(parts);
@@ -172,8 +172,9 @@ async fn write_partition(
             *record = source.get_record(index);
         }
         entries.iter().for_each(|(_, record)| prefetch_value(get_value(*record)));
+        drop_needless_removals(&mut entries, &parent);
         for (key, record) in entries.drain(..) {
-            if (keeps_removals || !matches!(record, RecordRef::Removed)) && !context.is_deleted(key, record) {
+            if !context.is_deleted(key, record) {
                 output.append_entry(key, record);
                 if output.is_table_full() {
                     output.finish_table().await?;
@@ -182,6 +183,15 @@ async fn write_partition(
         }
     }
     output.finish().await
+}
+
+/// Drops the removals of keys that `parent` does not have, such as those of a queue's rows that were inserted
+/// since. A table whose filter is not in memory counts as having every key of its range.
+fn drop_needless_removals(entries: &mut Vec<(KeyRef<'_>, RecordRef<'_>)>, parent: &TableReader) {
+    let is_removal = |record: &RecordRef<'_>| matches!(record, RecordRef::Removed);
+    let removed_keys: Vec<_> = entries.iter().filter(|(_, record)| is_removal(record)).map(|(key, _)| *key).collect();
+    let mut may_exist = parent.probe_keys(&removed_keys).into_iter();
+    entries.retain(|(_, record)| !is_removal(record) || may_exist.next().expect("each removal was probed"));
 }
 
 /// Appends the source and row index of each key's newest write to `newest_rows`, in key order. The

@@ -101,7 +101,7 @@ impl TreeWriter {
     ) -> Result<WrittenTree, TableError> {
         self.discard_obsolete_jobs(&parent, parent_settled_below);
         let context = self.create_context(&self.flush_spawner, head.number, head);
-        let new_run = flush_rows(context.clone(), changes, !parent.runs.is_empty()).await?;
+        let new_run = flush_rows(context.clone(), changes, self.cache.open_reader(&parent)).await?;
 
         let is_any_finished = self.jobs.iter_mut().fold(false, |is_any, job| job.poll_result().is_some() | is_any);
         if parent.runs.len() >= self.config.max_run_count && !self.jobs.is_empty() && !is_any_finished {

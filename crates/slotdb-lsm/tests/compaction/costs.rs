@@ -119,6 +119,20 @@ fn a_queue_loses_its_removals_without_a_rewrite_of_other_tables() {
 }
 
 #[test]
+fn a_row_that_is_inserted_and_deleted_between_two_checkpoints_leaves_no_removal() {
+    let (mut tree, mut random) = create_tree();
+    tree.compaction_round_count = 0;
+    // The later keyspace puts every key of the queue within the range of the stored table.
+    let stored_keys = (0..100).map(|number| create_key(1, number)).chain([create_key(2, 0)]);
+    tree.publish_writes(stored_keys.map(|key| (key, draw_value(&mut random, 20))));
+    let inserts = (100..10_100).map(|number| (create_key(1, number), draw_value(&mut random, 20)));
+    tree.publish_writes(inserts.chain((0..10_000).map(|number| (create_key(1, number), None))));
+    tree.assert_contents();
+    let removal_count: u64 = tree.iter_tables().map(|(_, info)| info.removal_count).sum();
+    assert!((100..105).contains(&removal_count), "{removal_count} removals for 100 stored rows and false positives");
+}
+
+#[test]
 fn a_range_tombstone_frees_the_rows_that_it_covers() {
     let (mut tree, mut random) = create_tree();
     load_rows(&mut tree, &mut random, 10_000, |_| 1000);

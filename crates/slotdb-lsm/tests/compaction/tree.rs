@@ -16,7 +16,9 @@ use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::Value;
 use slotdb_lsm::RangeTombstone;
 use slotdb_lsm::compaction::{Change, TreeConfig, TreeHead, TreeWriter, WrittenTree};
-use slotdb_lsm::table::{Manifest, MemoryTableStore, TableCache, TableCursor, TableError, TableInfo, TableName};
+use slotdb_lsm::table::{
+    Manifest, MemoryTableStore, TableCache, TableCursor, TableError, TableInfo, TableName, TableReader,
+};
 
 /// The time from one checkpoint to the next.
 const CHECKPOINT_INTERVAL_MS: u64 = 5000;
@@ -43,6 +45,8 @@ pub struct TestTree {
     pub compaction_round_count: usize,
     config: TreeConfig,
     writer: TreeWriter,
+    /// Keeps the filters of the published tables in memory, as a node does.
+    reader: Option<Arc<TableReader>>,
     queues: [Arc<TaskQueue>; 2],
     pool: LocalPool,
 }
@@ -73,6 +77,7 @@ impl TestTree {
                 settled_below: CheckpointNumber(0),
                 compaction_due_at: None,
             },
+            reader: None,
             head: TreeHead::default(),
             rows: BTreeMap::new(),
             errors: Vec::new(),
@@ -117,6 +122,8 @@ impl TestTree {
         let deleted = objects.extract_if(.., |name, _| name.generation < *settled_below && !live_names.contains(name));
         self.deleted_bytes += deleted.map(|(_, bytes)| bytes.len() as u64).sum::<u64>();
         drop(objects);
+        let reader = self.writer.get_cache().open_reader(manifest);
+        self.reader = block_on(reader.load_metadata()).ok().map(|()| reader);
         self.errors.extend(self.writer.start_compactions(manifest, *settled_below, self.head.clone()).err());
         let mut rounds = 0..self.compaction_round_count;
         while rounds.next().is_some() && run_queued_tasks(&mut self.pool, &self.queues[1]) {}
