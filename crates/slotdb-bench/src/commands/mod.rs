@@ -6,7 +6,7 @@ mod progress;
 mod race;
 mod remote;
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use clap::{Args, FromArgMatches};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -62,8 +62,8 @@ pub fn run_demo(args: DemoArgs) -> anyhow::Result<()> {
 
 /// A signal drops `command`, which kills its child processes and removes its temporary files.
 fn run_until_interrupted<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    // Each child process needs three descriptors, and the usual soft limit is 1,024.
-    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open file limit")?;
+    // Each child process needs three descriptors, and a neighbour opens thousands of connections while it measures.
+    slotdb_emulator::reserve_descriptors();
     create_runtime()?.block_on(async {
         tokio::select! {
             biased;

@@ -1,5 +1,6 @@
 //! Checked writes to uniformly random rows of a table that is larger than the cache.
 
+use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -14,7 +15,7 @@ use slotdb_timer::PreciseTimer;
 use super::client::{COMMITTED, Client, REJECTED, TABLE, create_put};
 use super::wait_for_start;
 use crate::cluster::BUCKET_PREFIX;
-use crate::report::round_number;
+use crate::report::{Distribution, round_number};
 
 const WRITES_PER_SECOND: f64 = 5_000.0;
 const MIN_TEXT_BYTES: u64 = 280;
@@ -54,14 +55,21 @@ pub async fn write_random_rows(client: &Client, row_count: u64, endpoint: &str) 
         let write = (scheduled_at, key, is_rejected, random.random::<u64>());
         (scheduled_at - start < schedule.end - schedule.load_start).then_some((write, (random, timer, scheduled_at)))
     });
+    let (send_lags, warm_latencies) = (RefCell::<Distribution>::default(), RefCell::<Distribution>::default());
     let send = async |(scheduled_at, key, is_rejected, version): (Instant, u64, bool, u64)| {
+        send_lags.borrow_mut().add_sample(scheduled_at.elapsed());
         let check = json!({"table": TABLE, "key": key, "condition": "equal", "path": "id", "value": key + u64::from(is_rejected)});
         let transaction = json!({"checks": [check], "mutations": [create_row(key, version)]});
         let answer = client.send_request(Method::POST, "transactions", &transaction).await;
-        client.record_answer(scheduled_at, if is_rejected { REJECTED } else { COMMITTED }, answer);
+        let answer = client.record_answer(scheduled_at, if is_rejected { REJECTED } else { COMMITTED }, answer);
+        if answer.is_some() && scheduled_at - start >= schedule.measure_start - schedule.load_start {
+            warm_latencies.borrow_mut().add_sample(scheduled_at.elapsed());
+        }
     };
     writes.for_each_concurrent(MAX_CONNECTION_COUNT, send).await;
     client.add_request_figures(schedule);
+    client.add_figure("p99_after_warmup_ms", warm_latencies.borrow().summarize().p99_ms.into());
+    client.add_figure("generator_lag_p99_ms", send_lags.borrow().summarize().p99_ms.into());
     let (gets, write_count) = (get_counters(Operation::Get).await?, client.get_answered_count().max(1) as f64);
     client.add_figure(
         "table_gets_per_write",
