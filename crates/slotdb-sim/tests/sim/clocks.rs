@@ -5,6 +5,7 @@ use std::time::Duration;
 use slotdb_client::Request;
 use slotdb_format::model::{Consistency, MutationKind, Query};
 use slotdb_format::time::Timestamp;
+use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::get_true_timestamp;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 use slotdb_sim::workload::{SEATS, create_mutation, create_read, create_schema, create_transaction, create_value};
@@ -83,5 +84,24 @@ fn an_idle_leader_advances_the_log_past_the_time_of_an_as_of_read() {
         simulation.run_scripts([node_index], |_| vec![read_hold(Consistency::AtTime(time))]).unwrap();
         assert!(simulation.get_oracle().get_log_time() > time);
         assert_eq!(simulation.get_oracle().get_position(), position.next(), "one entry suffices");
+    }
+}
+
+#[test]
+fn node_that_takes_over_before_it_has_read_the_lease_serves_reads() {
+    for seed in 0..40 {
+        let mut simulation = Simulation::new(Scenario::new_healthy(seed, 2));
+        simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+        simulation.run_for(SECOND).unwrap();
+        let follower_index = simulation.list_nodes(NodeRole::Follower)[0];
+        let kill = NodeFault::Kill { downtime: SECOND, closes_sockets: true };
+        simulation.inject_fault(Fault::Node(Target::Node(follower_index), kill));
+        while !simulation.list_nodes(NodeRole::Follower).contains(&follower_index) {
+            simulation.run_for(Duration::from_micros(100)).unwrap();
+        }
+        simulation.run_for(Duration::from_micros(50 * seed)).unwrap();
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Shutdown));
+        simulation.run_scripts(0..2, |_| vec![read_hold(Consistency::Strong)]).unwrap();
+        simulation.run_to_end().unwrap();
     }
 }
