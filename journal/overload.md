@@ -158,3 +158,24 @@ Clients never move back to a leader that has shed them, and none moves from a sa
 - **A node that had just started also held its limits for 1.5 s.** With the load starting in that time, six runs gave 31,000-47,000/s at p99
   442-4,879; with a pause before the load, four gave 48,400-49,800 at 390-893. The limits are now held only if writes were pending:
   46,800-50,400 at 437-1,106 without the pause.
+
+## Late verdicts of costly writes
+
+With a lane for costly writes, a late verdict no longer shows a queue. 300 HTTP callers that incremented a row of 1 MB made the node's one client
+refuse 5,042 of 5,670 holds from the same address. An import of 200,000 uncached rows stopped for the same reason: its late batches lowered the
+limit, and it gave up after six of its own client's refusals in 3.1 s. Both causes were found by reading; the node's refusals were not counted.
+
+| Option | Result |
+|---|---|
+| Ignore a verdict that a later write has overtaken, as the send window does | Not built. The first cheap write after a pause would still be refused |
+| Drop the rule | Not built. A saturated link would again end writes by their timeout |
+| **Count a small write's late verdict only if a ping, or the client's own queue, is slow too** | Chosen. 0 of 1,114 holds refused, p99 146 ms |
+
+Large writes have their own limit, which every late verdict lowers, so an import still adapts. It now retries refusals without a limit, and finished in 30 s.
+The cost is that nothing in the client limits a flood of small costly writes: past the leader's rate they end by their timeout.
+
+Each late verdict of a burst also halved the limit again, so 100 of them left it at 8. A limit is now halved once for the requests that were waiting, which leaves 49.
+
+A wrong guess: the limit also falls with each refusal of a burst, and that was suspected of lowering throughput under overload. It only falls to what the node
+accepted. `tests/throttle.rs` offers three times a bottleneck's 60,000 writes. With a refusing node, 59,860 are answered before and after these changes;
+with a queue on the link, 58,668 before and 59,856 after.
