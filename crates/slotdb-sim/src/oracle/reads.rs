@@ -5,6 +5,7 @@ use std::time::Duration;
 use slotdb_format::ids::{IntentId, Position};
 use slotdb_format::model::{
     Change, ChangeKind, ChangeSet, Consistency, Insert, KeyRange, Name, Operation, Query, QueryResult, ReadResponse,
+    Row,
 };
 use slotdb_format::time::Instant;
 
@@ -12,6 +13,10 @@ use super::{CheckResult, Oracle, fail, require};
 
 /// The documented 300 ms, as measured by the slowest simulated clock.
 const MAX_LOCAL_STALENESS: Duration = Duration::from_millis(334);
+/// A page ends with the row that takes it past this size, as documented.
+const MAX_PAGE_BYTES: usize = 4 << 20;
+/// An upper bound of a row's encoded version, expiry, lengths and tags.
+const MAX_ROW_OVERHEAD_BYTES: usize = 32;
 
 /// What one client has been told, tracked independently of the client's own bookkeeping.
 #[derive(Clone, Debug, Default)]
@@ -92,7 +97,7 @@ impl Oracle {
     }
 
     fn check_snapshot(&self, query: &Query, response: &ReadResponse, unfolded: &[Insert]) -> CheckResult {
-        let execute = |query: &Query| self.evaluator.tables.execute_query(query, response.position, unfolded);
+        let mut expected = self.evaluator.tables.execute_query(query, response.position, unfolded);
         let mut actual = response.result.clone();
         if let (Query::Scan { table, index, range, is_reverse, .. }, QueryResult::Page { rows, remaining }) =
             (query, &mut actual)
@@ -111,8 +116,12 @@ impl Oracle {
                 "{response:?} and its remaining range do not partition {query:?}, which has {:?}",
                 scan(range)
             );
+            if let Some(QueryResult::Page { rows: expected_rows, .. }) = &mut expected
+                && has_reached_size_limit(rows)
+            {
+                expected_rows.truncate(rows.len());
+            }
         }
-        let expected = execute(query);
         require!(
             expected.as_ref() == Some(&actual),
             SnapshotRead,
@@ -232,4 +241,9 @@ impl Oracle {
         self.statistics.watched_change_count += actual.len() as u64;
         Ok(())
     }
+}
+
+fn has_reached_size_limit(rows: &[Row]) -> bool {
+    let sizes = rows.iter().map(|row| row.key.as_bytes().len() + row.value.as_bytes().len() + MAX_ROW_OVERHEAD_BYTES);
+    sizes.sum::<usize>() > MAX_PAGE_BYTES
 }
