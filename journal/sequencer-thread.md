@@ -69,3 +69,38 @@ The first profile was a surprise: 27% of the thread was waking workers, and 18% 
 
 With tiny limits drawn for each node, 4,000 seeds had 106,790 turns of the costly lane, 11,962 evaluations on a worker,
 70,912 loads past their permits and 54,540 that waited for a pool, with no wrong result.
+
+## Capacity on an idle machine
+
+32 cores, three nodes, `brief`, one run each. The sequencer's share is of one core.
+
+| Offered | Workers | Duration | Answered/s | Hold p50 / p99 | Sequencer | Node µs a write |
+|---|---|---|---|---|---|---|
+| 400,000 | 6 | 10 s | 373,000, 5% refused | 95 / 379 | 0.50 | 15.2 |
+| 600,000 | 8 | 10 s | 598,000 | 91 / 170 | 0.71 | 15.1 |
+| 600,000 | 24 | 25 s | 600,000 | 84 / 132 | 0.73 | 16.6 |
+| 800,000 | 10 | 10 s | 707,000 | 105 / 523 | 0.79 | 13.9 |
+| 900,000 | 24 | 30 s | 425,000; the CPUs waited 152 s for the host | 204 / 1,087 | 0.60 | 19.4 |
+| 1,000,000 | 12 | 10 s | 711,000 | 247 / 1,187 | 0.77 | 14.4 |
+
+N1 is missed. The sequencer takes 1.1 to 1.2 µs a write, three times the roofline, so one core ends at about 900,000/s. No other thread is above
+0.7. Its profile is flat, and the samples are in code that first touches a line that another core wrote. No hardware counters were read, so memory latency
+as the limit is an inference from that.
+
+| Share of the sequencer, at 900,000/s offered | % |
+|---|---|
+| Overlay: lookup and insert of hashes | 22 |
+| Reference counts of buffers that other threads share | 14 |
+| Copying prepared entries | 10 |
+| Stored rows of holds: layers and filters | 10 |
+| Writer records | 7 |
+| Evaluation itself | 5 |
+
+In the first 10 s of a run another 16% is the kernel clearing new pages for batches; later that memory is reused. A guess that the emulator's bandwidth
+was the limit, since two overloaded runs both ended near 300 MB/s, is unconfirmed: it used 1.3 cores at most.
+
+The plateau of 710,000/s is below the sequencer's limit, and the run at 400,000/s had refusals with half of it idle. The suspect is the send window, which shrinks
+when latency exceeds its base by 50 ms, or by 10 ms if one connection dominates, as one of two can. That was not isolated.
+
+Not built, in order of expected gain: evaluating holds on workers and validating their keys against the overlay, as inserts are; adopting a prepared group's entries
+by reference when all are valid; and a second level of buffers that keeps reference counts on one core.
