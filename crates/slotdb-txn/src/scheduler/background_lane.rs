@@ -21,8 +21,12 @@ pub(super) struct BackgroundLane {
 
 impl BackgroundLane {
     pub fn is_ready(&self, now: Instant, sequencer: &Sequencer) -> bool {
-        let other_bytes = sequencer.get_open_bytes() - self.open_bytes;
-        self.due_at <= now && self.open_bytes < MIN_BATCH_SHARE_BYTES + other_bytes
+        self.due_at <= now && self.open_bytes < MIN_BATCH_SHARE_BYTES + self.count_other_bytes(sequencer)
+    }
+
+    /// The bytes of the open batch that no background step has added.
+    pub fn count_other_bytes(&self, sequencer: &Sequencer) -> usize {
+        sequencer.get_open_bytes() - self.open_bytes
     }
 
     /// Returns the jobs to start.

@@ -20,6 +20,10 @@ const MAX_UNCOMMITTED_BYTES: usize = 16 << 20;
 /// One batch takes this part of them, so that they spread over the slots of one commit latency.
 /// It is also the part that may be uncommitted during congestion.
 const BATCH_DIVISOR: usize = 16;
+/// Both limits are divided by this while a cheap submission is uncommitted. Each costly byte is compressed, stored,
+/// streamed and checkpointed, and cheap submissions wait behind it at each of those stages.
+/// See `journal/costly-neighbours.md`.
+const SHARING_DIVISOR: usize = 4;
 /// A node sends an unanswered submission again at least every 8 s while its caller is connected.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 
@@ -33,6 +37,8 @@ pub(super) struct CostlyLane {
     open_bytes: usize,
     /// The last position and the costly bytes of each closed batch that has some.
     uncommitted: VecDeque<(Position, usize)>,
+    /// The last position of the latest closed batch with cheap submissions, until it commits.
+    cheap_position: Option<Position>,
     /// When the latest copy of each unfinished forwarded submission arrived.
     received_at: HashMap<IntentId, Instant>,
     /// The position of the state that a worker is evaluating on. Nothing else in the lane runs meanwhile, so
@@ -82,11 +88,12 @@ impl CostlyLane {
     }
 
     pub fn is_ready(&self, has_cheap_work: bool) -> bool {
-        let max_bytes = MAX_UNCOMMITTED_BYTES / if self.is_congested { BATCH_DIVISOR } else { 1 };
+        let allowed_bytes = MAX_UNCOMMITTED_BYTES / if self.cheap_position.is_some() { SHARING_DIVISOR } else { 1 };
+        let max_bytes = if self.is_congested { MAX_UNCOMMITTED_BYTES / BATCH_DIVISOR } else { allowed_bytes };
         !(self.resumed.is_empty() && self.waiting.is_empty())
             && self.evaluating_at.is_none()
             && (!has_cheap_work || self.due_cheap_cost == 0)
-            && self.open_bytes < MAX_UNCOMMITTED_BYTES / BATCH_DIVISOR
+            && self.open_bytes < allowed_bytes / BATCH_DIVISOR
             && self.open_bytes + self.uncommitted.iter().map(|(_, byte_count)| byte_count).sum::<usize>() < max_bytes
     }
 
@@ -104,13 +111,18 @@ impl CostlyLane {
         self.open_bytes += byte_count;
     }
 
-    pub fn record_closed_batch(&mut self, last_position: Position) {
+    /// `submission_bytes` is the size of the batch's entries for cheap and costly submissions together.
+    pub fn record_closed_batch(&mut self, last_position: Position, submission_bytes: usize) {
+        if submission_bytes > self.open_bytes {
+            self.cheap_position = Some(last_position);
+        }
         if self.open_bytes > 0 {
             self.uncommitted.push_back((last_position, std::mem::take(&mut self.open_bytes)));
         }
     }
 
     pub fn record_commit(&mut self, position: Position) {
+        self.cheap_position.take_if(|cheap_position| *cheap_position <= position);
         self.uncommitted.drain(..self.uncommitted.partition_point(|(last_position, _)| *last_position <= position));
     }
 }

@@ -46,7 +46,8 @@ const LOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct OffloadLimits {
     pub min_prepared_bytes: usize,
     pub min_compressed_bytes: usize,
-    /// The JSON of one costly submission that this thread scans itself. The default takes about a millisecond.
+    /// The JSON of one costly submission that this thread scans itself. The default takes about a millisecond
+    /// if the members are short, which is the slowest case.
     pub max_inline_json_bytes: usize,
     pub load_limits: LoadLimits,
 }
@@ -56,7 +57,7 @@ impl Default for OffloadLimits {
         Self {
             min_prepared_bytes: 12 << 10,
             min_compressed_bytes: 128 << 10,
-            max_inline_json_bytes: 1 << 20,
+            max_inline_json_bytes: 64 << 10,
             load_limits: LoadLimits::default(),
         }
     }
@@ -477,8 +478,8 @@ impl Queues {
 
     fn close_batch(&mut self, now: Instant, sequencer: &mut Sequencer) {
         self.batch_state = BatchState::Open;
+        self.costly.record_closed_batch(sequencer.get_last_position(), self.background.count_other_bytes(sequencer));
         self.background.record_closed_batch();
-        self.costly.record_closed_batch(sequencer.get_last_position());
         let is_offloaded = sequencer.get_open_bytes() >= self.limits.min_compressed_bytes;
         let Some((time, entries)) = sequencer.take_batch() else {
             return self.outputs.push_back(SchedulerOutput::Report(Report::EmptyClaim));

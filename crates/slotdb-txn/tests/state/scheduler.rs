@@ -128,7 +128,28 @@ fn cheap_submission_passes_costly_ones_and_writers_alternate_among_those() {
     let mut scenario = Scenario::start(TestDatabase::new());
     let large = |writer| (0..3).map(move |sequence| (writer, sequence, put_large_row(1)));
     scenario.submit(None, large(1).chain(large(2)).chain([(3, 0, put_small_row(2))]));
-    assert_eq!([(); 3].map(|()| scenario.close_batch()), [vec![3, 1, 2], vec![1, 2], vec![1, 2]]);
+    assert_eq!([(); 3].map(|()| scenario.close_batch()), [vec![3, 1, 2], vec![1], vec![2]]);
+}
+
+#[test]
+fn costly_submissions_get_less_of_the_log_until_the_cheap_ones_commit() {
+    let mut scenario = Scenario::start(TestDatabase::new());
+    scenario.submit(None, [(1, 0, put_small_row(2))]);
+    assert_eq!(scenario.close_batch(), [1]);
+    scenario.submit(None, (0..40).map(|sequence| (2, sequence, put_large_row(1))));
+    assert_eq!([(); 6].map(|()| scenario.close_batch().len()), [1, 1, 1, 1, 1, 0]);
+    scenario.commit_batches();
+    assert_eq!(scenario.close_batch(), [2, 2]);
+}
+
+#[test]
+fn row_with_many_short_members_is_scanned_by_a_worker() {
+    let mut database = TestDatabase::new();
+    let members: String = (0..10_000).map(|index| format!(r#""s{index}":0,"#)).collect();
+    database.commit(write_rows([put_seat(1, &format!(r#"{{{members}"count":0}}"#))]));
+    let mut scenario = Scenario::start(database);
+    scenario.submit(None, [(1, 0, write_rows([increment_seat(1)]))]);
+    assert_eq!((scenario.close_batch(), scenario.jobs.len()), (vec![], 1));
 }
 
 #[test]
