@@ -179,3 +179,8 @@ Each late verdict of a burst also halved the limit again, so 100 of them left it
 A wrong guess: the limit also falls with each refusal of a burst, and that was suspected of lowering throughput under overload. It only falls to what the node
 accepted. `tests/throttle.rs` offers three times a bottleneck's 60,000 writes. With a refusing node, 59,860 are answered before and after these changes;
 with a queue on the link, 58,668 before and 59,856 after.
+
+With 1,000,000 writes/s offered for 6 s at a load average of 56 to 125, three alternating pairs acknowledged 276,000, 237,000 and 409,000/s before, and
+169,000, 260,000 and 240,000/s after. The workers were short of CPU in most of them, with a median lag of 4 ms to 3.3 s, so they show no gain and
+exclude no loss. One more run after the change, with a lag of 0.7 ms and a trace of the send window, gave 645,000/s with the sequencer's thread at 0.82 cores.
+The trace shows that one late sample can halve a window, which then needs 1.2 s to recover. That was left as it is.
