@@ -8,20 +8,26 @@ use crate::{LoadRequest, Sequencer};
 
 /// How often the node should send the log time to an idle scheduler, which then looks for background work.
 pub const BACKGROUND_INTERVAL: Duration = Duration::from_millis(10);
-/// Background entries fill this much of a batch, which adds little to its PUT. They also get as many bytes as
-/// the other entries have. Reclaiming a row logs less than writing it, so it keeps up with any write rate.
-const MIN_BATCH_SHARE_BYTES: usize = 256 << 10;
+/// Background entries fill the log at this rate, which every node applies and checkpoints without delaying other
+/// writes. They also get as many bytes as the other entries have. Reclaiming a row logs less than writing it, so it
+/// keeps up with any write rate. See `journal/costly-neighbours.md`.
+const BYTES_PER_MICROSECOND: u128 = 8;
+/// The most that the rate gives to one batch. It adds little to a PUT.
+const MAX_SHARE_BYTES: u128 = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct BackgroundLane {
     due_at: Instant,
     /// What background steps have added to the open batch.
     open_bytes: usize,
+    opened_at: Instant,
+    /// What the rate gives to the open batch, from the time for which the previous one was open.
+    share_bytes: usize,
 }
 
 impl BackgroundLane {
     pub fn is_ready(&self, now: Instant, sequencer: &Sequencer) -> bool {
-        self.due_at <= now && self.open_bytes < MIN_BATCH_SHARE_BYTES + self.count_other_bytes(sequencer)
+        self.due_at <= now && self.open_bytes <= self.share_bytes + self.count_other_bytes(sequencer)
     }
 
     /// The bytes of the open batch that no background step has added.
@@ -42,7 +48,9 @@ impl BackgroundLane {
         self.due_at = now;
     }
 
-    pub fn record_closed_batch(&mut self) {
+    pub fn record_closed_batch(&mut self, now: Instant) {
+        let open_duration = now - std::mem::replace(&mut self.opened_at, now);
+        self.share_bytes = (open_duration.as_micros() * BYTES_PER_MICROSECOND).min(MAX_SHARE_BYTES) as usize;
         self.open_bytes = 0;
     }
 }

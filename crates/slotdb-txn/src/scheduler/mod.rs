@@ -479,7 +479,7 @@ impl Queues {
     fn close_batch(&mut self, now: Instant, sequencer: &mut Sequencer) {
         self.batch_state = BatchState::Open;
         self.costly.record_closed_batch(sequencer.get_last_position(), self.background.count_other_bytes(sequencer));
-        self.background.record_closed_batch();
+        self.background.record_closed_batch(now);
         let is_offloaded = sequencer.get_open_bytes() >= self.limits.min_compressed_bytes;
         let Some((time, entries)) = sequencer.take_batch() else {
             return self.outputs.push_back(SchedulerOutput::Report(Report::EmptyClaim));

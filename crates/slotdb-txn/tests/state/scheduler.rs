@@ -227,3 +227,28 @@ fn write_waits_for_an_inbox_insert_of_its_key_that_waits_for_a_load() {
     scenario.commit_batches();
     assert_eq!(scenario.get_text("orders", 1), "\"stored\"");
 }
+
+#[test]
+fn background_share_of_a_batch_follows_the_time_between_batches() {
+    let mut database = TestDatabase::new();
+    for first_key in (0..40_000).step_by(1000) {
+        database.commit(write_rows((first_key..first_key + 1000).map(|key| put_seat(key, r#"{"n":1}"#))));
+    }
+    let mut scenario = Scenario::start(database);
+    scenario.submit(None, [(1, 0, create_index("seats", "n", false))]);
+    scenario.finish_loads();
+    assert_eq!(scenario.close_batch(), [1]);
+    scenario.now = scenario.now + BACKGROUND_INTERVAL;
+    scenario.commit_batches();
+    scenario.finish_loads();
+    let [short_bytes, long_bytes] = [1, 20].map(|interval_ms| {
+        for _ in 0..3 {
+            scenario.now = scenario.now + Duration::from_millis(interval_ms);
+            scenario.close_batch();
+            scenario.finish_loads();
+        }
+        scenario.batches.last().unwrap().entries.as_encoded().len()
+    });
+    assert!((8_000..60_000).contains(&short_bytes), "a batch of 1 ms has {short_bytes} bytes");
+    assert!((160_000..220_000).contains(&long_bytes), "a batch of 20 ms has {long_bytes} bytes");
+}
