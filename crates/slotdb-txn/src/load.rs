@@ -47,23 +47,24 @@ struct LoadNeeds {
     /// In the order of first use, possibly with repeats.
     missing_keys: Vec<(StateKey, ValueNeed)>,
     missing_scans: Vec<ScanRequest>,
+    /// Pages of a checkpoint before this position are no longer usable.
+    min_page_position: Position,
     sorts: Vec<(Arc<Layer>, KeyspaceId)>,
     /// The keys that an earlier load answered.
     used_keys: Vec<StateKey>,
     watches: Option<KeyWatches>,
 }
 
-/// Results of a `LoadRequest`. A row stays usable until it is written; any other result, until its checkpoint is replaced.
+/// Results of a `LoadRequest`. A row stays usable until it is written; a page, while every write after its
+/// checkpoint is in memory; any other result, until its checkpoint is replaced.
 #[derive(Clone, Default)]
 pub struct LoadedRecords(Option<Arc<LoadedData>>);
 
 #[derive(Clone, Default)]
 struct LoadedData {
-    /// The checkpoint of the last load, and of all `pages`.
-    checkpoint_position: Position,
     records: HashMap<StateKey, LoadedRecord>,
-    /// Each page runs forward from its start key toward the end of its keyspace.
-    pages: Vec<(ScanRequest, Arc<ScanPage>)>,
+    /// Each page runs forward from its start key toward the end of its keyspace, in the checkpoint at its position.
+    pages: Vec<(ScanRequest, Position, Arc<ScanPage>)>,
     byte_count: usize,
     is_truncated: bool,
 }
@@ -115,25 +116,30 @@ impl<'a> Loader<'a> {
         })
     }
 
-    /// Up to `limit` records from `start` on.
+    /// Up to `limit` records from `start` on, with the position of their checkpoint. That may precede
+    /// `state`'s checkpoint, but not its history start, so the caller can merge the later writes.
     pub fn scan(
         &mut self,
-        checkpoint: &Checkpoint,
+        state: &StateView,
         keyspace: KeyspaceId,
         start: &Bytes,
         limit: usize,
-    ) -> Result<Run, Missing> {
+    ) -> Result<(Run, Position), Missing> {
+        let checkpoint = state.get_checkpoint();
         if checkpoint.is_empty() {
-            return Ok(Run::default());
+            return Ok((Run::default(), checkpoint.get_position()));
         }
-        for (request, page) in self.loaded.get_data(checkpoint).into_iter().flat_map(|data| &data.pages) {
-            if request.keyspace != keyspace || request.range.start > *start {
+        self.needs.min_page_position = state.get_history_start();
+        let usable_positions = self.needs.min_page_position..=checkpoint.get_position();
+        for (request, position, page) in self.loaded.0.iter().flat_map(|data| &data.pages) {
+            if request.keyspace != keyspace || request.range.start > *start || !usable_positions.contains(position) {
                 continue;
             }
             let records = &page.records[page.records.partition_point(|(key, _)| key < start)..];
             if page.is_complete || !records.is_empty() {
                 let is_complete = page.is_complete && records.len() <= limit;
-                return Ok(ScanPage { records: records[..records.len().min(limit)].to_vec(), is_complete }.into());
+                let records = records[..records.len().min(limit)].to_vec();
+                return Ok((ScanPage { records, is_complete }.into(), *position));
             }
         }
         let range = KeyRange { start: start.clone(), ..KeyRange::all() };
@@ -188,7 +194,7 @@ impl LoadRequest {
         if let Some(task) = task {
             return task.await.map(|()| LoadedRecords::default());
         }
-        let LoadNeeds { missing_keys, missing_scans, sorts, used_keys, watches } = needs;
+        let LoadNeeds { missing_keys, missing_scans, min_page_position, sorts, used_keys, watches } = needs;
         let (reader, position) = (&*checkpoint.reader, checkpoint.get_position());
         let watch = Arc::new(KeyWatch::new(position, missing_keys.iter().map(|(key, _)| key)));
         watches.inspect(|watches| watches.add_watch(&watch));
@@ -196,9 +202,7 @@ impl LoadRequest {
             layer.sort_keyspace(keyspace).await;
         }
         let mut data = previous.0.map(Arc::unwrap_or_clone).unwrap_or_default();
-        if std::mem::replace(&mut data.checkpoint_position, position) != position {
-            data.pages.clear();
-        }
+        data.pages.retain(|(_, page_position, _)| *page_position >= min_page_position);
         if data.is_truncated {
             let used_keys: HashSet<StateKey> = used_keys.into_iter().collect();
             data.records.retain(|key, loaded| loaded.get_value_bytes() == 0 || used_keys.contains(key));
@@ -207,7 +211,8 @@ impl LoadRequest {
         let pages = futures::future::try_join_all(missing_scans.iter().map(|request| scan_records(reader, request)));
         let records = read_records(reader, &missing_keys, watch, room_bytes, &mut data.records);
         let (unread_bytes, pages) = futures::future::try_join(records, pages).await?;
-        data.pages.extend(missing_scans.into_iter().zip(pages.into_iter().map(Arc::new)));
+        data.pages
+            .extend(missing_scans.into_iter().zip(pages).map(|(request, page)| (request, position, Arc::new(page))));
         (data.byte_count, data.is_truncated) = (data.count_value_bytes() + unread_bytes, unread_bytes > 0);
         Ok(LoadedRecords(Some(Arc::new(data))))
     }
@@ -231,10 +236,6 @@ impl LoadedRecords {
     /// truncated load stopped. That takes it past the load's limit.
     pub fn get_byte_count(&self) -> usize {
         self.0.as_ref().map_or(0, |data| data.byte_count)
-    }
-
-    fn get_data(&self, checkpoint: &Checkpoint) -> Option<&LoadedData> {
-        self.0.as_deref().filter(|data| data.checkpoint_position == checkpoint.get_position())
     }
 }
 

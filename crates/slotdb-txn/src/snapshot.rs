@@ -6,9 +6,9 @@ use slotdb_format::block::Record;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::StateKey;
 use slotdb_format::time::Timestamp;
-use slotdb_lsm::{KeyHash, Layer, LoadError, Run, ScanRequest, Scanner};
+use slotdb_lsm::{KeyHash, Layer, LoadError, ScanRequest, Scanner};
 
-use super::load::{Loader, Missing, load_records};
+use super::load::load_records;
 use super::{Catalog, Checkpoint};
 
 pub(super) struct LayerStack {
@@ -88,19 +88,8 @@ impl Snapshot {
         may_exist
     }
 
-    /// `request` is a forward scan.
-    pub(super) fn scan_memory(&self, request: &ScanRequest, loader: &mut Loader<'_>) -> Result<Run, Missing> {
-        let layers = self.get_visible_layers();
-        layers.iter().try_fold(Run::default(), |newer, layer| {
-            let older = layer.scan(&newer.narrow_request(request), self.position);
-            let mut run = newer.merge(older.map_err(|_| loader.request_sort(layers, request.keyspace))?);
-            run.truncate(request.limit);
-            Ok(run)
-        })
-    }
-
     /// The layers that hold a position up to the snapshot's, newest first.
-    fn get_visible_layers(&self) -> &[Arc<Layer>] {
+    pub(super) fn get_visible_layers(&self) -> &[Arc<Layer>] {
         let layers = &self.stack.layers;
         &layers[layers.partition_point(|layer| layer.start_position >= self.position)..]
     }

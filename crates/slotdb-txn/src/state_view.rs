@@ -9,7 +9,7 @@ use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
-use slotdb_lsm::Layer;
+use slotdb_lsm::{Layer, Run, ScanRequest};
 
 use super::load::{KeyWatches, Loader, Missing, ValueNeed};
 use super::{Checkpoint, SealedLayer, Snapshot};
@@ -44,6 +44,22 @@ impl StateView {
         loader: &mut Loader<'_>,
     ) -> Result<Option<Record>, Missing> {
         self.head.get_shared_from_memory(key).map_or_else(|| loader.get_row(self, key, need), Ok)
+    }
+
+    /// `request` is a forward scan to the end of its keyspace. A page of a replaced checkpoint is merged with the
+    /// retired layers, because a load that is slower than the checkpoint interval never reads the current one.
+    pub(super) fn scan_records(&self, request: &ScanRequest, loader: &mut Loader<'_>) -> Result<Run, Missing> {
+        let (stored, stored_position) = loader.scan(self, request.keyspace, &request.range.start, request.limit)?;
+        let retired_layers =
+            self.retired_layers.iter().rev().take_while(|sealed| sealed.cursor.head.position > stored_position);
+        let layers = self.head.get_visible_layers().iter().chain(retired_layers.map(|sealed| &sealed.layer));
+        let written = layers.clone().try_fold(Run::default(), |newer, layer| {
+            let older = layer.scan(&newer.narrow_request(request), self.head.position);
+            let mut run = newer.merge(older.map_err(|_| loader.request_sort(layers.clone(), request.keyspace))?);
+            run.truncate(request.limit);
+            Ok(run)
+        })?;
+        Ok(written.merge(stored))
     }
 
     /// Every write after this position is in memory.

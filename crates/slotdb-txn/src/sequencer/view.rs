@@ -86,13 +86,12 @@ impl View<'_, '_> {
 
     /// The keys from `start` on, examining at most `limit` in each source.
     pub fn scan(&mut self, keyspace: KeyspaceId, start: &Bytes, limit: usize) -> Result<Run, Missing> {
-        let checkpoint = self.state.get_checkpoint();
-        let stored = self.loader.scan(checkpoint, keyspace, start, limit)?;
         let range = KeyRange { start: start.clone(), ..KeyRange::all() };
         let request = ScanRequest { keyspace, range, is_reverse: false, limit };
+        let committed = self.state.scan_records(&request, self.loader)?;
         let writes = self.overlay.iter_range(keyspace, &request.range);
         let uncommitted = Run::collect(writes.map(|(key, write)| (key.clone(), write.to_record())), limit);
-        Ok(uncommitted.merge(self.state.head.scan_memory(&request, self.loader)?).merge(stored))
+        Ok(uncommitted.merge(committed))
     }
 
     /// Adds every missing row that `operation` names to the pending load.

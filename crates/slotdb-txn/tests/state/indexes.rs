@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use slotdb_format::log::{Batch, StoredValue};
 use slotdb_format::model::*;
-use slotdb_txn::DirectAdmission;
+use slotdb_txn::{DirectAdmission, Probe};
 
 use crate::harness::*;
 
@@ -28,6 +28,51 @@ fn a_unique_value_can_be_swapped_or_taken_from_an_expired_row() {
     database.commit(write_rows([put_number(4, 30)]));
     database.finish_background_work();
     assert_eq!(database.scan_keys("seats", Some("n"), KeyRange::all()), [2.into(), 1.into(), 4.into()]);
+}
+
+/// Creates an index of rows 1 and 2, and calls `after_load` with the number of each completed load.
+/// Returns the keys in index order, and the number of loads.
+fn create_index_with_slow_loads(mut after_load: impl FnMut(&mut TestDatabase, usize)) -> (Vec<Key>, usize) {
+    let mut database = TestDatabase::new();
+    database.commit(write_rows([put_number(1, 10), put_number(2, 20)]));
+    database.flush_to_checkpoint();
+    let submission =
+        Submission { unfolded: vec![], intent: create_intent(0, 1000, 0, create_index("seats", "n", false)) };
+    let mut load_count = 0;
+    database.run_with_loads(|database, loaded| {
+        if load_count > 0 {
+            after_load(database, load_count);
+        }
+        let result = database.sequencer.sequence_submission(&submission, Probe::default(), loaded, database.time);
+        result.inspect_err(|_| load_count += 1)
+    });
+    database.commit_all();
+    (database.scan_keys("seats", Some("n"), KeyRange::all()), load_count)
+}
+
+#[test]
+fn an_index_is_created_although_checkpoints_are_replaced_during_every_load() {
+    let result = create_index_with_slow_loads(|database, _| {
+        database.commit(write_rows([mutate_seat(1, MutationKind::Delete), put_number(3, 30)]));
+        database.flush_to_checkpoint();
+        database.commit(write_rows([put_number(3, 5), put_number(4, 15)]));
+        database.flush_to_checkpoint();
+    });
+    assert_eq!(result, (vec![3.into(), 4.into(), 2.into()], 1));
+}
+
+#[test]
+fn a_page_is_loaded_again_once_a_later_write_has_left_memory() {
+    let result = create_index_with_slow_loads(|database, load_number| {
+        if load_number == 1 {
+            database.commit(write_rows([put_number(1, 30)]));
+            database.flush_to_checkpoint();
+            database.time.0 += 60_000;
+            database.commit(write_rows([]));
+            database.flush_to_checkpoint();
+        }
+    });
+    assert_eq!(result, (vec![2.into(), 1.into()], 2));
 }
 
 #[test]
