@@ -70,6 +70,19 @@ The first profile was a surprise: 27% of the thread was waking workers, and 18% 
 With tiny limits drawn for each node, 4,000 seeds had 106,790 turns of the costly lane, 11,962 evaluations on a worker,
 70,912 loads past their permits and 54,540 that waited for a pool, with no wrong result.
 
+## A page load that never finished
+
+A loaded page was valid only for its checkpoint. In seed 73011, an index creation needed 0.2 to 1.3 s to load its first page, and a
+checkpoint replaced the one that it read each time. It loaded the page 20 times in 16 s and held its pool's only permit meanwhile, so
+the log advanced by two entries a second. Range checks load pages of the expiry index the same way.
+
+| Option | Result |
+|---|---|
+| Leave the first rows to the background build | Not tried: a small table's index would not be ready on commit, and range checks gain nothing |
+| Merge the page with the retired layers after its checkpoint | Chosen. The directed test needs 1 load, and did not finish in 100 before |
+
+A page is still loaded again if a layer after its checkpoint has left memory, which takes 10 s unless the state grows by over 13 MB/s.
+
 ## Capacity on an idle machine
 
 32 cores, three nodes, `brief`, one run each. The sequencer's share is of one core.
