@@ -116,6 +116,12 @@ impl Oracle {
                 "{response:?} and its remaining range do not partition {query:?}, which has {:?}",
                 scan(range)
             );
+            let leading_bytes: usize = rows.iter().rev().skip(1).map(get_row_bytes).sum();
+            require!(
+                leading_bytes <= MAX_PAGE_BYTES,
+                SnapshotRead,
+                "the page of {query:?} has {leading_bytes} bytes before its last row"
+            );
             if let Some(QueryResult::Page { rows: expected_rows, .. }) = &mut expected
                 && has_reached_size_limit(rows)
             {
@@ -244,6 +250,10 @@ impl Oracle {
 }
 
 fn has_reached_size_limit(rows: &[Row]) -> bool {
-    let sizes = rows.iter().map(|row| row.key.as_bytes().len() + row.value.as_bytes().len() + MAX_ROW_OVERHEAD_BYTES);
+    let sizes = rows.iter().map(|row| get_row_bytes(row) + MAX_ROW_OVERHEAD_BYTES);
     sizes.sum::<usize>() > MAX_PAGE_BYTES
+}
+
+fn get_row_bytes(row: &Row) -> usize {
+    row.key.as_bytes().len() + row.value.as_bytes().len()
 }
