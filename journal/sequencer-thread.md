@@ -73,7 +73,7 @@ With tiny limits drawn for each node, 4,000 seeds had 106,790 turns of the costl
 ## A page load that never finished
 
 A loaded page was valid only for its checkpoint. In seed 73011, an index creation needed 0.2 to 1.3 s to load its first page, and a
-checkpoint replaced the one that it read each time. It loaded the page 20 times in 16 s and held its pool's only permit meanwhile, so
+checkpoint replaced the one that it read each time. It loaded the page 21 times in 16 s and held its pool's only permit meanwhile, so
 the log advanced by two entries a second. Range checks load pages of the expiry index the same way.
 
 | Option | Result |
