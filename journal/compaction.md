@@ -60,6 +60,35 @@ That is the first version, untuned, so no gain of a single step is known. The fi
 While 28,000 rows a second were being deleted, the head took 2 to 4 pages: removals wait up to 5 s in memory and 10 s for the next search.
 The million deletions took 32 s and caused 1,266 MiB of table PUTs, because the range was compacted again each time a fifth of it had become garbage.
 
+## N4 at full size
+
+`run_neighbour.py reclamation --alone --duration 660` deletes nine tenths of a million rows of 1,000 bytes, with the default retention of 60 s. One run each,
+at the same time, at load averages of 50 to 240.
+
+| Tables in the bucket, over the live data | 55 s | 110 s | 165 s | 220 to 660 s |
+|---|---|---|---|---|
+| Release | 29.5 | 29.5 | 29.5 | 29.5 |
+| Now | 13.3 | 1.02 | 1.15 | 1.02 |
+
+An earlier run of 100,000 rows with a retention of 5 s stayed at 8.06 for its 84 s. The guess that compaction had waited for the age limit is not supported: a repeat
+reached 1.02 within 28 s, and had 1.27 from 126 s to its end at 168 s. The likely cause, not confirmed, is that an idle checkpoint that only collects waits a minute whatever the retention.
+
+`queue --alone --rows 10000000` missed the target. Most of a queue's rows are inserted and deleted between two checkpoints, and the checkpoint still wrote their
+removals. It now probes the parent's filters, which are in memory, and omits a removal that hides nothing. Only removals pay for the probe.
+The first two rows ran at the same time, at a load average near 70.
+
+| Pages to find the head, by time since the last delete | 0-3 s | 4-13 s | From 14 s |
+|---|---|---|---|
+| Every removal written | 27 | 4 | 1 |
+| **Needless removals omitted** | 5 | 1 | 1 |
+| Every removal written, another run, beside builds | 13 | | |
+| Needless removals omitted, another run, beside builds | 11 | 3 at 12 s | |
+| Release, after only 3 million deletes | 23 | | |
+
+So the head takes one page only after a delay. Before the next checkpoint, the removals of the last 5 s are in memory, and a page ends after 100,000 of them.
+After it, the removals of rows that earlier checkpoints stored wait for the next search for garbage. A node could remember the empty start of a range and check only
+newer writes against it, which would cover both. That was not built.
+
 ## Finding garbage
 
 The options were compared by reasoning. Only the last was built.

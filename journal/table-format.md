@@ -87,6 +87,27 @@ the cache, through the emulator's `brief` profile. The load average was 110 to 1
 Cached scans were compared with the release at 10,000 reads and 10,000 writes a second, twice each. Both made 52 to 54 GETs a
 second. The latencies were those of the overloaded machine (p99 87 and 482 ms for the release, 317 and 1,917 ms here) and need an idle one.
 
+## Uncached writes (N3)
+
+`run_neighbour.py uncached-writes --alone --node-flags='--cache-mib 64'` first gave p50 89 and p99 382 ms. The suspects were serial loads, the load budgets, the costly lane and
+unhedged GETs. The cause was none of them: the generator runs at nice level 15, and builds starved it. In one run it reported a p50 of 3,350 ms, while a second client at
+normal priority saw about 87 ms for the same kind of write. The benchmark now reports its generator's lag. The load path is unchanged.
+
+Runs of 12 s, alternately, with the warm-up included. About nine writes in ten miss the cache.
+
+| | Load average | Generator lag p99, ms | p50, ms | p99, ms | GETs a write | KiB a write |
+|---|---|---|---|---|---|---|
+| **Now** | 28, 16, 15 | 3, 1, 2 | 70, 70, 70 | 95, 102, 103 | 0.90-0.95 | 16-17 |
+| Release | 22, 16, 13 | 2, 2, 1 | 70, 71, 69 | 107, 108, 106 | 0.90 | 128-130 |
+| **Now**, 102 s, with compactions | 15 | 2 | 70 | 103 | 0.95 | 21 |
+| Now, beside builds | 101, 144, 97 | 99, 65, 39 | 78, 84, 76 | 274, 236, 148 | 0.88-0.93 | 15-17 |
+| Release, beside builds | 77, 117, 60 | 12, 17, 1 | 70, 82, 68 | 117, 134, 103 | 0.90 | 128-131 |
+
+The last two rows suggested a regression. So both binaries ran at the same time, twice, with the generator at normal priority and load averages of 62 and 52: p99 was
+112 and 105 ms, against the release's 114 and 108. A GET of 20 ms and a commit of 50 ms make the median, so no queue is left to remove.
+
+Growing the generator's descriptor table before it starts took p99 from 110 and 135 ms to 109 and 118, which is within the noise.
+
 ## 200 million rows
 
 `scale.py --rows 200000000 --duration 25 --interval 8`, once, at a load average of 125. The largest node peaked at 1,243 MiB
