@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from plot_data.json. Requires matplotlib."""
+"""Draws the failover plot of docs/performance.md from plot_data.json. Requires matplotlib."""
 
 import json
 from pathlib import Path
-from statistics import median
-from typing import Any
 
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
@@ -14,29 +12,13 @@ DIRECTORY = Path(__file__).resolve().parent
 
 def main() -> None:
     data = json.loads((DIRECTORY / "plot_data.json").read_text())
-    plots = [("load", draw_load, data["load"]), ("failover", draw_failover, data["failover_max_ms"])]
-    for name, draw_plot, series in plots:
-        figure = Figure(figsize=(7.5, 3.8), layout="constrained")
-        axes = figure.subplots()
-        draw_plot(axes, series)
-        axes.set_ylim(bottom=0)
-        axes.grid(alpha=0.3)
-        axes.legend(loc="best", ncols=2)
-        figure.savefig(DIRECTORY.parent / "docs" / "plots" / f"{name}.png", dpi=110)
-
-
-def draw_load(axes: Axes, data: dict[str, Any]) -> None:
-    for label, runs in data["hold_ms"].items():
-        draw_ranges(axes, data["rates"], runs, f"slotdb {label}", "o-")
-    for label, values in data["peak_hold_p99_ms"].items():
-        draw_ranges(axes, [15_000], [values], label, "s")
-    axes.xaxis.set_major_formatter("{x:,.0f}")
-    axes.set(title="Hold latency on brief: median and range of 1 to 3 runs", xlabel="Offered writes/s", ylabel="ms")
-
-
-def draw_ranges(axes: Axes, rates: list[int], runs: list[list[float]], label: str, style: str) -> None:
-    errors = [[median(values) - min(values) for values in runs], [max(values) - median(values) for values in runs]]
-    axes.errorbar(rates, [median(values) for values in runs], errors, fmt=style, capsize=4, label=label)
+    figure = Figure(figsize=(7.5, 3.8), layout="constrained")
+    axes = figure.subplots()
+    draw_failover(axes, data["failover_max_ms"])
+    axes.set_ylim(bottom=0)
+    axes.grid(alpha=0.3)
+    axes.legend(loc="best", ncols=2)
+    figure.savefig(DIRECTORY.parent / "docs" / "plots" / "failover.png", dpi=110)
 
 
 def draw_failover(axes: Axes, data: dict[str, list[float]]) -> None:

@@ -96,6 +96,10 @@ A page is still loaded again if a layer after its checkpoint has left memory, wh
 | 900,000 | 24 | 30 s | 425,000; the CPUs waited 152 s for the host | 204 / 1,087 | 0.60 | 19.4 |
 | 1,000,000 | 12 | 10 s | 711,000 | 247 / 1,187 | 0.77 | 14.4 |
 
+Three runs of 60 s at 600,000/s from 24 workers, alternating with the release, answered 573,000, 596,000 and 598,000/s at p99 454, 293 and 198, with 4.6%, 0.7%
+and 0.3% refused and 17-18 µs a write. The sequencer was 0.70-0.81 busy. So the 25 s run above was optimistic. The release, offered 300,000/s for 30 s, answered
+282,000-300,000/s at p99 105-484 and 32-33 µs.
+
 N1 is missed. The sequencer takes 1.1 to 1.2 µs a write, three times the roofline, so one core ends at about 900,000/s. No other thread is above
 0.7. Its profile is flat, and the samples are in code that first touches a line that another core wrote. No hardware counters were read, so memory latency
 as the limit is an inference from that.
