@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator and the benchmark's checker share authors and assumptions with the product. A promise
-that both misread passes both. `crates/slotdb-audit` was written from the documented promises and the
+that both misread passes both. `dev/slotdb-audit` was written from the documented promises and the
 public API, without reading either checker. `Promise` in `src/check/report.rs` lists all 23.
 
 ```text

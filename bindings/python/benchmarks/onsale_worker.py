@@ -1,6 +1,6 @@
 """A buyer of the on-sale on the asyncio client, for `slotdb bench onsale --worker-command`.
 
-`crates/slotdb-bench/src/worker/external.rs` describes the line protocol.
+`dev/slotdb-bench/src/worker/external.rs` describes the line protocol.
 """
 
 import asyncio
