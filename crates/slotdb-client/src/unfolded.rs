@@ -124,7 +124,11 @@ impl UnfoldedInserts {
                 .iterate_from(table, &Key::from_encoded(range.start.clone()))
                 .take_while(|(_, insert)| range.contains(&insert.key))
                 .collect(),
-            Query::Tables | Query::TableCreation { .. } | Query::Conflicts { .. } | Query::Changes { .. } => Vec::new(),
+            Query::Tables
+            | Query::TableCreation { .. }
+            | Query::Conflicts { .. }
+            | Query::Changes { .. }
+            | Query::Watch(_) => Vec::new(),
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::log::{Batch, LogHead};
-use slotdb_format::model::{ChangeKind, Consistency, Query, QueryResult, ReadRequest, ReadResponse};
+use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{ClientResponse, EncodedPage, EncodedResponse, Refusal, RequestError};
@@ -46,7 +46,7 @@ impl ReadRetry {
         (received_at, received_log_time): (Instant, Timestamp),
     ) -> Self {
         let min_time = match request.consistency {
-            _ if matches!(request.query, Query::Changes { .. }) => Timestamp(0),
+            _ if request.query.get_watch_position().is_some() => Timestamp(0),
             // Until the log has passed that time, another batch can get it.
             Consistency::AtTime(time) => time + Duration::from_millis(1),
             _ => Timestamp(0),
@@ -79,9 +79,9 @@ impl ReadRetry {
 pub struct ReadJob {
     pub(super) read: ReadRetry,
     pub(super) snapshot: Snapshot,
-    /// The batches that a `Changes` query examines.
+    /// The batches that a watch examines.
     pub(super) batches: Vec<Arc<Batch>>,
-    /// Whether an empty `Changes` result keeps waiting.
+    /// Whether a watch without changes keeps waiting.
     pub(super) may_wait: bool,
 }
 
@@ -142,18 +142,18 @@ impl ReadJob {
         let encode_response =
             |response: ReadResponse| (get_visible_until(&response), EncodedResponse::new(request_id, Ok(response)));
         let result = match &mut read.request.query {
-            query @ Query::Changes { .. } => {
-                let result = snapshot.collect_change_sets(query, &batches);
-                if let (Query::Changes { after, .. }, Ok(response)) = (query, &result)
-                    && matches!(&response.result, QueryResult::Changes(change_sets) if change_sets.is_empty())
-                    && may_wait
-                {
-                    *after = response.position.max(*after);
+            query @ (Query::Changes { .. } | Query::Watch(_)) => match snapshot.collect_changes(query, &batches) {
+                Ok(page) if page.is_empty() && may_wait => {
+                    query.advance_watch(page.get_position());
                     return ReadOutcome::Retry(Box::new(read));
                 }
-                let is_reserved = result.as_ref().map_or(true, |response| reserve_bytes(count_change_bytes(response)));
-                if is_reserved { result.map(encode_response) } else { Err(Refusal::Overloaded.into()) }
-            }
+                Ok(page) if !reserve_bytes(page.get_byte_count()) => Err(Refusal::Overloaded.into()),
+                Ok(mut page) => {
+                    let result = Box::pin(page.load_previous(&snapshot, reserve_bytes)).await;
+                    result.map(|()| encode_response(page.into_response()))
+                }
+                Err(error) => Err(error),
+            },
             query @ Query::Scan { .. } => snapshot.execute_scan(query, unfolded, reserve_bytes).await.map(|page| {
                 covers_skipped_key =
                     read.skipped_keys.as_ref().is_some_and(|keys| covers_written_key(query, &page, keys));
@@ -188,14 +188,6 @@ fn covers_written_key(query: &Query, page: &EncodedPage, keys: &WrittenKeys) -> 
     let Query::Scan { range, limit, .. } = query else { return true };
     let unread_range = page.remaining.as_ref().filter(|_| page.get_row_count() == *limit as usize);
     keys.has_key_in(range, unread_range) && !is_planted(PlantedBug::StrongPageIgnoresWrites)
-}
-
-fn count_change_bytes(response: &ReadResponse) -> usize {
-    let change_sets = if let QueryResult::Changes(change_sets) = &response.result { &change_sets[..] } else { &[] };
-    let changes = change_sets.iter().flat_map(|change_set| &change_set.changes);
-    let get_value_bytes =
-        |kind: &ChangeKind| if let ChangeKind::Put { value, .. } = kind { value.as_bytes().len() } else { 0 };
-    changes.map(|change| change.key.as_bytes().len() + get_value_bytes(&change.kind)).sum()
 }
 
 /// The log time at which the first row of a get expires.

@@ -72,9 +72,9 @@ impl Reads {
         effects: &mut Effects,
     ) {
         effects.counters.read_count += 1;
-        let needs_barrier = match (&request.query, request.consistency) {
+        let needs_barrier = match (request.query.get_watch_position(), request.consistency) {
             // The barrier shows whether this node is behind, or `after` is a position of another database.
-            (Query::Changes { after, .. }, _) => *after > replica.state.get_position(),
+            (Some(after), _) => after > replica.state.get_position(),
             (_, Consistency::Strong | Consistency::StrongSnapshot | Consistency::StrongPage) => {
                 !(is_planted(PlantedBug::StrongReadTrustsLease) && replica.get_staleness(now).is_some())
             }
@@ -123,11 +123,9 @@ impl Reads {
                     .respond(read.connection_id, read.to_response(Err(Refusal::Unavailable(reason.to_owned()).into())));
             }
             Plan::Execute(snapshot) => {
-                let batches = match read.request.query {
-                    Query::Changes { after, .. } => {
-                        replica.iter_backlog(after).map(|sealed| sealed.batch.clone()).collect()
-                    }
-                    _ => Vec::new(),
+                let batches = match read.request.query.get_watch_position() {
+                    Some(after) => replica.iter_backlog(after).map(|sealed| sealed.batch.clone()).collect(),
+                    None => Vec::new(),
                 };
                 effects.push(Output::ExecuteRead(Box::new(ReadJob { read, snapshot, batches, may_wait })));
             }
@@ -245,7 +243,7 @@ impl Reads {
 
 fn get_max_wait(read: &ReadRetry) -> Duration {
     match read.request.query {
-        Query::Changes { .. } => MAX_WATCH_WAIT,
+        Query::Changes { .. } | Query::Watch(_) => MAX_WATCH_WAIT,
         _ => read.request.timeouts.catch_up.saturating_add(get_time_lead(read)),
     }
 }
@@ -274,16 +272,22 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
     let plan_at = |position: Option<Position>| {
         position.and_then(|position| state.get_snapshot_at(position)).map_or(Plan::ReadHistory, Plan::Execute)
     };
-    if let Query::Changes { ref table, after, .. } = request.query {
+    if let Some(after) = request.query.get_watch_position() {
         let position = state.get_position();
+        let lacks_previous_rows = matches!(&request.query, Query::Watch(watch) if watch.include_previous)
+            && after < state.get_checkpoint().cursor.head.position;
         return match replica.iter_backlog(after).next() {
             _ if position < request.min_position || (position < after && read.needs_barrier) => Plan::Wait(BEHIND),
             _ if position < after => Plan::Reject(InvalidInput(format!(
                 "position {after} is past the end of the log, position {position}; it may be from another database"
             ))),
-            Some(first) if first.batch.first_position <= after.next() => Plan::Execute(state.get_snapshot()),
+            Some(first) if first.batch.first_position <= after.next() && !lacks_previous_rows => {
+                Plan::Execute(state.get_snapshot())
+            }
             _ if after < position => {
-                state.get_catalog().get_watched_keyspace(table, after).map_or_else(Plan::Reject, |_| Plan::ReadHistory)
+                let mut tables = request.query.iter_watched_ranges().map(|(table, _)| table);
+                let error = tables.find_map(|table| state.get_catalog().get_watched_keyspace(table, after).err());
+                error.map_or(Plan::ReadHistory, Plan::Reject)
             }
             _ if may_wait || !is_fresh => Plan::Wait(STALE),
             _ => Plan::Execute(state.get_snapshot()),

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::model::Query;
+use slotdb_format::model::{KeyRange, Name, Query};
 use slotdb_txn::{BatchWrites, SortBudget, WrittenKeys, iter_written_keys};
 
 use super::replica::Replica;
@@ -30,24 +30,29 @@ impl<'a> WatchFilter<'a> {
 
     /// Leaves every other query unchanged.
     pub fn advance_watch(&mut self, query: &mut Query) {
-        let Query::Changes { table, range, after } = query else { return };
+        let is_unaffected = query.get_watch_position().is_some_and(|after| after >= self.start)
+            && query.iter_watched_ranges().all(|(table, range)| self.is_unwritten(table, range));
+        if is_unaffected && let Some(last_batch) = self.batches.as_deref().and_then(<[_]>::last) {
+            query.advance_watch(last_batch.get_batch().get_last_position());
+        }
+    }
+
+    /// `false` if that is not known.
+    fn is_unwritten(&mut self, table: &Name, range: &KeyRange) -> bool {
         let (replica, start) = (self.replica, self.start);
-        let Some(keyspace) = replica.state.get_catalog().find_keyspace(table, None).filter(|_| *after >= start) else {
-            return;
-        };
+        let Some(keyspace) = replica.state.get_catalog().find_keyspace(table, None) else { return false };
         let batches = self.batches.get_or_insert_with(|| collect_batches(replica, start));
         // A watch of a whole table usually matches the first key, and then nothing needs sorting.
-        let is_first_key_watched =
-            iter_written_keys(batches, keyspace).next().is_some_and(|key| range.contains_encoded(key));
-        if let Some(last_batch) = batches.last().filter(|_| !is_first_key_watched)
-            && let Some(keys) = self
-                .keys
-                .entry(keyspace)
-                .or_insert_with(|| WrittenKeys::new(batches, keyspace, usize::MAX, &mut self.budget))
-            && !keys.has_key_in(range, None)
+        if batches.is_empty()
+            || iter_written_keys(batches, keyspace).next().is_some_and(|key| range.contains_encoded(key))
         {
-            *after = last_batch.get_batch().get_last_position().max(*after);
+            return false;
         }
+        let keys = self
+            .keys
+            .entry(keyspace)
+            .or_insert_with(|| WrittenKeys::new(batches, keyspace, usize::MAX, &mut self.budget));
+        keys.as_ref().is_some_and(|keys| !keys.has_key_in(range, None))
     }
 }
 

@@ -25,6 +25,8 @@ pub const MAX_RETAINED_FAILURE_BYTES: usize = 64 << 20;
 pub const MAX_PAGE_ROWS: usize = 10_000;
 /// A page of a scan ends with the row that takes it past this size.
 pub const MAX_PAGE_BYTES: usize = 4 << 20;
+/// Ranges in one watch.
+pub const MAX_WATCH_RANGES: usize = 64;
 /// One message on a connection.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// The rows that one get returns.

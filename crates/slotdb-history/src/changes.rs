@@ -6,10 +6,10 @@ use std::sync::Arc;
 use slotdb_checkpoint::StorageError;
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogCursor, LogHead, SealedBatch};
-use slotdb_format::model::{Query, QueryResult, ReadResponse};
+use slotdb_format::model::{Name, Query};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::wire::RequestError;
-use slotdb_txn::{Catalog, Checkpoint, State};
+use slotdb_txn::{Catalog, ChangePage, Checkpoint, State};
 use tokio::sync::Semaphore;
 
 use super::cache::{Replay, ReplayCache, ReplayContents};
@@ -101,18 +101,16 @@ impl<B: HistoryBucket> ChangeReader<B> {
 }
 
 impl ChangeStep {
-    pub fn collect_changes(self, query: &Query) -> Result<ReadResponse, RequestError> {
-        // The table does not exist yet. If it never does, the step that reaches the end of the log says so.
-        if let (Query::Changes { table, after, .. }, Some(last_batch)) = (query, self.batches.last())
-            && (self.catalog.is_absent_since(table, *after)
-                || (is_planted(PlantedBug::HistoryPassesDrop)
-                    && self.catalog.get_watched_keyspace(table, *after).is_err()))
-        {
-            let (position, time) = (last_batch.get_last_position(), last_batch.time);
-            return Ok(ReadResponse { position, time, result: QueryResult::Changes(Vec::new()) });
-        }
-        let state = State::new(Checkpoint { cursor: self.end, catalog: self.catalog, ..Checkpoint::empty() });
-        state.get_snapshot().collect_change_sets(query, &self.batches)
+    pub fn collect_changes(self, query: &Query, after: Position) -> Result<ChangePage, RequestError> {
+        // Such a table does not exist yet. If it never does, the step that reaches the end of the log says so.
+        let is_ignored = |table: &Name| {
+            !self.batches.is_empty()
+                && (self.catalog.is_absent_since(table, after)
+                    || (is_planted(PlantedBug::HistoryPassesDrop)
+                        && self.catalog.get_watched_keyspace(table, after).is_err()))
+        };
+        let state = State::new(Checkpoint { cursor: self.end, catalog: self.catalog.clone(), ..Checkpoint::empty() });
+        state.get_snapshot().collect_changes_except(query, &self.batches, is_ignored)
     }
 }
 

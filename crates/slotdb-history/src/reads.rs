@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use slotdb_checkpoint::StorageError;
 use slotdb_format::log::LogHead;
-use slotdb_format::model::{Consistency, InvalidInput, Query, ReadRequest, ReadResponse};
+use slotdb_format::model::{Consistency, InvalidInput, ReadRequest, ReadResponse};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::table::TableCache;
@@ -44,16 +44,33 @@ impl<B: HistoryBucket> History<B> {
     }
 
     pub async fn execute_read(&self, request: &ReadRequest) -> Result<ReadResponse, RequestError> {
-        let point = match (&request.query, request.consistency) {
-            (Query::Changes { after, .. }, _) => {
-                return self.changes.read_step(*after).await.map_err(to_refusal)?.collect_changes(&request.query);
-            }
-            (_, Consistency::AtPosition(position)) => LogPoint::Position(position),
-            (_, Consistency::AtTime(time)) => LogPoint::Time(time),
+        if let Some(after) = request.query.get_watch_position() {
+            let step = self.changes.read_step(after).await.map_err(to_refusal)?;
+            let page = step.collect_changes(&request.query, after)?;
+            let Some(position) = page.get_previous_position() else { return Ok(page.into_response()) };
+            let load_previous = |snapshot: Snapshot| {
+                let mut page = page.clone();
+                async move { page.load_previous(&snapshot, &mut |_| true).await.map(|()| page.into_response()) }
+            };
+            return self.read_at(LogPoint::Position(position), load_previous).await;
+        }
+        let point = match request.consistency {
+            Consistency::AtPosition(position) => LogPoint::Position(position),
+            Consistency::AtTime(time) => LogPoint::Time(time),
             _ => return Err(InvalidInput::new("a read of history needs a position or a time").into()),
         };
+        self.read_at(point, |snapshot| async move { snapshot.execute_query(&request.query, &request.unfolded).await })
+            .await
+    }
+
+    /// Runs `read` on the snapshot at `point`.
+    async fn read_at<F: Future<Output = Result<ReadResponse, RequestError>>>(
+        &self,
+        point: LogPoint,
+        read: impl Fn(Snapshot) -> F,
+    ) -> Result<ReadResponse, RequestError> {
         loop {
-            let result = self.create_snapshot(point).await?.execute_query(&request.query, &request.unfolded).await;
+            let result = read(self.create_snapshot(point).await?).await;
             if !matches!(result, Err(RequestError::Refused(_))) {
                 return result;
             }

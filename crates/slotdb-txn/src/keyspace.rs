@@ -68,6 +68,11 @@ pub(super) fn get_expiring_keyspace(key: &[u8]) -> KeyspaceId {
     KeyspaceId(u64::from_be_bytes(*key[8..].first_chunk().expect("an expiry key starts with 16 bytes")))
 }
 
+/// The key of the row that a key of [`EXPIRIES`] names.
+pub(super) fn get_expiring_key(key: &[u8]) -> &[u8] {
+    &key[16..]
+}
+
 /// The effects that log `tombstones`, which are all that their entry has.
 pub(super) fn create_tombstone_effects(
     tombstones: impl IntoIterator<Item = RangeTombstone>,

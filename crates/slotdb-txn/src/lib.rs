@@ -26,6 +26,7 @@ mod writers;
 mod written_keys;
 
 pub use catalog::{Catalog, Format1Catalog};
+pub use changes::ChangePage;
 pub use checkpoint::{Checkpoint, CheckpointChanges, SealedLayer, collect_changes};
 pub use committed::{DirectAdmission, State};
 pub use load::{LoadRequest, LoadedRecords};

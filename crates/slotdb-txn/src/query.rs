@@ -5,8 +5,7 @@
 
 mod conflicts;
 mod rows;
-
-use std::collections::BTreeMap;
+mod stored_rows;
 
 use futures::future::try_join_all;
 use slotdb_format::block::{Record, RowBlock};
@@ -18,7 +17,7 @@ use slotdb_format::wire::{EncodedPage, Refusal, RequestError};
 use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{LoadError, ScanRequest, Scanner, break_if, yield_once};
 
-use self::rows::{FoundRow, ReserveBytes, RowReader, detach_row};
+use self::rows::{FoundRow, ReserveBytes, RowReader, UnfoldedRecords, detach_row};
 use super::Snapshot;
 use super::base_reads::{MAX_CONCURRENT_READS, select_priority};
 use super::catalog::Table;
@@ -35,8 +34,6 @@ const MAX_SKIPPED_KEYS: usize = 100_000;
 /// It also ends once it has crossed this much stored data, which includes overwritten and deleted rows.
 const MAX_SCANNED_BYTES: usize = 8 * MAX_PAGE_BYTES;
 
-type UnfoldedRecords = BTreeMap<StateKey, Record>;
-
 /// How the entries of an index scan are resolved to rows.
 #[derive(Clone, Copy)]
 struct RowSource<'a> {
@@ -45,7 +42,7 @@ struct RowSource<'a> {
 }
 
 impl Snapshot {
-    /// Answers every query but `Changes`. A `LoadError` becomes `Refusal::Unavailable`.
+    /// Answers every query but a watch. A `LoadError` becomes `Refusal::Unavailable`.
     pub async fn execute_query(&self, query: &Query, unfolded: &[Insert]) -> Result<ReadResponse, RequestError> {
         self.execute_bounded_query(query, unfolded, &mut |_| true).await
     }
@@ -73,7 +70,9 @@ impl Snapshot {
             Query::Conflicts { after, limit } => {
                 QueryResult::Conflicts(self.list_conflicts(*after, *limit as usize, reserve_bytes).await?)
             }
-            Query::Changes { .. } => return Err(InvalidInput::new("changes cannot be read from a snapshot").into()),
+            Query::Changes { .. } | Query::Watch(_) => {
+                return Err(InvalidInput::new("changes cannot be read from a snapshot").into());
+            }
         };
         Ok(ReadResponse { position: self.position, time: self.time, result })
     }

@@ -66,9 +66,8 @@ impl WriteSummary {
             Query::Scan { table, index: Some(index), range, .. } => {
                 (catalog.get_table(table)?.get_ready_index(index)?.keyspace, range)
             }
-            Query::Scan { table, range, .. } | Query::Changes { table, range, .. } => {
-                (catalog.get_table(table)?.keyspace, range)
-            }
+            Query::Scan { table, range, .. } => (catalog.get_table(table)?.keyspace, range),
+            Query::Changes { .. } | Query::Watch(_) => return Ok(true),
         };
         let shared_prefix = iter_prefixes(&range.start).take_while(|prefix| range.end.starts_with(prefix)).last();
         Ok(self.may_write(keyspace, shared_prefix))

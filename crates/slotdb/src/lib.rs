@@ -10,7 +10,7 @@ mod value;
 
 pub use api::{
     Conflicts, Database, IndexDefinition, InsertReceipt, Lookup, Page, Pages, ReadWriteTransaction, Scan,
-    TransactionBuilder, Verdict, Watch, WriteReport, create_key_range,
+    TransactionBuilder, Verdict, Watch, WatchItem, WatchOptions, WriteReport, create_key_range,
 };
 pub use runtime::ConnectOptions;
 #[cfg(feature = "host")]
@@ -19,8 +19,8 @@ pub use slotdb_client::{Acknowledgement, ClientError as Error, ClientLimits, Ref
 pub use slotdb_format::ids::{DatabaseId, IntentId, Position};
 pub use slotdb_format::model::{
     Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal, FailedCheck,
-    FailureReason, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, Outcome, Route, Row, TableInfo, TableOptions,
-    Value,
+    FailureReason, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, Outcome, Route, Row, TableChange, TableChangeKind,
+    TableChangeSet, TableInfo, TableOptions, Value,
 };
 pub use slotdb_format::time::Timestamp;
 pub use slotdb_format::wire::{NodeRole, NodeStatus, ZonalBucketStatus, ZonalNodeStatus};

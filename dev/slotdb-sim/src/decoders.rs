@@ -108,7 +108,9 @@ fn evaluate_request(request: &ClientRequest) {
             let snapshot = create_state(None).get_snapshot();
             // Either may be an error, for example for an unknown table.
             let _result = match &request.query {
-                query @ Query::Changes { .. } => snapshot.collect_change_sets(query, &[]),
+                query @ (Query::Changes { .. } | Query::Watch(_)) => {
+                    snapshot.collect_changes(query, &[]).map(slotdb_txn::ChangePage::into_response)
+                }
                 query => block_on(snapshot.execute_query(query, &request.unfolded)),
             };
         }

@@ -11,6 +11,7 @@ mod transaction;
 mod validation;
 mod value;
 mod verdict;
+mod watch;
 
 pub use decimal::Decimal;
 pub use index_key::encode_entry_key;
@@ -26,6 +27,7 @@ pub use transaction::{Check, Comparison, Condition, FieldUpdate, Mutation, Mutat
 pub use validation::InvalidInput;
 pub use value::{Row, Value};
 pub use verdict::{FailedCheck, FailureReason, Outcome, Verdict};
+pub use watch::{TableChange, TableChangeKind, TableChangeSet, WatchQuery};
 
 /// The name of a table or an index.
 pub type Name = std::sync::Arc<str>;

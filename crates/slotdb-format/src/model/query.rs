@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Insert, Key, KeyRange, Name, Row, TableOptions, Value};
+use super::{Insert, Key, KeyRange, Name, Row, TableChangeSet, TableOptions, Value, WatchQuery};
 use crate::ids::{IntentId, Position};
 use crate::time::Timestamp;
 
@@ -83,17 +83,46 @@ pub enum Query {
     TableCreation {
         table: Name,
     },
+    /// As `Changes`, for several tables, with expiries and previous rows.
+    Watch(WatchQuery),
 }
 
 impl Query {
     /// A node that can decode [`Self::TableCreation`] and [`super::MutationKind::Replace`] answers it with no
     /// conflicts. An earlier node finds its limit invalid, whereas those messages would make it close the connection.
     pub const FEATURE_PROBE: Self = Self::Conflicts { after: Position(u64::MAX), limit: 0 };
+
+    /// The `after` of `Changes` or `Watch`; `None` for any other query.
+    pub fn get_watch_position(&self) -> Option<Position> {
+        match self {
+            Self::Changes { after, .. } | Self::Watch(WatchQuery { after, .. }) => Some(*after),
+            _ => None,
+        }
+    }
+
+    /// Moves a watch past the entries up to `position`, none of which has a change that it has yet to return.
+    pub fn advance_watch(&mut self, position: Position) {
+        match self {
+            Self::Changes { after, .. } => *after = position.max(*after),
+            Self::Watch(watch) if position > watch.after => (watch.after, watch.skipped_count) = (position, 0),
+            _ => {}
+        }
+    }
+
+    /// The tables and ranges of `Changes` or `Watch`. Any other query has none.
+    pub fn iter_watched_ranges(&self) -> impl Iterator<Item = (&Name, &KeyRange)> {
+        let (single_range, ranges) = match self {
+            Self::Changes { table, range, .. } => (Some((table, range)), &[][..]),
+            Self::Watch(watch) => (None, &watch.ranges[..]),
+            _ => (None, &[][..]),
+        };
+        single_range.into_iter().chain(ranges.iter().map(|(table, range)| (table, range)))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadResponse {
-    /// The snapshot's position. For `Changes`, the position up to which the log was examined.
+    /// The snapshot's position. For `Changes` and `Watch`, the position up to which the log was examined.
     pub position: Position,
     pub time: Timestamp,
     pub result: QueryResult,
@@ -112,6 +141,11 @@ pub enum QueryResult {
     Conflicts(Vec<Conflict>),
     Changes(Vec<ChangeSet>),
     TableCreation(Position),
+    /// If `is_partial`, the last change set lacks its later changes, and the response's position is the one before it.
+    Watch {
+        change_sets: Vec<TableChangeSet>,
+        is_partial: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

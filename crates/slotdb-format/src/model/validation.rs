@@ -10,7 +10,7 @@ use crate::codec::get_encoded_size;
 use crate::limits::{
     MAX_CHECKS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_INDEX_PATHS, MAX_INTENT_BYTES, MAX_KEY_BYTES, MAX_KEY_PARTS,
     MAX_MUTATIONS, MAX_NAME_BYTES, MAX_PAGE_ROWS, MAX_TTL_MS, MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS,
-    MAX_VALUE_BYTES,
+    MAX_VALUE_BYTES, MAX_WATCH_RANGES,
 };
 
 /// The successor of the longest index entry key, which is the indexed values and a row key.
@@ -123,6 +123,10 @@ impl ReadRequest {
                 validate_count("the limit of a conflicts page", *limit as usize, 1, MAX_PAGE_ROWS)
             }
             Query::Changes { table, range, .. } => validate_range(table, None, range),
+            Query::Watch(watch) => {
+                validate_count("the number of ranges in a watch", watch.ranges.len(), 1, MAX_WATCH_RANGES)?;
+                watch.ranges.iter().try_for_each(|(table, range)| validate_range(table, None, range))
+            }
         }
     }
 }

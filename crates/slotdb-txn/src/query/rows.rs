@@ -1,5 +1,7 @@
 //! Reads rows by key. Their sizes are known, and reserved, before any large value is read.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use futures::future::try_join_all;
 use slotdb_format::block::{Record, RecordHeader};
@@ -9,13 +11,14 @@ use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::LoadError;
 use slotdb_lsm::table::ReadPriority;
 
-use super::UnfoldedRecords;
 use crate::Snapshot;
 
 /// What a read of one header holds while it is in flight: about one block.
 const HEADER_READ_BYTES: usize = 16 << 10;
 /// A smaller value may share its buffer with other rows.
 const MAX_SHARED_VALUE_BYTES: usize = 4 << 10;
+
+pub(super) type UnfoldedRecords = BTreeMap<StateKey, Record>;
 
 /// Called with the bytes that a read is about to hold in total. If it returns `false`, the read ends as `Overloaded`.
 pub(super) type ReserveBytes<'a> = &'a mut (dyn FnMut(usize) -> bool + Send);

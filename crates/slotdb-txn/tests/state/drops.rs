@@ -96,7 +96,11 @@ fn neither_a_range_check_nor_a_watch_continues_in_a_later_table() {
     for has_forgotten_drop in [false, true] {
         let watch = |table: &str, after| {
             let query = Query::Changes { table: table.into(), range: KeyRange::all(), after };
-            database.state.get_snapshot().collect_change_sets(&query, &database.committed)
+            database
+                .state
+                .get_snapshot()
+                .collect_changes(&query, &database.committed)
+                .map(slotdb_txn::ChangePage::into_response)
         };
         let error = watch("seats", old_position).unwrap_err().to_string();
         assert!(error.contains(&format!("was dropped after position {old_position}")), "{error}");

@@ -17,7 +17,7 @@ pub use scan::{Page, Pages, Scan, create_key_range};
 pub use schema::IndexDefinition;
 pub use serializable::ReadWriteTransaction;
 pub use transaction::TransactionBuilder;
-pub use watch::Watch;
+pub use watch::{Watch, WatchItem, WatchOptions};
 pub use write::{InsertReceipt, Verdict, WriteReport};
 
 use crate::{Error, RefusalReason};

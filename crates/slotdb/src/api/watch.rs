@@ -8,47 +8,119 @@ use std::time::Duration;
 
 use futures::Stream;
 use futures::future::BoxFuture;
-use slotdb_format::model::{Name, Query, QueryResult, ReadResponse};
+use slotdb_format::model::{Name, Query, QueryResult, ReadResponse, WatchQuery};
 
 use super::{Database, create_mismatch_error};
-use crate::{ChangeSet, Consistency, KeyRange, Position, Result};
+use crate::{ChangeSet, Consistency, KeyRange, Position, Result, TableChange, TableChangeSet};
 
 /// How long a node holds a read of changes while there are none.
 const LONG_POLL_DURATION: Duration = Duration::from_secs(1);
 
+/// Which rows [`Database::watch_tables`] follows.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[must_use]
+pub struct WatchOptions {
+    ranges: Vec<(Name, KeyRange)>,
+    include_previous: bool,
+}
+
+impl WatchOptions {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Adds the rows of `table` within `range`. Ranges may overlap.
+    pub fn table(mut self, table: &str, range: KeyRange) -> Self {
+        self.ranges.push((table.into(), range));
+        self
+    }
+
+    /// Whether each change has the row that it replaced or removed. The node then reads those rows.
+    pub fn include_previous(self, include_previous: bool) -> Self {
+        Self { include_previous, ..self }
+    }
+
+    pub fn get_ranges(&self) -> &[(Name, KeyRange)] {
+        &self.ranges
+    }
+}
+
+/// A feed of [`ChangeSet`]s from [`Database::watch`], or of [`TableChangeSet`]s from [`Database::watch_tables`].
 #[must_use = "nothing is read until `next_change_set` is awaited"]
-pub struct Watch {
+pub struct Watch<T = ChangeSet> {
     database: Database,
-    table: Name,
-    range: KeyRange,
-    /// The log has been examined up to here, and `buffered` holds what has not been returned.
-    examined_position: Position,
-    buffered: VecDeque<ChangeSet>,
+    /// The next read. The log has been examined up to its position, and `buffered` holds what has not been returned.
+    query: Query,
+    buffered: VecDeque<T>,
+    /// The first changes of the entry after that position, if they did not all fit one response.
+    partial: Option<TableChangeSet>,
     /// The read in flight and the process that started it. It outlives a dropped `next_change_set`,
     /// so that a caller with a short timeout neither multiplies reads nor misses their errors.
     pending_read: Option<(u32, BoxFuture<'static, Result<ReadResponse>>)>,
 }
 
-impl Database {
-    /// Watches the rows of `table` within `range`, starting with the first transaction after `after`.
-    pub fn watch(&self, table: &str, range: KeyRange, after: Position) -> Watch {
-        let timeout = self.timeout.saturating_add(LONG_POLL_DURATION);
-        let database = Self { timeout, consistency: Consistency::Local, ..self.clone() };
-        Watch {
-            database,
-            table: table.into(),
-            range,
-            examined_position: after,
-            buffered: VecDeque::new(),
-            pending_read: None,
-        }
+/// What a [`Watch`] returns.
+pub trait WatchItem: Sized + Send + 'static {
+    fn get_position(&self) -> Position;
+
+    /// The complete change sets of `result`, which continues `partial`. `None` if it is the result of another query.
+    #[doc(hidden)]
+    fn assemble_result(result: QueryResult, partial: &mut Option<TableChangeSet>) -> Option<Vec<Self>>;
+}
+
+impl WatchItem for ChangeSet {
+    fn get_position(&self) -> Position {
+        self.position
+    }
+
+    fn assemble_result(result: QueryResult, _: &mut Option<TableChangeSet>) -> Option<Vec<Self>> {
+        if let QueryResult::Changes(change_sets) = result { Some(change_sets) } else { None }
     }
 }
 
-impl Watch {
+impl WatchItem for TableChangeSet {
+    fn get_position(&self) -> Position {
+        self.position
+    }
+
+    fn assemble_result(result: QueryResult, partial: &mut Option<TableChangeSet>) -> Option<Vec<Self>> {
+        let QueryResult::Watch { mut change_sets, is_partial } = result else { return None };
+        if let Some(first) = change_sets.first_mut()
+            && let Some(mut start) = partial.take()
+        {
+            start.changes.append(&mut first.changes);
+            *first = start;
+        }
+        if is_partial {
+            *partial = change_sets.pop();
+        }
+        Some(change_sets)
+    }
+}
+
+impl Database {
+    /// Watches the rows of `table` within `range`, starting with the first transaction after `after`.
+    pub fn watch(&self, table: &str, range: KeyRange, after: Position) -> Watch {
+        self.create_watch(Query::Changes { table: table.into(), range, after })
+    }
+
+    /// Watches several tables in one order, and tells an expiry from a deletion.
+    pub fn watch_tables(&self, options: WatchOptions, after: Position) -> Watch<TableChangeSet> {
+        let WatchOptions { ranges, include_previous } = options;
+        self.create_watch(Query::Watch(WatchQuery { ranges, after, skipped_count: 0, include_previous }))
+    }
+
+    fn create_watch<T>(&self, query: Query) -> Watch<T> {
+        let timeout = self.timeout.saturating_add(LONG_POLL_DURATION);
+        let database = Self { timeout, consistency: Consistency::Local, ..self.clone() };
+        Watch { database, query, buffered: VecDeque::new(), partial: None, pending_read: None }
+    }
+}
+
+impl<T: WatchItem> Watch<T> {
     /// Waits for the next transaction. After an error or a dropped future, the next call continues
     /// without a gap or a repeat.
-    pub async fn next_change_set(&mut self) -> Result<ChangeSet> {
+    pub async fn next_change_set(&mut self) -> Result<T> {
         loop {
             if let Some(change_set) = self.next_change_set_or_progress().await? {
                 return Ok(change_set);
@@ -56,10 +128,10 @@ impl Watch {
         }
     }
 
-    /// Like [`Self::next_change_set`], but returns `None` after each read that finds no change, about
+    /// Like [`Self::next_change_set`], but returns `None` after each read that completes no change set, about
     /// once a second. The resume position may then have advanced. A caller that stores it each time
-    /// can resume although `table` was idle for longer than the history retention.
-    pub async fn next_change_set_or_progress(&mut self) -> Result<Option<ChangeSet>> {
+    /// can resume although the ranges were idle for longer than the history retention.
+    pub async fn next_change_set_or_progress(&mut self) -> Result<Option<T>> {
         if self.buffered.is_empty() {
             self.read_changes().await?;
         }
@@ -67,34 +139,50 @@ impl Watch {
     }
 
     async fn read_changes(&mut self) -> Result<()> {
-        let (after, process_id) = (self.examined_position, std::process::id());
+        let process_id = std::process::id();
         self.pending_read.take_if(|(owner_id, _)| *owner_id != process_id);
         let (_, read) = self.pending_read.get_or_insert_with(|| {
-            let query = Query::Changes { table: self.table.clone(), range: self.range.clone(), after };
-            let database = self.database.clone();
-            (process_id, Box::pin(async move { database.query(query).await }))
+            let (database, query) = (self.database.clone(), self.query.clone());
+            let read = async move {
+                if let Query::Watch(_) = query {
+                    database
+                        .require_current_nodes("watches of several tables, with expiries and previous rows")
+                        .await?;
+                }
+                database.query(query).await
+            };
+            (process_id, Box::pin(read))
         });
         let result = read.await;
         self.pending_read = None;
         let response = result?;
-        let QueryResult::Changes(change_sets) = response.result else { return Err(create_mismatch_error()) };
-        self.buffered = change_sets.into();
-        self.examined_position = after.max(response.position);
+        self.buffered =
+            T::assemble_result(response.result, &mut self.partial).ok_or_else(create_mismatch_error)?.into();
+        self.query.advance_watch(response.position);
+        if let Query::Watch(watch) = &mut self.query {
+            watch.skipped_count = self.partial.as_ref().map_or(0, |partial| partial.changes.len() as u32);
+        }
         Ok(())
     }
 
     /// The `after` with which a new watch continues where this one is.
     pub fn get_resume_position(&self) -> Position {
-        self.buffered.front().map_or(self.examined_position, |change_set| Position(change_set.position.0 - 1))
+        let unreturned_position = self.buffered.front().map(|change_set| Position(change_set.get_position().0 - 1));
+        unreturned_position.or(self.query.get_watch_position()).expect("the query is a watch")
+    }
+
+    /// Size of the changes that have been read of a transaction too large for one response.
+    pub fn get_partial_bytes(&self) -> usize {
+        self.partial.iter().flat_map(|partial| &partial.changes).map(TableChange::get_byte_count).sum()
     }
 
     /// The change sets that have been read, and that the next calls return without waiting.
-    pub fn iter_buffered(&self) -> impl Iterator<Item = &ChangeSet> {
+    pub fn iter_buffered(&self) -> impl Iterator<Item = &T> {
         self.buffered.iter()
     }
 
     /// The stream ends after its first error.
-    pub fn into_stream(self) -> impl Stream<Item = Result<ChangeSet>> + Send {
+    pub fn into_stream(self) -> impl Stream<Item = Result<T>> + Send {
         futures::stream::try_unfold(self, |mut watch| async { Ok(Some((watch.next_change_set().await?, watch))) })
     }
 }

@@ -14,3 +14,4 @@ mod reads;
 mod rejections;
 mod transactions;
 mod values;
+mod watches;

@@ -8,8 +8,17 @@ use super::{CheckResult, Oracle, StartedRead, fail, require};
 impl Oracle {
     /// Whether the table of `read` is absent at some position that the read may use.
     pub fn may_lack_table(&self, read: &StartedRead) -> bool {
+        let tables = &self.evaluator.tables;
+        let may_lack = |table, first| {
+            tables.find_table(table, first).is_none() || tables.is_dropped_between(table, first, tables.get_position())
+        };
+        if let Some(after) = read.query.get_watch_position() {
+            return read
+                .query
+                .iter_watched_ranges()
+                .any(|(table, _)| may_lack(table, read.session_position.min(after)));
+        }
         let (table, first) = match (&read.query, read.consistency) {
-            (Query::Changes { table, after, .. }, _) => (table, read.session_position.min(*after)),
             (Query::Scan { table, .. }, Consistency::AtPosition(position)) => {
                 return self.evaluator.tables.find_table(table, position).is_none();
             }
@@ -17,8 +26,7 @@ impl Oracle {
             (Query::Scan { table, .. }, _) => (table, read.revealed_position),
             _ => return false,
         };
-        let tables = &self.evaluator.tables;
-        tables.find_table(table, first).is_none() || tables.is_dropped_between(table, first, tables.get_position())
+        may_lack(table, first)
     }
 
     /// Whether the intent is an insert and a table of that name, which a node may still see, is not direct.

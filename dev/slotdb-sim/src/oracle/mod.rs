@@ -15,6 +15,7 @@ mod statistics;
 mod tables;
 mod time;
 mod violation;
+mod watches;
 mod zonal;
 
 use std::collections::BTreeMap;
@@ -66,6 +67,7 @@ pub struct Oracle {
     full_log: FullLog,
     evaluator: Evaluator,
     objects: ObjectIndex,
+    removals: watches::Removals,
     intents: BTreeMap<IntentId, IntentRecord>,
     /// Each rise of the highest position that any response has reflected.
     revealed_positions: Vec<(Instant, Position)>,
@@ -225,6 +227,7 @@ impl Oracle {
         self.time_model.check_batch_time(self.now, batch.time)?;
         for (position, entry) in batch.iter_entries() {
             self.evaluator.tables.times.push(batch.time);
+            self.removals.record_entry(position, &entry);
             rejections::check_no_row_copy(position, &entry)?;
             entry.origin.iter().try_for_each(|origin| self.apply_origin(position, origin, entry.effects.is_empty()))?;
         }

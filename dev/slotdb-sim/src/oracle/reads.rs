@@ -5,7 +5,7 @@ use std::time::Duration;
 use slotdb_format::ids::{IntentId, Position};
 use slotdb_format::model::{
     Change, ChangeKind, ChangeSet, Consistency, Insert, KeyRange, Name, Operation, Query, QueryResult, ReadResponse,
-    Row,
+    Row, TableChangeKind,
 };
 use slotdb_format::time::Instant;
 
@@ -63,6 +63,13 @@ impl Oracle {
         self.statistics.read_count += 1;
         if let Query::Changes { table, range, after } = &read.query {
             return self.check_changes(table, range, *after, response);
+        } else if let Query::Watch(watch) = &read.query {
+            for change in self.removals.check_watch(tables, watch, response)? {
+                self.statistics.watched_change_count += 1;
+                self.statistics.watched_expiry_count += u64::from(change.kind == TableChangeKind::Expire);
+                self.statistics.watched_previous_count += u64::from(change.previous.is_some());
+            }
+            return Ok(());
         }
         require!(
             response.time == tables.get_time(position),
@@ -101,10 +108,8 @@ impl Oracle {
         self.statistics.not_retained_count += 1;
         let expected = self.get_oldest_position();
         require!(oldest_position <= expected, Retention, "{read:?} was refused, although {expected} is retained");
-        let is_earlier = match (&read.query, read.consistency) {
-            (&Query::Changes { after: position, .. }, _) | (_, Consistency::AtPosition(position)) => {
-                position < oldest_position
-            }
+        let is_earlier = match (read.query.get_watch_position(), read.consistency) {
+            (Some(position), _) | (_, Consistency::AtPosition(position)) => position < oldest_position,
             (_, Consistency::AtTime(time)) => time < self.evaluator.tables.get_time(oldest_position),
             _ => false,
         };

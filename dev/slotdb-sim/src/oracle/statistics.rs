@@ -42,6 +42,8 @@ define_statistics! {
     unknown_outcome_count,
     read_count,
     watched_change_count,
+    watched_expiry_count,
+    watched_previous_count,
     /// Successful reads of past states, and steps of watches, that nodes have answered from the bucket.
     history_read_count,
     history_watch_count,
@@ -87,7 +89,7 @@ impl Statistics {
     pub fn count_history_read(&mut self, response: &ClientResponse) {
         if let ClientResponse::Read { result: Ok(response), .. } = response {
             match response.result {
-                QueryResult::Changes(_) => self.history_watch_count += 1,
+                QueryResult::Changes(_) | QueryResult::Watch { .. } => self.history_watch_count += 1,
                 _ => self.history_read_count += 1,
             }
         }

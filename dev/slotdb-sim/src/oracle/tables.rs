@@ -106,7 +106,7 @@ impl Tables {
                     .filter(|conflict| !self.is_dropped_between(&conflict.insert.table, conflict.position, position));
                 QueryResult::Conflicts(conflicts.take(*limit as usize).cloned().collect())
             }
-            Query::Tables | Query::TableCreation { .. } | Query::Changes { .. } => return None,
+            Query::Tables | Query::TableCreation { .. } | Query::Changes { .. } | Query::Watch(_) => return None,
         })
     }
 

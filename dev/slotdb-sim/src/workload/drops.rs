@@ -1,9 +1,11 @@
 //! Random operations on a direct table that is dropped and created again, with its index.
 
 use slotdb_format::ids::Position;
-use slotdb_format::model::{Check, Consistency, Insert, KeyRange, MutationKind, Operation, Query, Route, TableOptions};
+use slotdb_format::model::{Check, Consistency, Insert, KeyRange, MutationKind, Operation, Route, TableOptions};
 
-use super::operations::{create_mutation, create_read, create_scan, create_transaction, create_value, create_write};
+use super::operations::{
+    create_mutation, create_read, create_scan, create_transaction, create_value, create_watch, create_write,
+};
 use super::{Continuation, Step};
 use crate::environment::Random;
 
@@ -37,11 +39,7 @@ pub fn draw_basket_operation(last_position: Position, random: &mut Random) -> St
             create_transaction(checks, vec![create_mutation(BASKETS, key, kind)])
         }
         29..32 => {
-            let query = Query::Changes {
-                table: BASKETS.into(),
-                range: KeyRange::all(),
-                after: random.choose(&[earlier_position, last_position]),
-            };
+            let query = create_watch(BASKETS, KeyRange::all(), random.choose(&[earlier_position, last_position]));
             create_read(query, Consistency::Local)
         }
         _ => {

@@ -163,8 +163,13 @@ impl Workload {
         };
         let ReadResponse { position, result, .. } = response;
         Ok(match (step.continuation, query, result) {
-            (Continuation::Watch, Query::Changes { table, range, .. }, _) if !self.is_stopped => {
-                let query = Query::Changes { table, range, after: position };
+            (Continuation::Watch, mut query, result) if !self.is_stopped => {
+                query.advance_watch(position);
+                if let (Query::Watch(watch), QueryResult::Watch { change_sets, is_partial: true }) =
+                    (&mut query, result)
+                {
+                    watch.skipped_count += change_sets.last().map_or(0, |part| part.changes.len() as u32);
+                }
                 Some(Step::new(create_read(query, Consistency::Local), Continuation::Watch))
             }
             (

@@ -4,7 +4,7 @@ use slotdb_client::Request;
 use slotdb_format::ids::Position;
 use slotdb_format::model::{
     Check, Comparison, Condition, Consistency, Decimal, FieldUpdate, Insert, Key, KeyPart, KeyRange, Mutation,
-    MutationKind, Name, Operation, Query, Route, Row, Transaction, Value,
+    MutationKind, Name, Operation, Query, Route, Row, Transaction, Value, WatchQuery,
 };
 use slotdb_format::time::Timestamp;
 
@@ -57,7 +57,7 @@ pub fn draw_operation(last_position: Position, log_time: Timestamp, random: &mut
         70..72 => {
             let (table, range) =
                 random.choose(&[(SEATS, KeyRange::prefix(0)), (SEATS, KeyRange::all()), (ORDERS, KeyRange::all())]);
-            let query = Query::Changes { table: table.into(), range, after: draw_past_position(last_position, random) };
+            let query = create_watch(table, range, draw_past_position(last_position, random));
             return Step::new(create_read(query, Consistency::Local), Continuation::Watch);
         }
         72..74 => {
@@ -78,6 +78,15 @@ pub fn draw_operation(last_position: Position, log_time: Timestamp, random: &mut
         _ => return Step::new(create_read(draw_query(random), consistency), Continuation::ReadNextPage),
     };
     Step::new(request, Continuation::Done)
+}
+
+/// `after` also selects the kind of query. Most watch `table` together with a part of `SEATS`, which it may overlap.
+pub fn create_watch(table: &str, range: KeyRange, after: Position) -> Query {
+    if after.0.is_multiple_of(3) {
+        return Query::Changes { table: table.into(), range, after };
+    }
+    let ranges = vec![(table.into(), range), (SEATS.into(), KeyRange::prefix(1))];
+    Query::Watch(WatchQuery { ranges, after, skipped_count: 0, include_previous: after.0 % 6 != 1 })
 }
 
 fn draw_past_position(last_position: Position, random: &mut Random) -> Position {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use slotdb_format::ids::Position;
-use slotdb_format::model::{Consistency, KeyRange, Operation, Query, TableOptions};
+use slotdb_format::model::{Consistency, KeyRange, Operation, Query, TableOptions, WatchQuery};
 use slotdb_format::planted_bugs::PlantedBug;
 use slotdb_sim::oracle::{CheckResult, Property};
 use slotdb_sim::process::ClientSettings;
 use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Simulation, Target, run_scenario};
-use slotdb_sim::workload::{BASKETS, SEATS, Workload, create_read, create_scan, create_schema, create_write};
+use slotdb_sim::workload::{BASKETS, ORDERS, SEATS, Workload, create_read, create_scan, create_schema, create_write};
 
 use crate::failover::SECOND;
 use crate::planted_bugs::assert_caught;
@@ -70,12 +70,17 @@ fn a_restarted_node_reads_and_watches_from_every_retained_position() {
     for position in positions.clone() {
         let scan = create_read(create_scan(SEATS, None, KeyRange::all()), Consistency::AtPosition(position));
         let query = Query::Changes { table: SEATS.into(), range: KeyRange::all(), after: position };
-        simulation.run_scripts(0..1, |_| vec![scan.clone(), create_read(query.clone(), Consistency::Local)]).unwrap();
+        let ranges = vec![(SEATS.into(), KeyRange::all()), (ORDERS.into(), KeyRange::all())];
+        let watch = Query::Watch(WatchQuery { ranges, after: position, skipped_count: 0, include_previous: true });
+        let reads = vec![scan, create_read(query, Consistency::Local), create_read(watch, Consistency::Local)];
+        simulation.run_scripts(0..1, |_| reads.clone()).unwrap();
     }
     let (after, position_count) = (simulation.get_statistics(), positions.count() as u64);
     assert!(position_count > 50);
     assert!(after.history_read_count - before.history_read_count >= position_count, "{after:?}");
-    assert!(after.history_watch_count - before.history_watch_count >= position_count, "{after:?}");
+    assert!(after.history_watch_count - before.history_watch_count >= 2 * position_count, "{after:?}");
+    assert!(after.watched_expiry_count > before.watched_expiry_count, "{after:?}");
+    assert!(after.watched_previous_count > before.watched_previous_count, "{after:?}");
 }
 
 #[test]
