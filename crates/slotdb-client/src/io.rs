@@ -88,7 +88,8 @@ pub enum Acknowledgement {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ClientOutput {
-    /// Open a connection and perform the handshake. Report `handle_connected` or `handle_closed`.
+    /// Open a connection and perform the handshake. Report `handle_connected` or `handle_closed`. At most two
+    /// connections exist at once.
     Connect { connection_id: ConnectionId, node_index: usize },
     /// Drop the connection or the attempt to open it. No `handle_closed` is needed.
     Disconnect(ConnectionId),

@@ -18,6 +18,7 @@ mod io;
 mod link;
 mod liveness;
 mod pending;
+mod placement;
 mod responses;
 mod sequential_map;
 #[cfg(test)]
@@ -36,6 +37,7 @@ pub use io::{
 };
 use link::Link;
 use pending::{Body, PendingRequest, PendingRequests, PendingWrite, Phase};
+use placement::Relocation;
 pub use sequential_map::SequentialMap;
 use slotdb_format::codec::get_encoded_size;
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, WriterId};
@@ -55,6 +57,7 @@ const MAX_UNSETTLED_PER_WRITER: u64 = MAX_UNSETTLED_INTENTS / 4;
 pub struct Client {
     limits: ClientLimits,
     link: Link,
+    relocation: Relocation,
     pending: PendingRequests,
     unfolded: UnfoldedInserts,
     /// `WaitUntilFolded` requests, oldest first; some may have timed out.
@@ -75,6 +78,7 @@ impl Client {
         Self {
             limits: config.limits,
             link: Link::new(config.seed, config.node_count),
+            relocation: Relocation::default(),
             pending: PendingRequests::default(),
             unfolded: UnfoldedInserts::new(config.limits.max_unfolded_bytes.min(MAX_UNFOLDED_BYTES)),
             fold_waiters: VecDeque::new(),
@@ -148,6 +152,8 @@ impl Client {
     pub fn handle_connected(&mut self, now: Instant, connection_id: ConnectionId) {
         if self.is_current(connection_id) {
             self.link.handle_connected(now);
+        } else {
+            self.handle_secondary_connected(now, connection_id);
         }
     }
 
@@ -162,10 +168,13 @@ impl Client {
 
     pub fn handle_closed(&mut self, now: Instant, connection_id: ConnectionId, reason: CloseReason) {
         if self.is_current(connection_id) {
+            self.cancel_relocation();
             self.pending.requeue_in_flight();
             if let Some(denial) = self.link.handle_closed(now, reason) {
                 self.fail_waiting_requests(&denial);
             }
+        } else {
+            self.handle_secondary_closed(connection_id);
         }
     }
 
@@ -186,6 +195,7 @@ impl Client {
             self.outputs.push_back(ClientOutput::Disconnect(connection_id));
             self.handle_closed(now, connection_id, CloseReason::Failed(reason.to_owned()));
         }
+        self.advance_relocation(now);
         if !self.pending.is_empty() {
             self.outputs.extend(self.link.start_connection(now));
         }
@@ -216,8 +226,8 @@ impl Client {
     /// The next message for the open connection.
     pub fn poll_transmit(&mut self, now: Instant) -> Option<(ConnectionId, ClientRequest)> {
         let connection_id = self.link.get_connection_id().filter(|_| self.link.is_writable())?;
-        if self.link.get_liveness()?.take_queued_ping() {
-            return Some((connection_id, ClientRequest::Ping));
+        if let Some(message) = self.link.poll_control_message() {
+            return Some((connection_id, message));
         }
         let request_id = self.pending.find_sendable(self.limits.max_in_flight_requests)?;
         self.pending.set_phase(request_id, Phase::InFlight);
@@ -228,7 +238,8 @@ impl Client {
 
     /// When to call [`Self::handle_timeout`]; [`Instant::NEVER`] for an idle client.
     pub fn get_deadline(&self) -> Instant {
-        self.pending.get_deadline().min(self.link.get_deadline(!self.pending.is_empty()))
+        let link_deadline = self.link.get_deadline(!self.pending.is_empty());
+        self.pending.get_deadline().min(link_deadline).min(self.relocation.get_deadline())
     }
 
     /// The highest position that this client has written, read or been given.
@@ -240,7 +251,8 @@ impl Client {
         self.last_position = self.last_position.max(position);
     }
 
-    fn is_current(&self, connection_id: ConnectionId) -> bool {
+    /// Whether [`Self::poll_transmit`] serves `connection_id`. Otherwise [`Self::poll_secondary_transmit`] does.
+    pub fn is_current(&self, connection_id: ConnectionId) -> bool {
         self.link.get_connection_id() == Some(connection_id)
     }
 

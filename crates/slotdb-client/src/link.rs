@@ -1,4 +1,4 @@
-//! The client's one connection: which node it goes to, and when it moves to the next.
+//! The connection that gets the client's requests: which node it goes to, and when it moves to the next.
 //!
 //! Nodes are tried in a cyclic order that is random for each client. A round is one failure on
 //! every node; each round without a served request doubles the timeouts and the backoff.
@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::time::Instant;
+use slotdb_format::wire::ClientRequest;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::liveness::Liveness;
@@ -31,7 +32,10 @@ pub(super) struct Link {
     /// Index into `node_order`.
     cursor: usize,
     connection_id: ConnectionId,
+    /// Of this link or of a secondary connection.
+    newest_connection_id: ConnectionId,
     state: State,
+    subscription: Subscription,
     /// Failures since a request was last served.
     failure_count: usize,
     last_failure: Option<String>,
@@ -43,6 +47,16 @@ enum State {
     Closed { backoff_end: Instant },
     Connecting { start: Instant, deadline: Instant },
     Open { liveness: Box<Liveness>, drain_deadline: Option<Instant> },
+}
+
+/// The progress of [`ClientRequest::Subscribe`] on the current or next connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Subscription {
+    Unsent,
+    Unanswered,
+    Answered,
+    /// The previous connection was closed in answer to it, as a node before version 0.3 does.
+    Omitted,
 }
 
 impl Client {
@@ -63,7 +77,9 @@ impl Link {
             known_node_count: 0,
             cursor: 0,
             connection_id: ConnectionId(0),
+            newest_connection_id: ConnectionId(0),
             state: State::Closed { backoff_end: Instant::default() },
+            subscription: Subscription::Unsent,
             failure_count: 0,
             last_failure: None,
             denial: None,
@@ -97,11 +113,8 @@ impl Link {
     /// Starts a connection if there is none and the backoff has ended.
     pub fn start_connection(&mut self, now: Instant) -> Option<ClientOutput> {
         matches!(self.state, State::Closed { backoff_end } if backoff_end <= now).then(|| {
-            self.connection_id = self.connection_id.next();
-            self.state = State::Connecting {
-                start: now,
-                deadline: now + self.scale_timeout(CONNECT_TIMEOUT, MAX_CONNECT_TIMEOUT),
-            };
+            self.connection_id = self.allocate_connection_id();
+            self.state = State::Connecting { start: now, deadline: now + self.get_connect_timeout() };
             ClientOutput::Connect { connection_id: self.connection_id, node_index: self.node_order[self.cursor] }
         })
     }
@@ -111,6 +124,52 @@ impl Link {
             self.state = State::Open { liveness: Box::new(Liveness::new(now - start)), drain_deadline: None };
             self.denial = None;
         }
+    }
+
+    /// The next subscription or ping for the open connection.
+    pub fn poll_control_message(&mut self) -> Option<ClientRequest> {
+        if self.subscription == Subscription::Unsent {
+            self.subscription = Subscription::Unanswered;
+            return Some(ClientRequest::Subscribe { is_movable: self.get_node_count() > 1 });
+        }
+        self.get_liveness()?.take_queued_ping().then_some(ClientRequest::Ping)
+    }
+
+    pub fn handle_advice(&mut self) {
+        self.subscription = Subscription::Answered;
+    }
+
+    pub fn allocate_connection_id(&mut self) -> ConnectionId {
+        self.newest_connection_id = self.newest_connection_id.next();
+        self.newest_connection_id
+    }
+
+    /// Successive values of `attempt_index` select each address but the current one. A client's only address is
+    /// selected too, since it may be a host name of several nodes.
+    pub fn select_other_node(&self, attempt_index: usize) -> usize {
+        let offset = 1 + attempt_index % (self.node_order.len() - 1).max(1);
+        self.node_order[(self.cursor + offset) % self.node_order.len()]
+    }
+
+    /// Replaces the open connection by one that has its advice. Returns the replaced one.
+    pub fn replace_connection(
+        &mut self,
+        connection_id: ConnectionId,
+        node_index: usize,
+        liveness: Box<Liveness>,
+    ) -> (ConnectionId, Box<Liveness>) {
+        let state = std::mem::replace(&mut self.state, State::Open { liveness, drain_deadline: None });
+        let State::Open { liveness, .. } = state else { unreachable!("a relocation ends with its connection") };
+        self.cursor = self.node_order.iter().position(|index| *index == node_index).expect("every node is listed");
+        (std::mem::replace(&mut self.connection_id, connection_id), liveness)
+    }
+
+    pub fn get_connect_timeout(&self) -> Duration {
+        self.scale_timeout(CONNECT_TIMEOUT, MAX_CONNECT_TIMEOUT)
+    }
+
+    pub fn get_ping_timeout(&self) -> Duration {
+        self.scale_timeout(PING_TIMEOUT, MAX_PING_TIMEOUT)
     }
 
     pub fn handle_served(&mut self) {
@@ -129,8 +188,8 @@ impl Link {
 
     /// Returns the reason if the connection must be dropped now.
     pub fn check_timeouts(&mut self, now: Instant, is_response_expected: bool) -> Option<&'static str> {
-        let ping_timeout = self.scale_timeout(PING_TIMEOUT, MAX_PING_TIMEOUT);
-        match &mut self.state {
+        let ping_timeout = self.get_ping_timeout();
+        let reason = match &mut self.state {
             State::Closed { .. } => None,
             State::Connecting { deadline, .. } => (*deadline <= now).then_some("the handshake timed out"),
             State::Open { drain_deadline: Some(deadline), .. } if *deadline <= now || !is_response_expected => {
@@ -139,12 +198,18 @@ impl Link {
             State::Open { liveness, .. } => {
                 (!liveness.check_responsive(now, ping_timeout)).then_some("the node stopped responding")
             }
-        }
+        };
+        // The client closes this connection itself, which says nothing about the node's version.
+        reason.inspect(|_| self.subscription = Subscription::Unsent)
     }
 
     /// Selects the next node. Returns a denial if a round with one has ended without a handshake.
     pub fn handle_closed(&mut self, now: Instant, reason: CloseReason) -> Option<RefusalReason> {
         let was_drained = matches!(self.state, State::Open { drain_deadline: Some(_), .. });
+        self.subscription = match (self.subscription, &self.state) {
+            (Subscription::Unanswered, _) | (Subscription::Omitted, State::Connecting { .. }) => Subscription::Omitted,
+            _ => Subscription::Unsent,
+        };
         self.state = State::Closed { backoff_end: now };
         self.cursor = (self.cursor + 1) % self.node_order.len();
         self.last_failure = Some(match reason {

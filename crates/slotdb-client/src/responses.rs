@@ -21,10 +21,11 @@ const REFUSALS_PER_FAILOVER: usize = 20;
 
 impl Client {
     pub fn handle_response(&mut self, now: Instant, connection_id: ConnectionId, response: ClientResponse) {
-        if !self.is_current(connection_id) {
+        if !self.is_current(connection_id) && !self.handle_secondary_response(now, connection_id, &response) {
             return;
         }
         match response {
+            ClientResponse::Advice(advice) => self.handle_advice(advice),
             ClientResponse::Stored { intent_id, table_id } => {
                 self.for_each_request(intent_id, |client, request_id| client.handle_stored(request_id, table_id));
             }

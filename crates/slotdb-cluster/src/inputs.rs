@@ -19,6 +19,11 @@ impl Node {
     pub(super) fn dispatch_input(&mut self, now: Now, input: Input) -> Result<(), LogError> {
         let instant = now.instant;
         self.discount_own_stall(instant);
+        if let Input::Submit { connection_id, .. }
+        | Input::Client { connection_id, request: ClientRequest::Submit { .. } } = &input
+        {
+            self.advisor.record_submissions(*connection_id);
+        }
         match input {
             Input::Client { connection_id, request } => self.handle_client_request(now, connection_id, request),
             Input::Submit { connection_id, submissions } => self.ingress.handle_submissions(
@@ -29,6 +34,7 @@ impl Node {
                 &mut self.effects,
             ),
             Input::ClientClosed(connection_id) => {
+                self.advisor.handle_closed(connection_id);
                 self.reads.handle_closed(connection_id);
                 self.ingress.handle_closed(connection_id);
             }
@@ -41,6 +47,12 @@ impl Node {
                 if let Role::Follower(_) = self.role {
                     self.clock.record_leader_time(now, requested_at, time);
                 }
+            }
+            Input::Peer { link, message: PeerMessage::ReportLoad(report) } => {
+                self.advisor.handle_report(instant, link, report, &mut self.effects)
+            }
+            Input::Peer { message: PeerMessage::AssignLoad(assignment), .. } => {
+                self.advisor.handle_assignment(assignment)
             }
             Input::Peer { link, message } => self.handle_peer_message(instant, link, message),
             Input::PeerClosed { link, cause } => match &mut self.role {
@@ -83,6 +95,7 @@ impl Node {
                 self.effects.respond(connection_id, ClientResponse::Status { request_id, status });
             }
             ClientRequest::ZonalStatus { .. } => unreachable!("the driver has the buckets and answers it"),
+            ClientRequest::Subscribe { is_movable } => self.advisor.add_subscriber(connection_id, is_movable, effects),
             ClientRequest::Ping => effects.respond(connection_id, ClientResponse::Pong),
         }
     }

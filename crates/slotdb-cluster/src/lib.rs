@@ -24,10 +24,10 @@ mod lease;
 mod older_format;
 mod operation;
 mod pacing;
+mod placement;
 mod read_job;
 mod read_view;
 mod reads;
-mod redirects;
 mod refusals;
 mod replay;
 mod replica;
@@ -66,6 +66,7 @@ use self::follower::Follower;
 use self::ingress::Ingress;
 use self::leader::{Leader, LeaderContext};
 use self::leader_view::{LeaderHealth, LeaderView};
+use self::placement::Advisor;
 use self::reads::Reads;
 use self::replica::Replica;
 use self::timeouts::Timeouts;
@@ -90,6 +91,7 @@ pub struct Node {
     role: Role,
     replica: Replica,
     ingress: Ingress,
+    advisor: Advisor,
     reads: Reads,
     clock: LogClock,
     timeouts: Timeouts,
@@ -107,6 +109,7 @@ impl Node {
             clock: LogClock::new(now, config.store_clock, checkpoint.cursor.head.time),
             replica: Replica::new(now.instant, config.tuning.clone(), checkpoint),
             ingress: Ingress::new(&config),
+            advisor: Advisor::default(),
             reads: Reads::default(),
             timeouts: Timeouts::new(now.instant),
             older_format: None,
@@ -233,6 +236,12 @@ impl Node {
             self.timeouts.extend_failover(now.instant);
         }
         let (instant, replica, effects) = (now.instant, &mut self.replica, &mut self.effects);
+        let is_current = replica.get_fresh_until().is_some_and(|fresh_until| fresh_until > instant);
+        let load_report = self.advisor.run_due_work(instant, &view, is_current, effects);
+        while let Some(connection_id) = self.advisor.poll_disconnect() {
+            effects.push(Output::DisconnectClient(connection_id));
+            self.ingress.handle_closed(connection_id);
+        }
         let insert_barrier_request = self.ingress.run_due_work(instant, &view, replica, effects);
         let barrier_request = self.reads.poll_barrier_request(instant, replica, effects);
         let advance_request = self.reads.poll_advance_request(instant, effects);
@@ -250,6 +259,7 @@ impl Node {
             }
             Role::Follower(follower) => messages
                 .chain(self.clock.poll_request(instant))
+                .chain(load_report)
                 .for_each(|message| follower.send_to_leader(message, effects)),
             Role::Stopped => {}
         }

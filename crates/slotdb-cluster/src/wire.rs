@@ -100,6 +100,21 @@ pub enum PeerMessage {
         next_slot: SlotNumber,
         head: LogHead,
     },
+    /// From a follower that can serve clients. Answered by `AssignLoad`.
+    ReportLoad(LoadReport),
+    AssignLoad(LoadAssignment),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadReport {
+    /// The sender's clients that follow advice.
+    pub client_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadAssignment {
+    /// How many clients the receiver should have.
+    pub target_count: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

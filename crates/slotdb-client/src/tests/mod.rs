@@ -2,6 +2,7 @@
 
 mod failover;
 mod outcomes;
+mod placement;
 mod throttle;
 mod unfolded;
 
@@ -22,6 +23,7 @@ struct Scenario {
     connection_id: ConnectionId,
     /// The node of each connection attempt.
     node_indexes: Vec<usize>,
+    disconnected_ids: Vec<ConnectionId>,
     results: BTreeMap<RequestId, Result<Reply, ClientError>>,
 }
 
@@ -37,6 +39,7 @@ impl Scenario {
             accepts_connections: true,
             connection_id: ConnectionId(0),
             node_indexes: Vec::new(),
+            disconnected_ids: Vec::new(),
             results: BTreeMap::new(),
         }
     }
@@ -61,7 +64,8 @@ impl Scenario {
                 ClientOutput::Complete { request_id, result } => {
                     assert!(self.results.insert(request_id, result).is_none(), "a request completed twice");
                 }
-                ClientOutput::Disconnect(_) | ClientOutput::Folded { .. } => {}
+                ClientOutput::Disconnect(connection_id) => self.disconnected_ids.push(connection_id),
+                ClientOutput::Folded { .. } => {}
             }
         }
         assert!(self.client.get_deadline() > self.now, "the driver would spin");
@@ -77,7 +81,8 @@ impl Scenario {
     }
 
     fn take_messages(&mut self) -> Vec<ClientRequest> {
-        std::iter::from_fn(|| self.client.poll_transmit(self.now)).map(|(_, message)| message).collect()
+        let messages = std::iter::from_fn(|| self.client.poll_transmit(self.now)).map(|(_, message)| message);
+        messages.filter(|message| !matches!(message, ClientRequest::Subscribe { .. })).collect()
     }
 
     fn take_submissions(&mut self) -> Vec<(Arc<Submission>, Route)> {

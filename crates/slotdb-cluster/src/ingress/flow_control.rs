@@ -79,11 +79,6 @@ impl FlowControl {
         self.small.has_flow(connection_id) || self.large.has_flow(connection_id)
     }
 
-    /// The connections whose clients wait for an acknowledgement. One may appear twice.
-    pub(super) fn iter_waiting_connections(&self) -> impl Iterator<Item = ConnectionId> {
-        self.small.iter_waiting_connections().chain(self.large.iter_waiting_connections())
-    }
-
     pub(super) fn may_admit(&self, connection_id: ConnectionId, byte_count: usize, pressure: MemoryPressure) -> bool {
         let is_large = byte_count > MAX_SMALL_SUBMISSION_BYTES;
         let lane = if is_large { &self.large } else { &self.small };

@@ -59,11 +59,6 @@ impl Lane {
         self.flows.contains_key(&connection_id)
     }
 
-    /// The connections whose clients wait for an acknowledgement.
-    pub fn iter_waiting_connections(&self) -> impl Iterator<Item = ConnectionId> {
-        self.flows.iter().filter(|(_, flow)| flow.usage.count > flow.acknowledged_count).map(|(id, _)| *id)
-    }
-
     pub fn record_acknowledgement(&mut self, connection_id: ConnectionId) {
         self.flows.get_mut(&connection_id).expect("a pending submission has a flow").acknowledged_count += 1;
     }

@@ -16,7 +16,6 @@ mod pending_table;
 mod queueing;
 mod routing;
 mod send_window;
-mod shedding;
 mod sweep;
 mod verdicts;
 
@@ -35,7 +34,6 @@ use self::forward_queue::ForwardQueue;
 use self::key_checks::KeyChecks;
 use self::pending::Pending;
 use self::pending_table::PendingTable;
-use self::shedding::Shedding;
 use self::sweep::Sweep;
 use self::verdicts::send_verdict;
 use super::abort_list_reader::AbortListReader;
@@ -44,7 +42,6 @@ use super::effects::Effects;
 use super::inbox::InboxWriter;
 use super::leader_view::{LeaderHealth, LeaderView};
 use super::pacing::Pacing;
-use super::redirects::Redirects;
 use super::replica::Replica;
 use super::resolver::Resolver;
 use super::{NodeConfig, Output};
@@ -73,8 +70,6 @@ pub(super) struct Ingress {
     pub key_checks: KeyChecks,
     pub abort_list: AbortListReader,
     pub resolver: Resolver,
-    redirects: Redirects,
-    shedding: Shedding,
     sweep: Sweep,
 }
 
@@ -101,8 +96,6 @@ impl Ingress {
             key_checks: KeyChecks::default(),
             abort_list,
             resolver: Resolver::default(),
-            redirects: Redirects::default(),
-            shedding: Shedding::default(),
             sweep: Sweep::default(),
         }
     }
@@ -130,9 +123,10 @@ impl Ingress {
             let intent_id = submission.get_id();
             if self.pending.contains_key(&intent_id) {
                 self.handle_duplicate(now, connection_id, &submission, effects);
-            } else if let Some(refusal) = self.take_refusal(now, connection_id, submission.get_byte_count(), pressure) {
-                effects.counters.refusal_count += u64::from(refusal == Refusal::Overloaded);
-                effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error: refusal.into() });
+            } else if !self.flow.may_admit(connection_id, submission.get_byte_count(), pressure) {
+                effects.counters.refusal_count += 1;
+                let error = Refusal::Overloaded.into();
+                effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
             } else {
                 let charge = self.flow.add_submission(now, connection_id, &submission);
                 if charge.flight.is_none() {
@@ -142,23 +136,6 @@ impl Ingress {
                 self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
             }
         }
-    }
-
-    fn take_refusal(
-        &mut self,
-        now: Instant,
-        connection_id: ConnectionId,
-        byte_count: usize,
-        pressure: MemoryPressure,
-    ) -> Option<Refusal> {
-        if self.shedding.take_refusal(now, connection_id) {
-            return Some(Refusal::Unavailable("it leads, and its followers have more capacity".to_owned()));
-        }
-        if !self.flow.may_admit(connection_id, byte_count, pressure) {
-            return Some(Refusal::Overloaded);
-        }
-        let is_redirected = self.redirects.take_redirect(now, connection_id);
-        is_redirected.then(|| Refusal::Unavailable("it cannot reach the leader".to_owned()))
     }
 
     fn handle_duplicate(
@@ -233,7 +210,6 @@ impl Ingress {
         if self.flow.has_pending(connection_id) {
             self.sweep.request_sweep();
         }
-        self.redirects.handle_closed(connection_id);
     }
 
     /// Sends another node's submissions to the leader once, with this node's own.
@@ -279,8 +255,6 @@ impl Ingress {
         let health = view.health;
         let pacing =
             Pacing::new(view.follower_count, view.is_local, self.flow.get_in_flight_bytes(), &replica.get_cursor());
-        self.redirects.set_partitioned(now, view.is_partitioned);
-        self.shedding.is_leader_saturated = view.is_saturated;
         self.direct_path.detection_delay = view.detection_delay;
         // On a slow store the takeover alone can outlast the time that its backlog is given.
         if view.is_taking_over {
@@ -289,7 +263,6 @@ impl Ingress {
         self.flow.update_limits(now, health, view.base_latency, view.follower_count + 1);
         self.key_checks.update_source(health, view.is_standby, view.is_partitioned);
         self.acknowledge_landed(now, replica, effects);
-        self.disconnect_waiting_clients(now, effects);
         let is_unreachable = health == LeaderHealth::Unreachable;
         if is_unreachable && self.health != health {
             self.sweep.request_sweep();
@@ -328,13 +301,6 @@ impl Ingress {
     fn report_write_durations(&mut self, effects: &mut Effects) {
         if !self.write_durations.is_empty() {
             effects.push(Output::RecordWriteDurations(self.write_durations.split_off(0)));
-        }
-    }
-
-    fn disconnect_waiting_clients(&mut self, now: Instant, effects: &mut Effects) {
-        for connection_id in self.redirects.take_disconnects(now, self.flow.iter_waiting_connections(), effects) {
-            effects.push(Output::DisconnectClient(connection_id));
-            self.handle_closed(connection_id);
         }
     }
 }

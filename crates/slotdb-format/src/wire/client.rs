@@ -30,6 +30,11 @@ pub enum ClientRequest {
     ZonalStatus {
         request_id: RequestId,
     },
+    /// Asks for `Advice`, now and whenever it changes. A node before version 0.3 closes the connection instead.
+    Subscribe {
+        /// Whether the client has the address of another node.
+        is_movable: bool,
+    },
 }
 
 /// A [`ClientRequest`] as a node receives it.
@@ -86,6 +91,27 @@ pub enum ClientResponse {
         request_id: RequestId,
         status: Box<ZonalNodeStatus>,
     },
+    /// Sent only after `Subscribe`.
+    Advice(Advice),
+}
+
+/// How a client should use a node. A client that ignores it is still served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advice {
+    pub placement: Placement,
+}
+
+/// Whether a client should use this node or another. It names no address, since a client may know the nodes by other
+/// addresses than they know each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Placement {
+    /// The node is cut off from the leader. Move to any node that is not, and resend what is unanswered.
+    Leave,
+    /// The node has more than its share of the clients. Move to a node that answers `Join`.
+    Move,
+    Stay,
+    /// With this client, the node has at most its share.
+    Join,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

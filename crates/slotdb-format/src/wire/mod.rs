@@ -10,8 +10,8 @@ mod submission;
 use serde::{Deserialize, Serialize};
 
 pub use client::{
-    ClientRequest, ClientResponse, NodeRole, NodeStatus, Refusal, RequestError, RequestFrame, ZonalBucketStatus,
-    ZonalNodeStatus, decode_request_frame,
+    Advice, ClientRequest, ClientResponse, NodeRole, NodeStatus, Placement, Refusal, RequestError, RequestFrame,
+    ZonalBucketStatus, ZonalNodeStatus, decode_request_frame,
 };
 
 pub use page::EncodedPage;

@@ -40,7 +40,7 @@ thread_local! {
 enum CloseReason {
     #[error(transparent)]
     Net(#[from] NetError),
-    #[error("the socket failed, the client does not read its responses, or the node redirects it")]
+    #[error("the socket failed, the client does not read its responses, or the node disconnects it")]
     OutputFailed,
     #[error("a frame stayed incomplete, or the output stayed blocked, for {STALL_TIMEOUT:?}")]
     Stalled,
@@ -173,6 +173,7 @@ impl Session<'_> {
                 self.output.lock().queue_response(&ClientResponse::ZonalStatus { request_id, status });
                 return Ok(());
             }
+            ClientRequest::Subscribe { .. } => return self.dispatch_request(request, frame_bytes),
             ClientRequest::Submit { .. } => unreachable!("decode_request_frame returns a submission as bytes"),
             ClientRequest::Read { request_id, request } => (*request_id, request.validate()),
             ClientRequest::Status { request_id } => (*request_id, Ok(())),

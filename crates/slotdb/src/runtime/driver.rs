@@ -1,4 +1,4 @@
-//! The task that connects the client state machine to callers, a socket and a timer.
+//! The task that connects the client state machine to callers, its sockets and a timer.
 //!
 //! Requests that are ready together share one write. An idle client has no timer.
 
@@ -40,7 +40,8 @@ pub(super) struct Driver {
     command_buffer: Vec<Command>,
     /// By request id.
     responders: SequentialMap<(Option<IntentId>, oneshot::Sender<Completion>)>,
-    socket: Option<Socket>,
+    /// A second one exists while the client moves to another node.
+    sockets: Vec<Socket>,
     /// By node index, the oldest connection attempt that timed out. It continues beside later attempts, so that
     /// a name lookup or a handshake may take as long as the caller's timeout.
     slow_attempts: HashMap<usize, MaybeDone<BoxFuture<'static, HandshakeResult>>>,
@@ -80,7 +81,7 @@ impl Driver {
             commands,
             command_buffer: Vec::new(),
             responders: SequentialMap::default(),
-            socket: None,
+            sockets: Vec::new(),
             slow_attempts: HashMap::default(),
             first_address_index: generate_random() as usize,
             origin: tokio::time::Instant::now(),
@@ -100,7 +101,8 @@ impl Driver {
 
     /// Does not wait for the socket: verdicts that stay unconfirmed expire instead.
     fn send_settlement(&mut self) {
-        if let Some(Socket { state: SocketState::Open { connection, .. }, .. }) = &mut self.socket
+        let socket = self.sockets.iter_mut().find(|socket| self.client.is_current(socket.connection_id));
+        if let Some(Socket { state: SocketState::Open { connection, .. }, .. }) = socket
             && let Some(request) = self.client.create_settlement()
             && connection.writer.queue_message(&request).is_ok()
         {
@@ -112,25 +114,39 @@ impl Driver {
     /// that waited in the socket is not taken for silence.
     fn poll_step(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let now = self.convert_instant(tokio::time::Instant::now());
-        let read_result = self.read_socket(context, now);
-        let mut has_progress = self.check_socket_result(now, read_result);
+        self.slow_attempts.values_mut().for_each(|attempt| _ = Pin::new(attempt).poll(context));
+        let mut has_progress = self.poll_sockets(now, |driver, socket| driver.read_socket(socket, context, now));
         if self.receive_commands(context) {
             self.survey.start_round_if_due(now);
             has_progress = true;
         }
-        let survey_result = self.apply_survey(context, now);
-        has_progress |= self.check_socket_result(now, survey_result);
+        self.apply_survey(context, now);
+        has_progress |= self.poll_sockets(now, |driver, socket| driver.check_database(socket).map(|()| false));
         self.client.handle_timeout(now);
         has_progress |= self.apply_outputs();
-        let write_result = self.write_socket(context, now);
-        has_progress |= self.check_socket_result(now, write_result);
+        has_progress |= self.poll_sockets(now, |driver, socket| driver.write_socket(socket, context, now));
         has_progress |= self.poll_timer(context, now);
         if has_progress { Poll::Ready(()) } else { Poll::Pending }
     }
 
-    fn read_socket(&mut self, context: &mut Context<'_>, now: Instant) -> Result<bool, NetError> {
-        self.slow_attempts.values_mut().for_each(|attempt| _ = Pin::new(attempt).poll(context));
-        let Some(Socket { connection_id, node_index, state }) = &mut self.socket else { return Ok(false) };
+    /// Calls `poll_socket` for each socket, and drops those for which it fails. Returns whether any made progress.
+    fn poll_sockets(
+        &mut self,
+        now: Instant,
+        mut poll_socket: impl FnMut(&mut Self, &mut Socket) -> Result<bool, NetError>,
+    ) -> bool {
+        let (mut sockets, mut has_progress) = (std::mem::take(&mut self.sockets), false);
+        sockets.retain_mut(|socket| {
+            let result = poll_socket(self, socket).map_err(|error| self.report_failure(now, socket, error));
+            has_progress |= result != Ok(false);
+            result.is_ok()
+        });
+        self.sockets = sockets;
+        has_progress
+    }
+
+    fn read_socket(&mut self, socket: &mut Socket, context: &mut Context<'_>, now: Instant) -> Result<bool, NetError> {
+        let Socket { connection_id, node_index, state } = socket;
         match state {
             SocketState::Connecting(future) => {
                 let slow_result = self.slow_attempts.get_mut(node_index).and_then(|slow| Pin::new(slow).take_output());
@@ -155,33 +171,36 @@ impl Driver {
         Ok(true)
     }
 
-    /// Refuses the waiting requests during a conflict. Fails if the connection was opened before the client
-    /// was bound, and leads to another database.
-    fn apply_survey(&mut self, context: &mut Context<'_>, now: Instant) -> Result<bool, NetError> {
+    /// Refuses the waiting requests during a conflict.
+    fn apply_survey(&mut self, context: &mut Context<'_>, now: Instant) {
         self.survey.poll_progress(context, now);
         self.client.set_known_node_count(self.survey.get_answer_count());
         if let Some(conflict) = self.survey.get_conflict() {
             self.client.fail_waiting_requests(&RefusalReason::WrongDatabase(conflict.to_owned()));
         }
-        match (self.socket.as_ref().map(|socket| &socket.state), self.connector.get_database_id()) {
-            (Some(SocketState::Open { database_id, .. }), Some(bound_id)) if *database_id != bound_id => {
+    }
+
+    /// Fails if the connection was opened before the client was bound, and leads to another database.
+    fn check_database(&self, socket: &Socket) -> Result<(), NetError> {
+        match (&socket.state, self.connector.get_database_id()) {
+            (SocketState::Open { database_id, .. }, Some(bound_id)) if *database_id != bound_id => {
                 Err(NetError::WrongDatabase(format!("the node serves database {database_id}, not {bound_id}")))
             }
-            _ => Ok(false),
+            _ => Ok(()),
         }
     }
 
-    fn write_socket(&mut self, context: &mut Context<'_>, now: Instant) -> Result<bool, NetError> {
-        let Some(Socket { connection_id, state: SocketState::Open { connection, is_write_blocked, .. }, .. }) =
-            &mut self.socket
-        else {
+    fn write_socket(&mut self, socket: &mut Socket, context: &mut Context<'_>, now: Instant) -> Result<bool, NetError> {
+        let Socket { connection_id, state: SocketState::Open { connection, is_write_blocked, .. }, .. } = socket else {
             return Ok(false);
         };
+        let is_current = self.client.is_current(*connection_id);
         let writer = &mut connection.writer;
         let is_bound = self.connector.get_database_id().is_some();
         while is_bound
             && writer.get_queued_bytes() < MAX_UNWRITTEN_BYTES
-            && let Some((_, request)) = self.client.poll_transmit(now)
+            && let Some((_, request)) =
+                if is_current { self.client.poll_transmit(now) } else { self.client.poll_secondary_transmit() }
         {
             match (writer.queue_message(&request), request) {
                 (Err(error), ClientRequest::Read { request_id, .. }) => {
@@ -203,21 +222,17 @@ impl Driver {
         Ok(is_flushed && queued_bytes >= MAX_UNWRITTEN_BYTES)
     }
 
-    fn check_socket_result(&mut self, now: Instant, result: Result<bool, NetError>) -> bool {
-        result.unwrap_or_else(|error| {
-            let Socket { connection_id, node_index, .. } = self.socket.take().expect("only a socket can fail");
-            let message = format!("{}: {error}", self.connector.get_address(node_index));
-            tracing::debug!("lost the connection to {message}");
-            let reason = match error {
-                NetError::WrongDatabase(_) => CloseReason::Denied(RefusalReason::WrongDatabase(message)),
-                NetError::Sealed(_) => CloseReason::Denied(RefusalReason::Sealed(message)),
-                error if error.is_connection_limit() => CloseReason::Denied(RefusalReason::Unavailable(message)),
-                error if error.is_permanent() => CloseReason::Denied(RefusalReason::PermissionDenied(message)),
-                _ => CloseReason::Failed(message),
-            };
-            self.client.handle_closed(now, connection_id, reason);
-            true
-        })
+    fn report_failure(&mut self, now: Instant, socket: &Socket, error: NetError) {
+        let message = format!("{}: {error}", self.connector.get_address(socket.node_index));
+        tracing::debug!("lost the connection to {message}");
+        let reason = match error {
+            NetError::WrongDatabase(_) => CloseReason::Denied(RefusalReason::WrongDatabase(message)),
+            NetError::Sealed(_) => CloseReason::Denied(RefusalReason::Sealed(message)),
+            error if error.is_connection_limit() => CloseReason::Denied(RefusalReason::Unavailable(message)),
+            error if error.is_permanent() => CloseReason::Denied(RefusalReason::PermissionDenied(message)),
+            _ => CloseReason::Failed(message),
+        };
+        self.client.handle_closed(now, socket.connection_id, reason);
     }
 
     fn receive_commands(&mut self, context: &mut Context<'_>) -> bool {
@@ -252,15 +267,17 @@ impl Driver {
                     self.first_address_index = first_index.wrapping_add(1);
                     let future =
                         Box::pin(async move { connector.open_connection(node_index, first_index, &reactor).await });
-                    self.socket = Some(Socket { connection_id, node_index, state: SocketState::Connecting(future) });
+                    self.sockets.push(Socket { connection_id, node_index, state: SocketState::Connecting(future) });
                     is_connecting = true;
                 }
-                ClientOutput::Disconnect(_) => {
-                    if let Some(Socket { node_index, state, .. }) = self.socket.take() {
+                ClientOutput::Disconnect(connection_id) => {
+                    for Socket { node_index, state, .. } in
+                        self.sockets.extract_if(.., |socket| socket.connection_id == connection_id)
+                    {
                         if let SocketState::Connecting(future) = state {
                             self.slow_attempts.entry(node_index).or_insert_with(|| maybe_done(future));
                         }
-                        tracing::debug!("left {}: silent or unavailable", self.connector.get_address(node_index));
+                        tracing::debug!("closed the connection to {}", self.connector.get_address(node_index));
                     }
                 }
                 ClientOutput::Complete { request_id, result } => {

@@ -1,4 +1,4 @@
-//! Runs the client state machine on Tokio: one task and one connection for each process.
+//! Runs the client state machine on Tokio: one task for each process.
 
 mod connector;
 mod driver;

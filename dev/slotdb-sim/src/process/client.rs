@@ -53,7 +53,7 @@ pub struct ClientProcess {
     session: Session,
     pub workload: Workload,
     timer: Timer,
-    connection: Option<(ConnectionId, SocketId)>,
+    sockets: BTreeMap<ConnectionId, SocketId>,
     pending: BTreeMap<RequestId, (Step, Expectation)>,
     /// Steps with their start times.
     scheduled_steps: Vec<(Instant, Step)>,
@@ -77,7 +77,7 @@ impl ClientProcess {
             session: Session::default(),
             workload,
             timer,
-            connection: None,
+            sockets: BTreeMap::new(),
             pending: BTreeMap::new(),
             scheduled_steps: Vec::new(),
             next_operation_time: Instant(0),
@@ -86,7 +86,7 @@ impl ClientProcess {
 
     /// Ends the process. Returns the intents whose outcome it had not learned.
     pub fn kill_process(self, context: &mut Context) -> Vec<IntentId> {
-        if let Some((_, socket_id)) = self.connection {
+        for socket_id in self.sockets.into_values() {
             context.environment.send_packet(socket_id, Packet::Closed { is_refused: false });
         }
         let unresolved = self.pending.into_values().filter_map(|(step, expectation)| match expectation {
@@ -99,7 +99,7 @@ impl ClientProcess {
     }
 
     pub fn get_socket(&self) -> Option<SocketId> {
-        self.connection.map(|(_, socket_id)| socket_id)
+        self.sockets.iter().find(|(id, _)| self.client.is_current(**id)).map(|(_, socket_id)| *socket_id)
     }
 
     /// A request that is pending or scheduled, if there is one.
@@ -116,7 +116,7 @@ impl ClientProcess {
     }
 
     pub fn handle_packet(&mut self, socket_id: SocketId, packet: Packet, context: &mut Context) -> CheckResult {
-        let Some((connection_id, _)) = self.connection.filter(|(_, current)| *current == socket_id) else {
+        let Some((&connection_id, _)) = self.sockets.iter().find(|(_, known_id)| **known_id == socket_id) else {
             return Ok(());
         };
         let now = context.environment.get_time();
@@ -124,7 +124,7 @@ impl ClientProcess {
             Packet::Accepted => self.client.handle_connected(now, connection_id),
             Packet::Response(response) => self.client.handle_response(now, connection_id, response),
             Packet::Closed { .. } => {
-                self.connection = None;
+                self.sockets.remove(&connection_id);
                 self.client.handle_closed(now, connection_id, CloseReason::Failed("the connection closed".to_owned()));
             }
             packet => unreachable!("a client received {packet:?}"),
@@ -181,9 +181,9 @@ impl ClientProcess {
         while let Some(output) = self.client.poll_output() {
             self.handle_output(output, context)?;
         }
-        while let Some((_, request)) = self.client.poll_transmit(now) {
-            let (_, socket_id) = self.connection.expect("the client transmits on an open connection");
-            context.environment.send_packet(socket_id, Packet::Request(request));
+        while let Some((id, request)) = self.client.poll_transmit(now).or_else(|| self.client.poll_secondary_transmit())
+        {
+            context.environment.send_packet(self.sockets[&id], Packet::Request(request));
         }
         let deadlines = self.scheduled_steps.iter().map(|(time, _)| *time);
         let deadline = deadlines.fold(self.client.get_deadline().min(self.next_operation_time), Instant::min);
@@ -197,10 +197,10 @@ impl ClientProcess {
                 let socket_id = context
                     .environment
                     .open_connection(Host::Client(self.index), self.settings.node_indexes[node_index]);
-                self.connection = Some((connection_id, socket_id));
+                self.sockets.insert(connection_id, socket_id);
             }
-            ClientOutput::Disconnect(_) => {
-                if let Some((_, socket_id)) = self.connection.take() {
+            ClientOutput::Disconnect(connection_id) => {
+                if let Some(socket_id) = self.sockets.remove(&connection_id) {
                     context.environment.send_packet(socket_id, Packet::Closed { is_refused: false });
                 }
             }

@@ -1,0 +1,192 @@
+//! Moves the client to another node when its own advises that.
+//!
+//! A secondary connection asks the other nodes for their advice, one at a time, while requests still use the current
+//! one. When a node accepts, the two connections swap roles, and the old one stays open until its requests are
+//! answered. So a move delays no request and resends none, unless the old node is cut off from the leader or fails.
+//!
+//! Invariants:
+//! - A secondary connection exists only while the current one is open.
+//! - A request that is in flight on a connection that closes is marked ambiguous and queued again.
+
+use slotdb_format::ids::{ConnectionId, RequestId};
+use slotdb_format::time::Instant;
+use slotdb_format::wire::{Advice, ClientRequest, ClientResponse, Placement};
+
+use super::liveness::Liveness;
+use super::pending::{PendingRequest, Phase};
+use super::{Client, ClientOutput};
+
+/// Bounds the handshakes that one piece of advice causes in a large cluster. The node repeats its advice.
+const MAX_PROBE_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Relocation {
+    secondary: Option<(ConnectionId, Secondary)>,
+    /// The nodes that may still be asked because of the latest advice.
+    remaining_probe_count: usize,
+    /// That advice was [`Placement::Leave`].
+    is_leaving: bool,
+    /// All probes so far, so that each search continues where the previous one ended.
+    probe_count: usize,
+}
+
+enum Secondary {
+    Probe {
+        node_index: usize,
+        started_at: Instant,
+        deadline: Instant,
+        step: ProbeStep,
+    },
+    /// `request_ids` were in flight on it when it was replaced.
+    Draining {
+        liveness: Box<Liveness>,
+        request_ids: Vec<RequestId>,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ProbeStep {
+    Connecting,
+    Connected,
+    Subscribed,
+}
+
+impl Relocation {
+    pub fn get_deadline(&self) -> Instant {
+        match &self.secondary {
+            None => Instant::NEVER,
+            Some((_, Secondary::Probe { deadline, .. })) => *deadline,
+            Some((_, Secondary::Draining { liveness, .. })) => liveness.get_deadline(),
+        }
+    }
+
+    fn find_secondary(&mut self, connection_id: ConnectionId) -> Option<&mut Secondary> {
+        self.secondary.as_mut().filter(|(id, _)| *id == connection_id).map(|(_, secondary)| secondary)
+    }
+}
+
+impl Client {
+    /// The next message for the connection that is not current.
+    pub fn poll_secondary_transmit(&mut self) -> Option<(ConnectionId, ClientRequest)> {
+        let (connection_id, secondary) = self.relocation.secondary.as_mut()?;
+        match secondary {
+            Secondary::Probe { step: step @ ProbeStep::Connected, .. } => {
+                *step = ProbeStep::Subscribed;
+                Some((*connection_id, ClientRequest::Subscribe { is_movable: true }))
+            }
+            Secondary::Probe { .. } => None,
+            Secondary::Draining { liveness, .. } => {
+                liveness.take_queued_ping().then_some((*connection_id, ClientRequest::Ping))
+            }
+        }
+    }
+
+    /// `advice` is from the current connection.
+    pub(super) fn handle_advice(&mut self, advice: Advice) {
+        self.link.handle_advice();
+        if matches!(advice.placement, Placement::Leave | Placement::Move) {
+            self.relocation.is_leaving = advice.placement == Placement::Leave;
+            self.relocation.remaining_probe_count = (self.link.get_node_count() - 1).min(MAX_PROBE_COUNT);
+        }
+    }
+
+    pub(super) fn handle_secondary_connected(&mut self, now: Instant, connection_id: ConnectionId) {
+        if let Some(Secondary::Probe { step, deadline, .. }) = self.relocation.find_secondary(connection_id) {
+            (*step, *deadline) = (ProbeStep::Connected, now + self.link.get_connect_timeout());
+        }
+    }
+
+    /// Returns whether `response` must be handled like one of the current connection.
+    pub(super) fn handle_secondary_response(
+        &mut self,
+        now: Instant,
+        connection_id: ConnectionId,
+        response: &ClientResponse,
+    ) -> bool {
+        let is_leaving = self.relocation.is_leaving;
+        match (self.relocation.find_secondary(connection_id), response) {
+            (Some(&mut Secondary::Probe { node_index, started_at, .. }), ClientResponse::Advice(advice)) => {
+                if advice.placement == Placement::Join || (is_leaving && advice.placement == Placement::Stay) {
+                    self.switch_connection(connection_id, node_index, Liveness::new(now - started_at));
+                    return true;
+                }
+                self.close_secondary();
+                false
+            }
+            (Some(Secondary::Draining { liveness, .. }), response) => {
+                liveness.handle_activity(now, true);
+                match response {
+                    ClientResponse::Pong => liveness.handle_pong(now),
+                    ClientResponse::Advice(Advice { placement: Placement::Leave, .. }) => self.close_secondary(),
+                    ClientResponse::Advice(_) => {}
+                    _ => return true,
+                }
+                false
+            }
+            _ => false,
+        }
+    }
+
+    pub(super) fn handle_secondary_closed(&mut self, connection_id: ConnectionId) {
+        if let Some((_, Secondary::Draining { request_ids, .. })) =
+            self.relocation.secondary.take_if(|(id, _)| *id == connection_id)
+        {
+            for request_id in request_ids {
+                if self.pending.get_mut(request_id).is_some_and(|request| request.is_in_flight()) {
+                    self.pending.mark_ambiguous(request_id);
+                    self.pending.set_phase(request_id, Phase::Queued);
+                }
+            }
+        }
+    }
+
+    pub(super) fn cancel_relocation(&mut self) {
+        self.close_secondary();
+        self.relocation.remaining_probe_count = 0;
+    }
+
+    /// Closes a secondary connection that is done or silent, and starts the next probe.
+    pub(super) fn advance_relocation(&mut self, now: Instant) {
+        let must_leave = self.relocation.is_leaving && self.relocation.remaining_probe_count > 0;
+        let is_done = match &mut self.relocation.secondary {
+            None => false,
+            Some((_, Secondary::Probe { deadline, .. })) => *deadline <= now,
+            Some((_, Secondary::Draining { liveness, request_ids })) => {
+                let mut is_answered = |id: &mut RequestId| !self.pending.get_mut(*id).is_some_and(|r| r.is_in_flight());
+                while request_ids.pop_if(&mut is_answered).is_some() {}
+                request_ids.is_empty() || must_leave || !liveness.check_responsive(now, self.link.get_ping_timeout())
+            }
+        };
+        if is_done {
+            self.close_secondary();
+        }
+        let relocation = &mut self.relocation;
+        if relocation.secondary.is_none() && relocation.remaining_probe_count > 0 {
+            let (connection_id, node_index) =
+                (self.link.allocate_connection_id(), self.link.select_other_node(relocation.probe_count));
+            relocation.remaining_probe_count -= 1;
+            relocation.probe_count += 1;
+            let deadline = now + self.link.get_connect_timeout();
+            let probe = Secondary::Probe { node_index, started_at: now, deadline, step: ProbeStep::Connecting };
+            relocation.secondary = Some((connection_id, probe));
+            self.outputs.push_back(ClientOutput::Connect { connection_id, node_index });
+        }
+    }
+
+    fn switch_connection(&mut self, connection_id: ConnectionId, node_index: usize, liveness: Liveness) {
+        let (old_id, liveness) = self.link.replace_connection(connection_id, node_index, Box::new(liveness));
+        let request_ids = self.pending.find_requests(PendingRequest::is_in_flight);
+        self.relocation.secondary = Some((old_id, Secondary::Draining { liveness, request_ids }));
+        self.relocation.remaining_probe_count = 0;
+        if self.relocation.is_leaving {
+            self.close_secondary();
+        }
+    }
+
+    fn close_secondary(&mut self) {
+        if let Some((connection_id, _)) = self.relocation.secondary {
+            self.outputs.push_back(ClientOutput::Disconnect(connection_id));
+            self.handle_secondary_closed(connection_id);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! How the client follows a node's advice.
+
+use slotdb_format::wire::{Advice, Placement};
+
+use super::*;
+
+const FIRST_ID: ConnectionId = ConnectionId(1);
+
+impl Scenario {
+    /// The newest connection answers with `placement`.
+    fn advise(&mut self, placement: Placement) {
+        self.respond(ClientResponse::Advice(Advice { placement }));
+    }
+
+    fn answer_probe(&mut self, placement: Placement) {
+        let subscription = (self.connection_id, ClientRequest::Subscribe { is_movable: true });
+        assert_eq!(self.client.poll_secondary_transmit(), Some(subscription));
+        self.advise(placement);
+    }
+}
+
+#[test]
+fn move_resends_and_delays_no_write() {
+    let mut scenario = Scenario::new();
+    let (before_move, _) = scenario.send_transaction();
+    scenario.advise(Placement::Move);
+    let (during_probe, _) = scenario.send_transaction();
+    scenario.answer_probe(Placement::Stay);
+    assert!(scenario.client.is_current(FIRST_ID));
+    scenario.answer_probe(Placement::Join);
+    assert!(scenario.client.is_current(ConnectionId(3)));
+    assert_eq!(scenario.take_messages(), []);
+    scenario.send_transaction();
+    scenario.connection_id = FIRST_ID;
+    scenario.commit_intent(during_probe, 1);
+    assert_eq!(scenario.disconnected_ids, [ConnectionId(2)]);
+    scenario.commit_intent(before_move, 2);
+    assert_eq!(scenario.disconnected_ids, [ConnectionId(2), FIRST_ID]);
+    assert_eq!((scenario.results.len(), scenario.take_messages()), (2, Vec::new()));
+}
+
+#[test]
+fn client_stays_if_no_node_accepts_it() {
+    let mut scenario = Scenario::new();
+    let (started, _) = scenario.send_transaction();
+    scenario.commit_intent(started, 1);
+    scenario.advise(Placement::Move);
+    scenario.answer_probe(Placement::Leave);
+    scenario.advance_ms(1000);
+    assert!(scenario.client.is_current(FIRST_ID));
+    assert_eq!(scenario.disconnected_ids, [ConnectionId(2), ConnectionId(3)]);
+    assert_eq!(scenario.node_indexes.iter().collect::<std::collections::BTreeSet<_>>().len(), 3);
+    assert_eq!(scenario.client.get_deadline(), Instant::NEVER);
+}
+
+#[test]
+fn leaving_a_node_that_is_cut_off_resends_its_writes() {
+    let mut scenario = Scenario::new();
+    let (_, submission) = scenario.send_transaction();
+    scenario.advise(Placement::Leave);
+    scenario.answer_probe(Placement::Stay);
+    assert_eq!(scenario.disconnected_ids, [FIRST_ID]);
+    assert_eq!(scenario.take_submissions(), [(submission, Route::Log)]);
+}
+
+#[test]
+fn write_on_an_old_node_that_falls_silent_is_resent_and_stays_ambiguous() {
+    let mut scenario = Scenario::new();
+    let (started, submission) = scenario.send_transaction();
+    scenario.advise(Placement::Move);
+    scenario.answer_probe(Placement::Join);
+    scenario.advance_ms(50);
+    assert_eq!(scenario.client.poll_secondary_transmit(), Some((FIRST_ID, ClientRequest::Ping)));
+    scenario.advance_ms(50);
+    assert_eq!(scenario.take_submissions(), [(submission, Route::Log)]);
+    scenario.refuse_intent(started, Refusal::PermissionDenied("writes".to_owned()));
+    assert!(matches!(scenario.get_result(started), Some(Err(ClientError::OutcomeUnknown { .. }))));
+}
+
+#[test]
+fn subscription_is_omitted_once_after_a_node_closed_the_connection_instead_of_answering() {
+    let mut scenario = Scenario::new();
+    scenario.start_request(Request::Status);
+    let has_subscribed = [(); 3].map(|()| {
+        let message = scenario.client.poll_transmit(scenario.now).unwrap().1;
+        scenario.reset_connection();
+        matches!(message, ClientRequest::Subscribe { .. })
+    });
+    assert_eq!(has_subscribed, [true, false, true]);
+}

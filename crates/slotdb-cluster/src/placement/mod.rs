@@ -1,0 +1,167 @@
+//! Advises clients which node to use.
+//!
+//! Each follower that can serve reports its number of clients, and the leader assigns every node a target. A node
+//! above its target tells some clients to look for one below it. A node that is cut off from a working leader still
+//! serves writes, through the bucket and at several times the latency, so it tells all clients to leave.
+//!
+//! Advice affects only speed, and no request is refused because of it. See `journal/placement.md`.
+
+mod shares;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use slotdb_format::ids::ConnectionId;
+use slotdb_format::time::Instant;
+use slotdb_format::wire::{Advice, ClientResponse, Placement};
+
+use self::shares::Shares;
+use crate::effects::Effects;
+use crate::io::PeerLink;
+use crate::leader_view::{LeaderHealth, LeaderView};
+use crate::wire::{LINK_TIMEOUT, LoadAssignment, LoadReport, PeerMessage, STANDBY_PING_INTERVAL};
+
+/// A node keeps this fraction more than its target. In one round it also advises this fraction of its clients at most,
+/// which spreads their handshakes over time.
+const SURPLUS_DIVISOR: usize = 16;
+/// The delay before a client that has stayed is advised again doubles this many times.
+const MAX_BACKOFF_DOUBLINGS: u32 = 6;
+
+#[derive(Default)]
+pub(super) struct Advisor {
+    /// The clients that have subscribed and can move.
+    movable_clients: BTreeMap<ConnectionId, MovableClient>,
+    /// The other clients that have subscribed.
+    pinned_ids: BTreeSet<ConnectionId>,
+    /// The clients that have written without subscribing. Only a closed connection moves them.
+    unsubscribed_ids: BTreeSet<ConnectionId>,
+    disconnects: Vec<ConnectionId>,
+    /// `None` while the node or its leader cannot serve, or the leader has assigned nothing yet.
+    target_count: Option<usize>,
+    /// `Some` while this node leads.
+    shares: Option<Shares>,
+    next_round_at: Instant,
+    /// While the node is cut off, when it next tells its clients to leave.
+    next_eviction_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct MovableClient {
+    /// When it was last told to move, and how often.
+    advised_at: Option<Instant>,
+    advice_count: u32,
+}
+
+impl MovableClient {
+    /// Whether it may be connected only to receive its last responses.
+    fn is_moving(&self, now: Instant) -> bool {
+        self.advised_at.is_some_and(|advised_at| now - advised_at < LINK_TIMEOUT)
+    }
+
+    fn may_advise(&self, now: Instant) -> bool {
+        let backoff = LINK_TIMEOUT * (1 << self.advice_count.min(MAX_BACKOFF_DOUBLINGS)) / 2;
+        self.advised_at.is_none_or(|advised_at| now - advised_at >= backoff)
+    }
+}
+
+impl Advisor {
+    pub fn add_subscriber(&mut self, connection_id: ConnectionId, is_movable: bool, effects: &mut Effects) {
+        self.handle_closed(connection_id);
+        if is_movable {
+            self.movable_clients.insert(connection_id, MovableClient::default());
+        } else {
+            self.pinned_ids.insert(connection_id);
+        }
+        let placement = match self.target_count {
+            _ if self.next_eviction_at.is_some() => Placement::Leave,
+            Some(target_count) if self.movable_clients.len() <= target_count => Placement::Join,
+            _ => Placement::Stay,
+        };
+        effects.respond(connection_id, ClientResponse::Advice(Advice { placement }));
+    }
+
+    pub fn record_submissions(&mut self, connection_id: ConnectionId) {
+        if !self.movable_clients.contains_key(&connection_id) && !self.pinned_ids.contains(&connection_id) {
+            self.unsubscribed_ids.insert(connection_id);
+        }
+    }
+
+    pub fn handle_closed(&mut self, connection_id: ConnectionId) {
+        self.movable_clients.remove(&connection_id);
+        self.pinned_ids.remove(&connection_id);
+        self.unsubscribed_ids.remove(&connection_id);
+    }
+
+    pub fn handle_report(&mut self, now: Instant, link: PeerLink, report: LoadReport, effects: &mut Effects) {
+        if let Some(shares) = &mut self.shares {
+            shares.record_report(now, link, report);
+            effects.send(link, PeerMessage::AssignLoad(LoadAssignment { target_count: shares.get_follower_target() }));
+        }
+    }
+
+    pub fn handle_assignment(&mut self, assignment: LoadAssignment) {
+        if self.shares.is_none() {
+            self.target_count = Some(assignment.target_count);
+        }
+    }
+
+    /// The next client connection to close.
+    pub fn poll_disconnect(&mut self) -> Option<ConnectionId> {
+        self.disconnects.pop()
+    }
+
+    /// Returns a follower's report for its leader. `is_current` says that the node's state can serve reads.
+    pub fn run_due_work(
+        &mut self,
+        now: Instant,
+        view: &LeaderView,
+        is_current: bool,
+        effects: &mut Effects,
+    ) -> Option<PeerMessage> {
+        self.evict_if_partitioned(now, view.is_partitioned, effects);
+        if view.health != LeaderHealth::Responsive || view.is_partitioned || !(is_current || view.is_local) {
+            (self.target_count, self.shares) = (None, None);
+            return None;
+        }
+        if now < self.next_round_at {
+            return None;
+        }
+        // The leader gets as many reports a second from all followers as it gets pings from one standby.
+        let round_interval = STANDBY_PING_INTERVAL * view.follower_count.max(2) as u32;
+        self.next_round_at = now + round_interval;
+        let client_count = self.movable_clients.values().filter(|client| !client.is_moving(now)).count();
+        if view.is_local {
+            let shares = self.shares.get_or_insert_default();
+            shares.run_round(now, client_count, view.is_saturated);
+            self.target_count = Some(shares.get_leader_target());
+        } else {
+            self.shares = None;
+        }
+        self.advise_surplus(now, client_count, effects);
+        (!view.is_local).then_some(PeerMessage::ReportLoad(LoadReport { client_count }))
+    }
+
+    fn advise_surplus(&mut self, now: Instant, client_count: usize, effects: &mut Effects) {
+        let Some(target_count) = self.target_count else { return };
+        let surplus_count = client_count.saturating_sub(target_count + target_count / SURPLUS_DIVISOR);
+        let clients = self.movable_clients.iter_mut().filter(|(_, client)| client.may_advise(now));
+        for (connection_id, client) in clients.take(surplus_count.min(client_count.div_ceil(SURPLUS_DIVISOR))) {
+            (client.advised_at, client.advice_count) = (Some(now), client.advice_count + 1);
+            effects.respond(*connection_id, ClientResponse::Advice(Advice { placement: Placement::Move }));
+        }
+    }
+
+    fn evict_if_partitioned(&mut self, now: Instant, is_partitioned: bool, effects: &mut Effects) {
+        if !is_partitioned {
+            self.next_eviction_at = None;
+        } else if self.next_eviction_at.is_none_or(|eviction_at| now >= eviction_at) {
+            // A client that finds no better node is served in between.
+            self.next_eviction_at = Some(now + LINK_TIMEOUT * 2);
+            for connection_id in self.movable_clients.keys() {
+                effects.respond(*connection_id, ClientResponse::Advice(Advice { placement: Placement::Leave }));
+            }
+            self.disconnects.extend(std::mem::take(&mut self.unsubscribed_ids));
+        }
+    }
+}
