@@ -138,7 +138,13 @@ impl LogClock {
             return;
         }
         let store_step_ms = modified_at.get_offset_ms(self.get_store_time(now.instant));
-        let step_ms = get_common_offset_ms(self.get_wall_step_ms(now), store_step_ms);
+        // The width of either sample looks like a step, and must not confirm a much larger one of the wall clock.
+        let min_step_ms = store_step_ms - self.store_uncertainty.as_millis() as i64;
+        let max_step_ms = store_step_ms + (STORE_RESOLUTION + sample_duration).as_millis() as i64;
+        let wall_step_ms = self.get_wall_step_ms(now);
+        let is_same_step = (min_step_ms..=max_step_ms).contains(&wall_step_ms);
+        let store_step_ms = if is_same_step { store_step_ms } else { 0.clamp(min_step_ms, max_step_ms) };
+        let step_ms = get_common_offset_ms(wall_step_ms, store_step_ms);
         let log_time = self.get_time(now.instant).add_offset_ms(step_ms);
         let (interval, previous_wall_offset_ms) = (now.instant - self.read_at, get_wall_offset_ms(self.reading));
         self.reading = ClockReading { log_time, wall_clock: now.wall_clock, store_time: modified_at };
@@ -252,6 +258,16 @@ mod tests {
     fn list_starts() -> impl Iterator<Item = (i64, i64)> {
         let max_probe_ms = MAX_CLOCK_SAMPLE_DURATION.as_millis() as i64;
         [0, 499, 999].into_iter().flat_map(move |phase_ms| [0, 80, 1200, 2500, max_probe_ms].map(|ms| (phase_ms, ms)))
+    }
+
+    #[test]
+    fn width_of_a_sample_confirms_no_step_of_the_wall_clock() {
+        for (phase_ms, probe_ms) in list_starts() {
+            let mut clock = start_after_probe(MINUTE_MS + phase_ms, probe_ms, 0, ORIGIN);
+            let now = create_now(probe_ms + 1000 - phase_ms, DAY_MS);
+            clock.record_sample(now, now.instant, ORIGIN.add_offset_ms(MINUTE_MS + 1000));
+            assert_eq!(clock.get_time(now.instant), ORIGIN.add_offset_ms(MINUTE_MS + 1000));
+        }
     }
 
     #[test]
