@@ -20,6 +20,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotdb::json::{ObjectWriter, append_object};
 use slotdb::{Consistency, Database, Position, Timestamp};
+use slotdb_node::Access;
 
 use crate::budget::Reservation;
 use crate::callers::Caller;
@@ -56,6 +57,7 @@ impl Call {
     pub async fn receive_request(
         context: Arc<Context>,
         request: Request,
+        access: &Access,
         query_names: &[&str],
         header_names: &[&str],
     ) -> Result<Self, ApiError> {
@@ -72,7 +74,7 @@ impl Call {
             return Err(ApiError::for_invalid_input(format!("the header {name} does not apply to this request")));
         }
         let source_address = parts.extensions.get::<Option<IpAddr>>().copied().flatten();
-        let caller = context.callers.get_caller(source_address, &parts.headers);
+        let caller = context.callers.get_caller(access, source_address, &parts.headers);
         let mut reservation = Reservation::default();
         let body = match body.is_end_stream() {
             true => Bytes::new(),
@@ -88,7 +90,7 @@ impl Call {
 
     /// The client with the request's `timeout_ms` and snapshot parameters.
     pub fn get_database(&self) -> Result<Database, ApiError> {
-        match self.context.callers.direct_inserts.has_unfolded_insert() {
+        match self.caller.direct_inserts.has_unfolded_insert() {
             true => self.get_direct_database(),
             false => self.configure_database(&self.caller.database),
         }
@@ -96,7 +98,7 @@ impl Call {
 
     /// Like [`Self::get_database`], but always the client that holds the direct inserts of all callers.
     pub fn get_direct_database(&self) -> Result<Database, ApiError> {
-        self.configure_database(&self.context.callers.direct_inserts.database)
+        self.configure_database(&self.caller.direct_inserts.database)
     }
 
     /// Runs `write`, which counts against the caller's budget until it ends, even if this future is dropped.

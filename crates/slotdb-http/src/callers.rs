@@ -4,17 +4,19 @@
 //! flood or costly requests from filling or delaying the queue of another. A caller is a source address,
 //! with the address that a proxy appended to `X-Forwarded-For`. Callers are hashed to a fixed number of shares.
 //!
-//! Only the client that made a direct insert can show it before its fold. All callers therefore use
+//! Only the client that made a direct insert can show it before its fold. All callers of a group therefore use
 //! one client for direct inserts, and for every request while one of those is unfolded.
 
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use axum::http::HeaderMap;
+use parking_lot::Mutex;
 use slotdb::{ConnectOptions, Database};
-use slotdb_node::NodeHandle;
+use slotdb_node::{Access, NodeHandle};
 use tokio::sync::Semaphore;
 
 use crate::budget::ByteBudget;
@@ -27,17 +29,26 @@ const MAX_JSON_THREADS_PER_CALLER: usize = 2;
 const MAX_INLINE_JSON_BYTES: usize = 64 << 10;
 
 pub struct Callers {
-    node: NodeHandle,
     hasher: RandomState,
-    shares: Box<[OnceLock<Arc<Caller>>]>,
+    /// For the tokens that apply to all tables. The table of endpoints checks their level.
+    default_group: Arc<CallerGroup>,
+    named_groups: Mutex<HashMap<Arc<str>, Arc<CallerGroup>>>,
     /// Request bodies, unsent results and undecided writes, for all callers together.
     budgets: [ByteBudget; 3],
     json_threads: Arc<Semaphore>,
-    pub direct_inserts: Arc<DirectInserts>,
+}
+
+/// The clients whose connections to the node have one `access`.
+struct CallerGroup {
+    access: Access,
+    node: NodeHandle,
+    shares: Box<[OnceLock<Arc<Caller>>]>,
+    direct_inserts: Arc<DirectInserts>,
 }
 
 pub struct Caller {
     pub database: Database,
+    pub direct_inserts: Arc<DirectInserts>,
     pub request_budget: ByteBudget,
     pub response_budget: ByteBudget,
     /// A write stays in the client until its verdict or its timeout, even if its caller has gone.
@@ -56,32 +67,52 @@ pub struct DirectInserts {
 impl Callers {
     pub fn new(node: &NodeHandle, max_buffered_bytes: usize) -> Self {
         Self {
-            node: node.clone(),
             hasher: RandomState::new(),
-            shares: (0..SHARE_COUNT).map(|_| OnceLock::new()).collect(),
+            default_group: Arc::new(CallerGroup::new(node, Access::ADMIN)),
+            named_groups: Mutex::default(),
             budgets: [(); 3].map(|()| ByteBudget::new(max_buffered_bytes)),
             json_threads: Arc::new(Semaphore::new(MAX_JSON_THREADS)),
-            direct_inserts: Arc::new(DirectInserts {
-                database: Database::from_node(node.clone(), ConnectOptions::default()),
-                stored_count: AtomicU64::new(0),
-                folded_count: AtomicU64::new(0),
-                is_awaiting_fold: AtomicBool::new(false),
-            }),
         }
     }
 
-    pub fn get_caller(&self, source_address: Option<IpAddr>, headers: &HeaderMap) -> Arc<Caller> {
+    pub fn get_caller(&self, access: &Access, source_address: Option<IpAddr>, headers: &HeaderMap) -> Arc<Caller> {
         let forwarded_addresses = headers.get_all("x-forwarded-for").iter().next_back();
         let forwarded_address =
             forwarded_addresses.and_then(|value| value.as_bytes().rsplit(|byte| *byte == b',').next());
         let hash = self.hasher.hash_one((source_address, forwarded_address.map(<[u8]>::trim_ascii)));
+        let named_group = self.find_named_group(access);
+        let group = named_group.as_ref().unwrap_or(&self.default_group);
         let create_caller = || {
             let [request_budget, response_budget, write_budget] = self.budgets.each_ref().map(ByteBudget::create_share);
             let json_threads = [Arc::new(Semaphore::new(MAX_JSON_THREADS_PER_CALLER)), self.json_threads.clone()];
-            let database = Database::from_node(self.node.clone(), ConnectOptions::default());
-            Arc::new(Caller { database, request_budget, response_budget, write_budget, json_threads })
+            let database = Database::from_node(group.node.clone(), ConnectOptions::default());
+            let direct_inserts = group.direct_inserts.clone();
+            Arc::new(Caller { database, direct_inserts, request_budget, response_budget, write_budget, json_threads })
         };
-        self.shares[hash as usize % SHARE_COUNT].get_or_init(create_caller).clone()
+        group.shares[hash as usize % SHARE_COUNT].get_or_init(create_caller).clone()
+    }
+
+    /// Creates the group on the first request of a named token, and again when its rights have changed.
+    fn find_named_group(&self, access: &Access) -> Option<Arc<CallerGroup>> {
+        let Access::Named { name, .. } = access else { return None };
+        let mut groups = self.named_groups.lock();
+        if groups.get(name).is_none_or(|group| group.access != *access) {
+            groups.insert(name.clone(), Arc::new(CallerGroup::new(&self.default_group.node, access.clone())));
+        }
+        groups.get(name).cloned()
+    }
+}
+
+impl CallerGroup {
+    fn new(node: &NodeHandle, access: Access) -> Self {
+        let node = node.with_local_access(access.clone());
+        let direct_inserts = Arc::new(DirectInserts {
+            database: Database::from_node(node.clone(), ConnectOptions::default()),
+            stored_count: AtomicU64::new(0),
+            folded_count: AtomicU64::new(0),
+            is_awaiting_fold: AtomicBool::new(false),
+        });
+        Self { access, node, shares: (0..SHARE_COUNT).map(|_| OnceLock::new()).collect(), direct_inserts }
     }
 }
 

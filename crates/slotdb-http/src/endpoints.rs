@@ -12,9 +12,10 @@ use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::{MethodFilter, on};
 use futures::future::BoxFuture;
+use slotdb_node::Access;
 use slotdb_node::Permission::{self, Admin, ReadOnly, ReadWrite};
 
-use crate::access::check_access;
+use crate::access::{check_access, end_on_revocation};
 use crate::call::{Call, CallResult, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH, LAST_EVENT_ID};
 use crate::error::ApiError;
 use crate::handlers::{operations, read, schema, watch, write};
@@ -108,7 +109,7 @@ pub fn create_router(context: &Arc<Context>) -> Router {
 }
 
 async fn run_endpoint(context: Arc<Context>, endpoint: &Endpoint, request: Request) -> CallResult {
-    check_access(context.node.get_security(), endpoint.permission, request.headers())?;
+    let grant = check_access(context.node.get_security(), endpoint.permission, request.headers())?;
     // The database id is shown only to callers that have a token.
     if endpoint.permission.is_some() {
         check_expected_database(&context.node, request.headers())?;
@@ -116,8 +117,9 @@ async fn run_endpoint(context: Arc<Context>, endpoint: &Endpoint, request: Reque
     if endpoint.path.starts_with("/v1/") && endpoint.path != "/v1/status" {
         check_serving(&context.node)?;
     }
-    let call = Call::receive_request(context, request, endpoint.query_names, endpoint.header_names).await?;
-    (endpoint.handler)(call).await
+    let access = grant.as_ref().map_or(Access::ADMIN, |grant| grant.access.clone());
+    let call = Call::receive_request(context, request, &access, endpoint.query_names, endpoint.header_names).await?;
+    Ok(end_on_revocation((endpoint.handler)(call).await?, grant))
 }
 
 #[cfg(test)]

@@ -64,6 +64,7 @@ impl From<Error> for ApiError {
                     Self::new(StatusCode::MISDIRECTED_REQUEST, "wrong_database", message)
                 }
                 RefusalReason::Sealed(message) => Self::new(StatusCode::GONE, "sealed", message),
+                RefusalReason::PermissionDenied(message) => Self::for_denial(message),
                 _ => Self::for_unavailability(reason.to_string()),
             },
         }

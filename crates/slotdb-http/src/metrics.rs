@@ -5,8 +5,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use axum::http::StatusCode;
 use prometheus::core::Collector;
 use prometheus::{
-    Gauge, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry,
-    TextEncoder,
+    Gauge, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, PullingGauge,
+    Registry, TextEncoder,
 };
 use slotdb::{NodeRole, NodeStatus, ZonalBucketStatus, ZonalNodeStatus};
 use slotdb_node::{LATENCY_BUCKETS_SECONDS, NodeHandle};
@@ -33,10 +33,18 @@ impl Metrics {
     fn create_registered(node: &NodeHandle) -> prometheus::Result<Self> {
         let registry = Registry::new();
         register_metric(&registry, node.get_write_durations().clone())?;
-        if let Some(security) = node.get_security() {
-            let expiry = security.get_certificate_expiry().get_time().duration_since(UNIX_EPOCH).unwrap_or_default();
-            let gauge = Gauge::new("slotdb_certificate_expiry_timestamp_seconds", "When TLS handshakes start to fail")?;
-            register_metric(&registry, gauge)?.set(expiry.as_secs_f64());
+        if let Some(security) = node.get_security().cloned() {
+            let source = security.clone();
+            let get_expiry = move || {
+                source.get_certificate_expiry().get_time().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+            };
+            let (name, help) = ("slotdb_certificate_expiry_timestamp_seconds", "When TLS handshakes start to fail");
+            register_metric(&registry, PullingGauge::new(name, help, Box::new(get_expiry))?)?;
+            let (name, help) = ("slotdb_security_directory_invalid", "1 while a changed directory cannot be loaded");
+            register_metric(
+                &registry,
+                PullingGauge::new(name, help, Box::new(move || security.is_outdated().into()))?,
+            )?;
         }
         let durations = HistogramOpts::new("slotdb_http_request_duration_seconds", "Time until the response starts")
             .buckets(LATENCY_BUCKETS_SECONDS.to_vec());

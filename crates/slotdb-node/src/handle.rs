@@ -19,7 +19,7 @@ use crate::identity::{refuse_backup, select_database};
 use crate::reactor::{Clock, Event, Reactor};
 use crate::warming::{keep_connections_warm, keep_zonal_buckets_warm};
 use crate::zonal::Zonal;
-use crate::{NodeError, NodeOptions, Permission, Runtimes, Security, connections};
+use crate::{Access, NodeError, NodeOptions, Runtimes, Security, connections};
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the last messages and store requests may take after the state machine has stopped.
@@ -93,7 +93,10 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes) -> Result<NodeHandl
     context.spawn_task(&runtimes.commit, keep_connections_warm(context.clone()));
     context.spawn_task(&runtimes.commit, keep_zonal_buckets_warm(context.clone()));
     context.spawn_task(&runtimes.commit, connections::poll_peer_block_file(context.clone()));
-    let handle = NodeHandle { address, owner: Arc::new(Owner(context.clone())) };
+    if let Some(security) = &context.options.security {
+        context.spawn_task(&runtimes.background, security.clone().follow_directory());
+    }
+    let handle = NodeHandle { address, local_access: Access::ADMIN, owner: Arc::new(Owner(context.clone())) };
     if context.identity.accepts_notices {
         // Callers over HTTP cannot compare database ids, so a cluster that watches this address gets to speak first.
         tokio::time::sleep(2 * connections::WATCH_INTERVAL).await;
@@ -115,6 +118,7 @@ fn drain_tasks(context: Arc<Context>) {
 #[derive(Clone)]
 pub struct NodeHandle {
     address: SocketAddr,
+    local_access: Access,
     owner: Arc<Owner>,
 }
 
@@ -156,16 +160,16 @@ impl NodeHandle {
         &self.owner.0.clients.write_durations
     }
 
-    /// An in-process client connection with all permissions. It starts with the usual hello, and
-    /// needs neither TLS nor a token.
-    pub fn connect_local(&self) -> DuplexStream {
-        self.connect_local_with_permission(Permission::Admin)
+    /// A handle whose in-process connections have `local_access` instead of all permissions.
+    pub fn with_local_access(&self, local_access: Access) -> Self {
+        Self { local_access, ..self.clone() }
     }
 
-    pub fn connect_local_with_permission(&self, permission: Permission) -> DuplexStream {
+    /// An in-process client connection. It starts with the usual hello, and needs neither TLS nor a token.
+    pub fn connect_local(&self) -> DuplexStream {
         let context = &self.owner.0;
         let (client_end, node_end) = tokio::io::duplex(LOCAL_BUFFER_BYTES);
-        context.spawn_client_task(connections::serve_local(context.clone(), node_end, permission));
+        context.spawn_client_task(connections::serve_local(context.clone(), node_end, self.local_access.clone()));
         client_end
     }
 

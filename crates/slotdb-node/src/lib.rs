@@ -14,7 +14,7 @@ mod identity;
 mod options;
 mod reactor;
 mod reads;
-mod security;
+pub mod security;
 mod warming;
 mod zonal;
 
@@ -23,7 +23,7 @@ pub use descriptors::{DescriptorBudget, DescriptorPermit, DescriptorsExhausted};
 pub use error::NodeError;
 pub use handle::{NodeHandle, start_node};
 pub use options::{NodeOptions, Runtimes};
-pub use security::{Permission, Security, check_listen_address};
+pub use security::{Access, Permission, Security, check_listen_address};
 pub use slotdb_cluster::NodeTuning;
 pub use slotdb_net::NetError;
 pub use slotdb_store::{Bucket, BucketError, BucketOptions, StorageConfig, ZonalOptions};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use slotdb::{ConnectOptions, Database, DatabaseId};
 use slotdb_client::DEFAULT_TIMEOUT;
-use slotdb_node::Security;
+use slotdb_node::security::parse_tokens;
 
 use crate::server::DEFAULT_PORT;
 
@@ -48,8 +48,7 @@ impl ConnectArgs {
             Some(text) => ("--token-file", text),
             None => ("SLOTDB_TOKEN", std::env::var("SLOTDB_TOKEN").unwrap_or_default()),
         };
-        let tokens =
-            Security::parse_tokens(&token_text).map_err(|cause| anyhow!("cannot use {token_source}: {cause}"))?;
+        let tokens = parse_tokens(&token_text).map_err(|cause| anyhow!("cannot use {token_source}: {cause}"))?;
         Ok(ConnectOptions {
             database_id: self.database_id,
             token: tokens.into_iter().next(),

@@ -2,6 +2,7 @@
 
 mod dev;
 mod http;
+mod named_tokens;
 mod process;
 mod security;
 mod serve;

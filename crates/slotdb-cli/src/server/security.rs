@@ -14,11 +14,16 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
     KeyUsagePurpose,
 };
-use slotdb_node::{Permission, Security};
+use slotdb_node::Permission;
+use slotdb_node::security::files::{
+    CA_CERTIFICATE_FILE, CERTIFICATE_FILE, NODE_SERVER_NAME, PEER_TOKEN_FILE, PRIVATE_KEY_FILE,
+};
+
+use super::named_tokens::{AddTokenArgs, RemoveTokenArgs, add_token, create_token, remove_token};
 
 const DAY: Duration = Duration::from_secs(86_400);
 const VALIDITY_DAYS: u32 = 3650;
-const BUILT_IN_NAMES: [&str; 4] = [Security::NODE_SERVER_NAME, "localhost", "127.0.0.1", "::1"];
+const BUILT_IN_NAMES: [&str; 4] = [NODE_SERVER_NAME, "localhost", "127.0.0.1", "::1"];
 
 #[derive(clap::Subcommand)]
 pub enum SecurityCommand {
@@ -29,24 +34,35 @@ pub enum SecurityCommand {
         #[arg(long = "host", value_name = "HOST", value_delimiter = ',', value_parser = parse_host)]
         hosts: Vec<String>,
     },
+    /// Add a named token that is limited to tables and operations, and print it.
+    AddToken(AddTokenArgs),
+    /// Remove a named token. Nodes close its connections.
+    RemoveToken(RemoveTokenArgs),
 }
 
 pub fn run_security(command: SecurityCommand) -> anyhow::Result<()> {
-    let SecurityCommand::Init { directory, hosts } = command;
+    match command {
+        SecurityCommand::Init { directory, hosts } => initialize_directory(&directory, hosts),
+        SecurityCommand::AddToken(args) => add_token(args),
+        SecurityCommand::RemoveToken(args) => remove_token(args),
+    }
+}
+
+fn initialize_directory(directory: &Path, hosts: Vec<String>) -> anyhow::Result<()> {
     let mut files = create_certificates(hosts)?;
     let token_file_names = Permission::ALL.map(Permission::get_token_file_name);
-    files.extend(token_file_names.into_iter().chain([Security::PEER_TOKEN_FILE]).map(|name| (name, create_token())));
+    files.extend(token_file_names.into_iter().chain([PEER_TOKEN_FILE]).map(|name| (name, create_token() + "\n")));
     if let Some((name, _)) = files.iter().find(|(name, _)| directory.join(name).exists()) {
         bail!("{} already exists; choose a new directory", directory.join(name).display());
     }
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(&directory);
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(directory);
     result.with_context(|| format!("cannot create {}", directory.display()))?;
     for (name, content) in files {
         write_private_file(&directory.join(name), &content)?;
     }
     let directory = directory.display();
     println!("Copy {directory} to each node and run: slotdb serve --security-directory {directory} ...");
-    println!("Give each client {} and one of: {}", Security::CA_CERTIFICATE_FILE, token_file_names.join(", "));
+    println!("Give each client {} and one of: {}", CA_CERTIFICATE_FILE, token_file_names.join(", "));
     Ok(())
 }
 
@@ -64,9 +80,9 @@ fn create_certificates(mut hosts: Vec<String>) -> anyhow::Result<Vec<(&'static s
     node.use_authority_key_identifier_extension = true;
     let node_key = KeyPair::generate()?;
     Ok(vec![
-        (Security::CA_CERTIFICATE_FILE, authority.pem()),
-        (Security::CERTIFICATE_FILE, node.signed_by(&node_key, &authority)?.pem()),
-        (Security::PRIVATE_KEY_FILE, node_key.serialize_pem()),
+        (CA_CERTIFICATE_FILE, authority.pem()),
+        (CERTIFICATE_FILE, node.signed_by(&node_key, &authority)?.pem()),
+        (PRIVATE_KEY_FILE, node_key.serialize_pem()),
     ])
 }
 
@@ -77,11 +93,6 @@ fn create_parameters(common_name: &str, hosts: Vec<String>) -> anyhow::Result<Ce
     parameters.not_before = (SystemTime::now() - DAY).into();
     parameters.not_after = (SystemTime::now() + DAY * VALIDITY_DAYS).into();
     Ok(parameters)
-}
-
-/// 256 bits from a cryptographic generator that the operating system seeds.
-fn create_token() -> String {
-    format!("slotdb_{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>())
 }
 
 fn write_private_file(path: &Path, content: &str) -> anyhow::Result<()> {

@@ -83,9 +83,6 @@ pub fn run_serve(args: ServeArgs) -> anyhow::Result<()> {
     let http_address = (!args.no_http).then(|| args.http_listen.unwrap_or(http::derive_address(args.listen)));
     http_address.map_or(Ok(()), |address| check_listen_address(address, options.security.as_ref()))?;
     process::run_nodes(args.threads, async |runtimes| {
-        if let Some(security) = &options.security {
-            tokio::spawn(security.get_certificate_expiry().log_warnings());
-        }
         let node = start_node(NodeOptions { runtimes: Some(runtimes), ..options }).await?;
         let http_servers = http::start_servers(http_address.map(|address| (&node, address)))?;
         println!("listening on {}", node.get_address());

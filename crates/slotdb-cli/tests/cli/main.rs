@@ -1,5 +1,6 @@
 //! Runs the `slotdb` binary as a user does.
 
+mod access;
 mod audit;
 mod bench;
 mod confirmation;

@@ -10,26 +10,27 @@ use slotdb_emulator::{Emulator, EmulatorConfig};
 use slotdb_format::wire::{Hello, get_protocol_version};
 use slotdb_net::{ClientTls, Connection, NetError};
 use slotdb_node::Security;
+use slotdb_node::security::files::NODE_SERVER_NAME;
 
 use crate::process::{Output, SECRET_ACCESS_KEY, Server, create_command};
 
-fn run_init(directory: &Path) -> Output {
+pub fn run_init(directory: &Path) -> Output {
     Output::collect(create_command(&["security", "init", "--host", "*.example.test"]).arg(directory), b"")
 }
 
-fn start_node(emulator: &Emulator, directory: &Path) -> Server {
+pub fn start_node(emulator: &Emulator, directory: &Path) -> Server {
     let mut command =
         create_command(&["serve", "--bucket", "s3://test/db", "--listen", "127.0.0.1:0", "--log", "trace"]);
     Server::start(command.args(["--endpoint", &emulator.get_endpoint(), "--security-directory"]).arg(directory))
 }
 
-fn run_with_token(node: &Server, directory: &Path, token_name: &str, arguments: &[&str]) -> Output {
+pub fn run_with_token(node: &Server, directory: &Path, token_name: &str, arguments: &[&str]) -> Output {
     let mut command = node.create_client_command(arguments);
     command.env("SLOTDB_CA_CERTIFICATE", directory.join("ca.pem"));
     Output::collect(command.env("SLOTDB_TOKEN_FILE", directory.join(format!("{token_name}.token"))), b"")
 }
 
-fn read_token(directory: &Path, token_name: &str) -> String {
+pub fn read_token(directory: &Path, token_name: &str) -> String {
     std::fs::read_to_string(directory.join(format!("{token_name}.token"))).unwrap().trim().to_owned()
 }
 
@@ -157,7 +158,7 @@ fn comment_in_a_token_file_is_not_a_token() {
     write_tokens(format!("\u{feff}#revoked-token-of-last-year\r\n\r\n{token} #door-scanner-service a\r\n"));
     let security = Security::load(directory).unwrap();
     for comment in ["#door-scanner-service", "#revoked-token-of-last-year", "revoked-token-of-last-year"] {
-        assert_eq!(security.find_permission(Some(comment)), None);
+        assert!(security.find_client_grant(Some(comment)).is_none());
     }
     let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
     let node = start_node(&emulator, directory);
@@ -199,10 +200,10 @@ fn node_does_not_start_with_a_certificate_that_clients_reject() {
     run_init(directory).expect_exit_code(0);
     let (valid, expired, future) = ([-9000, 9000], [-9000, -8000], [8000, 9000]);
     for (name, node_period, authority_period, expected_message) in [
-        (Security::NODE_SERVER_NAME, expired, valid, "node.pem: the certificate expired on"),
-        (Security::NODE_SERVER_NAME, future, valid, "node.pem: the certificate is not valid before"),
-        (Security::NODE_SERVER_NAME, valid, expired, "ca.pem: the certificate expired on"),
-        (Security::NODE_SERVER_NAME, valid, future, "ca.pem: the certificate is not valid before"),
+        (NODE_SERVER_NAME, expired, valid, "node.pem: the certificate expired on"),
+        (NODE_SERVER_NAME, future, valid, "node.pem: the certificate is not valid before"),
+        (NODE_SERVER_NAME, valid, expired, "ca.pem: the certificate expired on"),
+        (NODE_SERVER_NAME, valid, future, "ca.pem: the certificate is not valid before"),
         ("other.test", valid, valid, "node.pem: it must have the name node.slotdb.internal"),
     ] {
         write_certificates(directory, name, node_period, authority_period);
@@ -212,9 +213,9 @@ fn node_does_not_start_with_a_certificate_that_clients_reject() {
     }
 
     // An expired authority beside the issuer is harmless.
-    write_certificates(directory, Security::NODE_SERVER_NAME, valid, expired);
+    write_certificates(directory, NODE_SERVER_NAME, valid, expired);
     let old_authority = std::fs::read_to_string(directory.join("ca.pem")).unwrap();
-    write_certificates(directory, Security::NODE_SERVER_NAME, valid, valid);
+    write_certificates(directory, NODE_SERVER_NAME, valid, valid);
     let new_authority = std::fs::read_to_string(directory.join("ca.pem")).unwrap();
     std::fs::write(directory.join("ca.pem"), &old_authority).unwrap();
     assert!(Security::load(directory).unwrap_err().to_string().contains("an issuer in ca.pem"));
@@ -228,7 +229,7 @@ async fn certificate_that_expires_while_the_node_runs_is_reported() {
     let directory = temporary_directory.path();
     run_init(directory).expect_exit_code(0);
     let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
-    write_certificates(directory, Security::NODE_SERVER_NAME, [-9000, 15], [-9000, 9000]);
+    write_certificates(directory, NODE_SERVER_NAME, [-9000, 15], [-9000, 9000]);
     let expiry = Security::load(directory).unwrap().get_certificate_expiry().get_time();
     let mut node = start_node(&emulator, directory);
     // An orchestrator's probe does not verify certificates either.

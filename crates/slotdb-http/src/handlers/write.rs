@@ -85,7 +85,7 @@ pub async fn insert_row(call: Call) -> CallResult {
     match receipt.verdict {
         Some(verdict) => create_verdict_response(&call, verdict, StatusCode::CONFLICT).await,
         None => {
-            call.context.callers.direct_inserts.record_stored_insert();
+            call.caller.direct_inserts.record_stored_insert();
             let result = json!({ "outcome": "stored" });
             Ok((StatusCode::ACCEPTED, Json(result)).into_response())
         }

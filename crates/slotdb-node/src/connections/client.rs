@@ -13,6 +13,7 @@ use std::task::{self, Poll, ready};
 use bytes::BytesMut;
 use slotdb_cluster::{Input, ReadJob};
 use slotdb_format::ids::ConnectionId;
+use slotdb_format::model::ReadRequest;
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame};
 use slotdb_net::{Connection, FrameReader, NetError};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
@@ -23,7 +24,7 @@ use super::input_quota::InputQuota;
 use super::output::ReadAdmission;
 use super::responses::SharedOutput;
 use super::submissions::{CheckedSubmissions, SubmissionChecker};
-use crate::Permission;
+use crate::Access;
 use crate::context::Context;
 use crate::reactor::{Event, SizedEvent};
 use crate::reads::start_inline_read;
@@ -48,7 +49,7 @@ enum CloseReason {
     Overloaded,
 }
 
-pub async fn serve_client(context: &Arc<Context>, connection: Connection, permission: Permission) {
+pub async fn serve_client(context: &Arc<Context>, connection: Connection, access: Access) {
     let connection_id = context.allocate_connection_id();
     let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
     let mut stall_timer = tokio::time::interval_at(Instant::now() + STALL_TIMEOUT, STALL_TIMEOUT);
@@ -56,7 +57,8 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, permis
     let mut session = Session {
         context,
         connection_id,
-        checker: SubmissionChecker::new(permission, context.runtimes.client.clone()),
+        checker: SubmissionChecker::new(access.clone(), context.runtimes.client.clone()),
+        access,
         quota: InputQuota::new(waker.clone(), context.clients.buffer_budget.clone()),
         reader: connection.reader,
         output: context.clients.add_client(connection_id, connection.writer, waker),
@@ -74,6 +76,7 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, permis
 struct Session<'a> {
     context: &'a Arc<Context>,
     connection_id: ConnectionId,
+    access: Access,
     checker: SubmissionChecker,
     quota: Arc<InputQuota>,
     reader: FrameReader,
@@ -175,14 +178,14 @@ impl Session<'_> {
             }
             ClientRequest::Subscribe { .. } => return self.dispatch_request(request, frame_bytes),
             ClientRequest::Submit { .. } => unreachable!("decode_request_frame returns a submission as bytes"),
-            ClientRequest::Read { request_id, request } => (*request_id, request.validate()),
+            ClientRequest::Read { request_id, request } => (*request_id, self.check_read(request)),
             ClientRequest::Status { request_id } => (*request_id, Ok(())),
         };
         let admission = self.output.lock().admit_read(request_id, frame_bytes);
         let error = match (admission, result) {
             (ReadAdmission::Duplicate, _) => return Ok(()),
             (ReadAdmission::Admitted, Ok(())) => return self.dispatch_request(request, frame_bytes),
-            (_, Err(error)) => error.into(),
+            (_, Err(error)) => error,
             (ReadAdmission::Refused, _) => Refusal::Overloaded.into(),
         };
         self.count_refusal(&error);
@@ -192,6 +195,11 @@ impl Session<'_> {
         }
         self.output.lock().queue_response(&ClientResponse::Read { request_id, result: Err(error) });
         Ok(())
+    }
+
+    fn check_read(&self, request: &ReadRequest) -> Result<(), RequestError> {
+        self.access.check_query(&request.query).map_err(Refusal::PermissionDenied)?;
+        Ok(request.validate()?)
     }
 
     fn dispatch_request(&mut self, request: ClientRequest, frame_bytes: usize) -> Result<(), CloseReason> {

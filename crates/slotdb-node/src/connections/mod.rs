@@ -37,7 +37,8 @@ pub use verdicts::start_verdict_job;
 pub use watch::WATCH_INTERVAL;
 
 use crate::context::Context;
-use crate::{DescriptorBudget, DescriptorPermit, NodeError, Permission, Security};
+use crate::security::Grant;
+use crate::{Access, DescriptorBudget, DescriptorPermit, NodeError, Security};
 
 /// The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -48,11 +49,6 @@ const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
 /// A connection is closed if a frame stays incomplete, or its output stays blocked, for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-
-enum Role {
-    Client(Permission),
-    Peer,
-}
 
 struct ConnectionLimits {
     clients: Arc<Semaphore>,
@@ -77,9 +73,10 @@ impl HandshakeSlot {
     }
 }
 
-/// An accepted connection's role, and what it counts against.
+/// An accepted connection's rights, and what it counts against.
 struct Admission {
-    role: Role,
+    is_peer: bool,
+    grant: Grant,
     descriptor: DescriptorPermit,
     _client_permit: Option<OwnedSemaphorePermit>,
 }
@@ -123,10 +120,10 @@ pub async fn accept_connections(context: Arc<Context>, listener: TcpListener) {
     }
 }
 
-pub async fn serve_local(context: Arc<Context>, stream: DuplexStream, permission: Permission) {
+pub async fn serve_local(context: Arc<Context>, stream: DuplexStream, access: Access) {
     let mut connection = Connection::from_stream(stream);
     if connection.receive_hello(context.identity.database_id, |_| context.identity.check_serving()).await.is_ok() {
-        client::serve_client(&context, connection, permission).await;
+        client::serve_client(&context, connection, access).await;
     }
 }
 
@@ -144,10 +141,14 @@ async fn serve_socket(
     let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await;
     drop(slot);
     match handshake {
-        Ok(Ok((connection, admission))) => match admission.role {
-            Role::Client(permission) => client::serve_client(&context, connection, permission).await,
-            Role::Peer => peer::accept_peer(&context, connection, admission.descriptor),
-        },
+        Ok(Ok((connection, Admission { is_peer: true, grant, descriptor, .. }))) => {
+            peer::accept_peer(&context, connection, descriptor, grant.revocation);
+        }
+        Ok(Ok((connection, admission))) => {
+            let Grant { access, revocation } = admission.grant;
+            // A token that all connections poll would make them contend for its lock.
+            revocation.child_token().run_until_cancelled(client::serve_client(&context, connection, access)).await;
+        }
         // Anyone who reaches the port can cause these, so they must not fill the log by default.
         Ok(Err(error)) => tracing::debug!(%remote_address, %error, "a handshake failed"),
         Err(_) => tracing::debug!(%remote_address, "a handshake timed out"),
@@ -160,43 +161,48 @@ async fn run_handshake(
     stream: TcpStream,
 ) -> Result<(Connection, Admission), NetError> {
     let security = context.options.security.as_ref();
-    let mut connection = Connection::accept(stream, security.map(Security::get_server_tls)).await?;
+    let mut connection = Connection::accept(stream, security.map(Security::get_server_tls).as_ref()).await?;
     let identity = &context.identity;
     let admit_hello = |hello: &Hello| {
-        let role = authorize_hello(security, hello).map_err(NetError::Denied)?;
-        match role {
-            Role::Client(_) => identity.check_serving()?,
-            Role::Peer => {
+        let grant = authorize_hello(security, hello).map_err(NetError::Denied)?;
+        match hello.is_peer {
+            false => identity.check_serving()?,
+            true => {
                 identity.seal.get().map_or(Ok(()), |seal| Err(NetError::Sealed(seal.clone())))?;
                 hello.database_id.into_iter().for_each(|expected_id| identity.record_notice(expected_id));
             }
         }
-        admit_connection(context, limits, role).inspect_err(|_| _ = context.clients.refusal_count.fetch_add(1, Relaxed))
+        admit_connection(context, limits, hello.is_peer, grant)
+            .inspect_err(|_| _ = context.clients.refusal_count.fetch_add(1, Relaxed))
     };
     let admission = connection.receive_hello(identity.database_id, admit_hello).await?;
     Ok((connection, admission))
 }
 
-fn admit_connection(context: &Context, limits: &ConnectionLimits, role: Role) -> Result<Admission, NetError> {
-    let (descriptor, _client_permit) = match role {
-        Role::Peer => (limits.descriptors.try_admit_peer(), None),
-        Role::Client(_) => {
+fn admit_connection(
+    context: &Context,
+    limits: &ConnectionLimits,
+    is_peer: bool,
+    grant: Grant,
+) -> Result<Admission, NetError> {
+    let (descriptor, _client_permit) = match is_peer {
+        true => (limits.descriptors.try_admit_peer(), None),
+        false => {
             let permit = limits.clients.clone().try_acquire_owned().map_err(|_| {
                 NetError::for_connection_limit(format_args!("max_connections is {}", context.options.max_connections))
             })?;
             (limits.descriptors.try_admit_client(), Some(permit))
         }
     };
-    Ok(Admission { role, descriptor: descriptor.map_err(NetError::for_connection_limit)?, _client_permit })
+    Ok(Admission { is_peer, grant, descriptor: descriptor.map_err(NetError::for_connection_limit)?, _client_permit })
 }
 
-fn authorize_hello(security: Option<&Security>, hello: &Hello) -> Result<Role, String> {
+fn authorize_hello(security: Option<&Security>, hello: &Hello) -> Result<Grant, String> {
     let token = hello.token.as_deref();
-    let role = match (security, hello.is_peer) {
-        (None, true) => Some(Role::Peer),
-        (None, false) => Some(Role::Client(Permission::Admin)),
-        (Some(security), true) => security.is_peer_token(token).then_some(Role::Peer),
-        (Some(security), false) => security.find_permission(token).map(Role::Client),
+    let grant = match (security, hello.is_peer) {
+        (None, _) => Some(Grant::new(Access::ADMIN)),
+        (Some(security), true) => security.find_peer_grant(token),
+        (Some(security), false) => security.find_client_grant(token),
     };
-    role.ok_or_else(|| if token.is_some() { "the token is not valid" } else { "a token is required" }.to_owned())
+    grant.ok_or_else(|| if token.is_some() { "the token is not valid" } else { "a token is required" }.to_owned())
 }

@@ -14,6 +14,7 @@ use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::wire::{Hello, PEER_PROTOCOL_VERSION};
 use slotdb_net::{Connection, FrameReader, FrameWriter, NetError, connect_to_any};
 use tokio::sync::{Semaphore, mpsc};
+use tokio_util::sync::CancellationToken;
 
 use super::link_frames::{FrameJoiner, FrameSplitter, LinkFrame, PART_BYTES};
 use super::watch::start_watch;
@@ -43,6 +44,8 @@ enum LinkError {
     SlowReceiver,
     #[error("peer links are blocked")]
     Blocked,
+    #[error("the peer token was removed")]
+    Revoked,
 }
 
 /// Starts connecting and returns the link's send queue.
@@ -64,14 +67,20 @@ pub fn connect_peer(context: &Arc<Context>, link: PeerLink, address: String) -> 
     sender
 }
 
-pub fn accept_peer(context: &Arc<Context>, connection: Connection, permit: DescriptorPermit) {
+pub fn accept_peer(
+    context: &Arc<Context>,
+    connection: Connection,
+    permit: DescriptorPermit,
+    revocation: CancellationToken,
+) {
     let link = PeerLink::Inbound(context.allocate_connection_id());
     let (sender, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
     context.inputs.push_peer_event(Event::PeerAccepted { link, sender });
     let task_context = context.clone();
     spawn_link(context, link, async move {
         let _permit = permit;
-        exchange_messages(&task_context, link, None, connection, receiver).await
+        let exchange = exchange_messages(&task_context, link, None, connection, receiver);
+        revocation.run_until_cancelled(exchange).await.unwrap_or(Err(LinkError::Revoked))
     });
 }
 
@@ -119,7 +128,7 @@ pub(super) async fn open_connection(
     expected_id: Option<DatabaseId>,
 ) -> Result<Connection, NetError> {
     let security = context.options.security.as_ref();
-    let token = security.map(|security| security.get_peer_token().to_owned());
+    let token = security.map(Security::get_peer_token);
     let hello = Hello { protocol_version: PEER_PROTOCOL_VERSION, is_peer: true, database_id: expected_id, token };
     let hello = &hello;
     connect_to_any(address, 0, |stream| async move {
@@ -127,7 +136,7 @@ pub(super) async fn open_connection(
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(PART_BYTES as u32)?;
         let mut connection =
-            Connection::connect_over_tcp(stream, address, security.map(Security::get_peer_tls)).await?;
+            Connection::connect_over_tcp(stream, address, security.map(Security::get_peer_tls).as_ref()).await?;
         match connection.send_hello(hello).await? {
             database_id if database_id == context.identity.database_id => Ok(connection),
             database_id => Err(NetError::WrongDatabase(format!("the node serves a different database, {database_id}"))),

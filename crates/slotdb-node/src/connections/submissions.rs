@@ -13,7 +13,7 @@ use slotdb_format::wire::{EncodedSubmission, Refusal, RequestError};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use crate::Permission;
+use crate::Access;
 
 /// JSON of this size takes about 0.3 ms.
 const MAX_INLINE_BYTES: usize = 128 << 10;
@@ -28,7 +28,7 @@ pub(super) struct CheckedSubmissions {
 }
 
 pub(super) struct SubmissionChecker {
-    permission: Permission,
+    access: Access,
     runtime: Handle,
     checked: CheckedSubmissions,
     decode_error: Option<DecodeError>,
@@ -39,9 +39,9 @@ pub(super) struct SubmissionChecker {
 }
 
 impl SubmissionChecker {
-    pub fn new(permission: Permission, runtime: Handle) -> Self {
+    pub fn new(access: Access, runtime: Handle) -> Self {
         let (checked, unchecked) = Default::default();
-        Self { permission, runtime, checked, decode_error: None, unchecked, unchecked_bytes: 0, job: None }
+        Self { access, runtime, checked, decode_error: None, unchecked, unchecked_bytes: 0, job: None }
     }
 
     pub fn get_unchecked_bytes(&self) -> usize {
@@ -58,7 +58,7 @@ impl SubmissionChecker {
             self.unchecked_bytes += submission.get_byte_count();
             self.unchecked.push_back((submission, route));
         } else {
-            let result = check_encoded(&submission, self.permission);
+            let result = check_encoded(&submission, &self.access);
             self.record_result(submission, route, result);
         }
     }
@@ -67,8 +67,8 @@ impl SubmissionChecker {
     pub fn poll_checked(&mut self, task: &mut task::Context<'_>) -> Result<CheckedSubmissions, DecodeError> {
         while let Some((submission, _)) = self.unchecked.front() {
             let job = self.job.get_or_insert_with(|| {
-                let (submission, permission) = (submission.clone(), self.permission);
-                self.runtime.spawn_blocking(move || check_encoded(&submission, permission))
+                let (submission, access) = (submission.clone(), self.access.clone());
+                self.runtime.spawn_blocking(move || check_encoded(&submission, &access))
             });
             let Poll::Ready(result) = job.poll_unpin(task) else { break };
             self.job = None;
@@ -89,14 +89,13 @@ impl SubmissionChecker {
     }
 }
 
-fn check_encoded(submission: &EncodedSubmission, permission: Permission) -> CheckResult {
-    submission.decode().map(|decoded| check_submission(&decoded, permission))
+fn check_encoded(submission: &EncodedSubmission, access: &Access) -> CheckResult {
+    submission.decode().map(|decoded| check_submission(&decoded, access))
 }
 
-fn check_submission(submission: &Submission, permission: Permission) -> Result<(), RequestError> {
+fn check_submission(submission: &Submission, access: &Access) -> Result<(), RequestError> {
     for intent in submission.unfolded.iter().chain([&submission.intent]) {
-        let result = permission.check_operation(&intent.operation);
-        result.map_err(|description| Refusal::PermissionDenied(description.to_owned()))?;
+        access.check_operation(&intent.operation).map_err(Refusal::PermissionDenied)?;
     }
     Ok(submission.validate()?)
 }

@@ -7,11 +7,11 @@ use x509_parser::certificate::Validity;
 use x509_parser::pem::Pem;
 use x509_parser::time::ASN1Time;
 
-use super::Security;
+use super::files::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, NODE_SERVER_NAME};
 
 const DAY: Duration = Duration::from_secs(86_400);
 const WARNING_PERIOD: Duration = Duration::from_secs(30 * DAY.as_secs());
-const REMEDY: &str = "replace the certificates (`slotdb security init` creates new ones) and restart the node";
+const REMEDY: &str = "replace the certificates (`slotdb security init` creates new ones)";
 
 /// The first `notAfter` on the path from the node's certificate to its authority.
 #[derive(Clone, Copy)]
@@ -36,29 +36,27 @@ impl CertificateExpiry {
         chain_pem: &str,
         authorities_pem: &str,
     ) -> Result<Self, FileError> {
-        let chain = parse_certificates(Security::CERTIFICATE_FILE, chain_pem)?;
-        check_validity(Security::CERTIFICATE_FILE, &chain[0].validity)?;
+        let chain = parse_certificates(CERTIFICATE_FILE, chain_pem)?;
+        check_validity(CERTIFICATE_FILE, &chain[0].validity)?;
         let (mut issuers, mut cause) = (Vec::new(), String::new());
-        for authority in parse_certificates(Security::CA_CERTIFICATE_FILE, authorities_pem)? {
-            match server_tls.verify_chain(&authority.der, Security::NODE_SERVER_NAME) {
+        for authority in parse_certificates(CA_CERTIFICATE_FILE, authorities_pem)? {
+            match server_tls.verify_chain(&authority.der, NODE_SERVER_NAME) {
                 Ok(()) => issuers.push(authority.validity),
                 Err(error) => cause = error.to_string(),
             }
         }
         // During a rotation the file holds several authorities, and one valid issuer suffices.
         let Some(issuer) = issuers.iter().max_by_key(|validity| (validity.is_valid(), validity.not_after)) else {
-            let (name, file_name) = (Security::NODE_SERVER_NAME, Security::CA_CERTIFICATE_FILE);
+            let (name, file_name) = (NODE_SERVER_NAME, CA_CERTIFICATE_FILE);
             let message = format!("it must have the name {name} and an issuer in {file_name}: {cause}");
-            return Err((Security::CERTIFICATE_FILE, message));
+            return Err((CERTIFICATE_FILE, message));
         };
-        check_validity(Security::CA_CERTIFICATE_FILE, issuer)?;
+        check_validity(CA_CERTIFICATE_FILE, issuer)?;
         // The chain was verified, so a certificate of it that is not valid now is not on the path.
         let valid_chain = chain.iter().map(|certificate| &certificate.validity).filter(|validity| validity.is_valid());
         Ok(match valid_chain.map(|validity| validity.not_after).min() {
-            Some(not_after) if not_after <= issuer.not_after => {
-                Self { file_name: Security::CERTIFICATE_FILE, not_after }
-            }
-            _ => Self { file_name: Security::CA_CERTIFICATE_FILE, not_after: issuer.not_after },
+            Some(not_after) if not_after <= issuer.not_after => Self { file_name: CERTIFICATE_FILE, not_after },
+            _ => Self { file_name: CA_CERTIFICATE_FILE, not_after: issuer.not_after },
         })
     }
 
@@ -74,7 +72,7 @@ impl CertificateExpiry {
     }
 
     /// Logs a daily warning for [`WARNING_PERIOD`] before the expiry, and a daily error from then on. Never returns.
-    pub async fn log_warnings(self) {
+    pub(super) async fn log_warnings(self) {
         let Self { file_name, not_after } = self;
         loop {
             let remaining_time = self.check_remaining_time();

@@ -10,7 +10,7 @@ use slotdb_format::model::{
 };
 use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, ClientRequest, ClientResponse, Hello, Refusal, RequestError};
 use slotdb_net::{Connection, NetError};
-use slotdb_node::Permission;
+use slotdb_node::{Access, Permission};
 use tokio::io::AsyncReadExt;
 
 use super::*;
@@ -71,7 +71,8 @@ async fn an_invalid_request_fails_alone_and_a_bad_frame_closes_only_its_connecti
 async fn a_read_only_connection_cannot_write() {
     let emulator = start_emulator();
     let nodes = start_nodes(&emulator, 1).await;
-    let mut connection = Connection::from_stream(nodes[0].connect_local_with_permission(Permission::ReadOnly));
+    let mut connection =
+        Connection::from_stream(nodes[0].with_local_access(Access::AllTables(Permission::ReadOnly)).connect_local());
     connection.send_hello(&HELLO).await.unwrap();
     let response = send_request(&mut connection, &create_insert(1, 1)).await.unwrap();
     let expected = RequestError::Refused(Refusal::PermissionDenied("writes".to_owned()));

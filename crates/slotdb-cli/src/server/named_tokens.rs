@@ -1,0 +1,106 @@
+//! `slotdb security add-token` and `remove-token`: edits of a security directory's named tokens.
+
+use std::collections::BTreeSet;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use slotdb_node::security::files::{NAMED_TOKENS_FILE, PEER_TOKEN_FILE};
+use slotdb_node::security::{NamedTokens, Rights, TableOperation, TokenHash, parse_named_tokens};
+
+#[derive(clap::Args)]
+pub struct AddTokenArgs {
+    directory: PathBuf,
+    /// It identifies the token's clients in errors and in `slotdb status`. An existing name gets a further token.
+    name: String,
+    /// A table and its operations, of: read, insert, update, delete, write (all of them). Each includes read. For
+    /// an existing name, giving any rights replaces those of all its tokens.
+    #[arg(long = "allow", value_name = "TABLE=OPERATION,...", value_parser = parse_allowance)]
+    allowances: Vec<(String, BTreeSet<TableOperation>)>,
+    /// Permit resolving and looking up idempotency keys, including those of other tokens.
+    #[arg(long)]
+    allow_resolve: bool,
+}
+
+#[derive(clap::Args)]
+pub struct RemoveTokenArgs {
+    directory: PathBuf,
+    name: String,
+    /// Keep the token that was added last, which ends a rotation.
+    #[arg(long)]
+    keep_newest: bool,
+}
+
+/// 256 bits from a cryptographic generator that the operating system seeds.
+pub fn create_token() -> String {
+    format!("slotdb_{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>())
+}
+
+pub fn add_token(args: AddTokenArgs) -> anyhow::Result<()> {
+    let mut rights = Rights { may_resolve_keys: args.allow_resolve, ..Rights::default() };
+    for (table, operations) in args.allowances {
+        rights.tables.entry(table).or_default().extend(operations);
+    }
+    let token = create_token();
+    edit_tokens(&args.directory, |tokens| {
+        let named_token = tokens.entry(args.name).or_default();
+        named_token.sha256.push(TokenHash::new(&token));
+        if rights != Rights::default() {
+            named_token.rights = rights;
+        }
+        Ok(())
+    })?;
+    println!("{token}");
+    Ok(())
+}
+
+pub fn remove_token(args: RemoveTokenArgs) -> anyhow::Result<()> {
+    edit_tokens(&args.directory, |tokens| {
+        let mut named_token = tokens.remove(&args.name).with_context(|| {
+            format!("no token is named {:?}; the names are {:?}", args.name, Vec::from_iter(tokens.keys()))
+        })?;
+        if args.keep_newest {
+            named_token.sha256 = Vec::from_iter(named_token.sha256.pop());
+            tokens.insert(args.name, named_token);
+        }
+        Ok(())
+    })
+}
+
+/// Concurrent edits take turns, and a node never reads a partial file.
+fn edit_tokens(directory: &Path, edit: impl FnOnce(&mut NamedTokens) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    let is_initialized = directory.join(PEER_TOKEN_FILE).exists();
+    ensure!(is_initialized, "{} has no {PEER_TOKEN_FILE}; run `slotdb security init` first", directory.display());
+    let lock = std::fs::File::open(directory)?;
+    lock.lock()?;
+    let path = directory.join(NAMED_TOKENS_FILE);
+    let mut tokens = match std::fs::read_to_string(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => NamedTokens::new(),
+        result => (result.map_err(|error| error.to_string()).and_then(|text| parse_named_tokens(&text)))
+            .map_err(|cause| anyhow!("cannot use {}: {cause}", path.display()))?,
+    };
+    edit(&mut tokens)?;
+    let write_file = || -> anyhow::Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(&tokens)?)?;
+        // It holds only hashes, and the node may run as another user.
+        file.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        Ok(())
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn parse_allowance(text: &str) -> Result<(String, BTreeSet<TableOperation>), String> {
+    let (table, names) = (text.rsplit_once('=').filter(|(table, _)| !table.is_empty()))
+        .ok_or("expected a table and its operations, such as tickets=read,update")?;
+    let mut operations = BTreeSet::new();
+    for name in names.split(',') {
+        match name {
+            "write" => operations.extend(TableOperation::ALL),
+            _ => _ = operations.insert(name.parse().map_err(|error| format!("{error}, `write`"))?),
+        }
+    }
+    Ok((table.to_owned(), operations))
+}

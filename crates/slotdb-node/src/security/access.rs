@@ -1,0 +1,184 @@
+//! What a token permits.
+//!
+//! A rejection returns the row that failed its check, so a token may read every table that it may change. The
+//! matches below have no default arm: a new operation or query must state its rule.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use slotdb_format::model::{Check, MutationKind, Operation, Query, Transaction};
+
+/// The levels of the tokens that apply to all tables. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Permission {
+    /// Reads, watches and status.
+    ReadOnly,
+    /// Transactions, inserts and resolving outcomes.
+    ReadWrite,
+    /// Tables, indexes and retention.
+    Admin,
+}
+
+impl Permission {
+    pub const ALL: [Self; 3] = [Self::ReadOnly, Self::ReadWrite, Self::Admin];
+
+    /// The file of a security directory that lists the tokens of this level, one on each line.
+    pub fn get_token_file_name(self) -> &'static str {
+        match self {
+            Self::ReadOnly => "read-only.token",
+            Self::ReadWrite => "read-write.token",
+            Self::Admin => "admin.token",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TableOperation {
+    Read,
+    Insert,
+    Update,
+    Delete,
+}
+
+impl TableOperation {
+    pub const ALL: [Self; 4] = [Self::Read, Self::Insert, Self::Update, Self::Delete];
+
+    fn list_required(mutation: &MutationKind) -> &'static [Self] {
+        match mutation {
+            MutationKind::Create { .. } => &[Self::Insert],
+            MutationKind::Put { .. } | MutationKind::Increment { .. } => &[Self::Insert, Self::Update],
+            MutationKind::Update(_) | MutationKind::Replace { .. } | MutationKind::SetExpiry { .. } => &[Self::Update],
+            MutationKind::Delete => &[Self::Delete],
+        }
+    }
+}
+
+impl fmt::Display for TableOperation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl FromStr for TableOperation {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(text))
+    }
+}
+
+/// The rights of a named token.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rights {
+    /// Every listed table may be read.
+    pub tables: BTreeMap<String, BTreeSet<TableOperation>>,
+    /// Idempotency keys belong to no table, so this shows, and can abort, the transactions of every other token.
+    pub may_resolve_keys: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Access {
+    AllTables(Permission),
+    Named { name: Arc<str>, rights: Arc<Rights> },
+}
+
+impl Access {
+    pub const ADMIN: Self = Self::AllTables(Permission::Admin);
+
+    /// The name of a named token, or of the level.
+    pub fn get_name(&self) -> &str {
+        match self {
+            Self::AllTables(permission) => permission.get_token_file_name().trim_end_matches(".token"),
+            Self::Named { name, .. } => name,
+        }
+    }
+
+    /// No request above this level is permitted.
+    pub fn get_level(&self) -> Permission {
+        match self {
+            Self::AllTables(permission) => *permission,
+            Self::Named { .. } => Permission::ReadWrite,
+        }
+    }
+
+    pub fn may_read(&self, table: &str) -> bool {
+        self.check_table(table, TableOperation::Read).is_ok()
+    }
+
+    /// On failure, this and the other checks return a description of what is not permitted.
+    pub(crate) fn check_operation(&self, operation: &Operation) -> Result<(), String> {
+        match operation {
+            Operation::Transaction(transaction) => self.check_transaction(transaction),
+            Operation::Insert(insert) => {
+                self.check_level(Permission::ReadWrite, "writes")?;
+                self.check_table(&insert.table, TableOperation::Insert)
+            }
+            // Only the writer knows its random id.
+            Operation::Abort => self.check_level(Permission::ReadWrite, "resolving an outcome"),
+            Operation::ResolveKey(_) => {
+                self.check_level(Permission::ReadWrite, "resolving an outcome")?;
+                self.check_key_resolution()
+            }
+            Operation::CreateTable { .. }
+            | Operation::CreateIndex { .. }
+            | Operation::DropTable { .. }
+            | Operation::DropIndex { .. } => self.check_level(Permission::Admin, "schema changes"),
+            Operation::SetRetention { .. } => self.check_level(Permission::Admin, "retention changes"),
+        }
+    }
+
+    pub(crate) fn check_query(&self, query: &Query) -> Result<(), String> {
+        if let Self::AllTables(_) = self {
+            return Ok(());
+        }
+        let check_read = |table: &str| self.check_table(table, TableOperation::Read);
+        match query {
+            Query::Get { keys } => keys.iter().try_for_each(|(table, _)| check_read(table)),
+            Query::Scan { table, .. } => check_read(table),
+            Query::Changes { .. } | Query::Watch { .. } => {
+                query.iter_watched_ranges().try_for_each(|(table, _)| check_read(table))
+            }
+            Query::Tables | Query::TableCreation { .. } => Ok(()),
+            Query::Conflicts { .. } if *query == Query::FEATURE_PROBE => Ok(()),
+            Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".to_owned()),
+        }
+    }
+
+    fn check_transaction(&self, transaction: &Transaction) -> Result<(), String> {
+        self.check_level(Permission::ReadWrite, "writes")?;
+        if let Self::AllTables(_) = self {
+            return Ok(());
+        }
+        for Check::Row { table, .. } | Check::RangeUnchanged { table, .. } in &transaction.checks {
+            self.check_table(table, TableOperation::Read)?;
+        }
+        transaction.mutations.iter().try_for_each(|mutation| {
+            let mut operations = TableOperation::list_required(&mutation.kind).iter();
+            operations.try_for_each(|operation| self.check_table(&mutation.table, *operation))
+        })
+    }
+
+    fn check_level(&self, required: Permission, description: &str) -> Result<(), String> {
+        if self.get_level() >= required { Ok(()) } else { Err(description.to_owned()) }
+    }
+
+    fn check_key_resolution(&self) -> Result<(), String> {
+        match self {
+            Self::Named { rights, .. } if !rights.may_resolve_keys => Err("resolving idempotency keys".to_owned()),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_table(&self, table: &str, operation: TableOperation) -> Result<(), String> {
+        let Self::Named { name, rights } = self else { return Ok(()) };
+        match rights.tables.get(table) {
+            Some(operations) if operation == TableOperation::Read || operations.contains(&operation) => Ok(()),
+            _ => Err(format!("the operation {operation} on table {table:?}; its name is {name:?}")),
+        }
+    }
+}
