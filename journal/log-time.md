@@ -91,18 +91,19 @@ The first guess, that each restart loses one step, was wrong: a restart from a r
 - **20001, one node.** The store's clock went from 2 s ahead to 2 s behind while the node was down, and the node's sample was another 2.3 s low
   after a slow probe. A wall clock that steps forward gives the same readings, so no node can do better without expiring rows early in that case.
 - **9002217, two nodes.** One step of 2 s counted twice. A restarted node missed 2.8 s. The other node copied its log time, kept its own sample
-  from before the step, wrote both to the lease and was killed. The next start missed 2.3 s more. This part is avoidable, and is not fixed.
+  from before the step, wrote both to the lease and was killed. The next start missed 2.3 s more. This part was avoidable.
 
 | Option | Result |
 |---|---|
 | Count the upper end of the sample's range | Not built. A wall clock that steps forward would expire rows up to 4 s early |
 | Never resume behind the store's clock | Not built. A log time that is behind would jump with a step of the wall clock |
 | Sample the store's clock at each takeover | Not built. The first lease still has the old sample, and the second restart of 9002217 resumed from that one |
-| Send the leader's sample with its log time | Not built. It would end the double count, but changes the peer protocol for a delay that needs a wrong clock and two takeovers |
-| Derive the oracle's limit from the faults, and state it in the guarantees | Chosen |
+| Send the leader's sample with its log time, and always use it | Not built. A follower with a sample from after the step would go back to one from before it, and take every lease for older than it is |
+| Send it, and keep the lower of the two | Chosen for the double count. A node does the same with a lease whose reading is newer than its own sample |
+| Derive the oracle's limit from the faults, and state it in the guarantees | Chosen for the single count |
 
 The limit is still 5 s unless a node has started after a backward step that is small enough to pass for downtime. It is then the sum of the step and that
-start's sample width, at most once for each step and node, plus the error of a log time that began at a wrong clock. The limit for a log time that is ahead is unchanged.
+start's sample width, at most once for each step, plus the error of a log time that began at a wrong clock. The limit for a log time that is ahead is unchanged.
 
 Slewing did not make the lag clearly more frequent. Of 4,000 seeds that step the store's clock, 55 ended over 2 s behind and 1 over 5 s before the
 two fixes of early expiry, and 62 and 1 after them.

@@ -3,10 +3,13 @@
 //! Log time advances by the monotonic clock, and departs from that only as far as the wall clock and
 //! the store's clock both do. No single wrong clock therefore expires rows early or stops expiry.
 //! Followers copy the leader's estimate, and the lease carries it across a restart of all nodes.
+//! A node that copies a log time also copies a lower reading of the store's clock. That log time may already lack a
+//! backward step of the store's clock, and a restart from a reading before the step would miss it again.
 //!
 //! A sample of the store's clock is a range, as wide as the store's resolution plus the sample's duration.
 //! A wall clock that fits the range is the more exact reading, so right clocks always give the true time.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use slotdb_format::store::StoreResponse;
@@ -95,6 +98,13 @@ impl LogClock {
         if let (true, Some(previous)) = (std::mem::take(&mut self.is_provisional), previous) {
             self.set_time(now, previous.log_time);
             self.resume_from(previous);
+            let elapsed_ms = self.reading.log_time.get_offset_ms(previous.log_time);
+            let is_sample_older = (now.instant - self.sampled_at).as_millis() as i64 > elapsed_ms;
+            let (store_time, max_uncertainty) =
+                (previous.store_time.add_offset_ms(elapsed_ms), STORE_RESOLUTION + MAX_CLOCK_SAMPLE_DURATION);
+            if is_sample_older && self.reading.store_time > store_time {
+                (self.reading.store_time, self.store_uncertainty) = (store_time, max_uncertainty);
+            }
             self.correct_offset(Duration::ZERO, get_wall_offset_ms(previous));
         }
     }
@@ -118,12 +128,31 @@ impl LogClock {
         self.next_request_at = now;
     }
 
-    /// The leader read `time` at some moment since `requested_at`.
-    pub fn record_leader_time(&mut self, now: Now, requested_at: Instant, time: Timestamp) {
+    /// The leader's answer to [`Self::poll_request`].
+    pub fn answer_request(&self, now: Instant, requested_at: Instant) -> PeerMessage {
+        let store_time = self.get_store_time(now);
+        let store_time = store_time..=store_time + self.store_uncertainty;
+        PeerMessage::LogTime { requested_at, time: self.get_time(now), store_time }
+    }
+
+    /// The leader read `time` and `store_time` at some moment since `requested_at`.
+    pub fn record_leader_time(
+        &mut self,
+        now: Now,
+        requested_at: Instant,
+        time: Timestamp,
+        store_time: RangeInclusive<Timestamp>,
+    ) {
         let round_trip = now.instant - requested_at;
         if round_trip <= REQUEST_INTERVAL {
             self.is_provisional = false;
             self.set_time(now, self.get_time(now.instant).clamp(time, time + round_trip));
+            let (earliest_time, latest_time) = store_time.into_inner();
+            if self.reading.store_time > earliest_time + round_trip {
+                self.reading.store_time = earliest_time;
+                self.store_uncertainty =
+                    Duration::from_millis(latest_time.0.saturating_sub(earliest_time.0)) + round_trip;
+            }
         }
     }
 
@@ -354,6 +383,27 @@ mod tests {
         let mut restarted = start_clock(3 * MINUTE_MS, 3 * MINUTE_MS, ORIGIN.add_offset_ms(DAY_MS));
         restarted.record_lease(create_now(0, 3 * MINUTE_MS), Some(clock.get_reading()));
         assert_eq!(restarted.get_time(Instant(0)), ORIGIN.add_offset_ms(time_ms + 2 * MINUTE_MS));
+    }
+
+    /// The first node misses a backward step of the store's clock in its restart. The second has a sample from before it.
+    #[test]
+    fn a_copied_log_time_that_lacks_a_step_of_the_store_clock_does_not_miss_it_again() {
+        const STEP_MS: i64 = 6000;
+        let restart = |true_ms, previous| {
+            let mut clock = start_clock(true_ms, true_ms - STEP_MS, ORIGIN);
+            clock.record_lease(create_now(0, true_ms), Some(previous));
+            clock
+        };
+        let leader = restart(MINUTE_MS, start_clock(0, 0, Timestamp(0)).get_reading());
+        assert_eq!(leader.get_time(Instant(0)), ORIGIN.add_offset_ms(MINUTE_MS - STEP_MS));
+        let (now, mut followers) = (create_now(MINUTE_MS, MINUTE_MS), [start_clock(0, 0, Timestamp(0)); 2]);
+        let PeerMessage::LogTime { time, store_time, .. } = leader.answer_request(Instant(0), now.instant) else {
+            unreachable!()
+        };
+        followers[0].record_leader_time(now, now.instant, time, store_time);
+        followers[1].record_lease(now, Some(leader.get_reading()));
+        let times = followers.map(|follower| restart(2 * MINUTE_MS, follower.get_reading()).get_time(Instant(0)));
+        assert_eq!(times, [ORIGIN.add_offset_ms(2 * MINUTE_MS - STEP_MS); 2]);
     }
 
     #[test]

@@ -40,12 +40,12 @@ impl Node {
             }
             Input::Peer { link, message: PeerMessage::RequestLogTime { requested_at } } => {
                 if let Role::Leader(_) = self.role {
-                    self.effects.send(link, PeerMessage::LogTime { requested_at, time: self.clock.get_time(instant) });
+                    self.effects.send(link, self.clock.answer_request(instant, requested_at));
                 }
             }
-            Input::Peer { message: PeerMessage::LogTime { requested_at, time }, .. } => {
+            Input::Peer { message: PeerMessage::LogTime { requested_at, time, store_time }, .. } => {
                 if let Role::Follower(_) = self.role {
-                    self.clock.record_leader_time(now, requested_at, time);
+                    self.clock.record_leader_time(now, requested_at, time, store_time);
                 }
             }
             Input::Peer { link, message: PeerMessage::ReportLoad(report) } => {

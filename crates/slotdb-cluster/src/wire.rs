@@ -2,6 +2,7 @@
 //! None of them decides what commits; losing one only costs time.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -83,6 +84,8 @@ pub enum PeerMessage {
     LogTime {
         requested_at: Instant,
         time: Timestamp,
+        /// The leader's reading of the store's clock at `time`.
+        store_time: RangeInclusive<Timestamp>,
     },
     /// A read waits for a batch with a log time of at least `min_time`. Not answered.
     AdvanceLog {

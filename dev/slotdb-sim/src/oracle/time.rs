@@ -1,6 +1,5 @@
 //! Checks of log time against true time: a TTL lasts as long as it says, and no read returns a row long after it.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use slotdb_format::model::{QueryResult, ReadResponse};
@@ -29,8 +28,8 @@ pub enum ClockId {
 #[derive(Debug)]
 struct PreviousOffset {
     offset_ms: i64,
-    /// For each later start of a node, the downtime that it misses if it resumes from such a reading. Largest first.
-    missed_downtimes_ms: Vec<i64>,
+    /// The most downtime that a later start of a node misses if it resumes from such a reading.
+    missed_downtime_ms: i64,
 }
 
 #[derive(Debug, Default)]
@@ -45,7 +44,7 @@ pub struct TimeModel {
     origin_uncertainty_ms: i64,
     store_offset_ms: i64,
     previous_offsets: Vec<PreviousOffset>,
-    started_nodes: BTreeSet<usize>,
+    has_node_started: bool,
 }
 
 impl TimeModel {
@@ -57,16 +56,16 @@ impl TimeModel {
         self.record_wrong_clock(ClockId::Store);
         self.store_offsets_ms.insert(offset_ms);
         let previous_ms = std::mem::replace(&mut self.store_offset_ms, offset_ms);
-        if previous_ms != offset_ms && !self.started_nodes.is_empty() {
-            self.previous_offsets.push(PreviousOffset { offset_ms: previous_ms, missed_downtimes_ms: Vec::new() });
+        if previous_ms != offset_ms && self.has_node_started {
+            self.previous_offsets.push(PreviousOffset { offset_ms: previous_ms, missed_downtime_ms: 0 });
         }
     }
 
     /// A starting node cannot distinguish a backward step of the store's clock from a forward step of its wall clock.
     /// It counts the shorter downtime, and so misses up to the step plus the uncertainty of `sample`.
-    pub fn record_node_start(&mut self, now: Instant, node_index: usize, sample: StoreClockSample) {
+    pub fn record_node_start(&mut self, now: Instant, sample: StoreClockSample) {
         let uncertainty_ms = STORE_RESOLUTION_MS + (sample.answered_at - sample.sent_at).as_millis() as i64;
-        self.started_nodes.insert(node_index);
+        self.has_node_started = true;
         if self.origin_offset_ms.is_none() {
             self.origin_uncertainty_ms = self.origin_uncertainty_ms.max(uncertainty_ms);
         }
@@ -75,10 +74,8 @@ impl TimeModel {
             let step_ms = previous.offset_ms - self.store_offset_ms;
             // The error of the lease's own sample hides up to `origin_uncertainty_ms` of a step.
             if (1..=max_downtime_ms + MAX_SKEW_MS + uncertainty_ms + self.origin_uncertainty_ms).contains(&step_ms) {
-                previous.missed_downtimes_ms.push((step_ms + uncertainty_ms).min(max_downtime_ms));
-                previous.missed_downtimes_ms.sort_unstable_by_key(|&missed_ms| Reverse(missed_ms));
-                // Each node holds one sample from before the step, and can write it to the lease.
-                previous.missed_downtimes_ms.truncate(self.started_nodes.len());
+                let missed_ms = (step_ms + uncertainty_ms).min(max_downtime_ms);
+                previous.missed_downtime_ms = previous.missed_downtime_ms.max(missed_ms);
             }
         }
     }
@@ -128,7 +125,7 @@ impl TimeModel {
 
     /// Exceeds `get_max_error_ms` only if a node has started after a backward step of the store's clock.
     fn get_max_lag_ms(&self, now: Instant) -> i64 {
-        let missed_ms: i64 = self.previous_offsets.iter().flat_map(|previous| &previous.missed_downtimes_ms).sum();
+        let missed_ms: i64 = self.previous_offsets.iter().map(|previous| previous.missed_downtime_ms).sum();
         let origin_error_ms = match self.origin_offset_ms {
             Some(0) | None => 0,
             Some(_) => self.origin_uncertainty_ms + get_elapsed_ms(now) / SLEW_DIVISOR,
@@ -157,18 +154,18 @@ mod tests {
 
     const NOW: Instant = Instant(60_000_000);
 
-    /// Starts `node_count` nodes, steps the store's clock, and restarts node 0 once for each of `probe_durations_ms`.
-    fn assert_max_lag(node_count: usize, step_ms: i64, probe_durations_ms: &[u64], expected_ms: i64) {
+    /// Starts a node, steps the store's clock, and starts a node for each of `probe_durations_ms`.
+    fn assert_max_lag(step_ms: i64, probe_durations_ms: &[u64], expected_ms: i64) {
         let create_sample = |duration_ms: u64| StoreClockSample {
             sent_at: Instant(0),
             answered_at: Instant(duration_ms * 1000),
             modified_at: Timestamp(0),
         };
         let mut model = TimeModel::default();
-        (0..node_count).for_each(|node_index| model.record_node_start(Instant(0), node_index, create_sample(0)));
+        model.record_node_start(Instant(0), create_sample(0));
         model.check_batch_time(Instant(0), get_true_timestamp(Instant(0))).unwrap();
         model.record_store_offset(step_ms);
-        probe_durations_ms.iter().for_each(|&duration_ms| model.record_node_start(NOW, 0, create_sample(duration_ms)));
+        probe_durations_ms.iter().for_each(|&duration_ms| model.record_node_start(NOW, create_sample(duration_ms)));
         let true_time = get_true_timestamp(NOW);
         assert!(model.check_progress(NOW, true_time.add_offset_ms(-expected_ms)).is_ok());
         assert!(model.check_progress(NOW, true_time.add_offset_ms(-expected_ms - 1)).is_err());
@@ -177,15 +174,14 @@ mod tests {
 
     #[test]
     fn only_a_start_after_a_backward_step_within_the_downtime_raises_the_lag_limit() {
-        assert_max_lag(1, -4000, &[], 5000);
-        assert_max_lag(1, 4000, &[3000], 5000);
-        assert_max_lag(1, -86_400_000, &[3000], 5000);
-        assert_max_lag(1, -4000, &[3000], 8100);
+        assert_max_lag(-4000, &[], 5000);
+        assert_max_lag(4000, &[3000], 5000);
+        assert_max_lag(-86_400_000, &[3000], 5000);
+        assert_max_lag(-4000, &[3000], 8100);
     }
 
     #[test]
-    fn a_backward_step_counts_at_most_once_for_each_node() {
-        assert_max_lag(1, -4000, &[0, 3000, 0], 8100);
-        assert_max_lag(2, -4000, &[0, 3000, 0], 13_100);
+    fn a_backward_step_counts_at_most_once() {
+        assert_max_lag(-4000, &[0, 3000, 0], 8100);
     }
 }

@@ -278,7 +278,7 @@ impl Machine {
                         store_clock: context.environment.store.sample_clock(true_time, now.instant, node_id),
                         tuning: self.settings.tuning.clone(),
                     };
-                    context.oracle.time_model.record_node_start(true_time, self.index, config.store_clock);
+                    context.oracle.time_model.record_node_start(true_time, config.store_clock);
                     process.node = Some(Box::new(Node::new(now, config, checkpoint)));
                 }
                 (None, _) => unreachable!("only a checkpoint is opened before the node starts"),
