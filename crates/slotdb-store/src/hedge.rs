@@ -2,6 +2,9 @@
 //!
 //! Only the wait for the response's headers is hedged. The other attempts are then cancelled, so a body is
 //! downloaded once, however slow the link is. A range whose body stalls continues in a new request.
+//!
+//! The caller has waited for the rate limiter before the first request, and each further one waits here. No such
+//! wait counts towards a hedge delay.
 
 use std::future::Future;
 use std::ops::Range;
@@ -16,6 +19,8 @@ use parking_lot::Mutex;
 use slotdb_format::latency::LatencyEstimator;
 use tokio::time::Instant;
 
+use crate::bucket::rate_limits::RateLimiter;
+
 const EARLY_ATTEMPT_COUNT: u32 = 3;
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
@@ -28,13 +33,14 @@ impl GetHedger {
     pub async fn get_range(
         &self,
         store: &dyn ObjectStore,
+        limiter: &RateLimiter,
         path: &Path,
         mut range: Range<u64>,
     ) -> object_store::Result<Bytes> {
         let (mut chunks, mut stall_timeout) = (Vec::new(), MAX_HEDGE_DELAY);
         while !range.is_empty() {
             let start_attempt = || store.get_opts(path, GetOptions::new().with_range(Some(range.clone())));
-            let response = self.run_hedged(start_attempt).await?;
+            let response = self.run_hedged(limiter, start_attempt).await?;
             range.end = response.range.end;
             let mut body = response.into_stream();
             while let Ok(chunk) = tokio::time::timeout(stall_timeout, body.next()).await {
@@ -44,14 +50,19 @@ impl GetHedger {
             }
             // In the end the transport's own timeout is the shorter one, and fails the request.
             stall_timeout *= 2;
+            limiter.wait_for_turn().await;
         }
         Ok(join_chunks(chunks))
     }
 
     /// Returns the first result of one or more attempts.
-    pub async fn run_hedged<T, E, F: Future<Output = Result<T, E>>>(&self, start_attempt: impl Fn() -> F) -> F::Output {
+    pub async fn run_hedged<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        limiter: &RateLimiter,
+        start_attempt: impl Fn() -> F,
+    ) -> F::Output {
         let (started_at, delay) = (Instant::now(), self.0.lock().get_hedge_delay());
-        let result = race_attempts(delay, start_attempt).await;
+        let result = race_attempts(delay, limiter, start_attempt).await;
         if result.is_ok() {
             // If a later attempt won, this is a lower bound of the first one's latency.
             self.0.lock().record_sample(started_at.elapsed());
@@ -69,21 +80,26 @@ fn join_chunks(chunks: Vec<Bytes>) -> Bytes {
 ///
 /// After an outage, an attempt that started during it can stay in TCP's retransmission backoff for
 /// as long again, so new attempts continue until one ends. Each has the store's own timeout.
-async fn race_attempts<F: Future>(delay: Duration, start_attempt: impl Fn() -> F) -> F::Output {
+async fn race_attempts<F: Future>(delay: Duration, limiter: &RateLimiter, start_attempt: impl Fn() -> F) -> F::Output {
+    let wait_for_hedge = |delay: Duration| async move {
+        tokio::time::sleep(delay.min(MAX_HEDGE_DELAY)).await;
+        limiter.wait_for_turn().await;
+    };
     // The first attempts are kept, since on a slow store they are the ones that finish.
     let mut early_attempts = FuturesUnordered::new();
     for attempt_index in 0..EARLY_ATTEMPT_COUNT {
         early_attempts.push(start_attempt());
-        let wait = (delay * 3u32.pow(attempt_index)).min(MAX_HEDGE_DELAY);
-        if let Ok(Some(result)) = tokio::time::timeout(wait, early_attempts.next()).await {
-            return result;
+        tokio::select! {
+            biased;
+            Some(result) = early_attempts.next() => return result,
+            () = wait_for_hedge(delay * 3u32.pow(attempt_index)) => {}
         }
     }
     loop {
         tokio::select! {
             Some(result) = early_attempts.next() => return result,
             result = start_attempt() => return result,
-            () = tokio::time::sleep(MAX_HEDGE_DELAY) => {}
+            () = wait_for_hedge(MAX_HEDGE_DELAY) => {}
         }
     }
 }
@@ -93,6 +109,11 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
+    use crate::bucket::rate_limits::RateSteps;
+
+    fn create_limiter(rate: f64) -> RateLimiter {
+        RateLimiter::new(rate..=rate, RateSteps { increase: 0.0, decrease: 0.0 })
+    }
 
     /// Returns the number of attempts and the elapsed milliseconds. Attempt `i` takes `latencies_ms[i]`.
     async fn run_request(hedger: &GetHedger, latencies_ms: [u64; 3]) -> (usize, u128) {
@@ -102,7 +123,7 @@ mod tests {
                 .await;
             Ok::<(), ()>(())
         };
-        hedger.run_hedged(start_attempt).await.unwrap();
+        hedger.run_hedged(&create_limiter(f64::MAX), start_attempt).await.unwrap();
         (attempt_count.get(), started_at.elapsed().as_millis())
     }
 
@@ -119,6 +140,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn hedges_of_concurrent_requests_keep_to_the_rate_limit() {
+        let (limiter, attempt_count) = (create_limiter(100.0), Cell::new(0));
+        let start_attempt = || {
+            attempt_count.update(|count| count + 1);
+            std::future::pending::<()>()
+        };
+        let requests = (0..200).map(|_| async {
+            limiter.wait_for_turn().await;
+            race_attempts(Duration::from_millis(20), &limiter, start_attempt).await
+        });
+        tokio::time::timeout(Duration::from_secs(10), futures::future::join_all(requests)).await.unwrap_err();
+        assert!((990..=1001).contains(&attempt_count.get()), "attempt_count is {}", attempt_count.get());
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn request_ends_soon_after_an_outage_whose_attempts_never_do() {
         let outage_end = Instant::now() + Duration::from_secs(10);
         let start_attempt = || async {
@@ -126,7 +162,8 @@ mod tests {
                 std::future::pending::<()>().await;
             }
         };
-        let attempts = race_attempts(Duration::from_millis(150), start_attempt);
+        let limiter = create_limiter(f64::MAX);
+        let attempts = race_attempts(Duration::from_millis(150), &limiter, start_attempt);
         let result = tokio::time::timeout_at(outage_end + MAX_HEDGE_DELAY, attempts);
         result.await.expect("an attempt starts within MAX_HEDGE_DELAY of the outage's end");
     }

@@ -113,7 +113,7 @@ impl ObjectClient {
         class: RequestClass,
     ) -> Result<Bytes, StorageError> {
         let path = Path::from(path);
-        let get = || self.hedger.get_range(&*self.store, &path, range.clone());
+        let get = || self.hedger.get_range(&*self.store, self.rate_limits.get_limiter(class), &path, range.clone());
         retry_transient_errors(Access::Read, || self.rate_limits.run_attempt(class, get())).await.map_err(|error| {
             match error {
                 BucketError::Store(Error::NotFound { .. }) => StorageError::Missing { path: path.to_string() },
@@ -163,7 +163,8 @@ impl CheckpointBucket for ObjectClient {
         let rate_limits = self.rate_limits.clone();
         self.run_request(async move {
             let get = || async {
-                let response = match hedger.run_hedged(|| store.get(&path)).await {
+                let limiter = rate_limits.get_limiter(RequestClass::Foreground);
+                let response = match hedger.run_hedged(limiter, || store.get(&path)).await {
                     Err(Error::NotFound { .. }) => return Ok(None),
                     response => response?,
                 };

@@ -54,17 +54,20 @@ impl Default for RateLimits {
 }
 
 impl RateLimits {
+    pub fn get_limiter(&self, class: RequestClass) -> &RateLimiter {
+        match class {
+            RequestClass::Foreground => &self.foreground,
+            RequestClass::Background => &self.background,
+        }
+    }
+
     /// Starts `attempt` when the rate of `class` allows it.
     pub async fn run_attempt<T, E: Into<BucketError>>(
         &self,
         class: RequestClass,
         attempt: impl Future<Output = Result<T, E>>,
     ) -> Result<T, BucketError> {
-        let limiter = match class {
-            RequestClass::Foreground => &self.foreground,
-            RequestClass::Background => &self.background,
-        };
-        limiter.wait_for_turn().await;
+        self.get_limiter(class).wait_for_turn().await;
         let result = attempt.await.map_err(Into::into);
         if let RequestClass::Foreground = class {
             self.foreground.record_response(result.as_ref().is_err_and(BucketError::is_throttled));
