@@ -13,15 +13,12 @@ use slotdb_format::wire::SubmissionGroup;
 use slotdb_log::{Backoff, LogError};
 
 use super::effects::Effects;
-use super::inbox::{MAX_SEARCH_AGE, decode_inbox_object};
+use super::inbox::decode_inbox_object;
 use crate::operation::{Operation, SearchTag};
 
 const MAX_CONCURRENT_READS: usize = 64;
 /// Tells a damaged object from a damaged response.
 const MAX_DECODE_ATTEMPTS: u32 = 3;
-/// The hedge delay is at most this fraction of `MAX_SEARCH_AGE`, since an estimate from before the store
-/// recovered would delay folds past it. The delay still doubles with each attempt, for a store that is slow.
-const HEDGE_DELAY_DIVISOR: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum SearchError {
@@ -101,7 +98,7 @@ impl InboxSearch {
         for (name, retry) in listing.into_iter().chain(reads.take(read_count)) {
             if effects.is_due(now, retry.due_at) {
                 let latency = if name.is_some() { &effects.store_latency.get } else { &effects.store_latency.list };
-                retry.start_hedged_attempt(now, latency.get_hedge_delay().min(MAX_SEARCH_AGE / HEDGE_DELAY_DIVISOR));
+                retry.start_hedged_attempt(now, latency.get_hedge_delay());
                 effects.wake_at(retry.due_at);
                 let request = name.map_or(StoreRequest::ListInbox, |name| StoreRequest::Get(ObjectName::Inbox(name)));
                 effects
@@ -186,17 +183,6 @@ mod tests {
         }
         assert!(search.is_finished());
         search.get_error().expect("the search has missed objects").clone()
-    }
-
-    #[test]
-    fn unanswered_request_is_sent_again_within_the_search_age_after_slow_requests() {
-        let mut effects = Effects::default();
-        (0..32).for_each(|_| effects.store_latency.list.record_sample(MAX_SEARCH_AGE));
-        let mut search = InboxSearch::new(Instant(0), 1);
-        for now in [Instant(0), Instant(0) + MAX_SEARCH_AGE / 2] {
-            search.start_due_requests(now, Operation::CheckKeys, &mut effects);
-        }
-        assert_eq!(effects.outputs.len(), 2);
     }
 
     #[test]

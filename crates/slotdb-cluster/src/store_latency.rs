@@ -1,9 +1,13 @@
-//! The latency of the regional bucket as this node sees it, from the response to each of its requests.
+//! The latency of the regional bucket as this node sees it, from the responses to its requests.
 //!
 //! A failed request is no sample: an error can come at once or after the request timeout.
+//!
+//! Only as many requests of a kind are timed at once as the estimator ignores as outliers. Responses arrive in order of
+//! latency, so the newest samples of a burst would all be its slowest, and one outage would delay a sample of every
+//! request in flight. Either would leave an estimate that is many times too high until more requests follow.
 
 use slotdb_format::collections::HashMap;
-use slotdb_format::latency::LatencyEstimator;
+use slotdb_format::latency::{LatencyEstimator, MAX_OUTLIER_COUNT};
 use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 
@@ -20,7 +24,7 @@ pub(super) struct StoreLatency {
     sent_at: HashMap<OperationId, (Instant, RequestKind)>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum RequestKind {
     Get,
     Put,
@@ -33,12 +37,14 @@ impl StoreLatency {
             StoreRequest::Get(ObjectName::Zonal { .. }) | StoreRequest::Put { name: ObjectName::Zonal { .. }, .. } => {
                 return;
             }
-            StoreRequest::Get(_) => RequestKind::Get,
+            StoreRequest::Get(_) | StoreRequest::GetPrefix { .. } => RequestKind::Get,
             StoreRequest::Put { .. } => RequestKind::Put,
             StoreRequest::ListInbox => RequestKind::List,
             StoreRequest::Delete(_) => return,
         };
-        self.sent_at.insert(operation_id, (now, kind));
+        if self.sent_at.values().filter(|(_, timed_kind)| *timed_kind == kind).count() < MAX_OUTLIER_COUNT {
+            self.sent_at.insert(operation_id, (now, kind));
+        }
     }
 
     /// The requests in flight give no sample, since their responses have waited for this node.
@@ -68,6 +74,33 @@ mod tests {
     use slotdb_format::store::PutCondition;
 
     use super::*;
+
+    /// Sends one GET for each of `latencies_ms` at once, and returns the typical and the high estimate after the last.
+    fn run_burst(latency: &mut StoreLatency, latencies_ms: impl IntoIterator<Item = u64>) -> [u128; 2] {
+        let mut requests: Vec<_> = latencies_ms.into_iter().zip((0..).map(OperationId)).collect();
+        for (_, operation_id) in &requests {
+            latency.record_request(Instant(0), *operation_id, &StoreRequest::Get(ObjectName::Lease));
+        }
+        requests.sort_by_key(|(latency_ms, _)| *latency_ms);
+        for (latency_ms, operation_id) in requests {
+            latency.record_response(Instant(latency_ms * 1000), operation_id, &StoreResponse::NotFound);
+        }
+        [latency.get.get_typical(), latency.get.get_high()].map(|estimate| estimate.as_millis())
+    }
+
+    #[test]
+    fn slow_tail_of_a_burst_does_not_become_the_typical_latency() {
+        let latencies_ms = (0..256).map(|index| if index % 8 == 0 { 600 } else { 20 });
+        assert_eq!(run_burst(&mut StoreLatency::default(), latencies_ms)[0], 20);
+    }
+
+    #[test]
+    fn outage_that_delays_every_request_in_flight_changes_no_estimate_but_a_lasting_slowdown_does() {
+        let mut latency = StoreLatency::default();
+        (0..32).for_each(|_| _ = run_burst(&mut latency, [20]));
+        assert_eq!(run_burst(&mut latency, [2500; 64]), [20, 20]);
+        assert_eq!(run_burst(&mut latency, [2500; 64]), [20, 2500]);
+    }
 
     #[test]
     fn put_latency_follows_the_gets_until_a_put_succeeds() {

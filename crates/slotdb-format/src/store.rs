@@ -100,6 +100,11 @@ pub enum StoreRequest {
         condition: PutCondition,
     },
     Get(ObjectName),
+    /// Reads the first `byte_count` bytes of a regional object, or all of a shorter one. It fails if the object is empty.
+    GetPrefix {
+        name: ObjectName,
+        byte_count: u64,
+    },
     Delete(ObjectName),
     ListInbox,
 }

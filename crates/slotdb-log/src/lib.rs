@@ -3,6 +3,7 @@
 //! Each state machine returns store requests from `poll_request`, with a tag that the caller passes
 //! back to `handle_response`. `docs/protocol.md` states the rules that they follow.
 
+mod announced;
 mod backoff;
 mod commit_tracker;
 mod epoch;

@@ -7,12 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::{EpochHeader, Floor, Slot};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 
+use crate::announced::{AnnouncedSlots, PREFIX_BYTES};
 use crate::backoff::{Backoff, FailureStreak};
 use crate::error::LogError;
 use crate::tail::{FloorCheck, LogTail, parse_floor};
@@ -49,7 +51,16 @@ pub enum TakeoverTag {
     SpeculativeRead(SlotNumber),
     /// A read after the fence failed.
     Read(SlotNumber),
+    /// Either read, of only the start of an announced slot.
+    ReadPrefix {
+        slot_number: SlotNumber,
+        is_speculative: bool,
+    },
     Floor(FloorCheck),
+}
+
+fn create_read_tag(slot_number: SlotNumber, is_speculative: bool) -> TakeoverTag {
+    if is_speculative { TakeoverTag::SpeculativeRead(slot_number) } else { TakeoverTag::Read(slot_number) }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -84,11 +95,12 @@ pub struct Takeover {
     is_leader_writing: bool,
     /// The floor is checked before the claim only if a decision depends on it.
     pub(crate) may_defer_floor_check: bool,
+    pub(crate) announced: AnnouncedSlots,
     unknown_slots: BTreeMap<SlotNumber, UnknownSlot>,
     speculative_reads: BTreeSet<SlotNumber>,
     /// The slots of this candidate's void epochs, which serve as fences, and those in flight of its own epoch that it ends.
     void_slots: BTreeMap<SlotNumber, Arc<Slot>>,
-    queued_reads: VecDeque<(TakeoverTag, ObjectName)>,
+    queued_reads: VecDeque<(TakeoverTag, StoreRequest)>,
     floor_read: FloorRead,
     delays: HedgeDelays,
     /// Of the PUTs. A slot that is found ends it too.
@@ -108,6 +120,7 @@ impl Takeover {
             margin,
             is_leader_writing: false,
             may_defer_floor_check: false,
+            announced: AnnouncedSlots::default(),
             unknown_slots: BTreeMap::new(),
             speculative_reads: BTreeSet::new(),
             void_slots: BTreeMap::new(),
@@ -208,10 +221,10 @@ impl Takeover {
         self.schedule_slots(tail);
         let mut unknown_slots = self.unknown_slots.iter_mut().rev().take(self.failures.get_request_limit());
         if let Some((&slot_number, unknown)) = unknown_slots.find(|(_, unknown)| unknown.get_due_time(delays) <= now) {
-            let name = ObjectName::Slot(slot_number);
             if unknown.start_request(now, delays) == SlotRequest::Read {
-                return Some((TakeoverTag::Read(slot_number), StoreRequest::Get(name)));
+                return Some(self.create_read(slot_number, false));
             }
+            let name = ObjectName::Slot(slot_number);
             let request = StoreRequest::Put { name, chunks: Slot::Fence.encode(), condition: PutCondition::CreateOnly };
             return Some((TakeoverTag::Fence(slot_number), request));
         }
@@ -223,10 +236,19 @@ impl Takeover {
         {
             let copy_count = if *retry == Backoff::default() { FLOOR_READ_COPIES } else { 1 };
             retry.start_hedged_attempt(now, delays.get);
-            let read = (TakeoverTag::Floor(tail.start_floor_check()), ObjectName::Floor);
+            let read = (TakeoverTag::Floor(tail.start_floor_check()), StoreRequest::Get(ObjectName::Floor));
             self.queued_reads.extend(std::iter::repeat_n(read, copy_count));
         }
-        self.queued_reads.pop_front().map(|(tag, name)| (tag, StoreRequest::Get(name)))
+        self.queued_reads.pop_front()
+    }
+
+    fn create_read(&self, slot_number: SlotNumber, is_speculative: bool) -> (TakeoverTag, StoreRequest) {
+        let name = ObjectName::Slot(slot_number);
+        if slot_number < self.announced.end_slot {
+            let request = StoreRequest::GetPrefix { name, byte_count: PREFIX_BYTES };
+            return (TakeoverTag::ReadPrefix { slot_number, is_speculative }, request);
+        }
+        (create_read_tag(slot_number, is_speculative), StoreRequest::Get(name))
     }
 
     fn is_floor_check_due(&self, tail: &LogTail) -> bool {
@@ -253,7 +275,7 @@ impl Takeover {
         for slot_number in (self.next_read.0..read_end.0).map(SlotNumber) {
             if !tail.is_known(slot_number) {
                 self.speculative_reads.insert(slot_number);
-                self.queued_reads.push_back((TakeoverTag::SpeculativeRead(slot_number), ObjectName::Slot(slot_number)));
+                self.queued_reads.push_back(self.create_read(slot_number, true));
             }
             self.next_read = slot_number.next();
         }
@@ -341,6 +363,16 @@ impl Takeover {
         }
         match (tag, response) {
             (TakeoverTag::Floor(check), response) => return self.handle_floor(now, tail, check, &response),
+            (TakeoverTag::ReadPrefix { slot_number, is_speculative }, StoreResponse::Found(object)) => {
+                self.handle_prefix(tail, slot_number, is_speculative, &object.bytes)
+            }
+            (TakeoverTag::ReadPrefix { slot_number, is_speculative }, response) => {
+                // Only a whole read reports an empty object as damaged.
+                if response == StoreResponse::Failed && !is_speculative {
+                    self.announced.end_slot = self.announced.end_slot.min(slot_number);
+                }
+                return self.handle_response(now, tail, create_read_tag(slot_number, is_speculative), response);
+            }
             (TakeoverTag::Fence(slot_number), response) => {
                 self.handle_put(now, tail, (slot_number, Arc::new(Slot::Fence)), &response)
             }
@@ -356,7 +388,7 @@ impl Takeover {
                 if slot_number < self.started_below
                     && self.unknown_slots.get(&slot_number).is_some_and(UnknownSlot::is_first_put_pending) =>
             {
-                self.queued_reads.push_back((tag, ObjectName::Slot(slot_number)));
+                self.queued_reads.push_back(self.create_read(slot_number, true));
             }
             (TakeoverTag::SpeculativeRead(_), _) => {}
             (TakeoverTag::Read(slot_number), response) => {
@@ -367,6 +399,19 @@ impl Takeover {
         }
         self.schedule_slots(tail);
         Ok(None)
+    }
+
+    fn handle_prefix(&mut self, tail: &mut LogTail, slot_number: SlotNumber, is_speculative: bool, prefix: &Bytes) {
+        self.failures.record_response(false);
+        if let Some(slot) = self.announced.complete_slot(slot_number, prefix, tail) {
+            tail.insert_slot(slot_number, Arc::new(slot));
+        }
+        if !tail.is_known(slot_number) {
+            let request = StoreRequest::Get(ObjectName::Slot(slot_number));
+            self.queued_reads.push_back((create_read_tag(slot_number, is_speculative), request));
+        } else if is_speculative {
+            self.speculative_reads.remove(&slot_number);
+        }
     }
 
     fn handle_floor(

@@ -19,6 +19,8 @@ pub(crate) struct TakeoverPlan {
     pub started_below: SlotNumber,
     /// The old leader is known to be writing still, or a standby ahead of this node may be taking over.
     pub is_leader_alive: bool,
+    /// The hedge delay of the old leader's PUTs, if this node has followed one.
+    pub put_latency: Option<Duration>,
 }
 
 /// The leader that this node follows or last followed, and its own position in that leader's order of succession.
@@ -30,6 +32,8 @@ pub(super) struct Succession {
     pub standby_addresses: Vec<String>,
     pub has_other_follower: bool,
     pub next_slot: SlotNumber,
+    /// The hedge delay of that leader's PUTs.
+    pub put_latency: Duration,
     /// When another follower last reported this leader as silent.
     pub pre_vote_at: Option<Instant>,
 }

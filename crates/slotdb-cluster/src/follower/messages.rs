@@ -210,6 +210,7 @@ impl Follower {
             standby_addresses: heartbeat.standby_addresses.clone(),
             has_other_follower: heartbeat.standby_addresses.len() > 1,
             next_slot: heartbeat.next_slot,
+            put_latency: heartbeat.put_latency,
             pre_vote_at: None,
         });
         self.session = Some(LeaderSession::new(now, link, heartbeat, self.session.as_ref()));

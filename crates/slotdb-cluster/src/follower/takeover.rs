@@ -51,6 +51,7 @@ impl Follower {
         );
         Some(TakeoverPlan {
             is_lease_won,
+            put_latency: self.succession.as_ref().map(|succession| succession.put_latency),
             started_below: self.succession.as_ref().map_or(SlotNumber(0), |succession| succession.next_slot),
             // A leader of several followers has stopped starting slots. Two standbys must not claim one slot.
             is_leader_alive: (self.succession.as_ref())

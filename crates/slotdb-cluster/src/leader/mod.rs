@@ -74,7 +74,9 @@ impl Leader {
         effects: &mut Effects,
     ) -> Self {
         let mut config = config.clone();
-        config.tuning.slot_policy.initial_put_latency = effects.store_latency.put.get_typical();
+        // The bytes of the first repeats grow with this latency, and a node's own may be that of its catch-up.
+        let max_put_latency = plan.put_latency.map_or(Duration::MAX, |hedge_delay| hedge_delay / 2);
+        config.tuning.slot_policy.initial_put_latency = effects.store_latency.put.get_typical().min(max_put_latency);
         Self {
             epoch: LeaderEpoch::new(now, &config, &plan, replica),
             scheduler: SchedulerLink::start_scheduler(config.tuning.get_scheduler_limits(), effects),

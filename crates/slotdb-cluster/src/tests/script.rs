@@ -279,7 +279,7 @@ impl Script {
     fn execute_request(&mut self, request: StoreRequest) -> StoreResponse {
         match request {
             _ if self.is_store_failing => StoreResponse::Failed,
-            StoreRequest::Get(name) => {
+            StoreRequest::Get(name) | StoreRequest::GetPrefix { name, .. } => {
                 self.bucket.get(&name).cloned().map_or(StoreResponse::NotFound, StoreResponse::Found)
             }
             StoreRequest::Put { name, chunks, condition } => {

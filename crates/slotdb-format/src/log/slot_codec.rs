@@ -35,16 +35,7 @@ impl Slot {
 
     /// Decodes the object named `slot_number` and verifies every checksum in it.
     pub fn decode(slot_number: SlotNumber, bytes: &Bytes) -> Result<Self, DecodeError> {
-        let (envelope, length) = match get_format_version(bytes)? {
-            version @ (1 | 2) => {
-                let (envelope, length) = decode_envelope::<Format2Slot>(ObjectKind::Slot, bytes)?;
-                (envelope.convert(version), length)
-            }
-            _ => decode_envelope::<Slot<BatchDescriptor>>(ObjectKind::Slot, bytes)?,
-        };
-        if let Some(header) = envelope.get_header().filter(|header| header.slot_number != slot_number) {
-            return Err(DecodeError::Malformed(format!("it was written as slot {}", header.slot_number)));
-        }
+        let (envelope, length) = decode_slot_envelope(slot_number, bytes)?;
         let mut remaining = bytes.slice(length..);
         let mut batches = Vec::new();
         for &(header, payload_length) in envelope.get_batches() {
@@ -60,6 +51,34 @@ impl Slot {
         }
         Ok(envelope.with_batches(batches))
     }
+
+    /// Decodes the envelope at the start of `prefix`, and takes each batch's payload from `find_payload`.
+    /// Returns `None` if `prefix` has no intact envelope, or if a payload is not found.
+    pub fn decode_prefix(
+        slot_number: SlotNumber,
+        prefix: &[u8],
+        find_payload: impl Fn(&BatchHeader) -> Option<Bytes>,
+    ) -> Option<Self> {
+        let (envelope, _) = decode_slot_envelope(slot_number, prefix).ok()?;
+        let batches = envelope.get_batches().iter();
+        let batches = batches.map(|&(header, _)| Some(EncodedBatch { header, payload: find_payload(&header)? }));
+        Some(envelope.with_batches(batches.collect::<Option<_>>()?))
+    }
+}
+
+/// Returns the envelope at the start of `bytes` and its length.
+fn decode_slot_envelope(slot_number: SlotNumber, bytes: &[u8]) -> Result<(Slot<BatchDescriptor>, usize), DecodeError> {
+    let (envelope, length) = match get_format_version(bytes)? {
+        version @ (1 | 2) => {
+            let (envelope, length) = decode_envelope::<Format2Slot>(ObjectKind::Slot, bytes)?;
+            (envelope.convert(version), length)
+        }
+        _ => decode_envelope::<Slot<BatchDescriptor>>(ObjectKind::Slot, bytes)?,
+    };
+    if let Some(header) = envelope.get_header().filter(|header| header.slot_number != slot_number) {
+        return Err(DecodeError::Malformed(format!("it was written as slot {}", header.slot_number)));
+    }
+    Ok((envelope, length))
 }
 
 impl<B> Slot<B> {

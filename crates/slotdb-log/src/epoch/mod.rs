@@ -17,6 +17,7 @@ use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 
 use self::zonal::{ZonalState, ZonalTag};
+use crate::announced::AnnouncedSlots;
 use crate::error::LogError;
 use crate::policy::SlotPolicy;
 use crate::slot_stream::{StreamEvent, StreamTag};
@@ -113,6 +114,10 @@ impl Epoch {
         };
         let mut takeover = Takeover::new(tail, candidacy.started_below.max(known_below), margin.into());
         takeover.may_defer_floor_check = true;
+        if !is_zonal {
+            let batches = candidacy.announced.iter().map(|batch| batch.encoded.clone()).collect();
+            takeover.announced = AnnouncedSlots { end_slot: candidacy.announced_below, batches };
+        }
         Self {
             candidacy,
             takeover: Some(takeover),

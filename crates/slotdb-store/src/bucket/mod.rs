@@ -26,7 +26,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use object_store::path::Path;
-use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use slotdb_format::store::{
     INBOX_DIRECTORY, InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, ObjectVersion, PutCondition, StoreRequest,
     StoreResponse, StoredObject,
@@ -131,6 +131,13 @@ impl Bucket {
             StoreRequest::Get(name) => {
                 Ok(self.get_object(&to_path(name)).await?.map_or(StoreResponse::NotFound, StoreResponse::Found))
             }
+            StoreRequest::GetPrefix { name, byte_count } => {
+                let options = GetOptions::new().with_range(Some(0..byte_count));
+                Ok(self
+                    .read_object(&to_path(name), options)
+                    .await?
+                    .map_or(StoreResponse::NotFound, StoreResponse::Found))
+            }
             StoreRequest::Delete(name) => self.delete_object(&to_path(name)).await.map(|()| StoreResponse::Done),
             StoreRequest::ListInbox => self.list_inbox().await.map(StoreResponse::Listed),
         }
@@ -154,7 +161,11 @@ impl Bucket {
 
     /// One attempt.
     pub async fn get_object(&self, path: &Path) -> Result<Option<StoredObject>, BucketError> {
-        let response = match self.limit_duration(path, 0, self.log_store.get(path)).await? {
+        self.read_object(path, GetOptions::new()).await
+    }
+
+    async fn read_object(&self, path: &Path, options: GetOptions) -> Result<Option<StoredObject>, BucketError> {
+        let response = match self.limit_duration(path, 0, self.log_store.get_opts(path, options)).await? {
             Ok(response) => response,
             Err(Error::NotFound { .. }) => return Ok(None),
             Err(error) => return Err(error.into()),

@@ -31,10 +31,18 @@ async fn requests_map_to_their_responses() {
     for bucket in [open_bucket(&emulator, "a/b"), Bucket::open(&BucketOptions::new("memory")).unwrap()] {
         let put = async |chunks, condition| bucket.execute(create_put(SLOT, chunks, condition)).await;
         assert_eq!(bucket.execute(StoreRequest::Get(SLOT)).await, StoreResponse::NotFound);
+        assert_eq!(
+            bucket.execute(StoreRequest::GetPrefix { name: SLOT, byte_count: 2 }).await,
+            StoreResponse::NotFound
+        );
         assert_eq!(put(&["ab", "c"], PutCondition::CreateOnly).await, StoreResponse::Done);
         assert_eq!(put(&["x"], PutCondition::CreateOnly).await, StoreResponse::ConditionFailed);
         let StoreResponse::Found(object) = bucket.execute(StoreRequest::Get(SLOT)).await else { panic!("not found") };
         assert_eq!(object.bytes, "abc");
+        for (byte_count, expected) in [(2, "ab"), (4096, "abc")] {
+            let response = bucket.execute(StoreRequest::GetPrefix { name: SLOT, byte_count }).await;
+            assert!(matches!(&response, StoreResponse::Found(prefix) if prefix.bytes == expected), "{response:?}");
+        }
         assert_eq!(put(&["y"], PutCondition::IfMatch(object.version.clone())).await, StoreResponse::Done);
         assert_eq!(put(&["z"], PutCondition::IfMatch(object.version)).await, StoreResponse::ConditionFailed);
         for _ in 0..2 {

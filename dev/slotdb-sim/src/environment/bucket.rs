@@ -18,7 +18,7 @@ use super::zones::{join_zone_path, split_zone_path};
 #[derive(Clone)]
 pub enum Command {
     Put { path: String, bytes: Bytes, condition: PutCondition },
-    Get { path: String },
+    Get { path: String, max_bytes: usize },
     Delete { paths: Vec<String> },
     List { directory: String, start_after: Option<String> },
 }
@@ -27,7 +27,7 @@ impl Command {
     /// `None` for a command to the regional bucket.
     pub fn get_zonal_bucket_id(&self) -> Option<ZonalBucketId> {
         let path = match self {
-            Self::Put { path, .. } | Self::Get { path } | Self::List { directory: path, .. } => path,
+            Self::Put { path, .. } | Self::Get { path, .. } | Self::List { directory: path, .. } => path,
             Self::Delete { paths } => paths.first()?,
         };
         split_zone_path(path).map(|(bucket_id, _)| bucket_id)
@@ -38,7 +38,7 @@ impl fmt::Debug for Command {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Put { path, bytes, .. } => write!(formatter, "PUT {path} of {} bytes", bytes.len()),
-            Self::Get { path } => write!(formatter, "GET {path}"),
+            Self::Get { path, .. } => write!(formatter, "GET {path}"),
             Self::Delete { paths } => write!(formatter, "DELETE {paths:?}"),
             Self::List { directory, .. } => write!(formatter, "LIST {directory}"),
         }
@@ -55,7 +55,10 @@ impl From<StoreRequest> for Command {
             StoreRequest::Put { name, chunks, condition } => {
                 Self::Put { path: get_path(name), bytes: chunks.concat().into(), condition }
             }
-            StoreRequest::Get(name) => Self::Get { path: get_path(name) },
+            StoreRequest::Get(name) => Self::Get { path: get_path(name), max_bytes: usize::MAX },
+            StoreRequest::GetPrefix { name, byte_count } => {
+                Self::Get { path: get_path(name), max_bytes: byte_count as usize }
+            }
             StoreRequest::Delete(name) => Self::Delete { paths: vec![get_path(name)] },
             StoreRequest::ListInbox => Self::List { directory: INBOX_DIRECTORY.to_owned(), start_after: None },
         }
@@ -114,7 +117,11 @@ impl Bucket {
                 self.objects.insert(path.clone(), StoredObject { bytes: bytes.clone(), version, modified_at: time });
                 (CommandResult::Done, vec![BucketChange { path, bytes: Some(bytes) }])
             }
-            Command::Get { path } => (CommandResult::Read(self.objects.get(&path).cloned()), Vec::new()),
+            Command::Get { path, max_bytes } => {
+                let mut object = self.objects.get(&path).cloned();
+                object.iter_mut().for_each(|object| object.bytes.truncate(max_bytes));
+                (CommandResult::Read(object), Vec::new())
+            }
             Command::Delete { paths } => {
                 let deleted = paths.into_iter().filter(|path| self.objects.remove(path).is_some());
                 (CommandResult::Done, deleted.map(|path| BucketChange { path, bytes: None }).collect())

@@ -67,7 +67,7 @@ fn describe_request(command: &Command) -> String {
                 _ => ("PUT", path.as_str()),
             }
         }
-        Command::Get { path } => ("GET", path.as_str()),
+        Command::Get { path, .. } => ("GET", path.as_str()),
         Command::Delete { paths } => ("DELETE", paths.first().map_or("", String::as_str)),
         Command::List { directory, .. } => ("LIST", directory.as_str()),
     };

@@ -340,7 +340,7 @@ impl Process {
 
 pub fn get_object_name(request: &StoreRequest) -> ObjectName {
     match request {
-        StoreRequest::Put { name, .. } | StoreRequest::Get(name) => *name,
+        StoreRequest::Put { name, .. } | StoreRequest::Get(name) | StoreRequest::GetPrefix { name, .. } => *name,
         _ => unreachable!("the log state machines only PUT and GET, but sent {request:?}"),
     }
 }

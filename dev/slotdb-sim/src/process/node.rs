@@ -349,7 +349,9 @@ impl Process {
             Output::Store { operation_id, request } => {
                 let statistics = &mut context.oracle.statistics;
                 match request {
-                    StoreRequest::Get(ObjectName::Slot(_)) => statistics.slot_read_count += 1,
+                    StoreRequest::Get(ObjectName::Slot(_)) | StoreRequest::GetPrefix { .. } => {
+                        statistics.slot_read_count += 1
+                    }
                     StoreRequest::Put { name: ObjectName::Inbox(_), .. } => statistics.inbox_write_count += 1,
                     StoreRequest::Get(ObjectName::Zonal { .. }) => statistics.zonal_read_count += 1,
                     _ => {}

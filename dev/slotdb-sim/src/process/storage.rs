@@ -97,7 +97,7 @@ impl BucketClient {
 
 impl CheckpointBucket for BucketClient {
     async fn get_object(&self, path: &str) -> Result<Option<StoredObject>, StorageError> {
-        match self.execute_command(Command::Get { path: path.to_owned() }).await? {
+        match self.execute_command(Command::Get { path: path.to_owned(), max_bytes: usize::MAX }).await? {
             CommandResult::Read(object) => Ok(object),
             result => unreachable!("a GET returned {result:?}"),
         }
