@@ -2,7 +2,7 @@
 
 use slotdb_format::ids::{IntentId, Position};
 use slotdb_format::model::InvalidInput;
-use slotdb_format::wire::{Refusal, RequestError};
+use slotdb_format::wire::{Refusal, RequestError, WriteLimit};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
@@ -22,6 +22,9 @@ pub enum ClientError {
 pub enum RefusalReason {
     #[error("the node's request queue is full")]
     Overloaded,
+    /// A write met an overload. Send it again after a delay.
+    #[error("{0}")]
+    LimitReached(WriteLimit),
     #[error("the client's request queue is full")]
     QueueFull,
     /// No node served the request within its timeout.
@@ -50,7 +53,7 @@ impl RefusalReason {
     /// The name by which clients in other languages identify the reason.
     pub fn get_code(&self) -> &'static str {
         match self {
-            Self::Overloaded | Self::QueueFull => "overloaded",
+            Self::Overloaded | Self::LimitReached(_) | Self::QueueFull => "overloaded",
             Self::Unavailable(_) => "unavailable",
             Self::PermissionDenied(_) => "permission_denied",
             Self::NotRetained { .. } => "not_retained",
@@ -94,6 +97,7 @@ impl From<RequestError> for ClientError {
         };
         Self::Refused(match refusal {
             Refusal::Overloaded => RefusalReason::Overloaded,
+            Refusal::LimitReached(limit) => RefusalReason::LimitReached(limit),
             Refusal::Unavailable(_) => RefusalReason::Unavailable(refusal.to_string()),
             Refusal::PermissionDenied(_) => RefusalReason::PermissionDenied(refusal.to_string()),
             Refusal::Sealed(seal) => RefusalReason::Sealed(seal.to_string()),

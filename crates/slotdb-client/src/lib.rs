@@ -20,10 +20,10 @@ mod liveness;
 mod pending;
 mod placement;
 mod responses;
+mod send_queue;
 mod sequential_map;
 #[cfg(test)]
 mod tests;
-mod throttle;
 mod unfolded;
 
 use std::collections::VecDeque;
@@ -46,8 +46,7 @@ use slotdb_format::model::{
     Consistency, Intent, InvalidInput, Operation, ReadRequest, ReadTimeouts, Route, Submission, Transaction,
 };
 use slotdb_format::time::Instant;
-use slotdb_format::wire::ClientRequest;
-use throttle::{SizeClass, Throttle};
+use slotdb_format::wire::{ClientRequest, WriteLimit, get_timeout_ms};
 use unfolded::UnfoldedInserts;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -69,7 +68,6 @@ pub struct Client {
     unconfirmed_count: u64,
     next_request_id: RequestId,
     last_position: Position,
-    throttle: Throttle,
     outputs: VecDeque<ClientOutput>,
 }
 
@@ -87,7 +85,6 @@ impl Client {
             unconfirmed_count: 0,
             next_request_id: RequestId(0),
             last_position: Position(0),
-            throttle: Throttle::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -105,10 +102,6 @@ impl Client {
             || self.pending.get_total_bytes() + size_bytes > self.limits.max_pending_bytes
         {
             return Err(RefusalReason::QueueFull.into());
-        }
-        let class = SizeClass::from_size(size_bytes);
-        if is_new_intent && !self.throttle.is_write_allowed(now, class, self.pending.count_waiting(class)) {
-            return Err(RefusalReason::Overloaded.into());
         }
         let unsettled_count = match &body {
             Body::Write(write) => write.submission.intent.count_unsettled(),
@@ -152,6 +145,9 @@ impl Client {
     pub fn handle_connected(&mut self, now: Instant, connection_id: ConnectionId) {
         if self.is_current(connection_id) {
             self.link.handle_connected(now);
+            if self.link.is_subscription_omitted() {
+                self.pending.send_queue.credit_limit = usize::MAX;
+            }
         } else {
             self.handle_secondary_connected(now, connection_id);
         }
@@ -182,6 +178,9 @@ impl Client {
     pub fn handle_timeout(&mut self, now: Instant) {
         while let Some(request_id) = self.pending.find_expired(now) {
             self.expire_request(now, request_id);
+        }
+        while let Some((_, request_id)) = self.pending.find_credit_deadline().filter(|(time, _)| *time <= now) {
+            self.fail_request(request_id, RefusalReason::LimitReached(WriteLimit::Credit).into());
         }
         self.complete_fold_waiters();
         self.release_held_writes();
@@ -229,7 +228,7 @@ impl Client {
         if let Some(message) = self.link.poll_control_message() {
             return Some((connection_id, message));
         }
-        let request_id = self.pending.find_sendable(self.limits.max_in_flight_requests)?;
+        let request_id = self.pending.send_queue.find_sendable(self.limits.max_in_flight_requests)?;
         self.pending.set_phase(request_id, Phase::InFlight);
         let (message, size_bytes) = self.create_message(now, request_id);
         self.link.get_liveness()?.handle_sent(now, size_bytes);
@@ -323,14 +322,16 @@ impl Client {
     /// Builds the next attempt of a request and returns it with its approximate size.
     fn create_message(&mut self, now: Instant, request_id: RequestId) -> (ClientRequest, usize) {
         let pending = self.pending.get_mut(request_id).expect("a queued request is in the table");
-        pending.sent_at = now;
+        let timeout_ms = get_timeout_ms(now, pending.get_deadline());
+        let create_submit = |submission, route| match self.link.is_subscription_omitted() {
+            true => ClientRequest::Submit { submission, route },
+            false => ClientRequest::SubmitWithTimeout { timeout_ms, route, submission },
+        };
         let (is_stored, size_bytes) = (pending.is_stored(), pending.size_bytes);
         let read_timeouts = pending.get_read_timeouts(now, self.link.get_node_count());
         match &mut pending.body {
             // The insert is durable already; the resend only asks for its position.
-            Body::Write(write) if is_stored => {
-                (ClientRequest::Submit { submission: write.submission.clone(), route: Route::Log }, size_bytes)
-            }
+            Body::Write(write) if is_stored => (create_submit(write.submission.clone(), Route::Log), size_bytes),
             Body::Write(write) => {
                 let unfolded =
                     self.unfolded.select_for_write(&write.submission.intent.operation, write.newest_unfolded);
@@ -344,7 +345,7 @@ impl Client {
                     true => write.submission.clone(),
                     false => Arc::new(Submission { unfolded, intent: write.submission.intent.clone() }),
                 };
-                (ClientRequest::Submit { submission, route }, size_bytes + attached_bytes)
+                (create_submit(submission, route), size_bytes + attached_bytes)
             }
             Body::Read { request, selects_unfolded } => {
                 request.min_position = request.min_position.max(self.last_position);

@@ -135,6 +135,11 @@ impl Link {
         self.get_liveness()?.take_queued_ping().then_some(ClientRequest::Ping)
     }
 
+    /// Whether the node may be of a version before 0.3, which closes a connection on any later request.
+    pub fn is_subscription_omitted(&self) -> bool {
+        self.subscription == Subscription::Omitted
+    }
+
     pub fn handle_advice(&mut self) {
         self.subscription = Subscription::Answered;
     }

@@ -24,8 +24,6 @@ pub(super) struct Liveness {
     ping_time: Option<Instant>,
     /// The shortest handshake or ping of this connection.
     round_trip: Duration,
-    /// The latest one, which includes the queues between the client and the node.
-    latest_round_trip: Duration,
     /// Of the pings. A node that answers them late is busy, and moving its clients would add to its work.
     ping_latency: LatencyEstimator,
     /// When the large requests sent so far should have reached the node.
@@ -42,13 +40,11 @@ enum PingState {
 impl Liveness {
     pub fn new(handshake_duration: Duration) -> Self {
         let (ping_state, upload_end) = (PingState::Idle, Instant::default());
-        let (round_trip, latest_round_trip) = (handshake_duration, handshake_duration);
         Self {
             ping_state,
             is_ping_queued: false,
             ping_time: None,
-            round_trip,
-            latest_round_trip,
+            round_trip: handshake_duration,
             ping_latency: LatencyEstimator::new(Duration::ZERO),
             upload_end,
         }
@@ -72,22 +68,10 @@ impl Liveness {
 
     pub fn handle_pong(&mut self, now: Instant) {
         if let Some(ping_time) = self.ping_time.take() {
-            self.latest_round_trip = now - ping_time;
-            self.round_trip = self.round_trip.min(self.latest_round_trip);
-            self.ping_latency.record_sample(self.latest_round_trip - self.round_trip);
+            let latest_round_trip = now - ping_time;
+            self.round_trip = self.round_trip.min(latest_round_trip);
+            self.ping_latency.record_sample(latest_round_trip - self.round_trip);
         }
-    }
-
-    /// Queues a ping unless one is unanswered, so that `get_round_trip` stays current.
-    pub fn request_ping(&mut self, now: Instant) {
-        if self.ping_time.is_none() {
-            (self.is_ping_queued, self.ping_time) = (true, Some(now));
-        }
-    }
-
-    /// The latest round trip, or the age of the unanswered ping if that is longer.
-    pub fn get_round_trip(&self, now: Instant) -> Duration {
-        self.latest_round_trip.max(self.ping_time.map_or(Duration::ZERO, |ping_time| now - ping_time))
     }
 
     /// Returns `false` once a ping is unanswered for `ping_timeout` or twice the delay of recent pings, plus two round trips.

@@ -11,16 +11,15 @@ use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{IntentId, RequestId, Sequence, WriterId};
 use slotdb_format::model::{Operation, ReadRequest, ReadTimeouts, Route, Submission};
 use slotdb_format::time::Instant;
+use slotdb_format::wire::get_write_cost;
 
 use super::SequentialMap;
-use super::throttle::SizeClass;
+use super::send_queue::SendQueue;
 
 pub(super) struct PendingRequest {
     pub body: Body,
     pub size_bytes: usize,
     pub start: Instant,
-    /// When the latest attempt was transmitted; `start` before the first.
-    pub sent_at: Instant,
     /// `None` once the caller has its reply and only the fold is awaited.
     deadline: Option<Instant>,
     phase: Phase,
@@ -62,16 +61,17 @@ impl PendingRequest {
     pub fn new(body: Body, size_bytes: usize, start: Instant, deadline: Instant) -> Self {
         let phase = if matches!(body, Body::WaitUntilFolded(_)) { Phase::Delayed(deadline) } else { Phase::Queued };
         let deadline = Some(deadline);
-        Self { body, size_bytes, start, sent_at: start, deadline, phase, refusal_count: 0, last_refusal: None }
+        Self { body, size_bytes, start, deadline, phase, refusal_count: 0, last_refusal: None }
     }
 
-    pub fn get_size_class(&self) -> SizeClass {
-        SizeClass::from_size(self.size_bytes)
+    /// `Instant::NEVER` once the caller has its reply.
+    pub fn get_deadline(&self) -> Instant {
+        self.deadline.unwrap_or(Instant::NEVER)
     }
 
-    /// `None` once the caller has its reply.
-    pub fn get_timeout(&self) -> Option<Duration> {
-        self.deadline.map(|deadline| deadline - self.start)
+    /// `None` for a request that needs no credit.
+    fn get_cost(&self) -> Option<usize> {
+        (matches!(self.body, Body::Write(_)) && !self.is_abort()).then(|| get_write_cost(self.size_bytes))
     }
 
     /// The catch-up timeout doubles each time that all `node_count` nodes have refused, so a node
@@ -117,12 +117,8 @@ pub(super) struct PendingRequests {
     /// The requests that resolve an intent. Each is later than the intent's own request.
     aborts: BTreeSet<(IntentId, RequestId)>,
     deadlines: BTreeSet<(Instant, RequestId)>,
-    queued: BTreeSet<RequestId>,
+    pub send_queue: SendQueue,
     delayed: BTreeSet<(Instant, RequestId)>,
-    /// The number of `deadlines` of each `SizeClass`.
-    waiting_counts: [usize; 2],
-    in_flight_count: usize,
-    stored_in_flight_count: usize,
     total_bytes: usize,
 }
 
@@ -135,10 +131,9 @@ impl PendingRequests {
         }
         if let Some(deadline) = request.deadline {
             self.deadlines.insert((deadline, request_id));
-            self.waiting_counts[request.get_size_class() as usize] += 1;
         }
         self.total_bytes += request.size_bytes;
-        self.enter_phase(request_id, request.phase, request.is_stored());
+        self.enter_phase(request_id, request.phase, request.is_stored(), request.get_cost());
         self.requests.push(request_id.0, request);
     }
 
@@ -157,31 +152,32 @@ impl PendingRequests {
         }
         if let Some(deadline) = request.deadline {
             self.deadlines.remove(&(deadline, request_id));
-            self.waiting_counts[request.get_size_class() as usize] -= 1;
         }
         self.total_bytes -= request.size_bytes;
-        self.leave_phase(request_id, request.phase, request.is_stored());
+        self.leave_phase(request_id, request.phase, request.is_stored(), request.get_cost());
         Some(request)
     }
 
     pub fn set_phase(&mut self, request_id: RequestId, phase: Phase) {
         let Some(request) = self.requests.get_mut(request_id.0) else { return };
         let (old_phase, is_stored) = (std::mem::replace(&mut request.phase, phase), request.is_stored());
-        self.leave_phase(request_id, old_phase, is_stored);
-        self.enter_phase(request_id, phase, is_stored);
+        let cost = request.get_cost();
+        self.leave_phase(request_id, old_phase, is_stored, cost);
+        self.enter_phase(request_id, phase, is_stored, cost);
     }
 
     pub fn mark_stored(&mut self, request_id: RequestId) {
         let Some(request) = self.requests.get_mut(request_id.0) else { return };
         let (Some(deadline), phase) = (request.deadline.take(), request.phase) else { return };
         self.deadlines.remove(&(deadline, request_id));
-        self.waiting_counts[request.get_size_class() as usize] -= 1;
-        self.leave_phase(request_id, phase, false);
-        self.enter_phase(request_id, phase, true);
+        let cost = request.get_cost();
+        self.leave_phase(request_id, phase, false, cost);
+        self.enter_phase(request_id, phase, true, cost);
     }
 
     /// Queues every request that was in flight on a connection that has ended.
     pub fn requeue_in_flight(&mut self) {
+        self.send_queue.reset_credit();
         for request_id in self.find_requests(PendingRequest::is_in_flight) {
             self.mark_ambiguous(request_id);
             self.set_phase(request_id, Phase::Queued);
@@ -228,29 +224,25 @@ impl PendingRequests {
         self.deadlines.first().filter(|(deadline, _)| *deadline <= now).map(|(_, request_id)| *request_id)
     }
 
-    /// The oldest queued request, unless the limit is reached. Stored inserts do not count toward it.
-    pub fn find_sendable(&self, max_in_flight_requests: usize) -> Option<RequestId> {
-        self.queued.first().copied().filter(|_| self.in_flight_count < max_in_flight_requests)
+    /// The next write to refuse for lack of credit, and when. The second half of its timeout is left for the verdict:
+    /// under overload, every write would otherwise be sent just before its deadline and end with an unknown outcome.
+    /// A write that may have been applied stays, since only another attempt can decide it.
+    pub fn find_credit_deadline(&self) -> Option<(Instant, RequestId)> {
+        let find_deadline = |request_id: RequestId| {
+            let request = self.requests.get(request_id.0).filter(|request| request.get_ambiguous_id().is_none())?;
+            Some((request.start + (request.deadline? - request.start) / 2, request_id))
+        };
+        self.send_queue.iter_blocked_writes().filter_map(find_deadline).min()
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.deadlines
-            .first()
-            .into_iter()
-            .chain(self.delayed.first())
-            .map(|timer| timer.0)
-            .min()
-            .unwrap_or(Instant::NEVER)
+        let timers = self.deadlines.first().into_iter().chain(self.delayed.first()).copied();
+        timers.chain(self.find_credit_deadline()).map(|(time, _)| time).min().unwrap_or(Instant::NEVER)
     }
 
     /// Requests whose caller is waiting.
     pub fn get_waiting_count(&self) -> usize {
         self.deadlines.len()
-    }
-
-    /// Requests of `class` whose caller is waiting.
-    pub fn count_waiting(&self, class: SizeClass) -> usize {
-        self.waiting_counts[class as usize]
     }
 
     pub fn get_total_bytes(&self) -> usize {
@@ -262,23 +254,21 @@ impl PendingRequests {
     }
 
     pub fn is_response_expected(&self) -> bool {
-        self.in_flight_count + self.stored_in_flight_count > 0
+        self.send_queue.has_in_flight()
     }
 
-    fn enter_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool) {
+    fn enter_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool, cost: Option<usize>) {
         match phase {
-            Phase::Queued => _ = self.queued.insert(request_id),
-            Phase::InFlight if is_stored => self.stored_in_flight_count += 1,
-            Phase::InFlight => self.in_flight_count += 1,
+            Phase::Queued => self.send_queue.add_queued(request_id, cost),
+            Phase::InFlight => self.send_queue.add_in_flight(is_stored, cost),
             Phase::Delayed(retry_time) => _ = self.delayed.insert((retry_time, request_id)),
         }
     }
 
-    fn leave_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool) {
+    fn leave_phase(&mut self, request_id: RequestId, phase: Phase, is_stored: bool, cost: Option<usize>) {
         match phase {
-            Phase::Queued => _ = self.queued.remove(&request_id),
-            Phase::InFlight if is_stored => self.stored_in_flight_count -= 1,
-            Phase::InFlight => self.in_flight_count -= 1,
+            Phase::Queued => self.send_queue.remove_queued(request_id, cost),
+            Phase::InFlight => self.send_queue.remove_in_flight(is_stored, cost),
             Phase::Delayed(retry_time) => _ = self.delayed.remove(&(retry_time, request_id)),
         }
     }

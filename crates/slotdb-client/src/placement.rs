@@ -10,7 +10,7 @@
 
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{Advice, ClientRequest, ClientResponse, Placement};
+use slotdb_format::wire::{Advice, ClientRequest, ClientResponse, INITIAL_CREDIT_LIMIT, Placement};
 
 use super::liveness::Liveness;
 use super::pending::{PendingRequest, Phase};
@@ -118,7 +118,7 @@ impl Client {
                 match response {
                     ClientResponse::Pong => liveness.handle_pong(now),
                     ClientResponse::Advice(Advice { placement: Placement::Leave, .. }) => self.close_secondary(),
-                    ClientResponse::Advice(_) => {}
+                    ClientResponse::Advice(_) | ClientResponse::CreditLimit(_) => {}
                     _ => return true,
                 }
                 false
@@ -178,6 +178,8 @@ impl Client {
         let request_ids = self.pending.find_requests(PendingRequest::is_in_flight);
         self.relocation.secondary = Some((old_id, Secondary::Draining { liveness, request_ids }));
         self.relocation.remaining_probe_count = 0;
+        // The new node sends a limit only if the initial one does not do. The draining writes still count.
+        self.pending.send_queue.credit_limit = self.pending.send_queue.credit_limit.max(INITIAL_CREDIT_LIMIT);
         if self.relocation.is_leaving {
             self.close_secondary();
         }

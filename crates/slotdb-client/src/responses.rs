@@ -9,7 +9,6 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 
 use super::pending::{Body, PendingRequest, Phase};
-use super::throttle::is_verdict_late;
 use super::{Acknowledgement, Client, ClientError, ClientOutput, RefusalReason, Reply, derive_first_intent_id};
 
 /// The delay before a refused request is sent again, unless it goes to a node that it has not tried.
@@ -31,7 +30,7 @@ impl Client {
             }
             ClientResponse::Decided { intent_id, verdict } => {
                 self.advance_last_position(verdict.position);
-                self.for_each_request(intent_id, |client, request_id| client.handle_decided(now, request_id, &verdict));
+                self.for_each_request(intent_id, |client, request_id| client.handle_decided(request_id, &verdict));
                 self.complete_fold_waiters();
             }
             ClientResponse::SubmitFailed { intent_id, error } => {
@@ -48,6 +47,9 @@ impl Client {
                 if self.remove_request(request_id).is_some() {
                     self.complete_request(request_id, Reply::ZonalStatus(status));
                 }
+            }
+            ClientResponse::CreditLimit(limit) => {
+                self.pending.send_queue.credit_limit = limit.try_into().unwrap_or(usize::MAX)
             }
             ClientResponse::Pong => self.link.get_liveness().into_iter().for_each(|liveness| liveness.handle_pong(now)),
         }
@@ -77,26 +79,12 @@ impl Client {
         }
     }
 
-    fn handle_decided(&mut self, now: Instant, request_id: RequestId, verdict: &Verdict) {
+    fn handle_decided(&mut self, request_id: RequestId, verdict: &Verdict) {
         let Some(request) = self.remove_request(request_id) else { return };
-        self.update_throttle(now, &request);
         let verdict = verdict.clone();
         match request.get_intent_id().filter(|_| request.is_stored()) {
             Some(intent_id) => self.outputs.push_back(ClientOutput::Folded { intent_id, verdict }),
             None => self.complete_request(request_id, Reply::Written(Acknowledgement::Decided(verdict))),
-        }
-    }
-
-    /// `request` has received its verdict.
-    fn update_throttle(&mut self, now: Instant, request: &PendingRequest) {
-        let class = request.get_size_class();
-        if !request.get_timeout().is_some_and(|timeout| is_verdict_late(now - request.start, timeout)) {
-            self.throttle.record_timely_verdict(class);
-        } else if let Some(liveness) = self.link.get_liveness() {
-            liveness.request_ping(now);
-            let transit_delay = (request.sent_at - request.start) + liveness.get_round_trip(now);
-            let waiting_count = self.pending.count_waiting(class);
-            self.throttle.record_late_verdict(now, class, waiting_count, request.start, transit_delay);
         }
     }
 
@@ -111,8 +99,7 @@ impl Client {
         let Some(request) = self.pending.get_mut(request_id).filter(|request| request.is_in_flight()) else { return };
         request.refusal_count += 1;
         request.last_refusal = Some(error.clone().into());
-        let (refusal_count, is_stored, class) = (request.refusal_count, request.is_stored(), request.get_size_class());
-        let is_write = matches!(request.body, Body::Write(_));
+        let (refusal_count, is_stored) = (request.refusal_count, request.is_stored());
         let is_ambiguous = matches!(&request.body, Body::Write(write) if write.is_ambiguous);
         self.pending.set_phase(request_id, Phase::Delayed(now + RETRY_DELAY));
         match error {
@@ -126,15 +113,10 @@ impl Client {
                 }
             }
             // A retry can still turn an unknown outcome into a verdict.
-            RequestError::Refused(Refusal::Overloaded) if is_ambiguous || is_stored => {
+            RequestError::Refused(Refusal::Overloaded | Refusal::LimitReached(_)) if is_ambiguous || is_stored => {
                 let doubling_count = (refusal_count - 1).min(MAX_RETRY_DOUBLINGS);
                 let retry_time = now + RETRY_DELAY * (1 << doubling_count);
                 self.pending.set_phase(request_id, Phase::Delayed(retry_time));
-                self.throttle.record_refused_retry(now + RETRY_DELAY);
-            }
-            RequestError::Refused(Refusal::Overloaded) if is_write => {
-                self.fail_request(request_id, error.clone().into());
-                self.throttle.record_refusal(now, class, self.pending.count_waiting(class));
             }
             // The insert was folded, and its verdict is no longer retained.
             RequestError::Invalid(_) if is_stored => {
@@ -188,7 +170,7 @@ impl Client {
         self.outputs.push_back(ClientOutput::Complete { request_id, result: Ok(reply) });
     }
 
-    fn fail_request(&mut self, request_id: RequestId, mut error: ClientError) {
+    pub(super) fn fail_request(&mut self, request_id: RequestId, mut error: ClientError) {
         let Some(request) = self.remove_request(request_id) else { return };
         if let Some(intent_id) = request.get_ambiguous_id() {
             if intent_id.writer_id == self.next_intent_id.writer_id {

@@ -24,15 +24,15 @@ pub struct NodeTuning {
     /// The zonal buckets in which this node commits while it leads. They cut the commit latency to that of their PUT.
     /// It is off by default because it needs three more buckets; set it where they exist. See `journal/zonal-commits.md`.
     pub zonal_policy: Option<ZonalPolicy>,
-    /// Submissions past either limit are refused. One connection gets at most four fifths of each.
+    /// Submissions past either limit are refused. Credit gives one connection at most half of each in a size class.
     pub max_pending_intents: usize,
     pub max_pending_bytes: usize,
     /// A memory layer is sealed for a checkpoint at this size or age. It may grow to four times the size
     /// while an earlier layer waits for its checkpoint.
     pub layer_bytes: usize,
     pub layer_age: Duration,
-    /// Submissions are refused while more state than this waits for a checkpoint, and large ones from
-    /// three quarters of it.
+    /// Submissions are refused while more state than this waits for a checkpoint, and those above the base
+    /// size class from three quarters of it.
     pub max_memory_state_bytes: usize,
     /// Committed batches kept for followers that reconnect and for watches. Half of it is shared with the layers.
     pub backlog_bytes: usize,

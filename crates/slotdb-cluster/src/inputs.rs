@@ -3,7 +3,7 @@
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::{Instant, Now};
-use slotdb_format::wire::{ClientRequest, ClientResponse};
+use slotdb_format::wire::{ClientRequest, ClientResponse, EncodedSubmission};
 use slotdb_log::{LogError, WriterEvent};
 use slotdb_lsm::LoadError;
 use slotdb_txn::LoadedRecords;
@@ -26,9 +26,9 @@ impl Node {
         }
         match input {
             Input::Client { connection_id, request } => self.handle_client_request(now, connection_id, request),
-            Input::Submit { connection_id, submissions } => self.ingress.handle_submissions(
+            Input::Submit { connection_id, accepts_credit, submissions } => self.ingress.handle_submissions(
                 instant,
-                connection_id,
+                (connection_id, accepts_credit),
                 submissions,
                 &mut self.replica,
                 &mut self.effects,
@@ -84,7 +84,11 @@ impl Node {
         match request {
             ClientRequest::Submit { submission, route } => {
                 let submissions = vec![((&*submission).into(), route)];
-                self.ingress.handle_submissions(instant, connection_id, submissions, replica, effects);
+                self.ingress.handle_submissions(instant, (connection_id, false), submissions, replica, effects);
+            }
+            ClientRequest::SubmitWithTimeout { timeout_ms, route, submission } => {
+                let submissions = vec![(EncodedSubmission::from(&*submission).with_timeout_ms(timeout_ms), route)];
+                self.ingress.handle_submissions(instant, (connection_id, true), submissions, replica, effects);
             }
             ClientRequest::Read { request_id, request } => {
                 let arrival = (instant, &self.clock);

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use crate::wire::CreditGrant;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum LeaderHealth {
     #[default]
@@ -16,8 +18,8 @@ pub(crate) enum LeaderHealth {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LeaderView {
     pub health: LeaderHealth,
-    /// How long a verdict takes now if nothing queues between this node and the store.
-    pub base_latency: Duration,
+    /// `None` without a leader.
+    pub grant: Option<CreditGrant>,
     pub follower_count: usize,
     /// This node is the leader or a candidate.
     pub is_local: bool,

@@ -208,7 +208,9 @@ impl Node {
                 follower.run_due_work(instant, barrier_wait, &mut self.timeouts, &mut self.replica, &mut self.effects)
             {
                 self.effects.cancel_role_operations();
-                let leader = Leader::new(instant, &self.config, plan, &mut self.replica, &mut self.effects);
+                let credit_limit = self.ingress.credits.get_leader_limit();
+                let leader =
+                    Leader::new(instant, &self.config, plan, credit_limit, &mut self.replica, &mut self.effects);
                 self.role = Role::Leader(Box::new(leader));
                 self.handle_leader_change(instant);
             } else if follower.take_relay_loss() {
@@ -246,7 +248,7 @@ impl Node {
         let barrier_request = self.reads.poll_barrier_request(instant, replica, effects);
         let advance_request = self.reads.poll_advance_request(instant, effects);
         let requests = [barrier_request, advance_request, insert_barrier_request].into_iter().flatten();
-        let messages = std::iter::from_fn(|| self.ingress.poll_forward()).chain(requests);
+        let messages = std::iter::from_fn(|| self.ingress.poll_forward(instant)).chain(requests);
         match &mut self.role {
             Role::Leader(leader) => {
                 messages.for_each(|message| leader.handle_request(instant, None, message));
@@ -269,7 +271,7 @@ impl Node {
 
     fn get_leader_view(&self, now: Instant) -> LeaderView {
         let view = match &self.role {
-            Role::Leader(leader) => leader.get_view(now, self.ingress.flow.is_throttled(now), &self.timeouts),
+            Role::Leader(leader) => leader.get_view(now, &self.timeouts),
             Role::Follower(follower) => follower.get_view(now, &self.timeouts),
             Role::Stopped => LeaderView { health: LeaderHealth::Unreachable, ..LeaderView::default() },
         };
@@ -313,7 +315,7 @@ impl Node {
         if self.replica.get_staleness(now).is_some() {
             self.timeouts.record_failover(now);
         }
-        self.ingress.handle_leader_change(now);
+        self.ingress.forward_pending();
         self.reads.request_barrier_again();
         self.clock.request_again(now);
     }

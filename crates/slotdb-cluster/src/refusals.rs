@@ -43,10 +43,13 @@ impl Node {
         let Some(refusal) = self.get_refusal() else { return false };
         let refuse_submission = |intent_id| ClientResponse::SubmitFailed { intent_id, error: refusal.clone().into() };
         match input {
-            Input::Client { connection_id, request: ClientRequest::Submit { submission, .. } } => {
+            Input::Client {
+                connection_id,
+                request: ClientRequest::Submit { submission, .. } | ClientRequest::SubmitWithTimeout { submission, .. },
+            } => {
                 self.effects.respond(*connection_id, refuse_submission(submission.intent.id));
             }
-            Input::Submit { connection_id, submissions } => {
+            Input::Submit { connection_id, submissions, .. } => {
                 for (submission, _) in submissions {
                     self.effects.respond(*connection_id, refuse_submission(submission.get_id()));
                 }

@@ -106,6 +106,19 @@ pub enum PeerMessage {
     /// From a follower that can serve clients. Answered by `AssignLoad`.
     ReportLoad(LoadReport),
     AssignLoad(LoadAssignment),
+    /// The highest unanswered cost of any of the sender's connections in one size class, since its last such message.
+    CreditUsage {
+        largest_flow_cost: usize,
+    },
+}
+
+/// What a leader allows every node to forward.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreditGrant {
+    /// The cost that one connection may have unanswered in one size class.
+    pub limit: usize,
+    /// It changes when the leader has discarded submissions and has room for them again.
+    pub resend_token: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,6 +158,7 @@ pub struct Heartbeat {
     pub put_latency: Duration,
     /// The longest recent stall of the leader or its predecessor.
     pub longest_delay: Duration,
+    pub grant: CreditGrant,
 }
 
 /// The keys that a barrier's uncommitted batches write. A keyspace with too many is omitted.

@@ -56,7 +56,9 @@ impl From<Error> for ApiError {
                 ..Self::new(StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", error.to_string())
             },
             Error::Refused(reason) => match reason {
-                RefusalReason::Overloaded | RefusalReason::QueueFull => Self::for_overload(reason.to_string()),
+                RefusalReason::Overloaded | RefusalReason::LimitReached(_) | RefusalReason::QueueFull => {
+                    Self::for_overload(reason.to_string())
+                }
                 RefusalReason::NotRetained { oldest_position } => {
                     Self::new(StatusCode::GONE, "not_retained", reason.to_string()).with_position(oldest_position)
                 }

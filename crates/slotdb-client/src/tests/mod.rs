@@ -1,9 +1,9 @@
 //! Scripted scenarios in which the test plays the driver and the nodes.
 
+mod credits;
 mod failover;
 mod outcomes;
 mod placement;
-mod throttle;
 mod unfolded;
 
 use std::collections::BTreeMap;
@@ -87,7 +87,8 @@ impl Scenario {
 
     fn take_submissions(&mut self) -> Vec<(Arc<Submission>, Route)> {
         let extract_submission = |message| match message {
-            ClientRequest::Submit { submission, route } => Some((submission, route)),
+            ClientRequest::Submit { submission, route }
+            | ClientRequest::SubmitWithTimeout { submission, route, .. } => Some((submission, route)),
             _ => None,
         };
         self.take_messages().into_iter().filter_map(extract_submission).collect()

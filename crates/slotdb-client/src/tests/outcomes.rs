@@ -13,37 +13,6 @@ fn overload_is_returned_at_once_and_settles_the_id() {
 }
 
 #[test]
-fn refusal_limits_new_writes_to_those_that_the_node_has_accepted() {
-    let mut scenario = Scenario::new();
-    let started: Vec<StartedRequest> = (0..=20).map(|_| scenario.send_transaction().0).collect();
-    let count_allowed_writes = |scenario: &mut Scenario| {
-        let timeout = Duration::from_secs(10);
-        (0..50).filter(|_| scenario.client.start_request(scenario.now, create_transaction(1), timeout).is_ok()).count()
-    };
-    scenario.refuse_intent(started[0], Refusal::Overloaded);
-    assert_eq!(count_allowed_writes(&mut scenario), 0);
-    scenario.commit_intent(started[1], 1);
-    assert_eq!(count_allowed_writes(&mut scenario), 2);
-    scenario.now = scenario.now + Duration::from_millis(500);
-    assert_eq!(count_allowed_writes(&mut scenario), 50);
-}
-
-#[test]
-fn late_verdict_limits_new_writes_only_if_it_was_near_the_timeout() {
-    for (timeout_s, is_allowed) in [(4, false), (30, true)] {
-        let (mut scenario, timeout) = (Scenario::new(), Duration::from_secs(timeout_s));
-        let start_write =
-            |scenario: &mut Scenario| scenario.client.start_request(scenario.now, create_transaction(1), timeout);
-        let started: Vec<StartedRequest> = (0..20).map(|_| start_write(&mut scenario).unwrap()).collect();
-        scenario.run_step();
-        scenario.now = scenario.now + Duration::from_secs(2);
-        scenario.take_messages();
-        scenario.commit_intent(started[0], 1);
-        assert_eq!(start_write(&mut scenario).is_ok(), is_allowed, "timeout of {timeout_s} s");
-    }
-}
-
-#[test]
 fn refusal_after_an_ambiguous_attempt_is_an_unknown_outcome() {
     let mut scenario = Scenario::new();
     let (started, _) = scenario.send_transaction();
@@ -140,15 +109,13 @@ fn closing_separates_transmitted_from_queued_writes() {
 }
 
 #[test]
-fn refused_retries_back_off_and_go_before_new_writes() {
+fn refused_retries_back_off() {
     let mut scenario = Scenario::new();
     let (started, _) = scenario.send_transaction();
     scenario.reset_connection();
     scenario.take_messages();
     for delay_ms in [50, 100] {
         scenario.refuse_intent(started, Refusal::Overloaded);
-        let new_write = scenario.client.start_request(scenario.now, create_transaction(2), TIMEOUT);
-        assert_eq!(new_write.err(), Some(RefusalReason::Overloaded.into()));
         scenario.advance_ms(delay_ms - 1);
         assert!(scenario.take_submissions().is_empty());
         scenario.advance_ms(1);

@@ -213,7 +213,7 @@ impl Follower {
             put_latency: heartbeat.put_latency,
             pre_vote_at: None,
         });
-        self.session = Some(LeaderSession::new(now, link, heartbeat, self.session.as_ref()));
+        self.session = Some(LeaderSession { link, heartbeat, is_leader_receiving: true });
         (!is_same_link).then(|| {
             self.store_check = None;
             self.relay.take_link_loss();

@@ -153,7 +153,7 @@ impl Follower {
             && now - self.rounds.answered_at.max(self.silence_started_at) >= self.get_silence_timeout(timeouts) * 2;
         LeaderView {
             health,
-            base_latency: self.session.as_ref().map_or(Duration::ZERO, LeaderSession::get_base_latency),
+            grant: self.session.as_ref().map(|session| session.heartbeat.grant),
             follower_count: self.follower_count,
             is_taking_over: self.get_responsive_session().is_some_and(|session| session.heartbeat.cursor.is_none()),
             is_standby: self.is_potential_standby(),

@@ -11,7 +11,7 @@ use slotdb_log::ReaderTag;
 use slotdb_txn::LoadedRecords;
 
 use super::Ingress;
-use super::pending::{Pending, Stage};
+use super::pending::{Forwarding, Pending, Stage};
 use crate::Output;
 use crate::effects::Effects;
 use crate::operation::InboxTag;
@@ -25,8 +25,7 @@ impl Ingress {
         for submission in submissions.iter() {
             if let Some(pending) = self.pending.get_mut(&submission.get_id()).filter(|pending| !pending.is_withheld()) {
                 if !pending.is_forwarded() {
-                    pending.forward_generation = Some(self.forward_generation);
-                    pending.charge.flight.iter_mut().for_each(|flight| flight.started_at = now);
+                    pending.forwarding = Forwarding::Sent { generation: self.forward_queue.generation };
                 }
                 is_storing |= pending.is_storing();
                 unchecked_ids.extend(pending.lacks_barrier().then(|| submission.get_id()));
@@ -78,7 +77,6 @@ impl Ingress {
                     && let Some(response) = pending.create_acknowledgement()
                 {
                     pending.stage = Stage::Stored;
-                    self.flow.record_acknowledgement(&mut pending.charge);
                     self.write_durations.push(now - pending.received_at);
                     effects.counters.direct_insert_count += 1;
                     self.direct_path.record_acknowledgement(now, intent_id);
@@ -111,7 +109,7 @@ impl Ingress {
         self.resolver.retain_pending(|intent_id| self.pending.contains_key(intent_id));
         for (intent_id, result) in self.resolver.run_due_work(now, &mut self.abort_list, replica, effects) {
             let Some(pending) = self.pending.get_mut(&intent_id).filter(|pending| pending.is_withheld()) else {
-                result.into_iter().for_each(|submission| self.forward_queue.push(submission));
+                result.into_iter().for_each(|submission| self.forward_queue.submissions.push(submission));
                 continue;
             };
             let submission = match result {

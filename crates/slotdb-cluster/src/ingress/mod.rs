@@ -1,21 +1,17 @@
 //! The submissions of this node's clients, from arrival until their verdict is applied here.
 //!
 //! A pending submission is answered by the first of: its entry in an applied batch, or a lookup
-//! that finds it already applied. From when the send window has room for it until then, it is sent to each
+//! that finds it already applied. From when it has credit until then, or until its deadline, it is sent to each
 //! new leader, and to the inbox when its route or the leader's health calls for that. An abort is sent
 //! nowhere until the resolver releases it.
 
-mod flow_control;
-mod forward_queue;
+mod credits;
 mod inbox_results;
 mod key_checks;
-mod lane;
 mod log_probe;
 mod pending;
 mod pending_table;
-mod queueing;
 mod routing;
-mod send_window;
 mod sweep;
 mod verdicts;
 
@@ -26,13 +22,12 @@ use slotdb_format::ids::{ConnectionId, IntentId};
 use slotdb_format::log::{Batch, StoredVerdict};
 use slotdb_format::model::Route;
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, EncodedSubmission, Refusal, SubmissionGroup};
-use slotdb_txn::{LoadedRecords, Snapshot, State};
+use slotdb_format::wire::{ClientResponse, EncodedSubmission, SubmissionGroup};
+use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot, State};
 
-use self::flow_control::{FlowControl, MemoryPressure};
-use self::forward_queue::ForwardQueue;
+use self::credits::{Charge, Credits};
 use self::key_checks::KeyChecks;
-use self::pending::Pending;
+use self::pending::{ForwardQueue, Lookup, Pending, Stage};
 use self::pending_table::PendingTable;
 use self::sweep::Sweep;
 use self::verdicts::send_verdict;
@@ -49,11 +44,12 @@ use crate::operation::ListCheck;
 use crate::wire::PeerMessage;
 
 pub(super) struct Ingress {
-    pub flow: FlowControl,
-    max_memory_state_bytes: usize,
+    pub credits: Credits,
+    /// The charges of the batch that is being answered.
+    answered_charges: Vec<Charge>,
     pending: PendingTable<Pending>,
-    /// Incremented when every forwarded submission must be sent again.
-    forward_generation: u32,
+    /// The latest `LeaderView::grant`'s.
+    resend_token: u64,
     /// Incremented when every id must be looked up again.
     state_generation: u32,
     /// The time that each write acknowledged since the last report spent on this node.
@@ -79,10 +75,10 @@ impl Ingress {
         let mut abort_list = AbortListReader::default();
         abort_list.request_check();
         Self {
-            flow: FlowControl::new(&config.tuning),
-            max_memory_state_bytes: config.tuning.max_memory_state_bytes,
+            credits: Credits::new(&config.tuning),
+            answered_charges: Vec::new(),
             pending: PendingTable::default(),
-            forward_generation: 0,
+            resend_token: 0,
             state_generation: 0,
             write_durations: Vec::new(),
             health: LeaderHealth::default(),
@@ -104,38 +100,51 @@ impl Ingress {
         self.pending.len()
     }
 
+    /// `accepts_credit` says that the client knows credit limits. A new write on the log's route takes only the loop.
     pub fn handle_submissions(
         &mut self,
         now: Instant,
-        connection_id: ConnectionId,
+        (connection_id, accepts_credit): (ConnectionId, bool),
         submissions: Vec<(EncodedSubmission, Route)>,
         replica: &mut Replica,
         effects: &mut Effects,
     ) {
-        let pressure = if replica.is_memory_above(self.max_memory_state_bytes) {
-            MemoryPressure::Full
-        } else if replica.is_memory_above(self.max_memory_state_bytes / 4 * 3) {
-            MemoryPressure::NearlyFull
-        } else {
-            MemoryPressure::Low
-        };
+        let state_bytes = if replica.is_memory_above(0) { replica.state.get_memory_bytes() } else { 0 };
+        let (account, usage) = self.credits.open_account(connection_id);
+        account.accepts_credit |= accepts_credit;
+        let (mut duplicates, mut unrouted_ids, loaded) = (Vec::new(), Vec::new(), LoadedRecords::default());
         for (mut submission, route) in submissions {
             let intent_id = submission.get_id();
             if self.pending.contains_key(&intent_id) {
-                self.handle_duplicate(now, connection_id, &submission, effects);
-            } else if !self.flow.may_admit(connection_id, submission.get_byte_count(), pressure) {
-                effects.counters.refusal_count += 1;
-                let error = Refusal::Overloaded.into();
-                effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
-            } else {
-                let charge = self.flow.add_submission(now, connection_id, &submission);
-                if charge.flight.is_none() {
-                    submission.detach_from_arena();
-                }
-                self.pending.insert(intent_id, Pending::new(now, connection_id, submission, route, charge));
-                self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
+                duplicates.push(submission);
+                continue;
             }
+            if let Some(limit) = usage.find_exceeded_limit(submission.get_byte_count(), state_bytes) {
+                effects.counters.refusal_count += 1;
+                let error = account.create_refusal(limit).into();
+                effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
+                continue;
+            }
+            let charge = account.add_submission(connection_id, &submission, usage);
+            if !charge.has_credit() {
+                submission.detach_from_arena();
+            }
+            let mut pending = Pending::new(now, connection_id, submission, route, charge);
+            if charge.has_credit() && matches!(pending.stage, Stage::LogOnly) {
+                pending.forward(now, &mut self.forward_queue);
+                if self.health < LeaderHealth::Unreachable
+                    && matches!(replica.state.get_intent_status(intent_id, &loaded), Ok(IntentStatus::NotApplied))
+                {
+                    pending.lookup = Lookup::NotApplied { state_generation: self.state_generation };
+                }
+            }
+            if pending.lookup == Lookup::Needed && charge.has_credit() {
+                unrouted_ids.push(intent_id);
+            }
+            self.pending.insert(intent_id, pending);
         }
+        duplicates.iter().for_each(|submission| self.handle_duplicate(now, connection_id, submission, effects));
+        unrouted_ids.into_iter().for_each(|intent_id| self.advance_pending(now, intent_id, &loaded, replica, effects));
     }
 
     fn handle_duplicate(
@@ -150,12 +159,16 @@ impl Ingress {
         if pending.iter_connections().all(|known_id| known_id != connection_id) {
             pending.other_connections.push(connection_id);
         }
+        let previous_deadline = pending.deadline;
+        pending.deadline = previous_deadline.max(submission.get_deadline(now));
         if submission.is_abort() && !pending.is_withheld() {
             // The resolver needs a verdict, so nobody is told `Stored` from here on.
             pending.require_verdict();
-            self.flow.start_flight(now, &mut pending.charge);
-            self.forward_queue.push(pending.submission.clone());
-            pending.forward_generation = Some(self.forward_generation);
+            self.credits.force_credit(&mut pending.charge);
+            pending.forward(now, &mut self.forward_queue);
+        } else if pending.deadline > previous_deadline && pending.is_forwarded() && !pending.is_stored() {
+            // The leader's attempt ends at `previous_deadline`.
+            pending.forward(now, &mut self.forward_queue);
         } else if pending.is_stored()
             && let Some(response) = pending.create_acknowledgement()
         {
@@ -164,7 +177,7 @@ impl Ingress {
     }
 
     fn remove_pending(&mut self, intent_id: IntentId) -> Option<Pending> {
-        self.pending.remove(&intent_id).inspect(|pending| self.flow.remove_submission(&pending.charge))
+        self.pending.remove(&intent_id).inspect(|pending| self.credits.return_charges(&[pending.charge]))
     }
 
     /// `get_snapshot` gives the state that a rejection's row is read from.
@@ -189,45 +202,32 @@ impl Ingress {
         for (position, entry) in batch.iter_entry_refs() {
             let Some((intent_id, _)) = entry.get_intent() else { continue };
             effects.counters.applied_intent_count += 1;
-            let Some(pending) = self.remove_pending(intent_id) else { continue };
-            self.flow.record_answer(now, &pending.charge);
-            // Any other submission may be slow by its own cost, and so says nothing about how soon a fold would come.
-            if let Some(flight) = &pending.charge.flight
-                && pending.submission.is_insert()
-                && !pending.submission.is_large()
-            {
-                self.direct_path.record_answer(flight.entered_at);
-            }
+            let Some(pending) = self.pending.remove(&intent_id) else { continue };
+            self.answered_charges.push(pending.charge);
             let verdict = entry.get_origin().expect("the entry has an intent").to_stored_verdict(position);
             let get_snapshot = || state.get_snapshot_at(position).expect("no checkpoint passes an unanswered batch");
             self.answer_with_verdict(now, &pending, &verdict, get_snapshot, effects);
         }
+        self.credits.return_charges(&self.answered_charges);
+        self.answered_charges.clear();
         self.report_write_durations(effects);
     }
 
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {
         self.sweep.record_closed(connection_id);
-        if self.flow.has_pending(connection_id) {
+        if self.credits.handle_closed(connection_id) {
             self.sweep.request_sweep();
         }
     }
 
     /// Sends another node's submissions to the leader once, with this node's own.
     pub fn relay_submissions(&mut self, submissions: SubmissionGroup) {
-        submissions.into_iter().for_each(|submission| self.forward_queue.push(submission));
+        submissions.into_iter().for_each(|submission| self.forward_queue.submissions.push(submission));
     }
 
-    pub fn handle_leader_change(&mut self, now: Instant) {
-        // A node that has just started has no backlog, and its first load may be an overload.
-        if self.pending.len() > 0 {
-            self.flow.record_leader_change(now);
-        }
-        self.forward_pending();
-    }
-
-    /// Sends everything in the send window again.
+    /// Sends every forwarded submission again.
     pub fn forward_pending(&mut self) {
-        self.forward_generation = self.forward_generation.wrapping_add(1);
+        self.forward_queue.generation = self.forward_queue.generation.wrapping_add(1);
         self.sweep.request_sweep();
     }
 
@@ -237,11 +237,12 @@ impl Ingress {
         self.sweep.request_sweep();
     }
 
-    pub fn poll_forward(&mut self) -> Option<PeerMessage> {
-        let submissions = if self.is_forward_due { self.forward_queue.take_group() } else { None };
+    pub fn poll_forward(&mut self, now: Instant) -> Option<PeerMessage> {
+        let submissions = if self.is_forward_due { self.forward_queue.submissions.take_group() } else { None };
         submissions
             .map(|submissions| PeerMessage::Forward { submissions, inbox_name: None })
             .or_else(|| self.fold_requests.pop_front())
+            .or_else(|| self.credits.poll_report(now))
     }
 
     /// Returns a barrier request for the leader, if direct inserts need one.
@@ -253,14 +254,19 @@ impl Ingress {
         effects: &mut Effects,
     ) -> Option<PeerMessage> {
         let health = view.health;
-        let pacing =
-            Pacing::new(view.follower_count, view.is_local, self.flow.get_in_flight_bytes(), &replica.get_cursor());
+        let pacing = Pacing::new(
+            view.follower_count,
+            view.is_local,
+            self.credits.get_base_class_cost() / 2,
+            &replica.get_cursor(),
+        );
         self.direct_path.detection_delay = view.detection_delay;
-        // On a slow store the takeover alone can outlast the time that its backlog is given.
-        if view.is_taking_over {
-            self.flow.extend_failover(now);
+        self.credits.set_leader_limit(view.grant.map(|grant| grant.limit), view.follower_count + 1);
+        if let Some(grant) = view.grant
+            && std::mem::replace(&mut self.resend_token, grant.resend_token) != grant.resend_token
+        {
+            self.forward_pending();
         }
-        self.flow.update_limits(now, health, view.base_latency, view.follower_count + 1);
         self.key_checks.update_source(health, view.is_standby, view.is_partitioned);
         self.acknowledge_landed(now, replica, effects);
         let is_unreachable = health == LeaderHealth::Unreachable;
@@ -269,17 +275,11 @@ impl Ingress {
         }
         self.health = health;
         let is_pending = |intent_id: &IntentId| self.pending.contains_key(intent_id);
-        self.direct_path.update_state(
-            now,
-            is_unreachable,
-            replica.get_staleness(now),
-            &effects.store_latency.put,
-            is_pending,
-        );
+        self.direct_path.update_state(now, replica.get_staleness(now), &effects.store_latency.put, is_pending);
         self.run_sweep_step(now, replica, effects);
-        while let Some(intent_id) = self.flow.poll_waiting() {
+        while let Some(intent_id) = self.credits.poll_released(effects) {
             if let Some(pending) = self.pending.get_mut(&intent_id) {
-                self.flow.start_flight(now, &mut pending.charge);
+                self.credits.force_credit(&mut pending.charge);
                 self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
             }
         }
@@ -289,8 +289,8 @@ impl Ingress {
             self.inbox.run_due_work(now, pacing.inbox_interval, effects);
         }
         self.abort_list.run_due_work(now, effects);
-        self.is_forward_due =
-            !self.forward_queue.is_empty() && effects.is_due(now, self.forwarded_at + pacing.forward_interval);
+        self.is_forward_due = !self.forward_queue.submissions.is_empty()
+            && effects.is_due(now, self.forwarded_at + pacing.forward_interval);
         if self.is_forward_due {
             self.forwarded_at = now;
         }

@@ -5,17 +5,45 @@ use std::time::Duration;
 use slotdb_format::ids::{ConnectionId, KeyspaceId, Position};
 use slotdb_format::model::{self, Insert, Route};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, EncodedSubmission};
-use slotdb_log::get_transfer_time;
+use slotdb_format::wire::{ClientResponse, EncodedSubmission, get_timeout_ms};
 
-use super::lane::AccountedUsage;
+use super::credits::Charge;
 use crate::effects::Effects;
+use crate::inbox::{MAX_SEARCH_AGE, SubmissionQueue};
 use crate::wire::Barrier;
 
-/// A leader drops submissions when its queue is full, so unanswered ones are sent again. The interval
-/// doubles, since copies would otherwise fill the queue of a leader that is only slow.
-const MIN_RESEND_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(8);
+/// The leader keeps an attempt for at most this long, which bounds its work for a connection that has closed.
+/// The node renews an unanswered one at four fifths of it.
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The submissions that leave for the leader next.
+#[derive(Default)]
+pub(super) struct ForwardQueue {
+    pub submissions: SubmissionQueue,
+    /// Incremented when every forwarded submission must be sent again.
+    pub generation: u32,
+}
+
+/// Whether the state had applied the id before the submission arrived.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lookup {
+    Needed,
+    /// The lookup, or the admission of a direct insert, waits for records.
+    Loading,
+    /// Valid while `Ingress::state_generation` is unchanged.
+    NotApplied {
+        state_generation: u32,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Forwarding {
+    NotSent,
+    /// Sent to the leader of this `ForwardQueue::generation`, alone or in a fold request.
+    Sent {
+        generation: u32,
+    },
+}
 
 /// How far a submission has come on the paths through the inbox. It never returns to an earlier stage, so an
 /// insert whose acknowledgement has been ruled out is never acknowledged.
@@ -42,18 +70,17 @@ pub(super) enum Stage {
 pub(super) struct Pending {
     pub submission: EncodedSubmission,
     pub stage: Stage,
+    pub lookup: Lookup,
+    pub forwarding: Forwarding,
+    pub charge: Charge,
     pub connection_id: ConnectionId,
     /// Further connections that sent the same id: a resend, or a process that resolves it.
     pub other_connections: Vec<ConnectionId>,
     pub received_at: Instant,
-    pub charge: AccountedUsage,
-    pub resent_at: Option<Instant>,
-    /// `Ingress::forward_generation` when it was last forwarded.
-    pub forward_generation: Option<u32>,
-    /// `Ingress::state_generation` when a lookup showed that the state had not applied the id.
-    pub checked_generation: Option<u32>,
-    /// The lookup, or the admission of a direct insert, waits for records.
-    pub is_loading: bool,
+    /// When its last caller stops waiting.
+    pub deadline: Instant,
+    /// When it was last forwarded or renewed; `received_at` before that.
+    pub renewed_at: Instant,
 }
 
 impl Pending {
@@ -62,7 +89,7 @@ impl Pending {
         connection_id: ConnectionId,
         submission: EncodedSubmission,
         route: Route,
-        charge: AccountedUsage,
+        charge: Charge,
     ) -> Self {
         let stage = match route {
             _ if submission.is_abort() => Stage::Withheld,
@@ -70,17 +97,38 @@ impl Pending {
             Route::Auto | Route::Direct | Route::Log => Stage::LogOnly,
         };
         Self {
+            deadline: submission.get_deadline(now),
             submission,
             stage,
+            lookup: Lookup::Needed,
+            forwarding: Forwarding::NotSent,
+            charge,
             connection_id,
             other_connections: Vec::new(),
             received_at: now,
-            charge,
-            resent_at: None,
-            forward_generation: None,
-            checked_generation: None,
-            is_loading: false,
+            renewed_at: now,
         }
+    }
+
+    /// Queues an attempt for the leader, unless the submission has expired.
+    pub fn forward(&mut self, now: Instant, queue: &mut ForwardQueue) {
+        if !self.is_expired(now) {
+            let deadline = if self.is_stored() { Instant::NEVER } else { self.deadline };
+            let timeout_ms = get_timeout_ms(now, deadline.min(now + MAX_ATTEMPT_TIMEOUT));
+            (self.forwarding, self.renewed_at) = (Forwarding::Sent { generation: queue.generation }, now);
+            queue.submissions.push(self.submission.clone().with_timeout_ms(timeout_ms));
+        }
+    }
+
+    pub fn forward_once(&mut self, now: Instant, queue: &mut ForwardQueue) {
+        if !self.is_forwarded() {
+            self.forward(now, queue);
+        }
+    }
+
+    /// An acknowledged row counts against the direct path until it is folded, so it never expires.
+    pub fn is_expired(&self, now: Instant) -> bool {
+        now >= self.deadline && !self.is_stored()
     }
 
     pub fn is_withheld(&self) -> bool {
@@ -118,12 +166,12 @@ impl Pending {
     }
 
     pub fn is_forwarded(&self) -> bool {
-        self.forward_generation.is_some()
+        self.forwarding != Forwarding::NotSent
     }
 
     /// Whether the state is known not to have applied the id before it arrived.
     pub fn is_checked(&self, state_generation: u32) -> bool {
-        self.checked_generation == Some(state_generation)
+        self.lookup == Lookup::NotApplied { state_generation }
     }
 
     /// Binds the direct insert to the table that has its name now.
@@ -141,11 +189,12 @@ impl Pending {
         Some(ClientResponse::Stored { intent_id: self.submission.get_id(), table_id: self.decode_insert()?.table_id? })
     }
 
-    pub fn is_resend_due(&self, now: Instant) -> bool {
-        let Some(flight) = &self.charge.flight else { return false };
-        let sent_at = self.resent_at.unwrap_or(flight.entered_at);
-        let interval = ((sent_at - flight.entered_at) * 2).clamp(MIN_RESEND_INTERVAL, MAX_RESEND_INTERVAL);
-        now - sent_at >= interval.max(get_transfer_time(self.submission.get_byte_count()) * 2)
+    /// Sooner for a direct insert, in case this node has lost only the store, and for an abort, whose id a writer can
+    /// settle without any entry that would answer it.
+    pub fn is_renewal_due(&self, now: Instant) -> bool {
+        let is_urgent = self.is_storing() || self.submission.is_abort();
+        let interval = if is_urgent { MAX_SEARCH_AGE } else { MAX_ATTEMPT_TIMEOUT / 5 * 4 };
+        self.charge.has_credit() && now - self.renewed_at >= interval
     }
 
     pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {

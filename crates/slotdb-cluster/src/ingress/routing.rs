@@ -9,7 +9,7 @@ use slotdb_format::wire::{ClientResponse, RequestError};
 use slotdb_txn::{DirectAdmission, IntentStatus, LoadRequest, LoadedRecords};
 
 use super::Ingress;
-use super::pending::{Pending, Stage};
+use super::pending::{Lookup, Stage};
 use crate::effects::Effects;
 use crate::leader_view::LeaderHealth;
 use crate::operation::Operation;
@@ -25,8 +25,8 @@ impl Ingress {
         replica: &mut Replica,
         effects: &mut Effects,
     ) {
-        if let Some(pending) = self.pending.get_mut(&intent_id) {
-            pending.is_loading = false;
+        if let Some(pending) = self.pending.get_mut(&intent_id).filter(|pending| pending.lookup == Lookup::Loading) {
+            pending.lookup = Lookup::Needed;
         }
         if let Some(loaded) = loaded {
             self.advance_pending(now, intent_id, &loaded, replica, effects);
@@ -41,7 +41,7 @@ impl Ingress {
         replica: &mut Replica,
         effects: &mut Effects,
     ) {
-        match self.route_pending(intent_id, loaded, replica) {
+        match self.route_pending(now, intent_id, loaded, replica) {
             Ok(None) => {}
             Ok(Some(Ok(verdict))) => {
                 if let Some(pending) = self.remove_pending(intent_id) {
@@ -56,7 +56,7 @@ impl Ingress {
             }
             Err(request) => {
                 if let Some(pending) = self.pending.get_mut(&intent_id) {
-                    pending.is_loading = true;
+                    pending.lookup = Lookup::Loading;
                     effects.start_load(Operation::LoadForIngress(intent_id), request);
                 }
             }
@@ -66,25 +66,19 @@ impl Ingress {
     /// Returns the final answer, if there is one.
     fn route_pending(
         &mut self,
+        now: Instant,
         intent_id: IntentId,
         loaded: &LoadedRecords,
         replica: &mut Replica,
     ) -> Result<Option<Result<StoredVerdict, InvalidInput>>, LoadRequest> {
-        let Some(pending) =
-            self.pending.get_mut(&intent_id).filter(|pending| pending.charge.flight.is_some() && !pending.is_loading)
-        else {
+        let Some(pending) = self.pending.get_mut(&intent_id) else { return Ok(None) };
+        if !pending.charge.has_credit() || pending.lookup == Lookup::Loading || pending.is_expired(now) {
             return Ok(None);
-        };
+        }
         let direct_insert = matches!(pending.stage, Stage::DirectRequested).then(|| pending.decode_insert()).flatten();
-        let mut forward_once = |pending: &mut Pending| {
-            if !pending.is_forwarded() {
-                pending.forward_generation = Some(self.forward_generation);
-                self.forward_queue.push(pending.submission.clone());
-            }
-        };
         // The leader ignores duplicates, so forwarding need not wait for the lookup.
         if matches!(pending.stage, Stage::LogOnly | Stage::Queued) {
-            forward_once(pending);
+            pending.forward_once(now, &mut self.forward_queue);
         }
         let fail = |error: InvalidInput| Ok(Some(Err(error)));
         if !pending.is_checked(self.state_generation) {
@@ -95,7 +89,9 @@ impl Ingress {
                          unconfirmed ids; resolve only ids that an unknown outcome reported"
                     )));
                 }
-                IntentStatus::NotApplied => pending.checked_generation = Some(self.state_generation),
+                IntentStatus::NotApplied => {
+                    pending.lookup = Lookup::NotApplied { state_generation: self.state_generation }
+                }
                 IntentStatus::Decided(verdict) => return Ok(Some(Ok(verdict))),
                 IntentStatus::Discarded => {
                     return fail(InvalidInput::new(format!(
@@ -124,7 +120,7 @@ impl Ingress {
             }
             Some(DirectAdmission::Invalid(error)) if !pending.is_forwarded() => return fail(error),
             _ => {
-                forward_once(pending);
+                pending.forward_once(now, &mut self.forward_queue);
                 if self.health < LeaderHealth::Unreachable {
                     return Ok(None);
                 }

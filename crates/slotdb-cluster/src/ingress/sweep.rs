@@ -1,5 +1,5 @@
-//! Visits the pending submissions in arrival order, a bounded number in each step. It drops those whose clients have
-//! gone, resends those that are due, and starts the paths that they lack.
+//! Visits the pending submissions in arrival order, a bounded number in each step. It drops those that nobody waits
+//! for, resends those that are due, and starts the paths that they lack.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use slotdb_format::time::Instant;
 use slotdb_txn::LoadedRecords;
 
 use super::Ingress;
-use super::pending::Pending;
+use super::pending::{Forwarding, Lookup, Pending};
 use super::pending_table::ArrivalNumber;
 use crate::effects::Effects;
 use crate::leader_view::LeaderHealth;
@@ -55,7 +55,11 @@ impl Ingress {
                 self.sweep.unvisited = Some(number..unvisited.end);
                 break;
             }
-            if self.has_closed_connection(pending) || self.needs_resend(now, pending) || self.needs_route(pending) {
+            if pending.is_expired(now)
+                || self.has_closed_connection(pending)
+                || self.needs_resend(now, pending)
+                || self.needs_route(pending)
+            {
                 due_ids.push(pending.submission.get_id());
             }
         }
@@ -73,13 +77,13 @@ impl Ingress {
     }
 
     fn needs_resend(&self, now: Instant, pending: &Pending) -> bool {
-        pending.forward_generation.is_some_and(|generation| generation != self.forward_generation)
-            || pending.is_resend_due(now)
+        matches!(pending.forwarding, Forwarding::Sent { generation } if generation != self.forward_queue.generation)
+            || pending.is_renewal_due(now)
     }
 
     fn needs_route(&self, pending: &Pending) -> bool {
         let needs_inbox = !pending.is_forwarded() || self.health == LeaderHealth::Unreachable;
-        pending.charge.flight.is_some()
+        pending.charge.has_credit()
             && (!pending.is_checked(self.state_generation) || (needs_inbox && !pending.uses_inbox()))
     }
 
@@ -88,6 +92,9 @@ impl Ingress {
             return;
         };
         let pending = self.pending.get_mut(&intent_id).expect("it was just found");
+        if pending.is_expired(now) {
+            return drop(self.remove_pending(intent_id));
+        }
         pending.other_connections.retain(|connection_id| !self.sweep.closed.contains(connection_id));
         // An acknowledged row counts against the direct path until it is folded, with or without its client.
         if self.sweep.closed.contains(&pending.connection_id) && !pending.is_stored() {
@@ -96,17 +103,15 @@ impl Ingress {
                 None => return drop(self.remove_pending(intent_id)),
             }
         }
-        let is_timed_out = pending.is_resend_due(now);
-        if is_timed_out {
-            pending.resent_at = Some(now);
+        if pending.is_renewal_due(now) {
+            pending.renewed_at = now;
             pending.submission.detach_from_arena();
-            // A writer can settle a refused id without any entry that would answer its resolver.
-            pending.checked_generation.take_if(|_| pending.submission.is_abort());
+            if pending.submission.is_abort() && pending.lookup != Lookup::Loading {
+                pending.lookup = Lookup::Needed;
+            }
         }
-        // A direct insert is forwarded too by now, in case this node has lost only the store.
         if needs_resend && (pending.is_forwarded() || pending.is_storing()) {
-            pending.forward_generation = Some(self.forward_generation);
-            self.forward_queue.push(pending.submission.clone());
+            pending.forward(now, &mut self.forward_queue);
         }
         if self.pending.get(&intent_id).is_some_and(|pending| self.needs_route(pending)) {
             self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);

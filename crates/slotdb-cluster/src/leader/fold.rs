@@ -60,9 +60,9 @@ impl FoldTask {
     ) {
         // Objects that the search finds overtake held submissions, so it must find this one too.
         let inbox_name = inbox_name.filter(|name| now < self.covered_until || self.queued.contains(name));
-        if scheduler.has_capacity_for(&submissions, inbox_name)
-            && inbox_name.is_none_or(|name| self.queued.insert(name))
-        {
+        if !scheduler.has_capacity_for(&submissions, inbox_name) {
+            scheduler.record_overflow();
+        } else if inbox_name.is_none_or(|name| self.queued.insert(name)) {
             scheduler.submit_group(now, submissions, inbox_name);
         }
     }
@@ -182,7 +182,7 @@ mod tests {
         let intent = Intent { id, settled_below: Sequence(0), operation: model::Operation::Insert(insert) };
         let group = SubmissionGroup::from(vec![EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent })]);
         let (mut task, mut effects, now) = (FoldTask::default(), Effects::default(), Instant(1));
-        let mut scheduler = SchedulerLink::start_scheduler(SchedulerLimits::default(), &mut effects);
+        let mut scheduler = SchedulerLink::start_scheduler(now, SchedulerLimits::default(), &mut effects);
         task.handle_forward(now, group.clone(), forwarded_name, &mut scheduler);
         task.run_due_work(now, Position(0), true, &mut effects);
         while let Some(Output::Store { operation_id, request }) = effects.outputs.pop_back() {

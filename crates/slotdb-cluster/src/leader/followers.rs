@@ -12,7 +12,7 @@ use super::relays::{Delivery, RelayCandidate, get_direct_count};
 use crate::effects::Effects;
 use crate::replica::Replica;
 use crate::timeouts::{PeerDelay, Timeouts};
-use crate::wire::{Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT};
+use crate::wire::{CreditGrant, Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT};
 use crate::{Output, PeerLink};
 
 /// A follower loses its rank when its ping is overdue by this many tolerances, and its subscribers by half as many.
@@ -42,6 +42,7 @@ pub(super) struct WriterProgress {
     pub stall: Duration,
     pub next_slot: SlotNumber,
     pub store_silence: Duration,
+    pub grant: CreditGrant,
 }
 
 pub(super) struct Followers {
@@ -213,6 +214,7 @@ impl Followers {
                 .map(get_address),
             put_latency: timeouts.get_put_latency(),
             longest_delay: timeouts.get_longest_delay(),
+            grant: progress.grant,
         };
         effects.send(link, PeerMessage::Heartbeat(Box::new(heartbeat)));
     }

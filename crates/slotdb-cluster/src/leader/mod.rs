@@ -2,6 +2,7 @@
 
 mod announcer;
 mod barriers;
+mod credits;
 mod epoch;
 mod fold;
 mod followers;
@@ -21,6 +22,7 @@ use slotdb_log::{EpochEvent, EpochTag, HedgeDelays, LogError, LogWriter, WriterE
 use slotdb_txn::scheduler::Report;
 
 use self::barriers::Barriers;
+use self::credits::{CreditControl, LoadSample};
 use self::epoch::LeaderEpoch;
 use self::fold::FoldTask;
 use self::followers::{Followers, WriterProgress};
@@ -38,7 +40,7 @@ use super::store_access::StoreAccess;
 use super::timeouts::Timeouts;
 use super::{NodeConfig, OperationId, Output, PeerLink};
 use crate::operation::{LeaderTag, Operation};
-use crate::wire::{Barrier, BarrierKeys, PeerMessage};
+use crate::wire::{Barrier, BarrierKeys, CreditGrant, PeerMessage};
 
 /// No slot starts while this much is written and not committed.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
@@ -55,6 +57,7 @@ pub(super) struct Leader {
     config: NodeConfig,
     epoch: LeaderEpoch,
     scheduler: SchedulerLink,
+    credits: CreditControl,
     fold: FoldTask,
     followers: Followers,
     isolation: Isolation,
@@ -70,6 +73,7 @@ impl Leader {
         now: Instant,
         config: &NodeConfig,
         plan: TakeoverPlan,
+        credit_limit: usize,
         replica: &mut Replica,
         effects: &mut Effects,
     ) -> Self {
@@ -79,7 +83,8 @@ impl Leader {
         config.tuning.slot_policy.initial_put_latency = effects.store_latency.put.get_typical().min(max_put_latency);
         Self {
             epoch: LeaderEpoch::new(now, &config, &plan, replica),
-            scheduler: SchedulerLink::start_scheduler(config.tuning.get_scheduler_limits(), effects),
+            scheduler: SchedulerLink::start_scheduler(now, config.tuning.get_scheduler_limits(), effects),
+            credits: CreditControl::new(now, credit_limit),
             fold: FoldTask::default(),
             followers: Followers::new(now, config.tuning.min_direct_followers),
             store_watch: StoreWatch::default(),
@@ -113,32 +118,29 @@ impl Leader {
         self.is_active() && self.followers.is_leader_checkpointing()
     }
 
-    /// `is_throttled` says that the submissions of this node's clients wait.
-    pub fn get_view(&self, now: Instant, is_throttled: bool, timeouts: &Timeouts) -> LeaderView {
+    pub fn get_view(&self, now: Instant, timeouts: &Timeouts) -> LeaderView {
         let follower_count = self.get_follower_count();
         LeaderView {
             health: self.get_health(now, timeouts),
-            base_latency: self.get_base_latency(now),
+            grant: Some(self.get_grant()),
             follower_count,
             is_local: true,
             is_taking_over: !self.is_active(),
             is_standby: true,
             is_partitioned: self.isolation.is_awaiting_takeover(now, timeouts) && self.is_partitioned(now, timeouts),
-            is_saturated: follower_count >= 2 && self.is_saturated(now, is_throttled),
+            is_saturated: follower_count >= 2 && self.is_saturated(now),
             ..LeaderView::default()
         }
     }
 
-    /// How long a verdict takes now if nothing queues between this node and the store.
-    fn get_base_latency(&self, now: Instant) -> Duration {
-        // This node's own clients do not wait for the stream, and would otherwise take its bandwidth.
-        self.get_store_wait(now).saturating_sub(self.followers.get_link_delay(now))
+    fn get_grant(&self) -> CreditGrant {
+        CreditGrant { limit: self.credits.get_limit(), resend_token: self.scheduler.get_resend_token() }
     }
 
-    /// Whether fewer clients on this node would help. `is_throttled` says that their submissions wait.
-    fn is_saturated(&self, now: Instant, is_throttled: bool) -> bool {
+    /// Whether fewer clients on this node would help.
+    fn is_saturated(&self, now: Instant) -> bool {
         if self.followers.get_link_delay(now) <= MAX_LINK_DELAY {
-            return is_throttled;
+            return self.credits.is_queue_standing();
         }
         // Saturated followers lag too, but only a queue on this node's link delays its PUTs as well.
         self.get_writer().is_some_and(|writer| writer.get_put_delay() > MAX_LINK_DELAY)
@@ -162,6 +164,7 @@ impl Leader {
             stall: self.epoch.get_stall(now),
             next_slot: self.epoch.log.get_next_slot(),
             store_silence: self.store_watch.get_silence(now),
+            grant: self.get_grant(),
         }
     }
 
@@ -194,6 +197,7 @@ impl Leader {
                 }
                 self.fold.handle_forward(now, submissions, inbox_name, &mut self.scheduler)
             }
+            PeerMessage::CreditUsage { largest_flow_cost } => self.credits.record_usage(largest_flow_cost),
             message => self.barriers.add_request(
                 now,
                 link,
@@ -245,8 +249,16 @@ impl Leader {
         match report {
             _ if operation_id != self.scheduler.operation_id => {}
             Report::Batch { closed_at, time, entries } => self.start_slot(now, closed_at, time, entries),
-            Report::Progress { released_bytes, objects, position } => {
-                self.scheduler.record_progress(released_bytes);
+            Report::Progress { released_bytes, backlog, objects, position } => {
+                self.scheduler.record_progress(released_bytes, backlog);
+                let sample = LoadSample {
+                    sequencer_delay: self.scheduler.get_queueing_delay(now),
+                    link_delay: self.followers.get_link_delay(now),
+                    store_wait: self.get_store_wait(now),
+                    is_memory_low: backlog.is_nearly_full
+                        || replica.is_memory_above(self.config.tuning.max_memory_state_bytes / 4 * 3),
+                };
+                self.credits.record_sample(now, sample);
                 self.fold.record_sequenced(objects, position);
             }
             Report::LoadFailed => replica.handle_failed_load(now, effects),
@@ -264,7 +276,7 @@ impl Leader {
     /// Discards the verdicts that followed a void claim, and queues their submissions again.
     fn restart_scheduler(&mut self, now: Instant, effects: &mut Effects) {
         effects.push(Output::StopScheduler);
-        self.scheduler = SchedulerLink::start_scheduler(self.config.tuning.get_scheduler_limits(), effects);
+        self.scheduler = SchedulerLink::start_scheduler(now, self.config.tuning.get_scheduler_limits(), effects);
         self.fold.restart();
         for (submissions, inbox_name) in std::mem::take(&mut self.epoch.early_forwards) {
             self.handle_request(now, None, PeerMessage::Forward { submissions, inbox_name });

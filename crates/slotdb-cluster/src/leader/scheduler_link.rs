@@ -1,19 +1,22 @@
 //! The leader's end of the messages to and from its scheduler, which runs on another thread.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use slotdb_format::ids::Position;
 use slotdb_format::log::Batch;
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::SubmissionGroup;
-use slotdb_txn::scheduler::{BACKGROUND_INTERVAL, Command, QueuedBytes, Scheduler, SchedulerLimits};
+use slotdb_txn::scheduler::{BACKGROUND_INTERVAL, BacklogStatus, Command, QueuedBytes, Scheduler, SchedulerLimits};
 use slotdb_txn::{Sequencer, Snapshot, State};
 
 use crate::effects::Effects;
 use crate::{OperationId, Output};
 
-/// Bounds each part of [`QueuedBytes`]. A submission that does not fit stays at its node or in the inbox.
+/// Bounds each part of [`QueuedBytes`]. Credit keeps it far lower. A submission that does not fit stays
+/// in the inbox, or at its node until `resend_token` changes.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 
 pub(super) struct SchedulerLink {
@@ -21,6 +24,11 @@ pub(super) struct SchedulerLink {
     /// Sent by the next [`Self::send_commands`], after the log time.
     commands: Vec<Command>,
     queued_bytes: QueuedBytes,
+    /// The arrival time and the unreleased bytes of the groups in `queued_bytes.forwarded`, oldest first.
+    arrivals: VecDeque<(Instant, usize)>,
+    /// Submissions have been discarded since `resend_token` last changed.
+    has_overflowed: bool,
+    resend_token: u64,
     /// The state that the scheduler has, and the end of this leader's committed batches. `None` before the start.
     sent_state: Option<(Snapshot, Position)>,
     sent_at: Instant,
@@ -29,13 +37,16 @@ pub(super) struct SchedulerLink {
 }
 
 impl SchedulerLink {
-    pub fn start_scheduler(limits: SchedulerLimits, effects: &mut Effects) -> Self {
+    pub fn start_scheduler(now: Instant, limits: SchedulerLimits, effects: &mut Effects) -> Self {
         let operation_id = effects.allocate_operation_id();
         effects.push(Output::StartScheduler { operation_id, scheduler: Box::new(Scheduler::new(limits)) });
         Self {
             operation_id,
             commands: Vec::new(),
             queued_bytes: QueuedBytes::default(),
+            arrivals: VecDeque::new(),
+            has_overflowed: false,
+            resend_token: now.0,
             sent_state: None,
             sent_at: Instant(0),
             is_congested: false,
@@ -57,6 +68,11 @@ impl SchedulerLink {
     pub fn submit_group(&mut self, now: Instant, submissions: SubmissionGroup, inbox_name: Option<InboxName>) {
         let QueuedBytes { forwarded, inbox } = &mut self.queued_bytes;
         *if inbox_name.is_some() { inbox } else { forwarded } += submissions.get_byte_count();
+        match self.arrivals.back_mut() {
+            _ if inbox_name.is_some() => {}
+            Some((received_at, byte_count)) if *received_at == now => *byte_count += submissions.get_byte_count(),
+            _ => self.arrivals.push_back((now, submissions.get_byte_count())),
+        }
         self.commands.push(Command::Submit { submissions, inbox_name, received_at: now });
     }
 
@@ -99,9 +115,31 @@ impl SchedulerLink {
         self.sent_state.iter_mut().for_each(|(_, committed_position)| *committed_position = position);
     }
 
-    pub fn record_progress(&mut self, released_bytes: QueuedBytes) {
+    pub fn record_progress(&mut self, released_bytes: QueuedBytes, backlog: BacklogStatus) {
         self.queued_bytes.forwarded -= released_bytes.forwarded;
         self.queued_bytes.inbox -= released_bytes.inbox;
+        let mut remaining_bytes = released_bytes.forwarded;
+        while let Some((_, byte_count)) = self.arrivals.pop_front_if(|(_, byte_count)| *byte_count <= remaining_bytes) {
+            remaining_bytes -= byte_count;
+        }
+        self.arrivals.front_mut().into_iter().for_each(|(_, byte_count)| *byte_count -= remaining_bytes);
+        self.has_overflowed |= backlog.has_overflowed;
+        if self.has_overflowed && !backlog.is_nearly_full && self.queued_bytes.forwarded < MAX_QUEUED_BYTES / 2 {
+            (self.has_overflowed, self.resend_token) = (false, self.resend_token + 1);
+        }
+    }
+
+    pub fn record_overflow(&mut self) {
+        self.has_overflowed = true;
+    }
+
+    pub fn get_resend_token(&self) -> u64 {
+        self.resend_token
+    }
+
+    /// How long the oldest forwarded submission has waited to be classified. Exact right after `record_progress`.
+    pub fn get_queueing_delay(&self, now: Instant) -> Duration {
+        self.arrivals.front().map_or(Duration::ZERO, |(received_at, _)| now - *received_at)
     }
 
     pub fn update_state(&mut self, state: &State, is_congested: bool) {

@@ -34,7 +34,12 @@ fn start_fold_before_epoch_change() -> Script {
         script.send_report(Report::Batch { closed_at: now.instant, time: now.wall_clock, entries });
     }
     let (released_bytes, objects) = (QueuedBytes::default(), vec![INBOX_NAME]);
-    script.send_report(Report::Progress { released_bytes, objects, position: Position(2) });
+    script.send_report(Report::Progress {
+        released_bytes,
+        backlog: Default::default(),
+        objects,
+        position: Position(2),
+    });
     script
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 
-use super::EncodedSubmission;
+use super::{EncodedSubmission, WriteLimit};
 use crate::codec::{DecodeError, decode_value, take_value};
 use crate::ids::{IntentId, KeyspaceId, Position, RequestId};
 use crate::log::DatabaseSeal;
@@ -35,6 +35,13 @@ pub enum ClientRequest {
         /// Whether the client has the address of another node.
         is_movable: bool,
     },
+    /// As `Submit`, but the node's work on it ends without a response after `timeout_ms`, unless that is `u32::MAX`.
+    /// It also asks for `ClientResponse::CreditLimit` and `Refusal::LimitReached`.
+    SubmitWithTimeout {
+        timeout_ms: u32,
+        route: Route,
+        submission: Arc<Submission>,
+    },
 }
 
 /// A [`ClientRequest`] as a node receives it.
@@ -44,6 +51,8 @@ pub enum RequestFrame {
     Submit {
         submission: EncodedSubmission,
         route: Route,
+        /// The request was a [`ClientRequest::SubmitWithTimeout`].
+        accepts_credit: bool,
     },
     Other(ClientRequest),
 }
@@ -51,11 +60,18 @@ pub enum RequestFrame {
 /// A submission is copied out of `body` by [`EncodedSubmission::copy_from_slice`], which may use `arena`.
 pub fn decode_request_frame(body: &[u8], arena: &mut BytesMut) -> Result<RequestFrame, DecodeError> {
     const SUBMIT_TAG: u32 = 0;
+    const SUBMIT_WITH_TIMEOUT_TAG: u32 = 6;
     match take_value(body)? {
         (SUBMIT_TAG, [submission @ .., route]) => Ok(RequestFrame::Submit {
             submission: EncodedSubmission::copy_from_slice(submission, arena)?,
             route: decode_value(&[*route])?,
+            accepts_credit: false,
         }),
+        (SUBMIT_WITH_TIMEOUT_TAG, fields) => {
+            let ((timeout_ms, route), submission) = take_value(fields)?;
+            let submission = EncodedSubmission::copy_from_slice(submission, arena)?.with_timeout_ms(timeout_ms);
+            Ok(RequestFrame::Submit { submission, route, accepts_credit: true })
+        }
         _ => decode_value(body).map(RequestFrame::Other),
     }
 }
@@ -93,6 +109,8 @@ pub enum ClientResponse {
     },
     /// Sent only after `Subscribe`.
     Advice(Advice),
+    /// Replaces the connection's credit limit, which is in the unit of [`super::get_write_cost`].
+    CreditLimit(u64),
 }
 
 /// How a client should use a node. A client that ignores it is still served.
@@ -137,6 +155,9 @@ pub enum Refusal {
     NotRetained { oldest_position: Position },
     #[error("{0}")]
     Sealed(DatabaseSeal),
+    /// Replaces `Overloaded` for the writes of a client that has sent [`ClientRequest::SubmitWithTimeout`].
+    #[error("{0}")]
+    LimitReached(WriteLimit),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

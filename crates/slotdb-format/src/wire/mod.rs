@@ -4,6 +4,7 @@
 //! the node answers with [`HelloResponse`]. The hello's role selects the messages that follow.
 
 mod client;
+mod credit;
 mod page;
 mod submission;
 
@@ -13,10 +14,10 @@ pub use client::{
     Advice, ClientRequest, ClientResponse, NodeRole, NodeStatus, Placement, Refusal, RequestError, RequestFrame,
     ZonalBucketStatus, ZonalNodeStatus, decode_request_frame,
 };
-
+pub use credit::{INITIAL_CREDIT_LIMIT, MAX_CREDIT_LIMIT, SizeClass, WRITE_OVERHEAD_COST, WriteLimit, get_write_cost};
 pub use page::EncodedPage;
 pub use page::{EncodedResponse, decode_client_response};
-pub use submission::{EncodedSubmission, MAX_SMALL_SUBMISSION_BYTES, SubmissionGroup};
+pub use submission::{EncodedSubmission, SubmissionGroup, get_timeout_ms};
 
 use crate::ids::DatabaseId;
 use crate::log::DatabaseSeal;

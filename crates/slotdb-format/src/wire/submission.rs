@@ -1,19 +1,21 @@
 //! Submissions as bytes. A node validates a submission once, and then keeps, forwards and stores the bytes that
 //! the client sent.
 
+use std::time::Duration;
+
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use super::{SizeClass, get_write_cost};
 use crate::codec::{
     DecodeError, ObjectKind, append_value, decode_shared, encode_object_with, encode_value, take_value,
 };
 use crate::ids::{IntentId, Sequence};
 use crate::model::{Intent, Submission};
-
-/// Larger submissions have their own queues, so that they delay no smaller one.
-pub const MAX_SMALL_SUBMISSION_BYTES: usize = 16 << 10;
+use crate::time::Instant;
 
 const ARENA_BYTES: usize = 16 << 10;
+const NO_TIMEOUT_MS: u32 = u32::MAX;
 
 /// Variant indexes of [`crate::model::Operation`].
 const INSERT_TAG: u32 = 1;
@@ -25,13 +27,20 @@ pub struct EncodedSubmission {
     bytes: Bytes,
     id: IntentId,
     operation_tag: u32,
+    /// From the arrival of this attempt until nobody waits for it. It is not stored in the inbox.
+    timeout_ms: u32,
+}
+
+/// The `timeout_ms` of an attempt that is sent at `now`. It ends no earlier than `deadline`.
+pub fn get_timeout_ms(now: Instant, deadline: Instant) -> u32 {
+    u32::try_from(deadline.0.saturating_sub(now.0).div_ceil(1000)).unwrap_or(NO_TIMEOUT_MS)
 }
 
 impl EncodedSubmission {
     /// Decodes `bytes` only up to the variant of the intent's operation.
     pub fn from_bytes(bytes: Bytes) -> Result<Self, DecodeError> {
         let (id, operation_tag) = decode_header(&bytes)?;
-        Ok(Self { bytes, id, operation_tag })
+        Ok(Self { bytes, id, operation_tag, timeout_ms: NO_TIMEOUT_MS })
     }
 
     /// As [`Self::from_bytes`], with a copy of `source`. Short inserts share the buffers of `arena`, which saves two
@@ -39,13 +48,13 @@ impl EncodedSubmission {
     pub fn copy_from_slice(source: &[u8], arena: &mut BytesMut) -> Result<Self, DecodeError> {
         let (id, operation_tag) = decode_header(source)?;
         if operation_tag != INSERT_TAG || source.len() > ARENA_BYTES / 8 {
-            return Ok(Self { bytes: Bytes::copy_from_slice(source), id, operation_tag });
+            return Ok(Self { bytes: Bytes::copy_from_slice(source), id, operation_tag, timeout_ms: NO_TIMEOUT_MS });
         }
         if arena.capacity() < source.len() {
             *arena = BytesMut::with_capacity(ARENA_BYTES);
         }
         arena.extend_from_slice(source);
-        Ok(Self { bytes: arena.split().freeze(), id, operation_tag })
+        Ok(Self { bytes: arena.split().freeze(), id, operation_tag, timeout_ms: NO_TIMEOUT_MS })
     }
 
     /// Stops keeping the buffer of an arena allocated.
@@ -67,8 +76,29 @@ impl EncodedSubmission {
         &self.bytes
     }
 
-    pub fn is_large(&self) -> bool {
-        self.bytes.len() > MAX_SMALL_SUBMISSION_BYTES
+    pub fn get_cost(&self) -> usize {
+        get_write_cost(self.bytes.len())
+    }
+
+    pub fn get_size_class(&self) -> SizeClass {
+        SizeClass::from_cost(self.get_cost())
+    }
+
+    /// `u32::MAX` is no timeout.
+    pub fn with_timeout_ms(self, timeout_ms: u32) -> Self {
+        Self { timeout_ms, ..self }
+    }
+
+    /// The end of the timeout of an attempt that arrived at `received_at`.
+    pub fn get_deadline(&self, received_at: Instant) -> Instant {
+        match self.timeout_ms {
+            NO_TIMEOUT_MS => Instant::NEVER,
+            timeout_ms => received_at + Duration::from_millis(timeout_ms.into()),
+        }
+    }
+
+    pub fn get_timeout_ms(&self) -> u32 {
+        self.timeout_ms
     }
 
     pub fn is_insert(&self) -> bool {
@@ -101,13 +131,14 @@ impl From<&Submission> for EncodedSubmission {
 
 impl Serialize for EncodedSubmission {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.bytes)
+        (self.timeout_ms, &self.bytes).serialize(serializer)
     }
 }
 
 impl<'a> Deserialize<'a> for EncodedSubmission {
     fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::from_bytes(Bytes::deserialize(deserializer)?).map_err(de::Error::custom)
+        let (timeout_ms, bytes) = Deserialize::deserialize(deserializer)?;
+        Ok(Self::from_bytes(bytes).map_err(de::Error::custom)?.with_timeout_ms(timeout_ms))
     }
 }
 
@@ -211,7 +242,8 @@ mod tests {
     #[test]
     fn group_survives_a_message_and_an_inbox_object() {
         let submissions = create_submissions();
-        let group: SubmissionGroup = submissions.iter().map(EncodedSubmission::from).collect();
+        let encode_submission = |submission| EncodedSubmission::from(submission).with_timeout_ms(300);
+        let group: SubmissionGroup = submissions.iter().map(encode_submission).collect();
         assert_eq!(decode_value::<SubmissionGroup>(&encode_value(&group)).unwrap(), group);
         assert_eq!(decode_object(ObjectKind::Inbox, &group.encode_inbox_object()), Ok(submissions));
     }
@@ -220,10 +252,20 @@ mod tests {
     fn request_frame_has_the_encoding_of_its_submission() {
         let mut arena = BytesMut::new();
         for (submission, route) in create_submissions().into_iter().zip([Route::Auto, Route::Direct, Route::Log]) {
-            let expected = RequestFrame::Submit { submission: (&submission).into(), route };
-            let body = encode_value(&ClientRequest::Submit { submission: submission.into(), route });
-            assert_eq!(decode_request_frame(&body, &mut arena), Ok(expected));
-            assert!((0..20).all(|length| decode_request_frame(&body[..length], &mut arena).is_err()));
+            let (encoded, submission) = (EncodedSubmission::from(&submission), std::sync::Arc::new(submission));
+            for (request, submission, accepts_credit) in [
+                (ClientRequest::Submit { submission: submission.clone(), route }, encoded.clone(), false),
+                (
+                    ClientRequest::SubmitWithTimeout { timeout_ms: 300, route, submission },
+                    encoded.with_timeout_ms(300),
+                    true,
+                ),
+            ] {
+                let (body, expected) =
+                    (encode_value(&request), RequestFrame::Submit { submission, route, accepts_credit });
+                assert_eq!(decode_request_frame(&body, &mut arena), Ok(expected));
+                assert!((0..20).all(|length| decode_request_frame(&body[..length], &mut arena).is_err()));
+            }
         }
         let ping = decode_request_frame(&encode_value(&ClientRequest::Ping), &mut arena);
         assert_eq!(ping, Ok(RequestFrame::Other(ClientRequest::Ping)));

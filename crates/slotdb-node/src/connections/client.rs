@@ -1,7 +1,7 @@
 //! The task of one client connection: decoding, permissions and validation.
 //!
 //! Whatever can be answered without state is answered here. A connection whose requests wait for the node's thread
-//! is not read, and one that keeps sending yields to the others.
+//! or for credit is not read, and one that keeps sending yields to the others.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -59,6 +59,7 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, access
         connection_id,
         checker: SubmissionChecker::new(access.clone(), context.runtimes.client.clone()),
         access,
+        accepts_credit: false,
         quota: InputQuota::new(waker.clone(), context.clients.buffer_budget.clone()),
         reader: connection.reader,
         output: context.clients.add_client(connection_id, connection.writer, waker),
@@ -78,6 +79,7 @@ struct Session<'a> {
     connection_id: ConnectionId,
     access: Access,
     checker: SubmissionChecker,
+    accepts_credit: bool,
     quota: Arc<InputQuota>,
     reader: FrameReader,
     output: SharedOutput,
@@ -106,13 +108,13 @@ impl Session<'_> {
             if output.is_failed() {
                 return Poll::Ready(Err(CloseReason::OutputFailed));
             }
-            let is_backlogged = output.is_backlogged();
+            let is_input_blocked = output.is_backlogged() || output.is_input_paused();
             drop(output);
             let input_bytes = self.reader.get_buffered_bytes() + self.checker.get_unchecked_bytes();
             if !self.input_reservation.resize(get_metered_bytes(input_bytes)) {
                 return Poll::Ready(Err(CloseReason::Overloaded));
             }
-            if is_backlogged || self.quota.is_exhausted() || self.checker.is_full() {
+            if is_input_blocked || self.quota.is_exhausted() || self.checker.is_full() {
                 return Poll::Pending;
             }
             if handled_bytes >= YIELD_BYTES {
@@ -126,10 +128,13 @@ impl Session<'_> {
     fn check_progress(&mut self) -> Result<(), CloseReason> {
         let output = self.output.lock();
         let sent_bytes = (output.get_queued_bytes() > 0).then(|| output.get_sent_bytes());
-        if self.is_input_stalled || (sent_bytes.is_some() && sent_bytes == self.sent_bytes_when_blocked) {
+        if (self.is_input_stalled && !output.is_input_paused())
+            || (sent_bytes.is_some() && sent_bytes == self.sent_bytes_when_blocked)
+        {
             return Err(CloseReason::Stalled);
         }
-        self.is_input_stalled = sent_bytes.is_none() && self.reader.get_buffered_bytes() > 0;
+        self.is_input_stalled =
+            sent_bytes.is_none() && !output.is_input_paused() && self.reader.get_buffered_bytes() > 0;
         self.sent_bytes_when_blocked = sent_bytes;
         Ok(())
     }
@@ -144,7 +149,10 @@ impl Session<'_> {
             let Some(frame) = self.reader.decode_buffered_with(decode_body)? else { break };
             self.is_input_stalled = false;
             match frame {
-                RequestFrame::Submit { submission, route } => self.checker.add_submission(submission, route),
+                RequestFrame::Submit { submission, route, accepts_credit } => {
+                    self.accepts_credit |= accepts_credit;
+                    self.checker.add_submission(submission, route)
+                }
                 RequestFrame::Other(request) => {
                     self.handle_request(request, buffered_bytes - self.reader.get_buffered_bytes())?
                 }
@@ -157,7 +165,8 @@ impl Session<'_> {
         }
         if !valid.is_empty() {
             let size_bytes = valid.iter().map(|(submission, _)| submission.get_byte_count()).sum();
-            self.queue_input(Input::Submit { connection_id: self.connection_id, submissions: valid }, size_bytes)?;
+            let (connection_id, accepts_credit) = (self.connection_id, self.accepts_credit);
+            self.queue_input(Input::Submit { connection_id, accepts_credit, submissions: valid }, size_bytes)?;
         }
         if !self.events.is_empty() {
             self.context.inputs.push_client_events(self.events.drain(..));
@@ -177,7 +186,9 @@ impl Session<'_> {
                 return Ok(());
             }
             ClientRequest::Subscribe { .. } => return self.dispatch_request(request, frame_bytes),
-            ClientRequest::Submit { .. } => unreachable!("decode_request_frame returns a submission as bytes"),
+            ClientRequest::Submit { .. } | ClientRequest::SubmitWithTimeout { .. } => {
+                unreachable!("decode_request_frame returns a submission as bytes")
+            }
             ClientRequest::Read { request_id, request } => (*request_id, self.check_read(request)),
             ClientRequest::Status { request_id } => (*request_id, Ok(())),
         };

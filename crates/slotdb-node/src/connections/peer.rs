@@ -229,6 +229,9 @@ async fn send_messages(mut receiver: mpsc::Receiver<PeerMessage>, mut writer: Fr
                         return Err(LinkError::SlowReceiver);
                     }
                 }
+                if splitter.is_full() {
+                    return Err(LinkError::SlowReceiver);
+                }
                 is_flushed = false;
             }
             // Only into an idle link, so that small submissions keep the whole of a saturated one.

@@ -2,7 +2,7 @@
 
 use slotdb_emulator::{Fault, FaultKind};
 use slotdb_format::limits::MAX_VALUE_BYTES;
-use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError};
+use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError, WriteLimit};
 
 use super::limits::{create_insert, is_committed, open_connection, read_response};
 use super::*;
@@ -13,37 +13,61 @@ async fn wait_for_pending_count(node: &NodeHandle, expected: u64) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn flooding_connection_is_refused_alone_and_its_work_ends_when_it_closes() {
+async fn client_that_knows_no_credit_is_held_back_by_its_socket_and_refused_nothing() {
+    const PENDING_LIMIT: u64 = 10_000;
+    const FLOOD_COUNT: u64 = 3 * PENDING_LIMIT;
     let emulator = start_emulator();
     let mut options = create_options(&emulator);
-    options.tuning.max_pending_intents = 10_000;
+    options.tuning.max_pending_intents = PENDING_LIMIT as usize;
     let nodes = [start_node(options).await.unwrap()];
     connect_client(&nodes).await.wait_until_folded().await.unwrap();
     emulator.add_fault(Fault::new(FaultKind::InternalError)).unwrap();
 
-    let mut flooding = open_connection(&nodes[0]).await;
-    (0..12_000).for_each(|sequence| flooding.writer.queue_message(&create_insert(sequence, 8)).unwrap());
-    flooding.writer.flush().await.unwrap();
-    for _ in 8000..12_000 {
-        let response = read_response(&mut flooding).await.unwrap();
-        let overloaded = RequestError::Refused(Refusal::Overloaded);
-        assert!(
-            matches!(&response, ClientResponse::SubmitFailed { error, .. } if *error == overloaded),
-            "{response:?}"
-        );
-    }
-    let mut other = open_connection(&nodes[0]).await;
-    (20_000..21_000).for_each(|sequence| other.writer.queue_message(&create_insert(sequence, 8)).unwrap());
+    let (mut flooding, mut other) = (open_connection(&nodes[0]).await, open_connection(&nodes[0]).await);
+    (0..FLOOD_COUNT).for_each(|sequence| flooding.writer.queue_message(&create_insert(sequence, 1000)).unwrap());
+    // The socket's buffers hold less than the flood.
+    assert!(tokio::time::timeout(Duration::from_secs(1), flooding.writer.flush()).await.is_err());
+    (FLOOD_COUNT..FLOOD_COUNT + 100).for_each(|key| other.writer.queue_message(&create_insert(key, 8)).unwrap());
     other.writer.flush().await.unwrap();
-    wait_for_pending_count(&nodes[0], 9000).await;
-    drop(flooding);
-    wait_for_pending_count(&nodes[0], 1000).await;
+    assert!(nodes[0].get_status().await.unwrap().pending_intent_count < PENDING_LIMIT);
 
     emulator.clear_faults();
-    for _ in 0..1000 {
-        let response = read_response(&mut other).await.unwrap();
-        assert!(is_committed(&response), "{response:?}");
+    flooding.writer.flush().await.unwrap();
+    for (connection, count) in [(&mut other, 100), (&mut flooding, FLOOD_COUNT)] {
+        for _ in 0..count {
+            let response = read_response(connection).await.unwrap();
+            assert!(is_committed(&response), "{response:?}");
+        }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refusal_names_its_limit_and_work_ends_at_its_timeout_or_with_its_connection() {
+    let emulator = start_emulator();
+    let mut options = create_options(&emulator);
+    options.tuning.max_pending_intents = 20;
+    let nodes = [start_node(options).await.unwrap()];
+    connect_client(&nodes).await.wait_until_folded().await.unwrap();
+    emulator.add_fault(Fault::new(FaultKind::InternalError)).unwrap();
+
+    let mut connection = open_connection(&nodes[0]).await;
+    for sequence in 0..=20 {
+        let ClientRequest::Submit { submission, route } = create_insert(sequence, 8) else { unreachable!() };
+        let timeout_ms = if sequence < 5 { u32::MAX } else { 1000 };
+        connection.writer.queue_message(&ClientRequest::SubmitWithTimeout { timeout_ms, route, submission }).unwrap();
+    }
+    connection.writer.flush().await.unwrap();
+    let error = loop {
+        match read_response(&mut connection).await.unwrap() {
+            ClientResponse::CreditLimit(_) => {}
+            ClientResponse::SubmitFailed { error, .. } => break error,
+            response => panic!("expected a refusal, got {response:?}"),
+        }
+    };
+    assert_eq!(error, RequestError::Refused(Refusal::LimitReached(WriteLimit::PendingCount(20))));
+    wait_for_pending_count(&nodes[0], 5).await;
+    drop(connection);
+    wait_for_pending_count(&nodes[0], 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

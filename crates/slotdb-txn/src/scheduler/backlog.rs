@@ -1,7 +1,7 @@
 //! The forwarded submissions that wait for their turn, a load or the inbox: their memory, and their copies.
 //!
 //! A node resends an unanswered submission. A copy only shows that the caller still waits. A submission that
-//! does not fit stays at its node until the next resend, and only a class above its equal share can be full.
+//! does not fit is reported and stays at its node, and only a class above its equal share can be full.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use slotdb_format::model::Operation;
 use slotdb_format::time::Instant;
 
 use super::cost::CLASS_COUNT;
+use super::io::BacklogStatus;
 use super::queued::QueuedSubmission;
 
 /// A node sends an unanswered submission again at least every 8 s while its caller is connected.
@@ -21,11 +22,17 @@ pub(super) struct Backlog {
     class_bytes: [usize; CLASS_COUNT],
     /// When the latest copy of each submission arrived.
     received_at: HashMap<IntentId, Instant>,
+    has_overflowed: bool,
 }
 
 impl Backlog {
     pub fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, class_bytes: [0; CLASS_COUNT], received_at: HashMap::default() }
+        Self { max_bytes, class_bytes: [0; CLASS_COUNT], received_at: HashMap::default(), has_overflowed: false }
+    }
+
+    pub fn take_status(&mut self) -> BacklogStatus {
+        let is_nearly_full = self.class_bytes.iter().sum::<usize>() > self.max_bytes / 4 * 3;
+        BacklogStatus { is_nearly_full, has_overflowed: std::mem::take(&mut self.has_overflowed) }
     }
 
     /// Counts `queued` against its current class. Returns `false` if it is new here and does not fit.
@@ -34,7 +41,10 @@ impl Backlog {
         let (index, byte_count) = (queued.class.get_index(), queued.get_memory_bytes());
         match queued.backlog_class {
             Some(previous) => self.class_bytes[previous.get_index()] -= byte_count,
-            None if self.is_full(index) => return false,
+            None if self.is_full(index) => {
+                self.has_overflowed = true;
+                return false;
+            }
             None => _ = self.received_at.insert(queued.submission.intent.id, received_at),
         }
         self.class_bytes[index] += byte_count;

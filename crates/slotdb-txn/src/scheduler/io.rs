@@ -52,8 +52,8 @@ pub enum Command {
 pub enum Report {
     /// The batch with log time `time` that was closed at `closed_at`.
     Batch { closed_at: Instant, time: Timestamp, entries: CompressedEntries },
-    /// Every intent of each of `objects` is applied once `position` has committed.
-    Progress { released_bytes: QueuedBytes, objects: Vec<InboxName>, position: Position },
+    /// Every intent of each of `objects` is applied once `position` has committed. One is sent for each closed batch.
+    Progress { released_bytes: QueuedBytes, backlog: BacklogStatus, objects: Vec<InboxName>, position: Position },
     /// Garbage collection may have deleted the checkpoint.
     LoadFailed,
 }
@@ -65,6 +65,15 @@ pub struct QueuedBytes {
     pub forwarded: usize,
     /// Those of inbox objects, until they are sequenced.
     pub inbox: usize,
+}
+
+/// The memory of the forwarded submissions that have a class and wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BacklogStatus {
+    /// Three quarters of it are in use.
+    pub is_nearly_full: bool,
+    /// A submission has not fitted since the last report. Its node must send it again.
+    pub has_overflowed: bool,
 }
 
 /// How often submissions have had to wait.

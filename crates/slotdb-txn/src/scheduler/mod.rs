@@ -26,7 +26,8 @@ use slotdb_format::time::Instant;
 pub use self::background_share::BACKGROUND_INTERVAL;
 pub use self::cost::CostClock;
 pub use self::io::{
-    Command, Completion, Job, JobResult, Load, QueuedBytes, Report, SchedulerCounters, SchedulerInput, SchedulerOutput,
+    BacklogStatus, Command, Completion, Job, JobResult, Load, QueuedBytes, Report, SchedulerCounters, SchedulerInput,
+    SchedulerOutput,
 };
 pub use self::limits::SchedulerLimits;
 use self::queues::Queues;

@@ -4,9 +4,9 @@ use slotdb_format::collections::HashMap;
 use slotdb_format::ids::Position;
 use slotdb_format::store::InboxName;
 
-use super::io::{QueuedBytes, Report};
+use super::io::{BacklogStatus, QueuedBytes, Report};
 
-/// Smaller amounts are not reported, which saves the node a wake-up for each write.
+/// Smaller amounts are reported only with a batch, which saves the node a wake-up for each write.
 const MIN_REPORTED_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
@@ -16,6 +16,8 @@ pub(super) struct ProgressTracker {
     /// What the next report holds.
     released_bytes: QueuedBytes,
     finished_objects: Vec<InboxName>,
+    pub is_report_requested: bool,
+    reported_backlog: BacklogStatus,
 }
 
 impl ProgressTracker {
@@ -42,10 +44,14 @@ impl ProgressTracker {
     }
 
     /// `position` is that of the last entry appended.
-    pub fn poll_report(&mut self, position: Position) -> Option<Report> {
-        let is_due = !self.finished_objects.is_empty() || self.released_bytes.forwarded >= MIN_REPORTED_BYTES;
+    pub fn poll_report(&mut self, position: Position, backlog: BacklogStatus) -> Option<Report> {
+        let is_due = std::mem::take(&mut self.is_report_requested)
+            | (std::mem::replace(&mut self.reported_backlog, backlog) != backlog)
+            || !self.finished_objects.is_empty()
+            || self.released_bytes.forwarded >= MIN_REPORTED_BYTES;
         is_due.then(|| Report::Progress {
             released_bytes: std::mem::take(&mut self.released_bytes),
+            backlog,
             objects: std::mem::take(&mut self.finished_objects),
             position,
         })

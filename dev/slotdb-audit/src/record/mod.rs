@@ -233,7 +233,9 @@ async fn decide_probe(client: &Client, key: &str) -> slotdb::Result<()> {
     let deadline = tokio::time::Instant::now() + HEALTHY_TIMEOUT;
     loop {
         match client.database.resolve_key(key).await {
-            Err(Error::Refused(RefusalReason::Overloaded)) if tokio::time::Instant::now() < deadline => {
+            Err(Error::Refused(RefusalReason::Overloaded | RefusalReason::LimitReached(_)))
+                if tokio::time::Instant::now() < deadline =>
+            {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
             result => return result.map(drop),

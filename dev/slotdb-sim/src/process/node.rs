@@ -337,7 +337,8 @@ impl Process {
     fn handle_output(&mut self, node_index: usize, output: Output, context: &mut Context) -> CheckResult<bool> {
         match output {
             Output::Respond { connection_id, response } => self.send_response(connection_id, response, context)?,
-            Output::RecordWriteDurations(_) => {}
+            // The simulated network has no backpressure.
+            Output::RecordWriteDurations(_) | Output::SetClientPaused { .. } => {}
             Output::Connect { link, address } => {
                 let destination = address.parse().expect("an address is a node index");
                 let socket_id = context.environment.open_connection(Host::Node(node_index), destination);

@@ -259,7 +259,9 @@ where
     let (mut unknown_count, mut retry_delay) = (0, FIRST_RETRY_DELAY);
     loop {
         match commit().await {
-            Err(Error::Refused(RefusalReason::Overloaded | RefusalReason::QueueFull)) => {}
+            Err(Error::Refused(
+                RefusalReason::Overloaded | RefusalReason::LimitReached(_) | RefusalReason::QueueFull,
+            )) => {}
             Err(Error::OutcomeUnknown { .. }) if unknown_count < MAX_UNKNOWN_RETRY_COUNT => unknown_count += 1,
             result => return result,
         }

@@ -165,7 +165,11 @@ impl Queues {
             self.counters.delayed_load_count += 1;
             self.classes.push_submission(queued);
         }
-        self.outputs.extend(self.progress.poll_report(sequencer.get_last_position()).map(SchedulerOutput::Report));
+        self.outputs.extend(
+            self.progress
+                .poll_report(sequencer.get_last_position(), self.backlog.take_status())
+                .map(SchedulerOutput::Report),
+        );
         self.get_deadline(now, sequencer)
     }
 
@@ -298,6 +302,7 @@ impl Queues {
 
     fn close_batch(&mut self, now: Instant, sequencer: &mut Sequencer) {
         self.is_batch_requested = false;
+        self.progress.is_report_requested = true;
         self.log_share.record_closed_batch(now, sequencer.get_last_position());
         self.background.record_closed_batch(now);
         let is_offloaded = sequencer.get_open_bytes() >= self.limits.min_compressed_bytes;

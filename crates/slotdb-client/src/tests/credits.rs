@@ -1,0 +1,76 @@
+//! Which writes wait for credit, and how their wait ends.
+
+use slotdb_format::wire::{INITIAL_CREDIT_LIMIT, WriteLimit};
+
+use super::*;
+
+const LARGE_BYTES: usize = 100_000;
+
+#[test]
+fn write_waits_only_for_the_credit_of_its_own_size_class() {
+    let mut scenario = Scenario::new();
+    let large: Vec<_> = (0..6).map(|_| scenario.start_request(create_transaction(LARGE_BYTES))).collect();
+    assert_eq!(scenario.take_submissions().len(), INITIAL_CREDIT_LIMIT.div_ceil(LARGE_BYTES));
+    let (small, submission) = scenario.send_transaction();
+    assert_eq!(Some(submission.intent.id), small.intent_id);
+    scenario.commit_intent(large[0], 1);
+    assert_eq!(scenario.take_submissions().len(), 1);
+    scenario.respond(ClientResponse::CreditLimit(1));
+    scenario.commit_intent(large[1], 2);
+    assert_eq!(scenario.take_submissions().len(), 0);
+    scenario.respond(ClientResponse::CreditLimit(1 << 20));
+    assert_eq!(scenario.take_submissions().len(), 2);
+}
+
+#[test]
+fn attempt_carries_the_rest_of_its_timeout() {
+    let mut scenario = Scenario::new();
+    scenario.start_request(create_transaction(1));
+    scenario.advance_ms(300);
+    assert!(matches!(scenario.take_messages()[..], [ClientRequest::SubmitWithTimeout { timeout_ms: 9700, .. }]));
+}
+
+#[test]
+fn write_without_credit_is_refused_at_half_of_its_timeout_unless_it_may_have_been_applied() {
+    for is_ambiguous in [false, true] {
+        let mut scenario = Scenario::new();
+        let started = [0; 2].map(|_| scenario.start_request(create_transaction(1)));
+        if is_ambiguous {
+            scenario.take_messages();
+            scenario.reset_connection();
+        }
+        scenario.respond(ClientResponse::CreditLimit(1));
+        assert_eq!(scenario.take_submissions().len(), 1);
+        for elapsed_ms in (10..=5000).step_by(10) {
+            assert_eq!(scenario.get_result(started[1]), None, "elapsed_ms is {elapsed_ms}");
+            scenario.client.handle_progress(scenario.now, scenario.connection_id);
+            scenario.advance_ms(10);
+        }
+        let refusal = Err(RefusalReason::LimitReached(WriteLimit::Credit).into());
+        assert_eq!(scenario.get_result(started[1]), (!is_ambiguous).then_some(&refusal));
+    }
+}
+
+/// Offers 6 writes a millisecond for 30 s to a first-in, first-out bottleneck that takes 2.
+#[test]
+fn overload_keeps_the_bottleneck_busy_without_unknown_outcomes() {
+    let (mut scenario, mut queue, mut responses) = (Scenario::new(), VecDeque::new(), VecDeque::new());
+    for _ in 0..30_000 {
+        scenario.now = scenario.now + Duration::from_millis(1);
+        scenario.client.handle_progress(scenario.now, scenario.connection_id);
+        for _ in 0..6 {
+            scenario.start_request(create_transaction(1));
+        }
+        queue.extend(scenario.take_submissions().into_iter().map(|(submission, _)| submission.intent.id));
+        let due_at = scenario.now + Duration::from_millis(70);
+        responses.extend(queue.drain(..queue.len().min(2)).map(|intent_id| (due_at, intent_id)));
+        while let Some((_, intent_id)) = responses.pop_front_if(|(due_at, _)| *due_at <= scenario.now) {
+            let verdict = Verdict { position: Position(1), outcome: Outcome::Committed };
+            scenario.respond(ClientResponse::Decided { intent_id, verdict });
+        }
+    }
+    let verdict_count = scenario.results.values().filter(|result| result.is_ok()).count();
+    let is_unknown = |result: &&Result<_, _>| matches!(result, Err(ClientError::OutcomeUnknown { .. }));
+    let unknown_count = scenario.results.values().filter(is_unknown).count();
+    assert!(verdict_count >= 59_000 && unknown_count == 0, "{verdict_count} verdicts, {unknown_count} unknown");
+}

@@ -1,0 +1,66 @@
+//! What a client and a node must agree on for flow control: a write's cost, its size class, and the limits that
+//! refuse it.
+//!
+//! A credit limit bounds the cost of the unanswered writes of one connection in one size class. Every answer returns
+//! its write's cost, so a node sends a message only when the limit changes. A write may be sent while the unanswered
+//! cost is below the limit, whatever its own cost is.
+
+use serde::{Deserialize, Serialize};
+
+/// The credit limit of a connection until its node has sent one.
+pub const INITIAL_CREDIT_LIMIT: usize = 256 << 10;
+/// The credit limit while nothing queues.
+pub const MAX_CREDIT_LIMIT: usize = 64 << 20;
+/// The cost of a write in addition to its encoded size.
+pub const WRITE_OVERHEAD_COST: usize = 256;
+const MAX_BASE_CLASS_COST: usize = 4 << 10;
+
+/// The cost of a submission whose encoding has `byte_count` bytes.
+pub fn get_write_cost(byte_count: usize) -> usize {
+    byte_count + WRITE_OVERHEAD_COST
+}
+
+/// The writes whose costs are within a factor of four. No write waits for the credit of another class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SizeClass(u8);
+
+impl SizeClass {
+    pub const BASE: Self = Self(0);
+    /// The last class has no highest cost.
+    pub const COUNT: usize = 7;
+
+    pub fn from_cost(cost: usize) -> Self {
+        let excess_bits = usize::BITS - (cost.saturating_sub(1) / MAX_BASE_CLASS_COST).leading_zeros();
+        Self(excess_bits.div_ceil(2).min(Self::COUNT as u32 - 1) as u8)
+    }
+
+    pub fn get_index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// A limit for which a write is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+#[non_exhaustive]
+pub enum WriteLimit {
+    /// Only a client reports it.
+    #[error("the cluster is at its capacity: the write waited for credit for half of its timeout")]
+    Credit,
+    #[error("the node has reached its limit of {0} pending writes")]
+    PendingCount(u64),
+    #[error("the write needs over half of what is left of the node's limit of {0} pending bytes")]
+    PendingBytes(u64),
+    #[error("over {0} bytes of the node's state wait for a checkpoint")]
+    StateMemory(u64),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_class_ends_at_four_times_the_cost_of_the_previous_one() {
+        let costs = [0, 4096, 4097, 16_384, 16_385, 65_536, 65_537, 4 << 20, (4 << 20) + 1, usize::MAX];
+        assert_eq!(costs.map(|cost| SizeClass::from_cost(cost).get_index()), [0, 0, 1, 1, 2, 2, 3, 5, 6, 6]);
+    }
+}
