@@ -105,10 +105,37 @@ export class Database {
     }
   }
 
-  /** Follows the changes of the rows under `prefix`, starting after the position `after`. */
-  watch<T = unknown>(table: string, options: { after: number; prefix?: types.Key }): Watch<T> {
-    const { after, prefix = [] } = wire.validateOptions(options, "after", "prefix");
-    const native = callNative(() => this.#native.watch(encodeJson([table, wire.encodeKey(prefix), after])));
+  /** Reads at most `limit` rows, by default 1,000. With a page's `cursor`, reads the next page of its snapshot. */
+  async scanPage<T = unknown>(
+    table: string,
+    options: types.ScanOptions & { cursor?: string | null } = {},
+  ): Promise<types.CursorPage<T>> {
+    const { cursor, ...scan } = wire.validateOptions(
+      options,
+      "prefix",
+      "start",
+      "end",
+      "index",
+      "reverse",
+      "limit",
+      "cursor",
+    );
+    const result = callNative(() => this.#native.scanPage(encodeJson([table, wire.encodeScan(scan), cursor])));
+    const page = decodeJson(await awaitNative(result)) as wire.WirePage;
+    return Object.assign(wire.createPage(page, page.rows.map(wire.decodeRow<T>)), { cursor: page.cursor });
+  }
+
+  /** Follows the changes of one table, or of a list of tables and `[table, prefix]` pairs. */
+  watch<T = unknown>(
+    table: string | readonly (string | readonly [string, types.Key])[],
+    options: types.WatchOptions,
+  ): Watch<T> {
+    const { after, prefix = [], previous = false } = wire.validateOptions(options, "after", "prefix", "previous");
+    const pairs = [table]
+      .flat()
+      .map((element) => (typeof element === "string" ? ([element, prefix] as const) : element));
+    const tables = wire.encodeKeys(pairs).map(([table, prefix]) => ({ table, prefix }));
+    const native = callNative(() => this.#native.watch(encodeJson({ tables, after, previous })));
     return new Watch(native, after);
   }
 

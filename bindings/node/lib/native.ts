@@ -14,6 +14,7 @@ export interface NativeDatabase extends NativeExecutor {
   getLastPosition(): number;
   advanceLastPosition(positionJson: string): void;
   scanPages(argumentsJson: string, isWholeScan: boolean): { readPage(): Promise<string> };
+  scanPage(argumentsJson: string): Promise<string>;
   watch(argumentsJson: string): NativeWatch;
   beginTransaction(): NativeTransaction;
 }

@@ -4,10 +4,10 @@ import type { ExactNumber } from "./exact-number.js";
 
 /** In a row key, a `number` must be a safe integer. A result has a `bigint` only for an integer outside that range. */
 export type KeyPart = string | number | bigint | boolean | Uint8Array;
-/** A tuple, or one part, which means the tuple of that part. Results always hold tuples. */
-export type Key = KeyPart | readonly KeyPart[];
+/** A tuple, or one part, which means the tuple of that part. Results always hold tuples, and a `Date` as its string. */
+export type Key = KeyPart | Date | readonly (KeyPart | Date)[];
 /** A key whose numbers can have any precision, as indexed values can. */
-export type ScanBound = KeyPart | ExactNumber | readonly (KeyPart | ExactNumber)[];
+export type ScanBound = KeyPart | Date | ExactNumber | readonly (KeyPart | Date | ExactNumber)[];
 export type Operator = "==" | "!=" | "<" | "<=" | ">" | ">=";
 
 /** Settings of one handle. */
@@ -39,6 +39,15 @@ export interface ScanOptions {
   limit?: number;
 }
 
+export interface WatchOptions {
+  /** The watch starts with the first transaction after this position. */
+  after: number;
+  /** It applies to each table that has no prefix of its own. */
+  prefix?: Key;
+  /** Whether each change has the row before it. */
+  previous?: boolean;
+}
+
 export interface WriteOptions {
   /** The row expires this long after the commit. */
   ttlMs?: number;
@@ -56,6 +65,11 @@ export interface Row<T = unknown> {
 export interface Page<T = unknown> {
   readonly rows: Row<T>[];
   readonly position: number;
+}
+
+export interface CursorPage<T = unknown> extends Page<T> {
+  /** URL-safe text that continues the scan in any client, or `null` on the last page. */
+  readonly cursor: string | null;
 }
 
 export type FailureReason =
@@ -95,13 +109,18 @@ export interface InsertReceipt {
 }
 
 export interface Change<T = unknown> {
+  readonly table: string;
   readonly key: KeyPart[];
   readonly deleted: boolean;
+  /** Whether the deletion is an expiry. */
+  readonly expired: boolean;
   readonly value: T | undefined;
   readonly expiresAtMs: number | null;
+  /** The row before the change, if there was one and the watch asked for it. */
+  readonly previous: Row<T> | null;
 }
 
-/** The rows within a watched range that one transaction wrote. */
+/** The rows within the watched ranges that one transaction wrote. */
 export interface ChangeSet<T = unknown> {
   readonly position: number;
   readonly timeMs: number;

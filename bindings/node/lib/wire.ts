@@ -1,6 +1,6 @@
 /** Conversion between the public types and the JSON form that the native module uses. */
 
-import { inspect } from "node:util";
+import { inspect, types } from "node:util";
 
 import { InvalidInputError } from "./errors.js";
 import { ExactNumber } from "./exact-number.js";
@@ -52,13 +52,14 @@ export interface WirePage {
   position: number;
   range_check: string;
   is_last: boolean;
+  cursor: string | null;
   rows: WireRow[];
 }
 
 export interface WireChangeSet {
   position: number;
   time_ms: number;
-  changes: (WireRow & { op: "put" | "delete" })[];
+  changes: (WireRow & { op: "put" | "delete"; table: string; expired?: true; previous?: WireRow })[];
 }
 
 export interface WireConflict extends WireValue, Pick<Conflict, "position" | "table"> {
@@ -79,15 +80,17 @@ export const unfoldedValues = new WeakMap<Row, object>();
 export const rangeChecks = new WeakMap<Page, string>();
 
 export function encodeKey(key: Key): WireKey {
-  const parts: readonly KeyPart[] = Array.isArray(key) ? key : [key];
+  const parts: readonly (KeyPart | Date)[] = Array.isArray(key) ? key : [key];
   return [...parts].map(encodeKeyPart);
 }
 
-function encodeKeyPart(part: KeyPart, index: number): WireKey[number] {
+function encodeKeyPart(part: KeyPart | Date, index: number): WireKey[number] {
   if (part instanceof Uint8Array) return { base64: encodeBase64(part) };
-  if (KEY_PART_TYPES.includes(typeof part) || Number.isSafeInteger(part)) return part;
+  if (!types.isDate(part)) {
+    if (KEY_PART_TYPES.includes(typeof part) || Number.isSafeInteger(part)) return part;
+  } else if (!Number.isNaN(part.getTime())) return part.toISOString();
   throw new InvalidInputError(
-    `key[${index}] must be a string, safe integer, bigint, boolean or Uint8Array, not ${describeArgument(part)}`,
+    `key[${index}] must be a string, safe integer, bigint, boolean, valid Date or Uint8Array, not ${describeArgument(part)}`,
   );
 }
 
@@ -119,7 +122,7 @@ export function encodeScan(scanOptions: ScanOptions): object {
 /** Unlike a row key, a bound can hold any number, as an indexed value can. */
 function encodeBound(bound?: ScanBound): unknown[] | undefined {
   if (bound === undefined) return undefined;
-  const parts: readonly (KeyPart | ExactNumber)[] = Array.isArray(bound) ? bound : [bound];
+  const parts: readonly (KeyPart | Date | ExactNumber)[] = Array.isArray(bound) ? bound : [bound];
   return [...parts].map((part, index) =>
     part instanceof ExactNumber || Number.isFinite(part) ? part : encodeKeyPart(part, index),
   );
@@ -195,10 +198,13 @@ export function decodeChangeSet<T>({ position, time_ms, changes }: WireChangeSet
     position,
     timeMs: time_ms,
     changes: changes.map((change) => ({
+      table: change.table,
       key: decodeKey(change.key),
       deleted: change.op === "delete",
+      expired: change.expired ?? false,
       value: decodeValue<T>(change),
       expiresAtMs: change.expires_at_ms ?? null,
+      previous: change.previous ? decodeRow<T>(change.previous) : null,
     })),
   };
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use napi::bindgen_prelude::Object;
 use napi::{Env, Result};
 use napi_derive::napi;
-use slotdb::json::JsonKey;
-use slotdb::{ConnectOptions, DatabaseId, InvalidInput, KeyRange, Position};
+use slotdb::json::JsonWatchRanges;
+use slotdb::{ConnectOptions, CursorPage, DatabaseId, InvalidInput, Position, TableChangeSet};
 use tokio::sync::{Mutex, watch};
 
 use crate::calls::{DatabaseCall, HandleOptions, ScanOptions, TransactionRead, TransactionWrite};
@@ -60,9 +60,20 @@ impl Database {
     }
 
     #[napi]
+    pub fn scan_page<'env>(&self, env: &'env Env, arguments_json: String) -> Result<Object<'env>> {
+        let (table, options, cursor): (String, ScanOptions, Option<String>) =
+            parse_json(&arguments_json).map_err(convert_error)?;
+        let database = self.0.clone();
+        spawn_promise(env, async move {
+            let CursorPage { page, cursor } = database.scan_page(options.into_scan(&table), cursor.as_deref()).await?;
+            encode_page(page, cursor.is_none(), cursor)
+        })
+    }
+
+    #[napi]
     pub fn watch(&self, arguments_json: String) -> Result<Watch> {
-        let (table, prefix, after): (String, JsonKey, Position) = parse_json(&arguments_json).map_err(convert_error)?;
-        let watch = Arc::new(Mutex::new(self.0.watch(&table, KeyRange::prefix(prefix.0), after)));
+        let WatchArguments { tables, after, previous } = parse_json(&arguments_json).map_err(convert_error)?;
+        let watch = Arc::new(Mutex::new(self.0.watch_tables(tables.0.include_previous(previous), after)));
         Ok(Watch { watch, is_closed: watch::Sender::new(false) })
     }
 
@@ -84,14 +95,21 @@ impl Pages {
         spawn_promise(env, async move {
             let mut pages = pages.lock().await;
             let page = pages.next_page().await?.ok_or_else(|| InvalidInput::new("the scan has no further page"))?;
-            encode_page(page, pages.is_finished())
+            encode_page(page, pages.is_finished(), None)
         })
     }
 }
 
+#[derive(serde::Deserialize)]
+struct WatchArguments {
+    tables: JsonWatchRanges,
+    after: Position,
+    previous: bool,
+}
+
 #[napi]
 pub struct Watch {
-    watch: Arc<Mutex<slotdb::Watch>>,
+    watch: Arc<Mutex<slotdb::Watch<TableChangeSet>>>,
     is_closed: watch::Sender<bool>,
 }
 

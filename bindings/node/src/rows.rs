@@ -1,7 +1,7 @@
 //! The JSON text of results that hold rows.
 
 use slotdb::json::{JsonChangeSet, JsonObject, JsonRow, ObjectWriter, append_array, append_object, estimate_row_bytes};
-use slotdb::{ChangeSet, Page, Position, Result, Row, Value};
+use slotdb::{Page, Position, Result, Row, TableChange, TableChangeSet, Value};
 
 use crate::text::{INITIAL_CAPACITY_BYTES, write_json};
 
@@ -13,22 +13,24 @@ pub fn encode_rows(rows: Vec<Option<Row>>) -> Result<String> {
 }
 
 /// The range check is opaque to the caller.
-pub fn encode_page(page: Page, is_last: bool) -> Result<String> {
+pub fn encode_page(page: Page, is_last: bool, cursor: Option<String>) -> Result<String> {
     write_json(estimate_row_bytes(&page.rows) + INITIAL_CAPACITY_BYTES, |text| {
         append_object(text, |object| {
             object.add_field("position", page.position)?;
             object.add_field("range_check", serde_json::to_string(&page.to_check())?)?;
             object.add_field("is_last", is_last)?;
+            object.add_field("cursor", cursor)?;
             append_array(object.start_field("rows"), page.rows.into_iter().map(|row| Some(ReadRow::from(row))))
         })
     })
 }
 
-pub fn encode_watch_result(change_set: Option<ChangeSet>, resume_position: Position) -> Result<String> {
-    write_json(INITIAL_CAPACITY_BYTES, |text| {
+pub fn encode_watch_result(change_set: Option<TableChangeSet>, resume_position: Position) -> Result<String> {
+    let changes = change_set.iter().flat_map(|change_set| &change_set.changes);
+    write_json(INITIAL_CAPACITY_BYTES + 2 * changes.map(TableChange::get_byte_count).sum::<usize>(), |text| {
         append_object(text, |object| {
             object.add_field("resume_position", resume_position)?;
-            change_set.map_or(Ok(()), |set| JsonChangeSet::from(set).append_to(object.start_field("change_set")))
+            change_set.map_or(Ok(()), |set| JsonChangeSet::new(set, true).append_to(object.start_field("change_set")))
         })
     })
 }

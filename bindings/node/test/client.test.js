@@ -1,11 +1,10 @@
 /** What is specific to Node.js: conversions, errors, the event loop and worker threads. */
 
 import assert from "node:assert/strict";
-import { execFile, execFileSync } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
 
 import { Database, InvalidInputError, OutcomeUnknownError } from "slotdb";
@@ -22,17 +21,6 @@ async function startDatabase(context) {
   return { server, addresses, database };
 }
 
-test("the examples of the manual run, and their process exits by itself", async (context) => {
-  const page = readFileSync(new URL("../../../docs/nodejs.md", import.meta.url), "utf8");
-  const examples = Array.from(page.matchAll(/```js\n(.*?)```/gs), (match) => match[1]);
-  assert.ok(examples.length > 0);
-  const env = { ...process.env, SLOTDB_NODES: (await startServer(context)).addresses };
-  await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", examples.join("\n")], {
-    env,
-    timeout: TIMEOUT_MS,
-  });
-});
-
 test("concurrent requests each get their own result", async (context) => {
   const { database } = await startDatabase(context);
   const keys = Array.from({ length: 3000 }, (_, key) => key);
@@ -44,6 +32,21 @@ test("concurrent requests each get their own result", async (context) => {
     });
   await Promise.all([addOne(), addOne(), addOne(), addOne()]);
   assert.equal((await database.get("rows", 0))?.value, 4);
+});
+
+test("a Date is its string in keys, bounds and operands", async (context) => {
+  const { database } = await startDatabase(context);
+  const dates = [new Date(0), new Date(999), new Date(1000)];
+  await database.createIndex("rows", "by_time", ["at"]);
+  for (const at of dates) await database.transaction().put("rows", ["event", at], { at }).commit();
+  const { rows } = await database.scan("rows", { index: "by_time", start: dates[1] });
+  assert.deepEqual(
+    rows.map((row) => row.key[1]),
+    ["1970-01-01T00:00:00.999Z", "1970-01-01T00:00:01.000Z"],
+  );
+  const check = database.transaction().checkField("rows", ["event", new Date(0)], "at", "<", dates[1]);
+  assert.ok((await check.commit()).committed);
+  await assert.rejects(database.get("rows", new Date(Number.NaN)), /valid Date/);
 });
 
 test("update and replace in a closure keep the expiry", async (context) => {

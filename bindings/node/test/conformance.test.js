@@ -16,6 +16,9 @@ const cases = JSON.parse(text.replace(/(?<=[[ ])-?\d{16,}/g, '{"integer": "$&"}'
   return typeof value?.base64 === "string" ? Buffer.from(value.base64, "base64") : value;
 });
 
+/** @type {Map<string, string | null>} */
+const lastCursors = new Map();
+
 /** @type {(database: Database, table: string, start: number, call: any) => Promise<unknown>} */
 const executeCall = async (database, table, start, call) => {
   const results = [];
@@ -31,6 +34,23 @@ const executeCall = async (database, table, start, call) => {
     case "scan":
       for await (const page of database.scanPages(table, { ...call.options, pageRows: 2 })) results.push(...page.rows);
       return results.map((row) => row.key);
+    case "scan_page": {
+      const options = { ...call.options, cursor: call.continues && lastCursors.get(table) };
+      const { rows, cursor } = await database.scanPage(table, options);
+      lastCursors.set(table, cursor);
+      return [rows.map((row) => row.key), cursor !== null];
+    }
+    case "copy_row": {
+      await database.createTable(`${table}_copy`);
+      const value = (await database.get(table, call.key))?.value;
+      const builder = database.transaction().put(`${table}_copy`, call.key, value, { ttlMs: call.ttl_ms });
+      return formatVerdict(await builder.commit());
+    }
+    case "watch_tables": {
+      const watch = database.watch([[table, call.prefix], `${table}_copy`], { after: start, previous: call.previous });
+      while (results.length < call.count) results.push(await watch.readChangeSet());
+      return results.flatMap((changeSet) => changeSet?.changes.map((change) => formatChange(table, change)));
+    }
     case "create_index":
       return database.createIndex(table, call.path, [call.path]).then(() => null);
     case "move_row":
@@ -64,6 +84,13 @@ const commitSteps = async (database, table, call) => {
       ).call(builder, table, key, ...values);
   }
   return builder.commit();
+};
+
+/** @type {(table: string, change: import("slotdb").Change) => unknown} */
+const formatChange = (table, change) => {
+  const kind = change.expired ? "expire" : change.deleted ? "delete" : "put";
+  const previous = change.previous ? [change.previous.value] : [];
+  return [change.table === table ? "own" : "copy", kind, change.key, change.deleted ? [] : [change.value], previous];
 };
 
 /** @param {import("slotdb").Verdict} verdict */

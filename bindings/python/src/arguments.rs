@@ -7,7 +7,7 @@ use pyo3::pybacked::PyBackedStr;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString, PyTuple};
 use slotdb::{Comparison, Consistency, Decimal, InvalidInput, Key, KeyPart, Position, Route, Scan, Timestamp, Value};
 
-use crate::encoder::encode_json;
+use crate::encoder::{convert_to_text, encode_json};
 use crate::objects::get_decimal_class;
 use crate::results::convert_error;
 
@@ -41,8 +41,13 @@ fn parse_key_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
         parse_signed("an int key part", part).map(KeyPart::Integer)
     } else if let Ok(bytes) = part.cast::<PyBytes>() {
         Ok(KeyPart::Bytes(bytes.as_bytes().to_vec()))
+    } else if let Some(text) = convert_to_text(part).map_err(create_input_error)? {
+        Ok(KeyPart::String(text))
     } else {
-        Err(create_input_error(format!("a key part must be str, int, bool or bytes, not {}", part.get_type().name()?)))
+        let type_name = get_type_name(part);
+        Err(create_input_error(format!(
+            "a key part must be str, int, bool, bytes, UUID, datetime or date, not {type_name}"
+        )))
     }
 }
 

@@ -2,7 +2,9 @@
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use slotdb::{ConnectOptions, DatabaseId, IndexDefinition, IntentId, InvalidInput, KeyRange, Position, TableOptions};
+use slotdb::{
+    ConnectOptions, DatabaseId, IndexDefinition, IntentId, InvalidInput, KeyRange, Position, TableOptions, WatchOptions,
+};
 
 use crate::arguments::{
     create_input_error, parse_consistency, parse_duration, parse_key, parse_keys, parse_optional_duration, parse_route,
@@ -108,9 +110,18 @@ impl Database {
         ))
     }
 
-    fn watch(&self, table: &str, prefix: &Bound<'_, PyAny>, after: &Bound<'_, PyAny>) -> PyResult<Watch> {
-        let after = parse_unsigned("after", after)?;
-        Ok(Watch::new(self.0.watch(table, KeyRange::prefix(parse_key(prefix)?), Position(after))))
+    fn scan_page(&self, table: &str, cursor: Option<String>, options: &Bound<'_, PyDict>) -> PyResult<Operation> {
+        let scan = parse_scan(table, options)?;
+        Ok(self.create_operation(|database| async move { database.scan_page(scan, cursor.as_deref()).await }))
+    }
+
+    /// `prefixes` has a `(table, prefix)` pair for each range.
+    fn watch(&self, prefixes: &Bound<'_, PyAny>, after: &Bound<'_, PyAny>, previous: bool) -> PyResult<Watch> {
+        let mut options = WatchOptions::new().include_previous(previous);
+        for (table, prefix) in parse_keys(prefixes)? {
+            options = options.table(&table, KeyRange::prefix(prefix));
+        }
+        Ok(Watch::new(self.0.watch_tables(options, Position(parse_unsigned("after", after)?))))
     }
 
     fn resolve_intent(&self, intent_id: &str) -> PyResult<Operation> {

@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple, PyType};
 use slotdb::limits::MAX_JSON_DEPTH;
 
@@ -53,7 +54,7 @@ fn append_value(text: &mut Vec<u8>, value: &Any<'_>, depth: usize) -> EncodeResu
         || value.is_instance_of::<PyList>()
         || value.is_instance_of::<PyTuple>())
     {
-        append_decimal(text, value)
+        append_other(text, value)
     } else if depth >= MAX_JSON_DEPTH {
         Err(create_refusal(format!("the value has a cycle or more than {MAX_JSON_DEPTH} levels")))
     } else if let Ok(dict) = value.cast::<PyDict>() {
@@ -107,14 +108,24 @@ fn append_float(text: &mut Vec<u8>, value: &Bound<'_, PyFloat>) -> EncodeResult 
     }
 }
 
-/// Refuses any type but `Decimal`.
-fn append_decimal(text: &mut Vec<u8>, value: &Any<'_>) -> EncodeResult {
+/// The string that stands for a `datetime`, a `date` or a `UUID`; `None` for any other type. An error is its reason.
+pub fn convert_to_text(value: &Any<'_>) -> Result<Option<String>, String> {
+    static CONVERT: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let py = value.py();
+    let text = CONVERT.import(py, "slotdb._text", "convert_to_text").and_then(|convert| convert.call1((value,)));
+    text.and_then(|text| text.extract()).map_err(|error| error.value(py).to_string())
+}
+
+/// Refuses any type but `Decimal` and those of [`convert_to_text`].
+fn append_other(text: &mut Vec<u8>, value: &Any<'_>) -> EncodeResult {
     let class = get_decimal_class(value.py()).map_err(create_refusal)?;
     if !value.is_instance(class).map_err(create_refusal)? {
+        if let Some(string) = convert_to_text(value).map_err(create_refusal)? {
+            return serde_json::to_writer(text, &string).map_err(create_refusal);
+        }
         let type_name = get_type_name(value);
         let advice = match &*type_name {
-            "datetime" | "date" | "time" => "; store its isoformat()",
-            "UUID" => "; store its str()",
+            "time" => "; store its isoformat()",
             "bytes" | "bytearray" | "memoryview" => "; only a whole row value can be bytes",
             _ => "",
         };

@@ -16,7 +16,7 @@ pub struct Dataclass {
 impl Dataclass {
     pub fn import(py: Python<'_>, name: &str) -> PyResult<Self> {
         let class = py.import("slotdb._types")?.getattr(name)?.cast_into::<PyType>()?;
-        Ok(Self { field_names: class.getattr("__slots__")?.extract()?, class: class.unbind() })
+        Ok(Self { field_names: class.getattr("__match_args__")?.extract()?, class: class.unbind() })
     }
 
     /// Does what `__init__` does with a value for every field.

@@ -7,8 +7,8 @@ use pyo3::types::{PyBytes, PyList, PyTuple};
 use slotdb::json::{JsonFailedCheck, JsonVerdict};
 use slotdb::model::KeyPartRef;
 use slotdb::{
-    Change, ChangeKind, ChangeSet, Check, Conflict, Error, FailedCheck, IndexInfo, InsertReceipt, Key, NodeStatus,
-    Page, Position, Row, TableInfo, Value, Verdict,
+    Check, Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, NodeStatus, Page, Position, Row,
+    TableChange, TableChangeKind, TableChangeSet, TableInfo, Value, Verdict,
 };
 
 use crate::objects::{CollectorPause, Dataclass, decode_json};
@@ -88,6 +88,9 @@ implement_to_python! {
         create_instance!(py, "Row", arguments)
     };
     Page => |page, py| create_page(page, page.rows.to_python(py)?);
+    CursorPage => |CursorPage { page, cursor }, py| {
+        create_instance!(py, "CursorPage", (page.rows.to_python(py)?, page.position.0, RangeCheck(page.to_check()), cursor))
+    };
     FailedCheck => |check, py| {
         let JsonFailedCheck { table, key, reason, path, index, .. } = check.clone().into();
         let arguments = (&*table, key.0.to_python(py)?, reason, check.row.to_python(py)?, path, index.as_deref());
@@ -101,14 +104,16 @@ implement_to_python! {
     InsertReceipt => |InsertReceipt { verdict }, py| {
         create_instance!(py, "InsertReceipt", (verdict.to_python(py)?,))
     };
-    Change => |Change { key, kind }, py| {
+    TableChange => |TableChange { table, key, kind, previous }, py| {
         let (value, expires_at) = match kind {
-            ChangeKind::Put { value, expires_at } => (Some(value.to_python(py)?), expires_at.map(|time| time.0)),
-            ChangeKind::Delete => (None, None),
+            TableChangeKind::Put { value, expires_at } => (Some(value.to_python(py)?), expires_at.map(|time| time.0)),
+            TableChangeKind::Delete | TableChangeKind::Expire => (None, None),
         };
-        create_instance!(py, "Change", (key.to_python(py)?, value.is_none(), value, expires_at))
+        let (table, is_expired) = (jiter::cached_py_string(py, table), *kind == TableChangeKind::Expire);
+        let fields = (key.to_python(py)?, value.is_none(), value, expires_at, table, is_expired, previous.to_python(py)?);
+        create_instance!(py, "Change", fields)
     };
-    ChangeSet => |ChangeSet { position, time, changes }, py| {
+    TableChangeSet => |TableChangeSet { position, time, changes }, py| {
         create_instance!(py, "ChangeSet", (position.0, time.0, changes.to_python(py)?))
     };
     Conflict => |Conflict { position, intent_id, insert }, py| {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use pyo3::prelude::*;
 use pyo3::types::PyList;
+use slotdb::TableChangeSet;
 use tokio::sync::Mutex;
 
 use crate::arguments::parse_optional_duration;
@@ -65,13 +66,13 @@ impl ToPython for MergedPage {
 
 #[pyclass(frozen, module = "slotdb._native")]
 pub struct Watch {
-    watch: Arc<Mutex<slotdb::Watch>>,
+    watch: Arc<Mutex<slotdb::Watch<TableChangeSet>>>,
     /// A copy that can be read while `watch` is locked by a waiting reader.
     resume_position: Arc<AtomicU64>,
 }
 
 impl Watch {
-    pub fn new(watch: slotdb::Watch) -> Self {
+    pub fn new(watch: slotdb::Watch<TableChangeSet>) -> Self {
         Self { resume_position: Arc::new(watch.get_resume_position().0.into()), watch: Arc::new(Mutex::new(watch)) }
     }
 }

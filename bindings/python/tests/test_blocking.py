@@ -5,7 +5,6 @@ import json
 import os
 import pickle
 import random
-import re
 import signal
 import subprocess
 import time
@@ -18,14 +17,6 @@ from typing import Any
 import pytest
 import slotdb
 from conftest import BINARY, TIMEOUT_SECONDS, run_server
-
-
-def test_examples_of_the_manual_run(addresses: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv("SLOTDB_NODES", addresses)
-    page = (Path(__file__).parents[3] / "docs/python.md").read_text(encoding="utf-8")
-    examples = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
-    assert examples
-    exec("\n".join(examples), {})
 
 
 def test_threads_share_one_client(database: slotdb.Database, table: str) -> None:

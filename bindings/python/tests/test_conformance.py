@@ -18,9 +18,10 @@ CASES = json.loads(
 @pytest.mark.parametrize("table", CASES)
 def test_case(database: slotdb.Database, table: str) -> None:
     start = database.create_table(table, direct=True)
+    cursors: list[str | None] = []
     for call in CASES[table]:
         try:
-            result = execute_call(database.with_options(route="direct"), table, start, call)
+            result = execute_call(database.with_options(route="direct"), table, start, cursors, call)
         except slotdb.InvalidInputError:
             result = "invalid_input"
         # As text, because True == 1 and 2.0**53 == 2**53.
@@ -31,7 +32,9 @@ def format_result(result: object) -> str:
     return json.dumps(result, sort_keys=True, default=lambda value: {"hex": value.hex()})
 
 
-def execute_call(database: slotdb.Database, table: str, start: int, call: dict[str, Any]) -> object:
+def execute_call(
+    database: slotdb.Database, table: str, start: int, cursors: list[str | None], call: dict[str, Any]
+) -> object:
     def move_row(transaction: slotdb.ReadWriteTransaction) -> list[slotdb.Row]:
         row = transaction.get(table, tuple(call["key"]))
         assert row is not None
@@ -39,6 +42,9 @@ def execute_call(database: slotdb.Database, table: str, start: int, call: dict[s
         transaction.delete(table, row.key)
         return transaction.scan(table)
 
+    options: Any = {
+        name: tuple(value) if isinstance(value, list) else value for name, value in call.get("options", {}).items()
+    }
     match call["call"]:
         case "commit":
             return format_verdict(commit_steps(database, table, call))
@@ -49,10 +55,21 @@ def execute_call(database: slotdb.Database, table: str, start: int, call: dict[s
         case "get":
             return [row.value] if (row := database.get(table, tuple(call["key"]))) else []
         case "scan":
-            options: Any = {
-                name: tuple(value) if isinstance(value, list) else value for name, value in call["options"].items()
-            }
             return [row.key for page in database.scan_pages(table, page_rows=2, **options) for row in page.rows]
+        case "scan_page":
+            page = database.scan_page(table, cursor=cursors[-1] if call.get("continues") else None, **options)
+            cursors.append(page.cursor)
+            return [[row.key for row in page.rows], page.cursor is not None]
+        case "copy_row":
+            database.create_table(f"{table}_copy")
+            [row] = database.scan(table, prefix=tuple(call["key"])).rows
+            builder = database.transaction().put(f"{table}_copy", row.key, row.value, ttl=call["ttl_ms"] / 1000)
+            return format_verdict(builder.commit())
+        case "watch_tables":
+            prefix = tuple(call["prefix"])
+            watch = database.watch([(table, prefix), f"{table}_copy"], after=start, previous=call["previous"])
+            change_sets = itertools.islice(watch, call["count"])
+            return [format_change(table, change) for change_set in change_sets for change in change_set.changes]
         case "create_index":
             database.create_index(table, call["path"], [call["path"]])
             return None
@@ -65,6 +82,13 @@ def execute_call(database: slotdb.Database, table: str, start: int, call: dict[s
                 for change_set in itertools.islice(watch, call["count"])
             ]
     raise AssertionError(f"unknown call {call}")
+
+
+def format_change(table: str, change: slotdb.Change) -> object:
+    kind = "expire" if change.expired else "delete" if change.deleted else "put"
+    values = [] if change.deleted else [change.value]
+    previous = [change.previous.value] if change.previous else []
+    return ["own" if change.table == table else "copy", kind, change.key, values, previous]
 
 
 def commit_steps(database: slotdb.Database, table: str, call: dict[str, Any]) -> slotdb.Verdict:

@@ -8,7 +8,7 @@ import struct
 import subprocess
 from collections import OrderedDict
 from collections.abc import Callable
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
 from typing import Any, NamedTuple
 from uuid import UUID
@@ -103,13 +103,29 @@ def test_subclasses_encode_as_the_json_module_does(addresses: str, database: slo
     assert json.dumps(value, separators=(",", ":")) in run_command(addresses, "get", table, "1")
 
 
+def test_times_and_uuids_are_strings_that_sort_in_their_order(database: slotdb.Database, table: str) -> None:
+    noon = datetime(2027, 1, 2, 12, tzinfo=UTC)
+    times = [noon.astimezone(timezone(timedelta(hours=9))), noon + timedelta(microseconds=1), noon + timedelta(hours=1)]
+    database.create_index(table, "by_time", ["at"])
+    for number, time in enumerate(times):
+        assert database.transaction().put(table, (UUID(int=9 - number), time), {"at": time, "on": time.date()}).commit()
+
+    rows = database.scan(table, index="by_time", start=noon, end=times[2]).rows
+    assert [datetime.fromisoformat(row.value["at"]) for row in rows] == times[:2]
+    assert rows[0].key == ("00000000-0000-0000-0000-000000000009", "2027-01-02T12:00:00.000000Z")
+    assert rows[0].value == {"at": "2027-01-02T12:00:00.000000Z", "on": "2027-01-02"}
+    assert database.transaction().check_field(table, (UUID(int=9), noon), "at", "<", times[1]).commit()
+    with pytest.raises(slotdb.InvalidInputError, match="has no time zone"):
+        database.get(table, noon.replace(tzinfo=None))
+
+
 def test_values_without_a_json_form_are_refused(database: slotdb.Database, table: str) -> None:
     cases: list[tuple[Any, str]] = [
         (math.nan, ": the float NaN"),
         (Price("inf"), ": the float inf"),
         (Decimal("NaN"), ": the Decimal NaN"),
-        (datetime.now(UTC), ": the type datetime has no JSON form; store its isoformat()"),
-        (UUID(int=1), ": the type UUID has no JSON form; store its str()"),
+        (datetime(2027, 1, 2), ": the datetime 2027-01-02 00:00:00 has no time zone"),
+        (timedelta(1), ": the type timedelta has no JSON form"),
         (b"a", ": the type bytes"),
         ({1}, ": the type set"),
         ("\ud800", ": the str contains a lone surrogate"),

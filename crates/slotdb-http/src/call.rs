@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, RawPathParams, Request};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE, ETAG, VARY};
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -25,6 +25,9 @@ use slotdb_node::Access;
 use crate::budget::Reservation;
 use crate::callers::Caller;
 use crate::error::ApiError;
+use crate::representation::{
+    COMPRESSION_COST_FACTOR, MIN_COMPRESSED_BYTES, accepts_gzip, compress_body, has_entity_tag,
+};
 use crate::server::Context;
 
 pub const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
@@ -186,7 +189,8 @@ impl Call {
         self.create_json_response(serde_json::to_vec(result)?, Reservation::default())
     }
 
-    /// The object with the fields that `write_fields` adds. `size_bytes` estimates its size.
+    /// The object with the fields that `write_fields` adds, compressed if the caller accepts that. `size_bytes`
+    /// estimates its size.
     pub async fn create_row_response(
         &self,
         size_bytes: usize,
@@ -194,11 +198,29 @@ impl Call {
     ) -> CallResult {
         let mut reservation = Reservation::default();
         self.caller.response_budget.reserve_bytes(&mut reservation, size_bytes)?;
+        let is_compressed = size_bytes >= MIN_COMPRESSED_BYTES && accepts_gzip(&self.headers);
         let encode_object = move || {
             let mut text = Vec::with_capacity(size_bytes);
-            append_object(&mut text, write_fields).map(|()| text)
+            append_object(&mut text, write_fields)?;
+            if is_compressed { compress_body(&text).map_err(serde_json::Error::io) } else { Ok(text) }
         };
-        self.create_json_response(self.caller.run_json_work(size_bytes, encode_object).await?, reservation)
+        let work_bytes = size_bytes * if is_compressed { COMPRESSION_COST_FACTOR } else { 1 };
+        let body = self.caller.run_json_work(work_bytes, encode_object).await?;
+        let encoding = is_compressed.then_some([(CONTENT_ENCODING, "gzip")]);
+        Ok(([(VARY, "Accept-Encoding")], encoding, self.create_json_response(body, reservation)?).into_response())
+    }
+
+    /// `response` with the header `ETag`, or status 304 without running it if `If-None-Match` has `entity_tag`.
+    pub async fn respond_if_modified(
+        &self,
+        entity_tag: String,
+        response: impl Future<Output = CallResult>,
+    ) -> CallResult {
+        let response = match has_entity_tag(&self.headers, &entity_tag) {
+            true => (StatusCode::NOT_MODIFIED, [(VARY, "Accept-Encoding")]).into_response(),
+            false => response.await?,
+        };
+        Ok(([(ETAG, entity_tag)], response).into_response())
     }
 
     fn create_json_response(&self, text: Vec<u8>, reservation: Reservation) -> CallResult {

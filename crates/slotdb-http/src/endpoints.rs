@@ -69,14 +69,15 @@ define_endpoints! {
     DELETE "/v1/tables/{table}" => schema::drop_table, Some(Admin), TIMEOUT, &[];
     DELETE "/v1/tables/{table}/indexes/{index}" => schema::drop_index, Some(Admin), TIMEOUT, &[];
     PATCH "/v1/retention" => schema::set_retention, Some(Admin), TIMEOUT, &[];
-    GET "/v1/tables/{table}/rows" => read::scan_rows, Some(ReadOnly), SCAN, &[];
+    GET "/v1/tables/{table}/rows" => read::scan_rows, Some(ReadOnly), SCAN, &[IF_NONE_MATCH];
     POST "/v1/tables/{table}/rows" => write::insert_row, Some(ReadWrite), &["timeout_ms", "route"], &[IDEMPOTENCY_KEY];
-    GET "/v1/tables/{table}/rows/{key}" => read::get_row, Some(ReadOnly), SNAPSHOT, &[];
+    GET "/v1/tables/{table}/rows/{key}" => read::get_row, Some(ReadOnly), SNAPSHOT, &[IF_NONE_MATCH];
     PUT "/v1/tables/{table}/rows/{key}" => write::put_row,
         Some(ReadWrite), &["timeout_ms", "ttl_ms"], &[IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH];
     DELETE "/v1/tables/{table}/rows/{key}" => write::delete_row, Some(ReadWrite), TIMEOUT, &[IDEMPOTENCY_KEY, IF_MATCH];
     GET "/v1/tables/{table}/watch" => watch::watch_changes,
-        Some(ReadOnly), &["prefix", "start", "end", "after"], &[LAST_EVENT_ID];
+        Some(ReadOnly), &["prefix", "start", "end", "after", "previous"], &[LAST_EVENT_ID];
+    GET "/v1/watch" => watch::watch_tables, Some(ReadOnly), &["tables", "after", "previous"], &[LAST_EVENT_ID];
     POST "/v1/get" => read::get_rows, Some(ReadOnly), SNAPSHOT, &[];
     POST "/v1/transactions" => write::commit_transaction, Some(ReadWrite), TIMEOUT, &[IDEMPOTENCY_KEY];
     POST "/v1/resolve" => write::resolve_outcome, Some(ReadWrite), TIMEOUT, &[];

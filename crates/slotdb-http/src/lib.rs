@@ -13,6 +13,7 @@ mod error;
 mod handlers;
 mod identity;
 mod metrics;
+mod representation;
 mod server;
 
 pub use server::{HttpOptions, HttpServer};

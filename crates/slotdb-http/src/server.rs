@@ -5,7 +5,6 @@
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use axum::Extension;
@@ -74,8 +73,6 @@ impl HttpOptions {
 pub(crate) struct Context {
     pub node: NodeHandle,
     pub callers: Callers,
-    /// Set before the first insert that may take the direct path.
-    pub has_direct_inserts: AtomicBool,
     pub stall_timeout: Duration,
     pub keep_alive_interval: Duration,
     pub watches: Arc<Semaphore>,
@@ -107,7 +104,6 @@ impl HttpServer {
             callers: Callers::new(&node, options.max_buffered_bytes),
             metrics: Metrics::new(&node),
             node,
-            has_direct_inserts: AtomicBool::new(false),
             stall_timeout: options.stall_timeout,
             keep_alive_interval: options.keep_alive_interval,
             watches: Arc::new(Semaphore::new(max_connections / 4)),

@@ -9,7 +9,7 @@ mod runtime;
 mod value;
 
 pub use api::{
-    Conflicts, Database, IndexDefinition, InsertReceipt, Lookup, Page, Pages, ReadWriteTransaction, Scan,
+    Conflicts, CursorPage, Database, IndexDefinition, InsertReceipt, Lookup, Page, Pages, ReadWriteTransaction, Scan,
     TransactionBuilder, Verdict, Watch, WatchItem, WatchOptions, WriteReport, create_key_range,
 };
 pub use runtime::ConnectOptions;

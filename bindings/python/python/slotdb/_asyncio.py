@@ -8,7 +8,19 @@ from typing import Any, Self, TypeVar, Unpack
 
 from . import _native
 from ._base import BaseDatabase, BaseReadWriteTransaction, BaseTransactionBuilder, BaseWatch
-from ._types import ChangeSet, Conflict, InsertReceipt, Key, Page, Row, ScanOptions, TableInfo, Verdict
+from ._types import (
+    ChangeSet,
+    Conflict,
+    CursorPage,
+    InsertReceipt,
+    Key,
+    Page,
+    Row,
+    ScanOptions,
+    TableInfo,
+    Verdict,
+    WatchedTables,
+)
 
 T = TypeVar("T")
 
@@ -74,8 +86,11 @@ class AsyncDatabase(BaseDatabase):
         while (page := await pages.read_page()) is not None:
             yield page
 
-    def watch(self, table: str, *, after: int, prefix: Key = ()) -> AsyncWatch:
-        return AsyncWatch(self._native.watch(table, prefix, after))
+    async def scan_page(self, table: str, *, cursor: str | None = None, **options: Unpack[ScanOptions]) -> CursorPage:
+        return await self._native.scan_page(table, cursor, options)
+
+    def watch(self, table: WatchedTables, *, after: int, prefix: Key = (), previous: bool = False) -> AsyncWatch:
+        return AsyncWatch(self._create_watch(table, after, prefix, previous))
 
     async def resolve_intent(self, intent_id: str) -> Verdict:
         return await self._native.resolve_intent(intent_id)

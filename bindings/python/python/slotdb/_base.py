@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Self, Unpack
 
 from . import _native
-from ._types import Key, Operator, Options, Page, Row
+from ._types import Key, Operator, Options, Page, Row, WatchedTables
 
 
 class BaseDatabase:
@@ -48,6 +48,11 @@ class BaseDatabase:
     def advance_last_position(self, position: int) -> None:
         """Makes every later `strong` and `local` read of this client see at least `position`."""
         self._native.advance_last_position(position)
+
+    def _create_watch(self, table: WatchedTables, after: int, prefix: Key, previous: bool) -> _native.Watch:
+        tables = [table] if isinstance(table, str) else table
+        prefixes = [(element, prefix) if isinstance(element, str) else element for element in tables]
+        return self._native.watch(prefixes, after, previous)
 
 
 class BaseTransactionBuilder:

@@ -5,7 +5,19 @@ from typing import Any, Self, TypeVar, Unpack
 
 from . import _native
 from ._base import BaseDatabase, BaseReadWriteTransaction, BaseTransactionBuilder, BaseWatch
-from ._types import ChangeSet, Conflict, InsertReceipt, Key, Page, Row, ScanOptions, TableInfo, Verdict
+from ._types import (
+    ChangeSet,
+    Conflict,
+    CursorPage,
+    InsertReceipt,
+    Key,
+    Page,
+    Row,
+    ScanOptions,
+    TableInfo,
+    Verdict,
+    WatchedTables,
+)
 
 T = TypeVar("T")
 
@@ -77,9 +89,16 @@ class Database(BaseDatabase):
         while (page := pages.read_page().wait()) is not None:
             yield page
 
-    def watch(self, table: str, *, after: int, prefix: Key = ()) -> Watch:
-        """Follows the changes of the rows under `prefix`, starting after the position `after`."""
-        return Watch(self._native.watch(table, prefix, after))
+    def scan_page(self, table: str, *, cursor: str | None = None, **options: Unpack[ScanOptions]) -> CursorPage:
+        """Reads at most `limit` rows, by default 1,000. With a page's `cursor`, reads the next page of its snapshot."""
+        return self._native.scan_page(table, cursor, options).wait()
+
+    def watch(self, table: WatchedTables, *, after: int, prefix: Key = (), previous: bool = False) -> Watch:
+        """Follows the changes of one or several tables, starting after the position `after`.
+
+        `prefix` applies to each table that has none of its own. With `previous`, a change has the row before it.
+        """
+        return Watch(self._create_watch(table, after, prefix, previous))
 
     def resolve_intent(self, intent_id: str) -> Verdict:
         """Returns the verdict of a write whose outcome was unknown, or aborts it for good."""

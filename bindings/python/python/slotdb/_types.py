@@ -1,16 +1,22 @@
 """Arguments and results. The native module sets the fields of the dataclasses in order, without `__init__`."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
+from datetime import date
 from decimal import Decimal
 from typing import Any, Literal, TypedDict
+from uuid import UUID
 
 from ._native import RangeCheck
 
 KeyPart = str | int | bool | bytes
-Key = KeyPart | tuple[KeyPart, ...]
+_ArgumentPart = KeyPart | UUID | date
+Key = _ArgumentPart | tuple[_ArgumentPart, ...]
 """A key argument: a tuple, or one part, which means the tuple of that part. Results always hold tuples."""
-ScanBound = KeyPart | float | Decimal | tuple[KeyPart | float | Decimal, ...]
+ScanBound = _ArgumentPart | float | Decimal | tuple[_ArgumentPart | float | Decimal, ...]
 """A key whose numbers can have any precision, as indexed values can."""
+WatchedTables = str | Sequence[str | tuple[str, Key]]
+"""One table, or a list of tables and `(table, prefix)` pairs."""
 
 Route = Literal["auto", "direct", "log"]
 Operator = Literal["==", "!=", "<", "<=", ">", ">="]
@@ -69,6 +75,13 @@ class Page:
 
 
 @dataclass(frozen=True, slots=True)
+class CursorPage(Page):
+    """`cursor` is URL-safe text that continues the scan in any client, or `None` on the last page."""
+
+    cursor: str | None
+
+
+@dataclass(frozen=True, slots=True)
 class FailedCheck:
     """`row` is the row that the check saw. `path` and `index` name the field or the unique index."""
 
@@ -114,15 +127,20 @@ class InsertReceipt:
 
 @dataclass(frozen=True, slots=True)
 class Change:
+    """An expiry is both `deleted` and `expired`. `previous` is the row before, if the watch asked for it."""
+
     key: tuple[KeyPart, ...]
     deleted: bool
     value: Any
     expires_at_ms: int | None
+    table: str = ""
+    expired: bool = False
+    previous: Row | None = None
 
 
 @dataclass(frozen=True, slots=True)
 class ChangeSet:
-    """The rows within a watched range that one transaction wrote."""
+    """The rows within the watched ranges that one transaction wrote."""
 
     position: int
     time_ms: int

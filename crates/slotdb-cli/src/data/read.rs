@@ -4,9 +4,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use slotdb::json::{JsonBound, JsonChangeSet, JsonConflict, JsonKey, JsonRow};
+use slotdb::json::{JsonBound, JsonChangeSet, JsonConflict, JsonKey, JsonRow, JsonWatchRanges};
 use slotdb::model::Query;
-use slotdb::{Consistency, Database, KeyRange, Position, Scan, Timestamp, Watch};
+use slotdb::{Consistency, CursorPage, Database, KeyRange, Position, Scan, TableChangeSet, Timestamp, Watch};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
@@ -45,13 +45,27 @@ pub struct ScanArgs {
     /// Stop after this many rows.
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
+    /// Read one page of at most --limit rows [default: 1000], then print the cursor of the next.
+    #[arg(long)]
+    page: bool,
+    /// Read the page that follows the one with this cursor, from the same snapshot. Repeat the other arguments.
+    #[arg(long)]
+    cursor: Option<String>,
     #[command(flatten)]
     snapshot: SnapshotArgs,
 }
 
 #[derive(clap::Args)]
 pub struct WatchArgs {
-    table: String,
+    /// The range applies to each of them.
+    #[arg(value_name = "TABLE", required_unless_present = "tables")]
+    names: Vec<String>,
+    /// Tables with ranges of their own, such as '["orders",{"table":"seats","prefix":7}]'.
+    #[arg(long, value_name = "JSON", conflicts_with_all = ["names", "prefix", "start", "end"])]
+    tables: Option<JsonWatchRanges>,
+    /// Also print the row that each change replaced or removed.
+    #[arg(long)]
+    previous: bool,
     #[command(flatten)]
     range: RangeArgs,
     /// Start with the first transaction after this position [default: the current position].
@@ -136,8 +150,15 @@ pub async fn scan_rows(args: ScanArgs, database: &Database, printer: &mut Printe
     if let Some(limit) = args.limit {
         scan = scan.limit(limit);
     }
-    let mut pages =
-        args.snapshot.apply_to(database).scan_incrementally(if args.reverse { scan.reverse() } else { scan });
+    let (database, scan) = (args.snapshot.apply_to(database), if args.reverse { scan.reverse() } else { scan });
+    if args.page || args.cursor.is_some() {
+        let CursorPage { page, cursor } = database.scan_page(scan, args.cursor.as_deref()).await?;
+        page.rows.into_iter().try_for_each(|row| printer.print_object(&JsonRow::from(row), format_row))?;
+        let format_end = |_: &_| cursor.as_ref().map_or("last page".to_owned(), |cursor| format!("cursor\t{cursor}"));
+        printer.print_item(&serde_json::json!({"position": page.position, "cursor": cursor}), format_end)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let mut pages = database.scan_incrementally(scan);
     while let Some(page) = pages.next_page().await? {
         for row in page.rows {
             printer.print_object(&JsonRow::from(row), format_row)?;
@@ -152,9 +173,14 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
         None => database.query(Query::Tables).await?.position,
     };
     let mut stop_signal = register_stop_signals()?;
-    eprintln!("watching table {} after position {after}", args.table);
-    let mut watch = database.watch(&args.table, args.range.into_range(false), after);
-    let describe_stop = |watch: &Watch| format!("the watch stopped at --after {}", watch.get_resume_position());
+    let (names_tables, range) = (args.names.len() != 1, args.range.into_range(false));
+    let options = args.tables.map(|tables| tables.0).unwrap_or_default().include_previous(args.previous);
+    let options = args.names.iter().fold(options, |options, name| options.table(name, range.clone()));
+    let names = Vec::from_iter(options.get_ranges().iter().map(|(name, _)| &**name)).join(", ");
+    eprintln!("watching table {names} after position {after}");
+    let mut watch = database.watch_tables(options, after);
+    let describe_stop =
+        |watch: &Watch<TableChangeSet>| format!("the watch stopped at --after {}", watch.get_resume_position());
     for _ in 0..args.limit.unwrap_or(u64::MAX) {
         let result = tokio::select! {
             biased;
@@ -165,7 +191,7 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
             result = watch.next_change_set() => result,
         };
         let change_set = result.with_context(|| describe_stop(&watch))?;
-        printer.print_object(&JsonChangeSet::from(change_set), format_change_set)?;
+        printer.print_object(&JsonChangeSet::new(change_set, names_tables), format_change_set)?;
         printer.flush()?;
     }
     Ok(ExitCode::SUCCESS)
@@ -211,8 +237,16 @@ pub async fn list_conflicts(
 
 fn format_change_set(change_set: &JsonChangeSet) -> String {
     let lines = change_set.changes.iter().map(|change| {
-        let value = change.value.as_ref().map(|value| format!("\t{}", format_value(&value.0))).unwrap_or_default();
-        format!("{}\t{}\t{}{value}", change_set.position, change.op, format_key(&change.key))
+        let columns = [
+            Some(change_set.position.to_string()),
+            change.table.as_deref().map(str::to_owned),
+            Some(change.op.to_owned()),
+            Some(format_key(&change.key)),
+            change.value.as_ref().map(|value| format_value(&value.0)),
+            change.is_expired.then(|| "expired".to_owned()),
+            change.previous.as_ref().map(|row| format!("previous {}", format_value(&row.value.0))),
+        ];
+        Vec::from_iter(columns.into_iter().flatten()).join("\t")
     });
     lines.collect::<Vec<_>>().join("\n")
 }

@@ -94,6 +94,37 @@ fn transactions_are_atomic_and_appear_in_a_watch() {
 }
 
 #[test]
+fn a_watch_names_its_tables_and_prints_expiries_and_previous_rows() {
+    let (server, _directory) = start_database();
+    run_json(&server, &["create-table", "orders"], 0);
+    run_json(&server, &["put", "orders", "7", "1"], 0);
+    run_json(&server, &["put", "seats", "8", "2"], 0);
+    run_json(&server, &["put", "seats", "7", "3", "--ttl-ms", "1"], 0);
+    for tables in [&["orders", "seats", "--prefix", "7"][..], &["--tables", r#"["orders",{"table":"seats","end":8}]"#]]
+    {
+        let arguments = [&["watch", "--after", "0", "--limit", "3", "--previous"], tables].concat();
+        let output = server.run_client(&arguments).expect_exit_code(0);
+        let lines = Vec::from_iter(output.stdout.lines().map(|line| line.split_once('\t').unwrap().1));
+        assert_eq!(lines, ["orders\tput\t[7]\t1", "seats\tput\t[7]\t3", "seats\tdelete\t[7]\texpired\tprevious 3"]);
+    }
+}
+
+#[test]
+fn a_cursor_continues_a_scan_in_its_snapshot() {
+    let (server, _directory) = start_database();
+    for key in ["1", "2", "3"] {
+        run_json(&server, &["put", "seats", key, "0"], 0);
+    }
+    let first_page = run_json(&server, &["scan", "seats", "--page", "--limit", "2"], 0);
+    run_json(&server, &["delete", "seats", "3"], 0);
+    let cursor = first_page[2]["cursor"].as_str().unwrap();
+    let last_page = run_json(&server, &["scan", "seats", "--cursor", cursor], 0);
+    assert_eq!(last_page[0]["key"], json!([3]));
+    assert_eq!(last_page[1..], [json!({"position": first_page[2]["position"], "cursor": null})]);
+    server.run_client(&["scan", "seats", "--cursor", cursor, "--prefix", "1"]).expect_error("outside the range");
+}
+
+#[test]
 fn scans_follow_ranges_and_indexes() {
     let (server, _directory) = start_database();
     let mutations = [(1, 2), (1, 10), (1, 11), (2, 1)]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Check, Condition, Insert, Intent, Key, KeyRange, Mutation, MutationKind, Operation, Query, ReadRequest, Submission,
-    Transaction, Value, json,
+    Transaction, Value, WatchQuery, json,
 };
 use crate::codec::get_encoded_size;
 use crate::limits::{
@@ -123,11 +123,15 @@ impl ReadRequest {
                 validate_count("the limit of a conflicts page", *limit as usize, 1, MAX_PAGE_ROWS)
             }
             Query::Changes { table, range, .. } => validate_range(table, None, range),
-            Query::Watch(watch) => {
-                validate_count("the number of ranges in a watch", watch.ranges.len(), 1, MAX_WATCH_RANGES)?;
-                watch.ranges.iter().try_for_each(|(table, range)| validate_range(table, None, range))
-            }
+            Query::Watch(watch) => watch.validate(),
         }
+    }
+}
+
+impl WatchQuery {
+    pub fn validate(&self) -> Result<(), InvalidInput> {
+        validate_count("the number of ranges in a watch", self.ranges.len(), 1, MAX_WATCH_RANGES)?;
+        self.ranges.iter().try_for_each(|(table, range)| validate_range(table, None, range))
     }
 }
 

@@ -1,24 +1,18 @@
 //! Gets, scans and the conflicts listing. Every result carries the position of its snapshot.
 
-use std::sync::atomic::Ordering;
-
 use axum::http::StatusCode;
-use axum::http::header::ETAG;
-use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
 use slotdb::json::{
-    JsonBound, JsonConflict, JsonKey, JsonObject, JsonRow, append_array, decode_range_token, encode_range_token,
-    estimate_row_bytes,
+    JsonBound, JsonConflict, JsonKey, JsonObject, JsonRow, append_array, encode_range_token, estimate_row_bytes,
 };
 use slotdb::limits::MAX_PAGE_ROWS;
 use slotdb::model::{Name, Query, QueryResult};
-use slotdb::{Check, Consistency, Database, KeyRange, Position, Row, Scan, create_key_range};
+use slotdb::{CursorPage, KeyRange, Position, Scan, create_key_range};
 
 use crate::call::{Call, CallResult};
 use crate::error::ApiError;
+use crate::representation::create_page_tag;
 
-/// No range token contains a dot.
-const REVERSE_CURSOR_PREFIX: &str = "r.";
 const DEFAULT_PAGE_ROWS: u32 = 1000;
 
 #[derive(Deserialize)]
@@ -34,14 +28,6 @@ struct RowAddress {
     key: JsonKey,
 }
 
-struct ScanResult {
-    rows: Vec<Row>,
-    position: Position,
-    /// The rest of the range and the snapshot; `None` on the last page.
-    cursor: Option<String>,
-    range_check: String,
-}
-
 #[derive(Serialize)]
 struct ConflictsResult {
     conflicts: Vec<JsonConflict>,
@@ -55,12 +41,12 @@ pub async fn get_row(call: Call) -> CallResult {
         let message = format!("table {:?} has no row {}", lookup.table, lookup.key);
         return Err(ApiError::new(StatusCode::NOT_FOUND, "row_absent", message).with_position(lookup.position));
     };
-    let etag = [(ETAG, format!("\"{}\"", row.version))];
+    let entity_tag = format!("\"{}\"", row.version);
     let response = call.create_row_response(estimate_row_bytes([&row]), move |object| {
         JsonRow::from(row).write_fields(object)?;
         object.add_field("position", lookup.position)
     });
-    Ok((etag, response.await?).into_response())
+    call.respond_if_modified(entity_tag, response).await
 }
 
 pub async fn get_rows(call: Call) -> CallResult {
@@ -77,27 +63,21 @@ pub async fn get_rows(call: Call) -> CallResult {
 }
 
 pub async fn scan_rows(call: Call) -> CallResult {
-    let (mut database, mut range) = (call.get_database()?, parse_range(&call)?);
-    let cursor = call.get_parameter("cursor");
-    if let Some(cursor) = cursor {
-        let position;
-        (range, position) = parse_cursor(&call, cursor)?;
-        database = database.with_consistency(Consistency::AtPosition(position));
+    let mut scan = Scan::new(call.get_table(), parse_range(&call)?).limit(parse_limit(&call)? as usize);
+    scan = call.get_parameter("index").into_iter().fold(scan, Scan::index);
+    if call.parse_parameter("reverse")? == Some(true) {
+        scan = scan.reverse();
     }
-    let mut result = read_page(&call, &database, &range).await?;
-    // The first page may include unfolded inserts, which the pages at its position would lack.
-    let is_current = cursor.or(call.get_parameter("at_position")).or(call.get_parameter("at_time_ms")).is_none();
-    if is_current && result.cursor.is_some() && call.context.has_direct_inserts.load(Ordering::Acquire) {
-        let position = database.wait_until_folded().await?;
-        result = read_page(&call, &database.with_consistency(Consistency::AtPosition(position)), &range).await?;
-    }
-    call.create_row_response(estimate_row_bytes(&result.rows), move |object| {
-        append_array(object.start_field("rows"), result.rows.into_iter().map(|row| Some(JsonRow::from(row))))?;
-        object.add_field("position", result.position)?;
-        object.add_field("cursor", result.cursor)?;
-        object.add_field("range_check", result.range_check)
-    })
-    .await
+    let result = call.get_database()?.scan_page(scan, call.get_parameter("cursor")).await?;
+    let (entity_tag, CursorPage { page, cursor }) = (create_page_tag(&result), result);
+    let response = call.create_row_response(estimate_row_bytes(&page.rows), move |object| {
+        let range_check = encode_range_token(&page.to_check());
+        append_array(object.start_field("rows"), page.rows.into_iter().map(|row| Some(JsonRow::from(row))))?;
+        object.add_field("position", page.position)?;
+        object.add_field("cursor", cursor)?;
+        object.add_field("range_check", range_check)
+    });
+    call.respond_if_modified(entity_tag, response).await
 }
 
 pub async fn list_conflicts(call: Call) -> CallResult {
@@ -114,50 +94,11 @@ pub fn parse_range(call: &Call) -> Result<KeyRange, ApiError> {
     Ok(create_key_range(parse_bound("prefix")?, parse_bound("start")?, parse_bound("end")?))
 }
 
-fn parse_cursor(call: &Call, cursor: &str) -> Result<(KeyRange, Position), ApiError> {
-    let token = cursor.strip_prefix(REVERSE_CURSOR_PREFIX);
-    if token.is_some() != call.parse_parameter("reverse")?.unwrap_or(false) {
-        return Err(ApiError::for_invalid_input("the cursor is not from a scan with this value of reverse"));
-    }
-    match decode_range_token(token.unwrap_or(cursor)) {
-        Ok(Check::RangeUnchanged { table, index, range, position })
-            if *table == *call.get_table() && index.as_deref() == call.get_parameter("index") =>
-        {
-            Ok((range, position))
-        }
-        _ => Err(ApiError::for_invalid_input("the cursor is not from a scan of this table and index")),
-    }
-}
-
 fn parse_limit(call: &Call) -> Result<u32, ApiError> {
     match call.parse_parameter("limit")?.unwrap_or(DEFAULT_PAGE_ROWS) {
         limit if (1..=MAX_PAGE_ROWS).contains(&(limit as usize)) => Ok(limit),
         limit => Err(ApiError::for_invalid_input(format!("limit is {limit}, but must be from 1 to {MAX_PAGE_ROWS}"))),
     }
-}
-
-async fn read_page(call: &Call, database: &Database, range: &KeyRange) -> Result<ScanResult, ApiError> {
-    let mut scan = Scan::new(call.get_table(), range.clone()).page_rows(parse_limit(call)? as usize);
-    if let Some(index) = call.get_parameter("index") {
-        scan = scan.index(index);
-    }
-    let is_reverse = call.parse_parameter("reverse")?.unwrap_or(false);
-    let mut pages = database.scan_pages(if is_reverse { scan.reverse() } else { scan });
-    let page = pages.next_page().await?.ok_or_else(create_mismatch_error)?;
-    let check = page.to_check();
-    let range_check = encode_range_token(&check);
-    let Check::RangeUnchanged { table, index, range: covered, position } = check else {
-        return Err(create_mismatch_error());
-    };
-    let remaining = match is_reverse {
-        true => KeyRange { start: range.start.clone(), end: covered.start },
-        false => KeyRange { start: covered.end, end: range.end.clone() },
-    };
-    let cursor = (!remaining.is_empty()).then(|| {
-        let token = encode_range_token(&Check::RangeUnchanged { table, index, range: remaining, position });
-        if is_reverse { format!("{REVERSE_CURSOR_PREFIX}{token}") } else { token }
-    });
-    Ok(ScanResult { rows: page.rows, position, cursor, range_check })
 }
 
 fn create_mismatch_error() -> ApiError {

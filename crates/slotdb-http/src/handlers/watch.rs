@@ -11,10 +11,11 @@ use axum::http::HeaderName;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use slotdb::json::{JsonChangeSet, JsonObject};
-use slotdb::model::{ChangeKind, Query};
-use slotdb::{ChangeSet, Consistency, Position, Watch};
+use slotdb::json::{JsonChangeSet, JsonObject, JsonWatchRanges};
+use slotdb::model::Query;
+use slotdb::{Consistency, Position, TableChange, TableChangeSet, Watch, WatchOptions};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::read::parse_range;
@@ -27,7 +28,9 @@ use crate::server::Context;
 struct Feed {
     context: Arc<Context>,
     caller: Arc<Caller>,
-    watch: Watch,
+    watch: Watch<TableChangeSet>,
+    /// Whether each change has its table's name.
+    names_tables: bool,
     /// Covers the change sets that `watch` has read and not yet returned.
     buffered_reservation: Reservation,
     /// The id of the last event. It must stay within the retained history, which can be as short as 5 s.
@@ -36,27 +39,44 @@ struct Feed {
 }
 
 pub async fn watch_changes(call: Call) -> CallResult {
+    let options = WatchOptions::new().table(call.get_table(), parse_range(&call)?);
+    start_feed(call, options, false).await
+}
+
+pub async fn watch_tables(call: Call) -> CallResult {
+    let JsonWatchRanges(options) = call.require_parameter("tables")?;
+    start_feed(call, options, true).await
+}
+
+async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> CallResult {
     let permit = call.context.watches.clone().try_acquire_owned();
     let permit = permit.map_err(|_| ApiError::for_overload("the node's limit on HTTP watches is reached"))?;
-    let (database, table, range) = (call.get_database()?, call.get_table(), parse_range(&call)?);
+    let database = call.get_database()?;
+    let options = options.include_previous(call.parse_parameter("previous")?.unwrap_or(false));
+    options.validate()?;
     let last_event_id = call.get_header(LAST_EVENT_ID)?.filter(|id| !id.is_empty()).map(str::parse).transpose();
     let last_event_id = last_event_id.map_err(|_| ApiError::for_invalid_input("Last-Event-ID must be a position"))?;
     // A reconnecting EventSource repeats the original URL, so the header takes precedence.
     let after = last_event_id.or(call.parse_parameter("after")?).map(Position);
 
     // These reads report an unknown table or position while a status code can still say so.
-    let probe = Query::Scan { table: table.into(), index: None, range: range.clone(), is_reverse: false, limit: 1 };
-    let current_position = database.query(probe).await?.position;
+    let probes =
+        options.get_ranges().iter().cloned().map(|(table, range)| {
+            database.query(Query::Scan { table, index: None, range, is_reverse: false, limit: 1 })
+        });
+    let positions = try_join_all(probes).await?.into_iter().map(|response| response.position);
+    let current_position = positions.max().unwrap_or_default();
     let after = after.unwrap_or(current_position);
     if after != current_position {
         database.with_consistency(Consistency::AtPosition(after)).query(Query::Tables).await?;
     }
 
-    let watch = database.watch(table, range, after);
+    let watch = database.watch_tables(options, after);
     let feed = Feed {
         context: call.context.clone(),
         caller: call.caller.clone(),
         watch,
+        names_tables,
         buffered_reservation: Reservation::default(),
         sent_position: after,
         _permit: permit,
@@ -86,20 +106,24 @@ impl Feed {
             return Ok(format_progress(self.sent_position));
         };
         if is_drained {
-            let buffered_bytes = self.watch.iter_buffered().map(count_change_bytes).sum();
+            let buffered_bytes =
+                self.watch.iter_buffered().map(count_change_bytes).sum::<usize>() + self.watch.get_partial_bytes();
             self.caller.response_budget.reserve_bytes(&mut self.buffered_reservation, buffered_bytes)?;
         }
         self.sent_position = change_set.position;
         let (mut reservation, change_bytes) = (Reservation::default(), count_change_bytes(&change_set));
         self.caller.response_budget.reserve_bytes(&mut reservation, change_bytes)?;
-        let event = self.caller.run_json_work(change_bytes, move || format_change(change_set)).await?;
+        let names_tables = self.names_tables;
+        let event = self.caller.run_json_work(change_bytes, move || format_change(change_set, names_tables)).await?;
         self.caller.response_budget.track_buffer(event, reservation)
     }
 
     /// Returns the next change set, or `None` once the watch has passed `sent_position` without one.
-    async fn wait_for_advance(&mut self) -> slotdb::Result<Option<ChangeSet>> {
+    async fn wait_for_advance(&mut self) -> Result<Option<TableChangeSet>, ApiError> {
         loop {
             let change_set = self.watch.next_change_set_or_progress().await?;
+            let partial_bytes = self.watch.get_partial_bytes();
+            self.caller.response_budget.reserve_bytes(&mut self.buffered_reservation, partial_bytes)?;
             if change_set.is_some() || self.watch.get_resume_position() > self.sent_position {
                 return Ok(change_set);
             }
@@ -107,15 +131,13 @@ impl Feed {
     }
 }
 
-fn count_change_bytes(change_set: &ChangeSet) -> usize {
-    let get_value_bytes =
-        |kind: &ChangeKind| if let ChangeKind::Put { value, .. } = kind { value.as_bytes().len() } else { 0 };
-    change_set.changes.iter().map(|change| change.key.as_bytes().len() + get_value_bytes(&change.kind)).sum()
+fn count_change_bytes(change_set: &TableChangeSet) -> usize {
+    change_set.changes.iter().map(TableChange::get_byte_count).sum()
 }
 
-fn format_change(change_set: ChangeSet) -> serde_json::Result<Vec<u8>> {
+fn format_change(change_set: TableChangeSet, names_tables: bool) -> serde_json::Result<Vec<u8>> {
     let mut event = format!("id: {}\nevent: change\ndata: ", change_set.position).into_bytes();
-    JsonChangeSet::from(change_set).append_to(&mut event)?;
+    JsonChangeSet::new(change_set, names_tables).append_to(&mut event)?;
     event.extend_from_slice(b"\n\n");
     Ok(event)
 }

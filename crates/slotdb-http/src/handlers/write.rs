@@ -3,8 +3,6 @@
 //! An insert takes the log unless the caller chooses route `direct`. A caller has no client that
 //! could carry an unfolded row to another node, so only a position gives it read-your-writes there.
 
-use std::sync::atomic::Ordering;
-
 use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -75,9 +73,6 @@ pub async fn insert_row(call: Call) -> CallResult {
         // A key records a verdict, so it takes the log on every route.
         let transaction = call.get_database()?.transaction().create(call.get_table(), key.0, value);
         return create_verdict_response(&call, commit_with_key(&call, transaction).await?, StatusCode::CONFLICT).await;
-    }
-    if route != Route::Log {
-        call.context.has_direct_inserts.store(true, Ordering::Release);
     }
     let database = if route == Route::Log { call.get_database()? } else { call.get_direct_database()? };
     let table = call.get_table().to_owned();

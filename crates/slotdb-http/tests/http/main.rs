@@ -2,5 +2,6 @@
 
 mod cluster;
 mod limits;
+mod polling;
 mod rows;
 mod watch;

@@ -1,7 +1,7 @@
 //! Server-sent events.
 
 use reqwest::Response;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, expect_status};
 
@@ -68,4 +68,30 @@ async fn a_quiet_watch_reports_each_position_that_it_reaches() {
         text += std::str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
     }
     assert!(!text.contains("event: change"), "{text}");
+}
+
+#[tokio::test]
+async fn a_watch_of_several_tables_has_expiries_and_previous_rows() {
+    let cluster = Cluster::start().await;
+    let write = async |request_line, body| expect_status(cluster.create_request(0, request_line).body(body), 200).await;
+    write("PUT /v1/tables/u", "").await;
+    let request_line = r#"GET /v1/watch?previous=true&tables=["u",{"table":"t","prefix":7}]"#;
+    let mut events =
+        Events { response: cluster.create_request(1, request_line).send().await.unwrap(), buffer: String::new() };
+    write("PUT /v1/tables/t/rows/8", "0").await;
+    let version = write("PUT /v1/tables/u/rows/1", "1").await["position"].clone();
+    write("DELETE /v1/tables/u/rows/1", "").await;
+    write("PUT /v1/tables/t/rows/7?ttl_ms=1", "2").await;
+    let mut changes = Vec::new();
+    while changes.len() < 4 {
+        changes.push(events.read_change().await.unwrap().1["changes"][0].take());
+    }
+    let previous = json!({"key": [1], "value": 1, "version": version});
+    assert_eq!(changes[0], json!({"op": "put", "table": "u", "key": [1], "value": 1}));
+    assert_eq!(changes[1], json!({"op": "delete", "table": "u", "key": [1], "previous": previous}));
+    let expiry = &changes[3];
+    assert_eq!(json!([expiry["table"], expiry["expired"], expiry["previous"]["value"]]), json!(["t", true, 2]));
+    for tables in ["[]", "u", r#"["u","absent"]"#, r#"[{"table":"u","prefx":1}]"#] {
+        expect_status(cluster.create_request(0, &format!("GET /v1/watch?tables={tables}")), 400).await;
+    }
 }

@@ -1,5 +1,6 @@
 //! The public types. Each method builds requests and interprets replies; none holds protocol state.
 
+pub(crate) mod cursor;
 mod database;
 #[cfg(feature = "embedded")]
 mod embedded;
@@ -11,6 +12,7 @@ mod transaction;
 mod watch;
 mod write;
 
+pub use cursor::CursorPage;
 pub use database::Database;
 pub use read::{Conflicts, Lookup};
 pub use scan::{Page, Pages, Scan, create_key_range};

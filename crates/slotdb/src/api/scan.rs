@@ -11,7 +11,7 @@ use super::{Database, create_mismatch_error};
 use crate::runtime::StartedRequest;
 use crate::{Check, Consistency, InvalidInput, Key, KeyRange, Position, Result, Row};
 
-const DEFAULT_PAGE_ROWS: usize = 1000;
+pub(super) const DEFAULT_PAGE_ROWS: usize = 1000;
 
 /// The keys that extend `prefix`, from `start`, inclusive, to `end`, exclusive. `None` does not restrict them.
 pub fn create_key_range(prefix: Option<Key>, start: Option<Key>, end: Option<Key>) -> KeyRange {
@@ -157,6 +157,15 @@ impl Pages {
     /// Whether the last page has been returned.
     pub fn is_finished(&self) -> bool {
         self.scan.is_none()
+    }
+
+    pub(super) fn get_remaining_range(&self) -> Option<&KeyRange> {
+        self.scan.as_ref().map(|scan| &scan.range)
+    }
+
+    /// Whether the pages include inserts that are not in the snapshot.
+    pub(super) fn has_unfolded_rows(&self) -> bool {
+        self.unfolded.as_ref().is_some_and(|inserts| !inserts.is_empty())
     }
 
     async fn read_page(&mut self, scan: &Scan) -> Result<Reply> {

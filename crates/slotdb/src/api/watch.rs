@@ -40,6 +40,15 @@ impl WatchOptions {
         Self { include_previous, ..self }
     }
 
+    /// The errors that the first read of a watch would give without any state.
+    pub fn validate(&self) -> Result<()> {
+        Ok(self.clone().into_query(Position(0)).validate()?)
+    }
+
+    fn into_query(self, after: Position) -> WatchQuery {
+        WatchQuery { ranges: self.ranges, after, skipped_count: 0, include_previous: self.include_previous }
+    }
+
     pub fn get_ranges(&self) -> &[(Name, KeyRange)] {
         &self.ranges
     }
@@ -106,8 +115,7 @@ impl Database {
 
     /// Watches several tables in one order, and tells an expiry from a deletion.
     pub fn watch_tables(&self, options: WatchOptions, after: Position) -> Watch<TableChangeSet> {
-        let WatchOptions { ranges, include_previous } = options;
-        self.create_watch(Query::Watch(WatchQuery { ranges, after, skipped_count: 0, include_previous }))
+        self.create_watch(Query::Watch(options.into_query(after)))
     }
 
     fn create_watch<T>(&self, query: Query) -> Watch<T> {

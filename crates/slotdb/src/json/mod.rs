@@ -4,20 +4,21 @@
 //! strings are standard base64.
 
 mod key;
-mod range;
 mod results;
 mod transaction;
+mod watch;
 mod writer;
 
 pub use key::{JsonBound, JsonKey};
-pub use range::{decode_range_token, encode_range_token};
-pub use results::{JsonChangeSet, JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict, estimate_row_bytes};
+pub use results::{JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict, estimate_row_bytes};
 pub use transaction::{JsonTransaction, deserialize_present, parse_value_fields};
+pub use watch::{JsonChange, JsonChangeSet, JsonWatchRanges};
 pub use writer::{JsonObject, ObjectWriter, append_array, append_object};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 
 use crate::InvalidInput;
+pub use crate::api::cursor::{decode_range_token, encode_range_token};
 pub use crate::value::numbers::{NumberToken, find_long_numbers};
 
 fn encode_base64(bytes: &[u8]) -> String {

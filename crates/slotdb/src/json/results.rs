@@ -1,4 +1,4 @@
-//! Rows, verdicts, changes and conflicts as JSON. Each serializes to a single line.
+//! Rows, verdicts and conflicts as JSON. Each serializes to a single line.
 
 use std::borrow::Cow;
 
@@ -7,9 +7,9 @@ use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 
 use super::writer::serialize_object;
-use super::{JsonKey, JsonObject, ObjectWriter, append_array, encode_base64};
+use super::{JsonKey, JsonObject, ObjectWriter, encode_base64};
 use crate::model::Name;
-use crate::{ChangeKind, ChangeSet, Conflict, FailedCheck, FailureReason, Outcome, Position, Row, Value, Verdict};
+use crate::{Conflict, FailedCheck, FailureReason, Outcome, Position, Row, Value, Verdict};
 
 /// The names, punctuation, version and expiry of a row.
 const ROW_OVERHEAD_BYTES: usize = 64;
@@ -136,58 +136,6 @@ impl From<FailedCheck> for JsonFailedCheck {
             FailureReason::RangeChanged => ("range_changed", None, None),
         };
         Self { table: check.table, key: JsonKey(check.key), reason, path, index, row: check.row.map(Into::into) }
-    }
-}
-
-#[derive(Clone, Debug)]
-pub struct JsonChangeSet {
-    pub position: Position,
-    pub time_ms: u64,
-    pub changes: Vec<JsonChange>,
-}
-
-#[derive(Clone, Debug)]
-pub struct JsonChange {
-    /// `put` or `delete`.
-    pub op: &'static str,
-    pub key: JsonKey,
-    pub value: Option<JsonValue>,
-    pub expires_at_ms: Option<u64>,
-}
-
-impl JsonObject for JsonChangeSet {
-    fn write_fields(&self, object: &mut ObjectWriter<'_>) -> serde_json::Result<()> {
-        object.add_field("position", self.position)?;
-        object.add_field("time_ms", self.time_ms)?;
-        append_array(object.start_field("changes"), self.changes.iter().map(Some))
-    }
-}
-
-impl Serialize for JsonChangeSet {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serialize_object(self, serializer)
-    }
-}
-
-impl JsonObject for JsonChange {
-    fn write_fields(&self, object: &mut ObjectWriter<'_>) -> serde_json::Result<()> {
-        object.add_field("op", self.op)?;
-        object.add_field("key", &self.key)?;
-        self.value.iter().try_for_each(|value| value.write_fields(object))?;
-        object.add_optional_field("expires_at_ms", self.expires_at_ms)
-    }
-}
-
-impl From<ChangeSet> for JsonChangeSet {
-    fn from(change_set: ChangeSet) -> Self {
-        let changes = change_set.changes.into_iter().map(|change| {
-            let (op, value, expires_at) = match change.kind {
-                ChangeKind::Put { value, expires_at } => ("put", Some(JsonValue(value)), expires_at),
-                ChangeKind::Delete => ("delete", None, None),
-            };
-            JsonChange { op, key: JsonKey(change.key), value, expires_at_ms: expires_at.map(|time| time.0) }
-        });
-        Self { position: change_set.position, time_ms: change_set.time.0, changes: changes.collect() }
     }
 }
 

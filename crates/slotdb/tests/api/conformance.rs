@@ -1,10 +1,12 @@
 //! Runs `bindings/conformance/cases.json`, whose format the README beside it describes.
 
+use std::time::Duration;
+
 use serde_json::{Value as Json, json};
 use slotdb::json::{JsonBound, JsonKey, JsonValue, JsonVerdict, parse_value_fields};
 use slotdb::{
     ChangeKind, Comparison, Database, Error, IndexDefinition, Key, KeyRange, Position, ReadWriteTransaction, Result,
-    Route, Row, Scan, TableOptions, Value, Verdict, create_key_range,
+    Route, Row, Scan, TableChangeKind, TableOptions, Value, Verdict, WatchOptions, create_key_range,
 };
 
 use crate::cluster::Cluster;
@@ -16,8 +18,9 @@ async fn every_case_gives_the_expected_results() {
     let cases: Json = serde_json::from_str(include_str!("../../../../bindings/conformance/cases.json")).unwrap();
     for (table, calls) in cases.as_object().unwrap() {
         let start = database.create_table(table, TableOptions { direct: true }).await.unwrap();
+        let mut cursor = None;
         for call in calls.as_array().unwrap() {
-            let result = match execute_call(&database, table, start, call).await {
+            let result = match execute_call(&database, table, start, &mut cursor, call).await {
                 Err(Error::InvalidInput(_)) => json!("invalid_input"),
                 result => result.unwrap(),
             };
@@ -26,7 +29,13 @@ async fn every_case_gives_the_expected_results() {
     }
 }
 
-async fn execute_call(database: &Database, table: &str, start: Position, call: &Json) -> Result<Json> {
+async fn execute_call(
+    database: &Database,
+    table: &str,
+    start: Position,
+    cursor: &mut Option<String>,
+    call: &Json,
+) -> Result<Json> {
     Ok(match get_text(&call["call"]) {
         "commit" => format_verdict(commit_steps(database, table, call).await?),
         "resolve_key" => format_verdict(database.resolve_key(get_text(&call["idempotency_key"])).await?),
@@ -41,18 +50,26 @@ async fn execute_call(database: &Database, table: &str, start: Position, call: &
             .map(|row| format_value(&row.value))
             .collect(),
         "scan" => {
-            let options = &call["options"];
-            let [prefix, start, end] = ["prefix", "start", "end"].map(|name| options.get(name).map(parse_bound));
-            let mut scan = Scan::new(table, create_key_range(prefix, start, end)).page_rows(2);
-            scan = scan.limit(options["limit"].as_u64().map_or(usize::MAX, |limit| limit as usize));
-            scan = options["index"].as_str().into_iter().fold(scan, Scan::index);
-            let mut pages = database.scan_pages(if options["reverse"] == true { scan.reverse() } else { scan });
+            let mut pages = database.scan_pages(parse_scan(table, &call["options"]).page_rows(2));
             let mut rows = Vec::new();
             while let Some(page) = pages.next_page().await? {
                 rows.extend(page.rows);
             }
             format_keys(rows)
         }
+        "scan_page" => {
+            let last_cursor = cursor.as_deref().filter(|_| call["continues"] == true);
+            let result = database.scan_page(parse_scan(table, &call["options"]), last_cursor).await?;
+            *cursor = result.cursor;
+            json!([format_keys(result.page.rows), cursor.is_some()])
+        }
+        "copy_row" => {
+            let (copy_table, ttl) = (format!("{table}_copy"), Duration::from_millis(call["ttl_ms"].as_u64().unwrap()));
+            database.create_table(&copy_table, TableOptions::default()).await?;
+            let row = database.get(table, parse_key(&call["key"])?).await?.row.unwrap();
+            format_verdict(database.transaction().put_with_ttl(&copy_table, row.key, row.value, ttl).commit().await?)
+        }
+        "watch_tables" => watch_tables(database, table, start, call).await?,
         "create_index" => {
             let path = get_text(&call["path"]);
             json!(database.create_index(table, IndexDefinition::new(path, [path])).await?)
@@ -80,6 +97,35 @@ async fn execute_call(database: &Database, table: &str, start: Position, call: &
         }
         name => panic!("unknown call {name}"),
     })
+}
+
+async fn watch_tables(database: &Database, table: &str, start: Position, call: &Json) -> Result<Json> {
+    let options = WatchOptions::new()
+        .table(table, KeyRange::prefix(parse_key(&call["prefix"])?))
+        .table(&format!("{table}_copy"), KeyRange::all())
+        .include_previous(call["previous"] == true);
+    let (mut watch, mut changes) = (database.watch_tables(options, start), Vec::new());
+    for _ in 0..call["count"].as_u64().unwrap() {
+        for change in watch.next_change_set().await?.changes {
+            let (kind, values) = match &change.kind {
+                TableChangeKind::Put { value, .. } => ("put", vec![format_value(value)]),
+                TableChangeKind::Delete => ("delete", Vec::new()),
+                TableChangeKind::Expire => ("expire", Vec::new()),
+            };
+            let previous = Vec::from_iter(change.previous.map(|row| format_value(&row.value)));
+            let source = if *change.table == *table { "own" } else { "copy" };
+            changes.push(json!([source, kind, JsonKey(change.key), values, previous]));
+        }
+    }
+    Ok(changes.into())
+}
+
+fn parse_scan(table: &str, options: &Json) -> Scan {
+    let [prefix, start, end] = ["prefix", "start", "end"].map(|name| options.get(name).map(parse_bound));
+    let mut scan = Scan::new(table, create_key_range(prefix, start, end));
+    scan = scan.limit(options["limit"].as_u64().map_or(usize::MAX, |limit| limit as usize));
+    scan = options["index"].as_str().into_iter().fold(scan, Scan::index);
+    if options["reverse"] == true { scan.reverse() } else { scan }
 }
 
 async fn commit_steps(database: &Database, table: &str, call: &Json) -> Result<Verdict> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 use slotdb::{
     Comparison, Consistency, Database, Error, IndexDefinition, KeyRange, ReadWriteTransaction, Scan, TableOptions,
+    WatchOptions,
 };
 
 use crate::cluster::Cluster;
@@ -62,6 +63,11 @@ async fn run_client_examples() -> Result<(), Error> {
     let cart = db.scan(Scan::new("seats", KeyRange::prefix(7)).index("by_cart")).await?;
     assert_eq!(cart.rows.len(), 2);
 
+    let scan = Scan::new("seats", KeyRange::prefix(42)).limit(1);
+    let first_page = db.scan_page(scan.clone(), None).await?;
+    let next_page = db.scan_page(scan, first_page.cursor.as_deref()).await?;
+    assert_eq!(next_page.page.rows[0].key, (42, "A", 12).into());
+
     let mut watch = db.watch("seats", KeyRange::prefix(42), cart.position);
 
     let is_held = db
@@ -87,6 +93,11 @@ async fn run_client_examples() -> Result<(), Error> {
 
     let change_set = watch.next_change_set().await?;
     assert_eq!(change_set.changes[0].key, (42, "A", 13).into());
+
+    let options = WatchOptions::new().table("seats", KeyRange::prefix(42)).table("orders", KeyRange::all());
+    let mut watch = db.watch_tables(options.include_previous(true), watch.get_resume_position());
+    let change = watch.next_change_set().await?.changes.remove(0);
+    assert_eq!(change.previous.map(|row| row.value), Some(json!({"cart": 7}).into()));
 
     let verdict = match db.transaction().delete("seats", (42, "A", 13)).commit().await {
         Err(Error::OutcomeUnknown { intent_id, .. }) => db.resolve_intent(intent_id).await?,
