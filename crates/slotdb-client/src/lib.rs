@@ -339,6 +339,8 @@ impl Client {
                     write.has_reservation = self.unfolded.try_reserve(size_bytes);
                 }
                 let route = if write.has_reservation && unfolded.is_empty() { write.route } else { Route::Log };
+                let route =
+                    if write.submission.intent.operation.may_have_results() { Route::WITH_RESULTS } else { route };
                 let attached_bytes = get_encoded_size(&unfolded);
                 // The attachment is not kept with the request, whose size the limits have counted without it.
                 let submission = match unfolded.is_empty() {

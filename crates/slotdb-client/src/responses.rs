@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, IntentId, KeyspaceId, RequestId};
-use slotdb_format::model::{Operation, ReadResponse, Verdict};
+use slotdb_format::model::{Operation, Outcome, ReadResponse, Verdict};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 
@@ -28,10 +28,9 @@ impl Client {
             ClientResponse::Stored { intent_id, table_id } => {
                 self.for_each_request(intent_id, |client, request_id| client.handle_stored(request_id, table_id));
             }
-            ClientResponse::Decided { intent_id, verdict } => {
-                self.advance_last_position(verdict.position);
-                self.for_each_request(intent_id, |client, request_id| client.handle_decided(request_id, &verdict));
-                self.complete_fold_waiters();
+            ClientResponse::Decided { intent_id, verdict } => self.handle_verdict(intent_id, &verdict),
+            ClientResponse::DecidedWithResults { intent_id, position, results } => {
+                self.handle_verdict(intent_id, &Verdict { position, outcome: Outcome::Committed, results });
             }
             ClientResponse::SubmitFailed { intent_id, error } => {
                 self.for_each_request(intent_id, |client, request_id| client.handle_refusal(now, request_id, &error));
@@ -54,6 +53,12 @@ impl Client {
             ClientResponse::Pong => self.link.get_liveness().into_iter().for_each(|liveness| liveness.handle_pong(now)),
         }
         self.handle_progress(now, connection_id);
+    }
+
+    fn handle_verdict(&mut self, intent_id: IntentId, verdict: &Verdict) {
+        self.advance_last_position(verdict.position);
+        self.for_each_request(intent_id, |client, request_id| client.handle_decided(request_id, verdict));
+        self.complete_fold_waiters();
     }
 
     fn for_each_request(&mut self, intent_id: IntentId, mut handle_request: impl FnMut(&mut Self, RequestId)) {

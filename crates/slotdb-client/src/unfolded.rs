@@ -128,7 +128,9 @@ impl UnfoldedInserts {
             | Query::TableCreation { .. }
             | Query::Conflicts { .. }
             | Query::Changes { .. }
-            | Query::Watch(_) => Vec::new(),
+            | Query::Watch(_)
+            | Query::KeyVerdict { .. }
+            | Query::Results { .. } => Vec::new(),
         }
     }
 

@@ -307,7 +307,7 @@ impl Node {
 
     fn answer_committed(&mut self) {
         while let Some(batch) = self.replica.poll_applied() {
-            self.ingress.answer_batch(self.ran_at, &batch, &self.replica.state, &mut self.effects);
+            self.ingress.answer_batch(self.ran_at, &batch, &self.replica, &mut self.effects);
         }
     }
 

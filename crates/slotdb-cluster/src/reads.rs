@@ -12,7 +12,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, KeyspaceId, Position, RequestId};
-use slotdb_format::model::{Consistency, InvalidInput, Query, ReadRequest};
+use slotdb_format::log::LogHead;
+use slotdb_format::model::{Consistency, InvalidInput, Query, QueryResult, ReadRequest, ReadResponse};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::Refusal;
@@ -40,6 +41,7 @@ enum Plan {
     Wait(&'static str),
     Execute(Snapshot),
     ReadHistory,
+    Respond(QueryResult),
     Reject(InvalidInput),
 }
 
@@ -128,6 +130,10 @@ impl Reads {
                     None => Vec::new(),
                 };
                 effects.push(Output::ExecuteRead(Box::new(ReadJob { read, snapshot, batches, may_wait })));
+            }
+            Plan::Respond(result) => {
+                let LogHead { position, time, .. } = replica.get_cursor().head;
+                effects.respond(read.connection_id, read.to_response(Ok(ReadResponse { position, time, result })));
             }
             Plan::ReadHistory => {
                 effects.push(Output::ReadHistory {
@@ -291,6 +297,13 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
             }
             _ if may_wait || !is_fresh => Plan::Wait(STALE),
             _ => Plan::Execute(state.get_snapshot()),
+        };
+    }
+    if let Query::Results { position } = request.query {
+        return match replica.find_results(position) {
+            Some(results) => Plan::Respond(QueryResult::Results(results)),
+            None if position > state.get_position() => Plan::Wait(BEHIND),
+            None => Plan::ReadHistory,
         };
     }
     match request.consistency {

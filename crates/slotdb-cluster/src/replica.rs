@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogCursor, LogHead, SealedBatch};
+use slotdb_format::model::MutationResult;
 use slotdb_format::time::Instant;
 use slotdb_log::{LogError, LogReader};
 use slotdb_txn::{Checkpoint, LoadedRecords, State};
@@ -183,6 +184,11 @@ impl Replica {
     pub fn iter_backlog(&self, position: Position) -> impl Iterator<Item = &SealedBatch> {
         let batches = &self.backlog.batches;
         batches.range(batches.partition_point(|batch| batch.get_head().position <= position)..)
+    }
+
+    /// The results in the entry at `position`, if it is in memory.
+    pub fn find_results(&self, position: Position) -> Option<Vec<MutationResult>> {
+        self.iter_backlog(Position(position.0.checked_sub(1)?)).next()?.batch.find_results(position)
     }
 
     /// The zonal batches in memory, applied or not, that the regional log is not known to have.

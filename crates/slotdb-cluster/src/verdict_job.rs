@@ -1,11 +1,12 @@
-//! Adds the row to a stored rejection, which has only the row's version.
+//! Adds the row to a stored rejection, which has only the row's version, or the results to a commit.
 //!
 //! A small row in a memory layer is added on the node's thread. Any other is read by a job, which
 //! the driver runs when the connection has room for the row. A waiting job holds no row.
 
 use slotdb_format::ids::{ConnectionId, IntentId};
 use slotdb_format::log::StoredVerdict;
-use slotdb_format::wire::ClientResponse;
+use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse, ReadTimeouts};
+use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 use slotdb_lsm::LoadError;
 use slotdb_txn::Snapshot;
 
@@ -32,8 +33,27 @@ impl VerdictJob {
     }
 
     /// After an error the driver closes the connection, and the client sends the intent again.
-    pub async fn execute(self) -> Result<ClientResponse, LoadError> {
-        let verdict = self.snapshot.complete_verdict(&self.verdict).await?;
-        Ok(ClientResponse::Decided { intent_id: self.intent_id, verdict })
+    /// `read_history` answers a read as for [`crate::Output::ReadHistory`].
+    pub async fn execute<F>(self, read_history: impl FnOnce(ReadRequest) -> F) -> Result<ClientResponse, LoadError>
+    where
+        F: Future<Output = Result<ReadResponse, RequestError>>,
+    {
+        let mut verdict = self.snapshot.complete_verdict(&self.verdict).await?;
+        if self.verdict.outcome.has_results() {
+            let position = verdict.position;
+            let request = ReadRequest {
+                query: Query::Results { position },
+                consistency: Consistency::AtPosition(position),
+                min_position: position,
+                unfolded: Vec::new(),
+                timeouts: ReadTimeouts::default(),
+            };
+            match read_history(request).await.map(|response| response.result) {
+                Ok(QueryResult::Results(results)) => verdict.results = results,
+                Err(RequestError::Refused(Refusal::NotRetained { .. })) => {}
+                result => return Err(LoadError(format!("reading the results at position {position} gave {result:?}"))),
+            }
+        }
+        Ok(ClientResponse::from_verdict(self.intent_id, verdict))
     }
 }

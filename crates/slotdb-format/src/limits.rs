@@ -9,7 +9,13 @@ pub const MAX_JSON_DEPTH: usize = 64;
 /// Size of a table name, an index name or a field path.
 pub const MAX_NAME_BYTES: usize = 128;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
+/// An allocation counts once for each key.
 pub const MAX_MUTATIONS: usize = 1000;
+pub const MAX_ALLOCATIONS: usize = 16;
+pub const MAX_ALLOCATION_RANGES: usize = 256;
+/// The keys that one allocation passes because they are held with an expiry or are not adjacent to enough others.
+/// A key, or a run of adjacent available keys, counts as its size plus 128 bytes.
+pub const MAX_PASSED_KEY_BYTES: usize = 128 << 20;
 pub const MAX_CHECKS: usize = 10_000;
 /// Encoded size of one intent, and of the rows that it writes.
 pub const MAX_INTENT_BYTES: usize = 8 << 20;

@@ -51,6 +51,8 @@ pub enum PlantedBug {
     IgnoreTableId,
     /// A background step appends what its job prepared, although the row has been written since.
     IgnoreLaterWrites,
+    /// The index of a pool misses the uncommitted writes that precede its first scan.
+    PoolSkipsEarlierWrites,
     ZonalAcknowledgeOnOne,
     /// With a write quorum of three.
     ZonalAcknowledgeOnTwo,

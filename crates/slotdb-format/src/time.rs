@@ -79,3 +79,8 @@ pub struct Now {
     pub instant: Instant,
     pub wall_clock: Timestamp,
 }
+
+/// Rounds up, so that a positive duration stays positive.
+pub fn convert_to_ms(duration: Duration) -> u64 {
+    u64::try_from(duration.as_nanos().div_ceil(1_000_000)).unwrap_or(u64::MAX)
+}

@@ -8,6 +8,7 @@ mod log_point;
 mod log_scan;
 mod ports;
 mod reads;
+mod results;
 
 pub use changes::DEFAULT_STEP_BYTES;
 pub use log_point::{LogPoint, find_checkpoint_before, retry_if_collected};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use slotdb_checkpoint::StorageError;
 use slotdb_format::log::LogHead;
-use slotdb_format::model::{Consistency, InvalidInput, ReadRequest, ReadResponse};
+use slotdb_format::model::{Consistency, InvalidInput, Query, ReadRequest, ReadResponse};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::table::TableCache;
@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 
 use crate::cache::{MAX_CACHED_BYTES, Replay, ReplayCache, ReplayContents};
 use crate::changes::ChangeReader;
+use crate::results::read_results;
 use crate::{HistoryBucket, LogPoint, LogScanner, find_checkpoint_before};
 
 const MAX_CONCURRENT_REPLAYS: usize = 2;
@@ -53,6 +54,9 @@ impl<B: HistoryBucket> History<B> {
                 async move { page.load_previous(&snapshot, &mut |_| true).await.map(|()| page.into_response()) }
             };
             return self.read_at(LogPoint::Position(position), load_previous).await;
+        }
+        if let Query::Results { position } = request.query {
+            return Ok(read_results(&self.client, position).await.map_err(to_refusal)?);
         }
         let point = match request.consistency {
             Consistency::AtPosition(position) => LogPoint::Position(position),

@@ -52,6 +52,8 @@ struct LoadNeeds {
     /// Pages of a checkpoint before this position are no longer usable.
     min_page_position: Position,
     sorts: Vec<(Arc<Layer>, KeyspaceId)>,
+    /// Reads that deliver their own results.
+    tasks: Vec<BoxFuture<'static, Result<(), LoadError>>>,
     /// The keys that an earlier load answered.
     used_keys: Vec<StateKey>,
     watches: Option<KeyWatches>,
@@ -171,6 +173,12 @@ impl<'a> Loader<'a> {
         Missing
     }
 
+    /// Adds `task`, which delivers its own result, to the load.
+    pub fn request_task(&mut self, task: impl Future<Output = Result<(), LoadError>> + Send + 'static) -> Missing {
+        self.needs.tasks.push(Box::pin(task));
+        Missing
+    }
+
     pub fn into_request(self, checkpoint: &Checkpoint) -> LoadRequest {
         let Self { loaded, mut needs } = self;
         let mut key_indexes: HashMap<StateKey, usize> = HashMap::default();
@@ -209,11 +217,20 @@ impl LoadRequest {
         if let Some(task) = task {
             return task.await.map(|()| LoadedRecords::default());
         }
-        let LoadNeeds { missing_keys, missing_scans, expiry_searches, min_page_position, sorts, used_keys, watches } =
-            needs;
+        let LoadNeeds {
+            missing_keys,
+            missing_scans,
+            expiry_searches,
+            min_page_position,
+            sorts,
+            tasks,
+            used_keys,
+            watches,
+        } = needs;
         let (reader, position) = (&*checkpoint.reader, checkpoint.get_position());
         let watch = Arc::new(KeyWatch::new(position, missing_keys.iter().map(|(key, _)| key)));
         watches.inspect(|watches| watches.add_watch(&watch));
+        futures::future::try_join_all(tasks).await?;
         for (layer, keyspace) in sorts {
             layer.sort_keyspace(keyspace).await;
         }

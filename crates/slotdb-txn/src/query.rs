@@ -4,6 +4,7 @@
 //! has neither a row nor a tombstone under its key. That is the state its fold will produce.
 
 mod conflicts;
+mod key_verdict;
 mod rows;
 mod stored_rows;
 
@@ -63,6 +64,8 @@ impl Snapshot {
                 let (rows, remaining) = self.execute_scan(query, unfolded, reserve_bytes).await?.into_rows();
                 QueryResult::Page { rows, remaining }
             }
+            Query::KeyVerdict { idempotency_key } => self.find_key_verdict(idempotency_key).await?,
+            Query::Results { .. } => return Err(InvalidInput::new("results cannot be read from a snapshot").into()),
             Query::Tables => QueryResult::Tables(self.catalog.list_tables()),
             Query::TableCreation { table } => {
                 QueryResult::TableCreation(get_creation_position(self.catalog.get_table(table)?.keyspace))

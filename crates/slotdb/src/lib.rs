@@ -9,8 +9,9 @@ mod runtime;
 mod value;
 
 pub use api::{
-    Conflicts, CursorPage, Database, IndexDefinition, InsertReceipt, Lookup, Page, Pages, ReadWriteTransaction, Scan,
-    TransactionBuilder, Verdict, Watch, WatchItem, WatchOptions, WriteReport, create_key_range,
+    Conflicts, CursorPage, Database, IndexDefinition, InsertReceipt, KeyVerdict, KeyedRun, Lookup, Page, Pages,
+    ReadWriteTransaction, Scan, TransactionBuilder, Verdict, Watch, WatchItem, WatchOptions, WriteReport,
+    create_key_range,
 };
 pub use runtime::ConnectOptions;
 #[cfg(feature = "host")]
@@ -18,9 +19,9 @@ pub use runtime::host;
 pub use slotdb_client::{Acknowledgement, ClientError as Error, ClientLimits, RefusalReason};
 pub use slotdb_format::ids::{DatabaseId, IntentId, Position};
 pub use slotdb_format::model::{
-    Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal, FailedCheck,
-    FailureReason, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, Outcome, Route, Row, TableChange, TableChangeKind,
-    TableChangeSet, TableInfo, TableOptions, Value,
+    Allocation, Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal,
+    FailedCheck, FailureReason, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, MutationResult, Outcome, Route, Row,
+    TableChange, TableChangeKind, TableChangeSet, TableInfo, TableOptions, Value,
 };
 pub use slotdb_format::time::Timestamp;
 pub use slotdb_format::wire::{NodeRole, NodeStatus, ZonalBucketStatus, ZonalNodeStatus};

@@ -42,7 +42,7 @@ fn a_committed_intent_that_resolves_as_aborted_violates_finality() {
     let write = create_put(1, ACCOUNTS, 0);
     let history = create_history([write.clone(), Write { operation: Operation::Abort, ..write }], []);
     assert_detected(Promise::FinalVerdict, history, |history| {
-        history.writes[1].result = WriteResult::Decided(Verdict { position: Position(2), outcome: Outcome::Aborted });
+        history.writes[1].result = WriteResult::Decided(Verdict::new(Position(2), Outcome::Aborted));
     });
 }
 
@@ -52,7 +52,7 @@ fn an_abort_of_an_acknowledged_direct_insert_is_detected() {
     let resolve = Write { operation: Operation::Abort, result: create_commit(1), ..insert.clone() };
     let history = create_history([insert, resolve], [create_read(1, 200, 1, ORDERS, [(0, 1)])]);
     assert_detected(Promise::NoAbortAfterAcknowledgement, history, |history| {
-        history.writes[1].result = WriteResult::Decided(Verdict { position: Position(1), outcome: Outcome::Aborted });
+        history.writes[1].result = WriteResult::Decided(Verdict::new(Position(1), Outcome::Aborted));
     });
 }
 
@@ -111,7 +111,7 @@ fn a_rejection_must_show_its_row_until_that_is_replaced_or_expires() {
         create_write(position, SEATS, 0, MutationKind::Create { value: create_value(position), ttl_ms: Some(250) })
     };
     let failed_check = FailedCheck { table: SEATS.into(), key: 0.into(), reason: FailureReason::RowExists, row: None };
-    let verdict = Verdict { position: Position(2), outcome: Outcome::Rejected(failed_check.into()) };
+    let verdict = Verdict::new(Position(2), Outcome::Rejected(failed_check.into()));
     let mut rejected = Write { result: WriteResult::Decided(verdict), ..create_hold(2) };
     rejected.call.end_us = 450_000;
     let reads = [1, 2, 3].map(|position| {
@@ -297,7 +297,7 @@ fn create_direct_insert(position: u64) -> Write {
 }
 
 fn create_commit(position: u64) -> WriteResult {
-    WriteResult::Decided(Verdict { position: Position(position), outcome: Outcome::Committed })
+    WriteResult::Decided(Verdict::new(Position(position), Outcome::Committed))
 }
 
 /// A strong scan that returns `rows`, each a key and a version.

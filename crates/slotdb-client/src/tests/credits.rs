@@ -65,7 +65,7 @@ fn overload_keeps_the_bottleneck_busy_without_unknown_outcomes() {
         let due_at = scenario.now + Duration::from_millis(70);
         responses.extend(queue.drain(..queue.len().min(2)).map(|intent_id| (due_at, intent_id)));
         while let Some((_, intent_id)) = responses.pop_front_if(|(due_at, _)| *due_at <= scenario.now) {
-            let verdict = Verdict { position: Position(1), outcome: Outcome::Committed };
+            let verdict = Verdict::new(Position(1), Outcome::Committed);
             scenario.respond(ClientResponse::Decided { intent_id, verdict });
         }
     }

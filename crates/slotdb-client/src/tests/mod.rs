@@ -106,7 +106,7 @@ impl Scenario {
     }
 
     fn commit_intent(&mut self, started: StartedRequest, position: u64) {
-        let verdict = Verdict { position: Position(position), outcome: Outcome::Committed };
+        let verdict = Verdict::new(Position(position), Outcome::Committed);
         self.respond(ClientResponse::Decided { intent_id: started.intent_id.unwrap(), verdict });
     }
 

@@ -18,12 +18,13 @@ mod verdicts;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{ConnectionId, IntentId};
 use slotdb_format::log::{Batch, StoredVerdict};
 use slotdb_format::model::Route;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, EncodedSubmission, SubmissionGroup};
-use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot, State};
+use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
 use self::credits::{Charge, Credits};
 use self::key_checks::KeyChecks;
@@ -48,6 +49,8 @@ pub(super) struct Ingress {
     /// The charges of the batch that is being answered.
     answered_charges: Vec<Charge>,
     pending: PendingTable<Pending>,
+    /// The connections that have sent [`Route::WITH_RESULTS`].
+    result_connections: HashSet<ConnectionId>,
     /// The latest `LeaderView::grant`'s.
     resend_token: u64,
     /// Incremented when every id must be looked up again.
@@ -78,6 +81,7 @@ impl Ingress {
             credits: Credits::new(&config.tuning),
             answered_charges: Vec::new(),
             pending: PendingTable::default(),
+            result_connections: HashSet::default(),
             resend_token: 0,
             state_generation: 0,
             write_durations: Vec::new(),
@@ -114,6 +118,9 @@ impl Ingress {
         account.accepts_credit |= accepts_credit;
         let (mut duplicates, mut unrouted_ids, loaded) = (Vec::new(), Vec::new(), LoadedRecords::default());
         for (mut submission, route) in submissions {
+            if route == Route::WITH_RESULTS && !submission.is_insert() {
+                self.result_connections.insert(connection_id);
+            }
             let intent_id = submission.get_id();
             if self.pending.contains_key(&intent_id) {
                 duplicates.push(submission);
@@ -187,26 +194,30 @@ impl Ingress {
         pending: &Pending,
         verdict: &StoredVerdict,
         get_snapshot: impl Fn() -> Snapshot,
+        replica: &Replica,
         effects: &mut Effects,
     ) {
         if !pending.is_stored() {
             self.write_durations.push(now - pending.received_at);
         }
         for connection_id in pending.iter_connections() {
-            send_verdict(connection_id, pending.submission.get_id(), verdict, &get_snapshot, effects);
+            let has_results = verdict.outcome.has_results() && self.result_connections.contains(&connection_id);
+            let results_source = has_results.then_some(replica);
+            send_verdict(connection_id, pending.submission.get_id(), verdict, &get_snapshot, results_source, effects);
         }
     }
 
-    /// `state` has applied `batch`, and has installed no checkpoint since.
-    pub fn answer_batch(&mut self, now: Instant, batch: &Batch, state: &State, effects: &mut Effects) {
+    /// `replica` has applied `batch`, and has installed no checkpoint since.
+    pub fn answer_batch(&mut self, now: Instant, batch: &Batch, replica: &Replica, effects: &mut Effects) {
         for (position, entry) in batch.iter_entry_refs() {
             let Some((intent_id, _)) = entry.get_intent() else { continue };
             effects.counters.applied_intent_count += 1;
             let Some(pending) = self.pending.remove(&intent_id) else { continue };
             self.answered_charges.push(pending.charge);
             let verdict = entry.get_origin().expect("the entry has an intent").to_stored_verdict(position);
-            let get_snapshot = || state.get_snapshot_at(position).expect("no checkpoint passes an unanswered batch");
-            self.answer_with_verdict(now, &pending, &verdict, get_snapshot, effects);
+            let get_snapshot =
+                || replica.state.get_snapshot_at(position).expect("no checkpoint passes an unanswered batch");
+            self.answer_with_verdict(now, &pending, &verdict, get_snapshot, replica, effects);
         }
         self.credits.return_charges(&self.answered_charges);
         self.answered_charges.clear();
@@ -215,6 +226,7 @@ impl Ingress {
 
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {
         self.sweep.record_closed(connection_id);
+        self.result_connections.remove(&connection_id);
         if self.credits.handle_closed(connection_id) {
             self.sweep.request_sweep();
         }

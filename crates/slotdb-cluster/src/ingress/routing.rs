@@ -45,7 +45,14 @@ impl Ingress {
             Ok(None) => {}
             Ok(Some(Ok(verdict))) => {
                 if let Some(pending) = self.remove_pending(intent_id) {
-                    self.answer_with_verdict(now, &pending, &verdict, || replica.state.get_snapshot(), effects);
+                    self.answer_with_verdict(
+                        now,
+                        &pending,
+                        &verdict,
+                        || replica.state.get_snapshot(),
+                        replica,
+                        effects,
+                    );
                 }
             }
             Ok(Some(Err(error))) => {

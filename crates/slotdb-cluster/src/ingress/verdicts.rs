@@ -1,38 +1,50 @@
-//! Sends a verdict, with a rejection's row if that is small and in memory. Any other row needs a [`VerdictJob`].
+//! Sends a verdict, with a rejection's row if that is small and in memory. Any other row needs a [`VerdictJob`],
+//! as do the results of a repeated verdict whose entry has left the node's memory.
 
 use slotdb_format::ids::{ConnectionId, IntentId};
 use slotdb_format::limits::MAX_KEY_BYTES;
-use slotdb_format::log::StoredVerdict;
-use slotdb_format::model::Row;
+use slotdb_format::log::{StoredOutcome, StoredVerdict};
+use slotdb_format::model::{Row, Verdict};
 use slotdb_format::wire::ClientResponse;
 use slotdb_txn::Snapshot;
 
 use crate::effects::Effects;
 use crate::io::Output;
+use crate::replica::Replica;
 use crate::verdict_job::VerdictJob;
 
 /// A response is about this large anyway if its key is, so such a row needs no flow control.
 const MAX_INLINE_VALUE_BYTES: usize = MAX_KEY_BYTES;
 
 /// Sends `verdict` to `connection_id`. `get_snapshot` gives the state that a rejection's row is read from.
+/// `results_source` is `None` if the connection has not asked for results.
 pub(super) fn send_verdict(
     connection_id: ConnectionId,
     intent_id: IntentId,
     verdict: &StoredVerdict,
     get_snapshot: impl FnOnce() -> Snapshot,
+    results_source: Option<&Replica>,
     effects: &mut Effects,
 ) {
+    let create_job = |snapshot| VerdictJob { connection_id, intent_id, verdict: verdict.clone(), snapshot };
+    if let (StoredOutcome::CommittedWithResults(logged), Some(replica)) = (&verdict.outcome, results_source) {
+        let position = verdict.position;
+        return match if logged.is_empty() { replica.find_results(position) } else { Some(logged.clone()) } {
+            Some(results) => {
+                effects.respond(connection_id, ClientResponse::DecidedWithResults { intent_id, position, results })
+            }
+            None => effects.push(Output::CompleteVerdict(Box::new(create_job(get_snapshot())))),
+        };
+    }
     let mut row = None;
     if verdict.outcome.find_rejection_with_row().is_some() {
         let snapshot = get_snapshot();
         let is_small = |row: &Row| row.value.as_bytes().len() <= MAX_INLINE_VALUE_BYTES;
         match snapshot.find_rejected_row_in_memory(verdict) {
             Some(found) if found.as_ref().is_none_or(is_small) => row = found,
-            _ => {
-                let job = VerdictJob { connection_id, intent_id, verdict: verdict.clone(), snapshot };
-                return effects.push(Output::CompleteVerdict(Box::new(job)));
-            }
+            _ => return effects.push(Output::CompleteVerdict(Box::new(create_job(snapshot)))),
         }
     }
-    effects.respond(connection_id, ClientResponse::Decided { intent_id, verdict: verdict.to_verdict(row) });
+    let verdict = Verdict { results: Vec::new(), ..verdict.to_verdict(row) };
+    effects.respond(connection_id, ClientResponse::Decided { intent_id, verdict });
 }

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{Entries, Entry, EntryRef};
 use crate::codec::{DecodeError, encode_value};
 use crate::ids::{EpochId, Position, SlotNumber};
+use crate::model::MutationResult;
 use crate::time::Timestamp;
 
 /// Bounds the allocation made for a batch read from the bucket or the network.
@@ -37,6 +38,13 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// The results in the entry at `position`, or `None` if this batch does not have that position.
+    pub fn find_results(&self, position: Position) -> Option<Vec<MutationResult>> {
+        let entry_index = position.0.checked_sub(self.first_position.0)? as usize;
+        let entry = (entry_index < self.entries.len()).then(|| self.entries.get_entry(entry_index))?;
+        Some(entry.get_origin().map(|origin| origin.to_verdict(position).results).unwrap_or_default())
+    }
+
     pub fn get_last_position(&self) -> Position {
         Position(self.first_position.0 + self.entries.len() as u64 - 1)
     }

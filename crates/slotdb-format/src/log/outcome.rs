@@ -1,13 +1,14 @@
 //! Verdicts as the log, writer records and idempotency records store them. Part of the stored format.
 //!
 //! A stored rejection has the version of the row that its check saw, never the row. The node that
-//! answers the client reads the row from its own state. The layout is a superset of format 1's.
+//! answers the client reads the row from its own state. Results are only in the entry that committed, so they
+//! leave the bucket with its history. The layout is a superset of format 1's.
 
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::codec::get_encoded_size;
 use crate::ids::Position;
-use crate::model::{FailedCheck, FailureReason, InvalidInput, Key, Name, Outcome, Row, Verdict};
+use crate::model::{FailedCheck, FailureReason, InvalidInput, Key, MutationResult, Name, Outcome, Row, Verdict};
 use crate::time::Timestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,8 @@ pub enum StoredOutcome {
     /// The message may name tables, keys and field paths, but has no part of a row's value.
     Invalid(#[serde(deserialize_with = "deserialize_message")] String),
     Aborted,
+    /// A commit that has results. The list is empty in every copy but that of the entry at the verdict's position.
+    CommittedWithResults(Vec<MutationResult>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +57,9 @@ impl StoredVerdict {
     pub fn to_verdict(&self, row: Option<Row>) -> Verdict {
         let outcome = match &self.outcome {
             StoredOutcome::Committed => Outcome::Committed,
+            StoredOutcome::CommittedWithResults(results) => {
+                return Verdict { position: self.position, outcome: Outcome::Committed, results: results.clone() };
+            }
             StoredOutcome::Rejected(rejection) => {
                 let StoredRejection { table, key, reason, .. } = (**rejection).clone();
                 Outcome::Rejected(Box::new(FailedCheck { table, key, reason: reason.into(), row }))
@@ -61,11 +67,26 @@ impl StoredVerdict {
             StoredOutcome::Invalid(message) => Outcome::Invalid(InvalidInput(message.clone())),
             StoredOutcome::Aborted => Outcome::Aborted,
         };
-        Verdict { position: self.position, outcome }
+        Verdict::new(self.position, outcome)
     }
 }
 
 impl StoredOutcome {
+    pub fn is_committed(&self) -> bool {
+        matches!(self, Self::Committed | Self::CommittedWithResults(_))
+    }
+
+    pub fn has_results(&self) -> bool {
+        matches!(self, Self::CommittedWithResults(_))
+    }
+
+    /// The copy that a record of the state may hold.
+    #[must_use]
+    #[inline]
+    pub fn without_results(self) -> Self {
+        if self.has_results() { Self::CommittedWithResults(Vec::new()) } else { self }
+    }
+
     /// `None` unless this is a rejection whose check saw a row.
     pub fn find_rejection_with_row(&self) -> Option<&StoredRejection> {
         match self {

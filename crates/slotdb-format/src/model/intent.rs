@@ -56,6 +56,24 @@ pub enum Operation {
         table: Name,
         name: Name,
     },
+    /// One attempt of a closure with an idempotency key. Attempts differ in what they have read, so only a commit
+    /// uses the key. If the key has a verdict, the attempt is rejected as if a range that it read had changed.
+    Attempt(Transaction),
+}
+
+impl Operation {
+    pub fn get_transaction(&self) -> Option<&Transaction> {
+        match self {
+            Self::Transaction(transaction) | Self::Attempt(transaction) => Some(transaction),
+            _ => None,
+        }
+    }
+
+    /// Whether its verdict can have results.
+    pub fn may_have_results(&self) -> bool {
+        let mut mutations = self.get_transaction().into_iter().flat_map(|transaction| &transaction.mutations);
+        matches!(self, Self::Abort | Self::ResolveKey(_)) || mutations.any(|mutation| mutation.kind.has_result())
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +92,12 @@ pub enum Route {
     Direct,
     /// The result is always the verdict.
     Log,
+}
+
+impl Route {
+    /// With any operation but an insert, this route asks for the results of mutations on its connection. Earlier
+    /// clients send those operations with `Log`, and earlier nodes ignore their route.
+    pub const WITH_RESULTS: Self = Self::Auto;
 }
 
 /// An intent with the inserts that must be logged before it.

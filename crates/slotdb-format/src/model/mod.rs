@@ -23,7 +23,9 @@ pub use query::{
     Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexInfo, Query, QueryResult, ReadRequest, ReadResponse,
     ReadTimeouts, TableInfo,
 };
-pub use transaction::{Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, Transaction};
+pub use transaction::{
+    Allocation, Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, MutationResult, Transaction,
+};
 pub use validation::InvalidInput;
 pub use value::{Row, Value};
 pub use verdict::{FailedCheck, FailureReason, Outcome, Verdict};

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Insert, Key, KeyRange, Name, Row, TableChangeSet, TableOptions, Value, WatchQuery};
+use super::{
+    Insert, Key, KeyRange, MutationResult, Name, Row, TableChangeSet, TableOptions, Value, Verdict, WatchQuery,
+};
 use crate::ids::{IntentId, Position};
 use crate::time::Timestamp;
 
@@ -85,6 +87,14 @@ pub enum Query {
     },
     /// As `Changes`, for several tables, with expiries and previous rows.
     Watch(WatchQuery),
+    /// The verdict of an idempotency key, without its results.
+    KeyVerdict {
+        idempotency_key: String,
+    },
+    /// The results in the entry at `position`. They are in no snapshot, so the node reads the log.
+    Results {
+        position: Position,
+    },
 }
 
 impl Query {
@@ -146,6 +156,12 @@ pub enum QueryResult {
         change_sets: Vec<TableChangeSet>,
         is_partial: bool,
     },
+    /// `verdict` is `None` if the key is unused.
+    KeyVerdict {
+        verdict: Option<Verdict>,
+        has_results: bool,
+    },
+    Results(Vec<MutationResult>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

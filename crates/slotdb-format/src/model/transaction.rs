@@ -1,10 +1,13 @@
 //! A transaction: checks, then mutations, decided together at one log position.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Key, KeyRange, Name, Value};
 use crate::ids::Position;
+use crate::time::convert_to_ms;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -58,6 +61,7 @@ pub enum Comparison {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mutation {
     pub table: Name,
+    /// Empty for [`MutationKind::Allocate`], whose keys the leader chooses.
     pub key: Key,
     pub kind: MutationKind,
 }
@@ -93,6 +97,69 @@ pub enum MutationKind {
     Replace {
         value: Value,
     },
+    Allocate(Box<Allocation>),
+}
+
+/// Creates a row under each of the first `count` available keys, or rejects the transaction.
+///
+/// A key is available if the table `pool` has a row with it and the mutation's table has none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allocation {
+    pub pool: Name,
+    /// Searched in this order, each in key order.
+    pub ranges: Vec<KeyRange>,
+    pub count: u32,
+    /// The keys must lie in one range and differ only in their last part, which counts up by one.
+    pub is_adjacent: bool,
+    pub value: Value,
+    pub ttl_ms: Option<u64>,
+}
+
+/// What a mutation of a committed transaction returns. Only the transaction's log entry stores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MutationResult {
+    /// The value of the field after an increment.
+    Counter(i64),
+    /// The keys that an allocation took, in the order of its search.
+    Keys(Vec<Key>),
+}
+
+impl Transaction {
+    pub fn has_allocation(&self) -> bool {
+        self.mutations.iter().any(|mutation| matches!(mutation.kind, MutationKind::Allocate(_)))
+    }
+}
+
+impl MutationKind {
+    /// Whether it adds a [`MutationResult`] to the verdict.
+    pub fn has_result(&self) -> bool {
+        matches!(self, Self::Increment { .. } | Self::Allocate(_))
+    }
+}
+
+impl Allocation {
+    /// An allocation from all of `pool`, of keys that need not be adjacent and rows that do not expire.
+    pub fn new(pool: &str, count: u32, value: impl Into<Value>) -> Self {
+        let ranges = vec![KeyRange::all()];
+        Self { pool: pool.into(), ranges, count, is_adjacent: false, value: value.into(), ttl_ms: None }
+    }
+
+    /// Restricts the search to `ranges`, in order of preference.
+    #[must_use]
+    pub fn ranges(self, ranges: impl IntoIterator<Item = KeyRange>) -> Self {
+        Self { ranges: ranges.into_iter().collect(), ..self }
+    }
+
+    #[must_use]
+    pub fn adjacent(self) -> Self {
+        Self { is_adjacent: true, ..self }
+    }
+
+    /// Makes the rows expire `ttl` after the commit, and so their keys available again.
+    #[must_use]
+    pub fn ttl(self, ttl: Duration) -> Self {
+        Self { ttl_ms: Some(convert_to_ms(ttl)), ..self }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

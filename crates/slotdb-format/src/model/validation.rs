@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Check, Condition, Insert, Intent, Key, KeyRange, Mutation, MutationKind, Operation, Query, ReadRequest, Submission,
-    Transaction, Value, WatchQuery, json,
+    Allocation, Check, Condition, Insert, Intent, Key, KeyRange, Mutation, MutationKind, Operation, Query, ReadRequest,
+    Submission, Transaction, Value, WatchQuery, json,
 };
 use crate::codec::get_encoded_size;
 use crate::limits::{
-    MAX_CHECKS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_INDEX_PATHS, MAX_INTENT_BYTES, MAX_KEY_BYTES, MAX_KEY_PARTS,
-    MAX_MUTATIONS, MAX_NAME_BYTES, MAX_PAGE_ROWS, MAX_TTL_MS, MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS,
-    MAX_VALUE_BYTES, MAX_WATCH_RANGES,
+    MAX_ALLOCATION_RANGES, MAX_ALLOCATIONS, MAX_CHECKS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_INDEX_PATHS, MAX_INTENT_BYTES,
+    MAX_KEY_BYTES, MAX_KEY_PARTS, MAX_MUTATIONS, MAX_NAME_BYTES, MAX_PAGE_ROWS, MAX_TTL_MS, MAX_UNFOLDED_BYTES,
+    MAX_UNSETTLED_INTENTS, MAX_VALUE_BYTES, MAX_WATCH_RANGES,
 };
 
 /// The successor of the longest index entry key, which is the indexed values and a row key.
@@ -59,7 +59,10 @@ impl Intent {
 impl Operation {
     pub fn validate(&self) -> Result<(), InvalidInput> {
         match self {
-            Self::Transaction(transaction) => transaction.validate(),
+            Self::Attempt(Transaction { idempotency_key: None, .. }) => {
+                Err(InvalidInput::new("an attempt needs an idempotency key"))
+            }
+            Self::Transaction(transaction) | Self::Attempt(transaction) => transaction.validate(),
             Self::Insert(insert) => insert.validate(),
             Self::CreateTable { name, .. } | Self::DropTable { name } => validate_table_name(name),
             Self::DropIndex { table, name } => validate_table_name(table).and(validate_index_name(name)),
@@ -85,7 +88,15 @@ impl Transaction {
         self.idempotency_key.as_deref().map_or(Ok(()), validate_idempotency_key)?;
         validate_count("the size of the transaction in bytes", get_encoded_size(self), 0, MAX_INTENT_BYTES)?;
         self.checks.iter().try_for_each(validate_check)?;
-        self.mutations.iter().try_for_each(validate_mutation)
+        self.mutations.iter().try_for_each(validate_mutation)?;
+        let key_counts = self.mutations.iter().filter_map(|mutation| match &mutation.kind {
+            MutationKind::Allocate(allocation) => Some(allocation.count as usize),
+            _ => None,
+        });
+        let allocation_count = key_counts.clone().count();
+        validate_count("the number of allocations", allocation_count, 0, MAX_ALLOCATIONS)?;
+        let write_count = self.mutations.len() - allocation_count + key_counts.sum::<usize>();
+        validate_count("the number of allocated keys and other mutations", write_count, 0, MAX_MUTATIONS)
     }
 }
 
@@ -116,7 +127,8 @@ impl ReadRequest {
                 validate_count("the row limit of a scan page", *limit as usize, 1, MAX_PAGE_ROWS)?;
                 validate_range(table, index.as_deref(), range)
             }
-            Query::Tables => Ok(()),
+            Query::Tables | Query::Results { .. } => Ok(()),
+            Query::KeyVerdict { idempotency_key } => validate_idempotency_key(idempotency_key),
             Query::TableCreation { table } => validate_table_name(table),
             query if *query == Query::FEATURE_PROBE => Ok(()),
             Query::Conflicts { limit, .. } => {
@@ -148,8 +160,11 @@ fn validate_check(check: &Check) -> Result<(), InvalidInput> {
 }
 
 fn validate_mutation(Mutation { table, key, kind }: &Mutation) -> Result<(), InvalidInput> {
-    validate_row_key(table, key)?;
+    if !matches!(kind, MutationKind::Allocate(_)) {
+        validate_row_key(table, key)?;
+    }
     match kind {
+        MutationKind::Allocate(allocation) => validate_allocation(table, key, allocation),
         MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms } => {
             validate_duration("ttl_ms", *ttl_ms, MAX_TTL_MS)?;
             value.validate()
@@ -166,6 +181,22 @@ fn validate_mutation(Mutation { table, key, kind }: &Mutation) -> Result<(), Inv
         MutationKind::Increment { path, .. } => validate_path(path),
         MutationKind::SetExpiry { ttl_ms } => validate_duration("ttl_ms", *ttl_ms, MAX_TTL_MS),
     }
+}
+
+fn validate_allocation(table: &str, key: &Key, allocation: &Allocation) -> Result<(), InvalidInput> {
+    let Allocation { pool, ranges, count, value, ttl_ms, .. } = allocation;
+    validate_table_name(table)?;
+    if !key.as_bytes().is_empty() {
+        return Err(InvalidInput(format!("an allocation chooses its keys, but has the key {key}")));
+    }
+    if **pool == *table {
+        return Err(InvalidInput(format!("table {table:?} cannot be the pool of its own allocation")));
+    }
+    validate_count("the count of an allocation", *count as usize, 1, MAX_MUTATIONS)?;
+    validate_count("the number of ranges in an allocation", ranges.len(), 1, MAX_ALLOCATION_RANGES)?;
+    ranges.iter().try_for_each(|range| validate_range(pool, None, range))?;
+    validate_duration("ttl_ms", *ttl_ms, MAX_TTL_MS)?;
+    value.validate()
 }
 
 fn validate_unfolded_size<T: Serialize>(unfolded: &[T]) -> Result<(), InvalidInput> {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{InvalidInput, Key, Name, Row};
+use super::{InvalidInput, Key, MutationResult, Name, Row};
 use crate::ids::Position;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -10,6 +10,17 @@ pub struct Verdict {
     /// Where it was decided. A repeated idempotency key gives the position of its first use.
     pub position: Position,
     pub outcome: Outcome,
+    /// One for each increment and allocation of a committed transaction, or none once its entry has left the history.
+    /// They are not part of the encoding, which is frozen; see [`crate::wire::ClientResponse::DecidedWithResults`].
+    #[serde(skip)]
+    pub results: Vec<MutationResult>,
+}
+
+impl Verdict {
+    /// A verdict without results.
+    pub fn new(position: Position, outcome: Outcome) -> Self {
+        Self { position, outcome, results: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +42,13 @@ pub struct FailedCheck {
     /// the verdict is repeated, for a retry or a resolve, it is `None` once that row has been
     /// overwritten or deleted or has expired.
     pub row: Option<Row>,
+}
+
+impl FailedCheck {
+    /// Whether an allocation found too few available keys in the pool `table`.
+    pub fn is_exhausted(&self) -> bool {
+        self.reason == FailureReason::RowAbsent && self.key.as_bytes().is_empty()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

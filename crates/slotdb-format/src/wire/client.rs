@@ -9,7 +9,7 @@ use super::{EncodedSubmission, WriteLimit};
 use crate::codec::{DecodeError, decode_value, take_value};
 use crate::ids::{IntentId, KeyspaceId, Position, RequestId};
 use crate::log::DatabaseSeal;
-use crate::model::{InvalidInput, ReadRequest, ReadResponse, Route, Submission, Verdict};
+use crate::model::{InvalidInput, MutationResult, ReadRequest, ReadResponse, Route, Submission, Verdict};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientRequest {
@@ -111,6 +111,22 @@ pub enum ClientResponse {
     Advice(Advice),
     /// Replaces the connection's credit limit, which is in the unit of [`super::get_write_cost`].
     CreditLimit(u64),
+    /// `Decided` for a commit that has results, to a client that has sent [`Route::WITH_RESULTS`].
+    DecidedWithResults {
+        intent_id: IntentId,
+        position: Position,
+        results: Vec<MutationResult>,
+    },
+}
+
+impl ClientResponse {
+    /// `DecidedWithResults` if `verdict` has any, and otherwise `Decided`.
+    pub fn from_verdict(intent_id: IntentId, verdict: Verdict) -> Self {
+        match verdict.results.is_empty() {
+            true => Self::Decided { intent_id, verdict },
+            false => Self::DecidedWithResults { intent_id, position: verdict.position, results: verdict.results },
+        }
+    }
 }
 
 /// How a client should use a node. A client that ignores it is still served.

@@ -1,4 +1,4 @@
-//! Sends rejections whose rows are large or not in memory, with a bounded number of rows in flight.
+//! Sends rejections whose rows are large or not in memory, and results from history, with a bounded number of rows in flight.
 //!
 //! A verdict cannot be refused, so its job waits, without a timeout, for a permit of its connection
 //! and then for one of the node. A connection that makes no progress is closed by its own task.
@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_cluster::VerdictJob;
+use slotdb_store::CheckpointService;
 
 use super::SharedOutput;
 use crate::context::Context;
@@ -18,13 +19,13 @@ pub(super) const CONNECTION_VERDICT_PERMITS: usize = 32;
 pub(super) const NODE_VERDICT_PERMITS: usize = 256;
 const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-pub fn start_verdict_job(context: &Arc<Context>, job: VerdictJob) {
+pub fn start_verdict_job(context: &Arc<Context>, service: &CheckpointService, job: VerdictJob) {
     if let Some(output) = context.clients.find_output(job.get_connection_id()) {
-        context.runtimes.read.spawn(run_verdict_job(context.clone(), output, job));
+        context.runtimes.read.spawn(run_verdict_job(context.clone(), service.clone(), output, job));
     }
 }
 
-async fn run_verdict_job(context: Arc<Context>, output: SharedOutput, mut job: VerdictJob) {
+async fn run_verdict_job(context: Arc<Context>, service: CheckpointService, output: SharedOutput, mut job: VerdictJob) {
     let connection_permits = output.lock().get_verdict_permits();
     let mut permits = pin!(async {
         Some((connection_permits.acquire_owned().await.ok()?, context.clients.verdict_permits.acquire().await.ok()?))
@@ -36,10 +37,10 @@ async fn run_verdict_job(context: Arc<Context>, output: SharedOutput, mut job: V
         }
     };
     let Some((connection_permit, _node_permit)) = permits else { return };
-    let response = match job.execute().await {
+    let response = match job.execute(|request| service.read_history(request)).await {
         Ok(response) => response,
         Err(error) => {
-            tracing::warn!(%error, "closing a client connection: the row of a rejection is unreadable");
+            tracing::warn!(%error, "closing a client connection: a verdict's row or results are unreadable");
             return output.lock().mark_failed();
         }
     };

@@ -81,7 +81,9 @@ impl Outputs {
                 Output::StopScheduler => self.scheduler = None,
                 Output::Decode(job) => self.start_decoding(job),
                 Output::ExecuteRead(job) => reads.push(*job),
-                Output::CompleteVerdict(job) => connections::start_verdict_job(&self.context, *job),
+                Output::CompleteVerdict(job) => {
+                    connections::start_verdict_job(&self.context, &self.checkpoints.service, *job)
+                }
                 Output::ReadHistory { connection_id, request_id, request } => {
                     self.checkpoints.start_history_read(connection_id, request_id, request);
                 }

@@ -49,7 +49,7 @@ impl TableOperation {
 
     fn list_required(mutation: &MutationKind) -> &'static [Self] {
         match mutation {
-            MutationKind::Create { .. } => &[Self::Insert],
+            MutationKind::Create { .. } | MutationKind::Allocate(_) => &[Self::Insert],
             MutationKind::Put { .. } | MutationKind::Increment { .. } => &[Self::Insert, Self::Update],
             MutationKind::Update(_) | MutationKind::Replace { .. } | MutationKind::SetExpiry { .. } => &[Self::Update],
             MutationKind::Delete => &[Self::Delete],
@@ -113,7 +113,9 @@ impl Access {
     /// On failure, this and the other checks return a description of what is not permitted.
     pub(crate) fn check_operation(&self, operation: &Operation) -> Result<(), String> {
         match operation {
-            Operation::Transaction(transaction) => self.check_transaction(transaction),
+            Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
+                self.check_transaction(transaction)
+            }
             Operation::Insert(insert) => {
                 self.check_level(Permission::ReadWrite, "writes")?;
                 self.check_table(&insert.table, TableOperation::Insert)
@@ -143,6 +145,7 @@ impl Access {
             Query::Changes { .. } | Query::Watch { .. } => {
                 query.iter_watched_ranges().try_for_each(|(table, _)| check_read(table))
             }
+            Query::KeyVerdict { .. } | Query::Results { .. } => self.check_key_resolution(),
             Query::Tables | Query::TableCreation { .. } => Ok(()),
             Query::Conflicts { .. } if *query == Query::FEATURE_PROBE => Ok(()),
             Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".to_owned()),
@@ -158,6 +161,9 @@ impl Access {
             self.check_table(table, TableOperation::Read)?;
         }
         transaction.mutations.iter().try_for_each(|mutation| {
+            if let MutationKind::Allocate(allocation) = &mutation.kind {
+                self.check_table(&allocation.pool, TableOperation::Read)?;
+            }
             let mut operations = TableOperation::list_required(&mutation.kind).iter();
             operations.try_for_each(|operation| self.check_table(&mutation.table, *operation))
         })

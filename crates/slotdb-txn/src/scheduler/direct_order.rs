@@ -103,7 +103,7 @@ fn list_written_keys(submission: &Submission) -> Vec<(Name, Key)> {
     for intent in submission.unfolded.iter().chain([&submission.intent]) {
         match &intent.operation {
             Operation::Insert(insert) => keys.push((insert.table.clone(), insert.key.clone())),
-            Operation::Transaction(transaction) => {
+            Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
                 keys.extend(
                     transaction.mutations.iter().map(|mutation| (mutation.table.clone(), mutation.key.clone())),
                 );
@@ -121,7 +121,7 @@ fn may_use_direct_table(submission: &Submission, catalog: &Catalog) -> bool {
         || match &submission.intent.operation {
             Operation::Insert(insert) => may_be_direct(&insert.table),
             Operation::CreateIndex { table, .. } => may_be_direct(table),
-            Operation::Transaction(transaction) => {
+            Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
                 transaction.checks.iter().any(is_checked)
                     || transaction.mutations.iter().any(|mutation| may_be_direct(&mutation.table))
             }

@@ -97,7 +97,9 @@ impl QueuedSubmission {
 fn count_keys(submission: &Submission) -> usize {
     submission.unfolded.len()
         + match &submission.intent.operation {
-            Operation::Transaction(transaction) => transaction.checks.len() + transaction.mutations.len(),
+            Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
+                transaction.checks.len() + transaction.mutations.len()
+            }
             _ => 1,
         }
 }
@@ -105,7 +107,7 @@ fn count_keys(submission: &Submission) -> usize {
 fn hash_shape(submission: &Submission) -> u64 {
     let (variant, names): (u64, [Option<&str>; 2]) = match &submission.intent.operation {
         Operation::Insert(insert) => (0, [Some(&insert.table), None]),
-        Operation::Transaction(transaction) => {
+        Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
             let checked = transaction.checks.first();
             let checked = checked.map(|(Check::Row { table, .. } | Check::RangeUnchanged { table, .. })| &**table);
             (1, [checked, transaction.mutations.first().map(|mutation| &*mutation.table)])

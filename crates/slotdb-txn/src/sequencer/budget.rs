@@ -51,6 +51,7 @@ impl Sequencer {
             catalog: self.catalog.clone(),
             background: self.background.copy_cursors(),
             fields: Default::default(),
+            pools: None,
             ..*self
         })
     }

@@ -1,8 +1,9 @@
 //! Idempotency keys. A key keeps its first verdict, whatever the outcome, and a hash of the payload.
+//! The attempts of a closure are the exception: one that does not commit leaves the key unused.
 
 use bytes::Bytes;
-use slotdb_format::log::{StateKey, StoredVerdict};
-use slotdb_format::model::{InvalidInput, Outcome, Transaction};
+use slotdb_format::log::{StateKey, StoredOutcome, StoredVerdict};
+use slotdb_format::model::{FailedCheck, FailureReason, InvalidInput, Key, Outcome, Transaction};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 
 use super::Decision;
@@ -35,16 +36,38 @@ pub(super) fn evaluate_with_key(
         return Ok(Decision { first_verdict: Some(verdict), ..outcome.into() });
     }
     let mut decision = match transaction {
-        Some(transaction) => Decision::from_result(evaluate_transaction(view, transaction))?,
+        Some(transaction) => Decision::from_transaction(evaluate_transaction(view, transaction))?,
         None => Outcome::Aborted.into(),
     };
     if !(is_planted(PlantedBug::ForgetRejection) && matches!(decision.outcome, Outcome::Rejected(_))) {
-        let time_key =
-            StateKey { keyspace: IDEMPOTENCY_KEY_TIMES, key: create_ordered_key(view.time.0, key.as_bytes()) };
-        let record = KeyRecord { payload_hash, outcome: decision.outcome.clone().into() };
-        decision.effects.extend([create_effect(state_key, &record), create_effect(time_key, &())]);
+        record_verdict(view, state_key, payload_hash, &mut decision);
     }
     Ok(decision)
+}
+
+pub(super) fn evaluate_attempt(view: &mut View<'_, '_>, transaction: &Transaction) -> Result<Decision, Missing> {
+    let state_key = create_state_key(transaction.idempotency_key.as_deref().expect("a valid attempt has a key"));
+    if view.get(&state_key)?.is_some() {
+        let conflict =
+            FailedCheck { table: "".into(), key: Key::default(), reason: FailureReason::RangeChanged, row: None };
+        return Ok(Outcome::Rejected(Box::new(conflict)).into());
+    }
+    let mut decision = Decision::from_transaction(evaluate_transaction(view, transaction))?;
+    if decision.outcome == Outcome::Committed {
+        record_verdict(view, state_key, Some(compute_payload_hash(transaction)), &mut decision);
+    }
+    Ok(decision)
+}
+
+/// Adds the effects that make `decision` the verdict of the key `state_key`.
+fn record_verdict(view: &View<'_, '_>, state_key: StateKey, payload_hash: Option<[u8; 16]>, decision: &mut Decision) {
+    let time_key = StateKey { keyspace: IDEMPOTENCY_KEY_TIMES, key: create_ordered_key(view.time.0, &state_key.key) };
+    let outcome = match decision.results.is_empty() {
+        true => decision.outcome.clone().into(),
+        false => StoredOutcome::CommittedWithResults(Vec::new()),
+    };
+    let record = KeyRecord { payload_hash, outcome };
+    decision.effects.extend([create_effect(state_key, &record), create_effect(time_key, &())]);
 }
 
 pub(super) fn create_state_key(key: &str) -> StateKey {

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::StateKey;
-use slotdb_format::model::json::{self, Document, encode_document_entry_key};
-use slotdb_format::model::{Comparison, FailureReason, InvalidInput, MutationKind, Value};
+use slotdb_format::model::json::{self, Document, EditFailure, encode_document_entry_key};
+use slotdb_format::model::{Comparison, InvalidInput, MutationKind, Value};
 
 use super::field_cache::{FieldCache, FieldId, FieldText, MAX_FIELD_BYTES, MIN_ROW_BYTES};
 use crate::catalog::Table;
@@ -58,14 +58,8 @@ pub(super) struct ComparisonResult {
     pub field_bytes: usize,
 }
 
-/// The updated value, or the index of the mutation that failed.
-pub(super) type EditResult = Result<Value, (usize, EditFailure)>;
-
-#[derive(Clone)]
-pub(super) enum EditFailure {
-    Rejected(FailureReason),
-    Invalid(String),
-}
+/// The updated value with the index and the sum of each increment, or the index of the mutation that failed.
+pub(super) type EditResult = Result<(Value, Vec<(usize, i64)>), (usize, EditFailure)>;
 
 /// For each maintained index of a table, its keyspace and the key of the row's entry, if it has one.
 pub(super) type EntryKeys = Arc<[(KeyspaceId, Result<Option<Bytes>, InvalidInput>)]>;
@@ -156,11 +150,16 @@ impl JsonEvaluator {
         } else {
             self.take_document(value)?
         };
+        let mut sums = Vec::new();
         let result = mutations
             .into_iter()
-            .try_for_each(|(index, kind)| apply_edit(&mut document, kind).map_err(|failure| (index, failure)))
-            .map(|()| document.encode_updated_value().unwrap_or_else(|| value.clone()));
-        if let (Ok(updated), true) = (&result, is_indexed) {
+            .try_for_each(|(index, kind)| {
+                let sum = document.apply_edit(kind).map_err(|failure| (index, failure))?;
+                sums.extend(sum.map(|sum| (index, sum)));
+                Ok(())
+            })
+            .map(|()| (document.encode_updated_value().unwrap_or_else(|| value.clone()), sums));
+        if let (Ok((updated, _)), true) = (&result, is_indexed) {
             self.documents.insert(BufferId::new(updated), (updated.clone(), document));
         }
         if let Some(memo) = &mut self.memo {
@@ -234,27 +233,4 @@ impl BufferId {
         let bytes = value.as_bytes();
         Self { address: bytes.as_ptr().addr(), byte_count: bytes.len(), is_json: matches!(value, Value::Json(_)) }
     }
-}
-
-fn apply_edit(document: &mut Document, kind: &MutationKind) -> Result<(), EditFailure> {
-    let result = match kind {
-        MutationKind::Update(updates) => {
-            updates.iter().try_for_each(|update| document.replace_field(&update.path, update.value.as_ref()))
-        }
-        MutationKind::Increment { path, delta, floor, ceiling } => {
-            let count = document.get_field(path).map_or(Some(0), |field| json::parse_integer(&field));
-            let count = count.ok_or_else(|| EditFailure::Invalid(format!("field {path:?} is not a 64-bit integer")))?;
-            let sum = i128::from(count) + i128::from(*delta);
-            if floor.is_some_and(|floor| sum < floor.into()) {
-                return Err(EditFailure::Rejected(FailureReason::BelowFloor { path: path.clone() }));
-            } else if ceiling.is_some_and(|ceiling| sum > ceiling.into()) {
-                return Err(EditFailure::Rejected(FailureReason::AboveCeiling { path: path.clone() }));
-            }
-            let sum =
-                i64::try_from(sum).map_err(|_| EditFailure::Invalid(format!("field {path:?} overflows 64 bits")))?;
-            document.replace_field(path, Some(&sum.to_string().into()))
-        }
-        _ => Ok(()),
-    };
-    result.map_err(|error| EditFailure::Invalid(error.to_string()))
 }

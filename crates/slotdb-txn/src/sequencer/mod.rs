@@ -4,6 +4,7 @@
 //! Evaluation only reads, through a [`View`]. Its result is an entry, and appending that entry is
 //! the only mutation, so an evaluation that needs a load can be repeated from the start.
 
+mod allocation;
 mod background;
 mod budget;
 mod field_cache;
@@ -25,10 +26,11 @@ use std::sync::Arc;
 
 use slotdb_format::ids::{IntentId, Position};
 use slotdb_format::limits::MAX_INTENT_BYTES;
-use slotdb_format::log::{Batch, Effect, Entries, Entry, Origin, StoredVerdict};
-use slotdb_format::model::{Intent, Operation, Outcome, Submission};
+use slotdb_format::log::{Batch, Effect, Entries, Entry, Origin, StoredOutcome, StoredVerdict};
+use slotdb_format::model::{Intent, MutationResult, Operation, Outcome, Submission};
 use slotdb_format::time::Timestamp;
 
+use self::allocation::Pools;
 pub use self::background::BackgroundStep;
 use self::background::BackgroundWork;
 pub(crate) use self::budget::{Budget, Deferral};
@@ -37,6 +39,7 @@ use self::json_evaluator::JsonEvaluator;
 pub(crate) use self::json_evaluator::JsonMemo;
 use self::overlay::Overlay;
 pub use self::probe::{Probe, Prober};
+use self::transaction::Commit;
 use self::view::{Stop, View};
 use super::keyspace::{CATALOG, RANGE_TOMBSTONES};
 use super::load::{Loader, Missing};
@@ -54,6 +57,8 @@ pub struct Sequencer {
     catalog_position: Position,
     background: BackgroundWork,
     fields: RefCell<FieldCache>,
+    /// `None` in a copy.
+    pools: Option<RefCell<Pools>>,
     /// The log time of the last entry appended.
     last_time: Timestamp,
     /// The end of the inherited batches. Background work waits until the state has them.
@@ -64,6 +69,7 @@ pub struct Sequencer {
 struct Decision {
     outcome: Outcome,
     effects: Vec<Effect>,
+    results: Vec<MutationResult>,
     /// The first verdict of an idempotency key, which is logged instead of `outcome`.
     first_verdict: Option<StoredVerdict>,
 }
@@ -79,6 +85,7 @@ impl Sequencer {
             catalog_position: Position(0),
             background: BackgroundWork::new(&state.head.catalog),
             fields: RefCell::default(),
+            pools: Some(RefCell::default()),
             last_time: state.head.time,
             inherited_position: Position(0),
             state,
@@ -203,6 +210,7 @@ impl Sequencer {
 
     /// Removes the committed entries from the overlay, except those after `probed_position`.
     pub(crate) fn release_committed(&mut self, probed_position: Option<Position>) {
+        self.pools.iter_mut().for_each(|pools| pools.get_mut().observe_writes(&self.overlay, self.last_time));
         self.overlay.release_batches(probed_position.unwrap_or(self.state.get_position()));
     }
 
@@ -271,6 +279,7 @@ impl Sequencer {
             first_expiry_key: self.background.expiries.get_first_key(),
             earliest_expiry: self.background.expiries.get_earliest_time(),
             fields: &self.fields,
+            pools: self.pools.as_ref(),
             loader,
             position: self.overlay.get_next_position(),
             time: self.get_batch_time(time),
@@ -285,8 +294,9 @@ fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision,
     match &intent.operation {
         Operation::Transaction(transaction) => match &transaction.idempotency_key {
             Some(key) => idempotency::evaluate_with_key(view, key, Some(transaction)),
-            None => Decision::from_result(transaction::evaluate_transaction(view, transaction)),
+            None => Decision::from_transaction(transaction::evaluate_transaction(view, transaction)),
         },
+        Operation::Attempt(transaction) => idempotency::evaluate_attempt(view, transaction),
         Operation::Insert(insert) => insert::evaluate_insert(view, intent.id, insert),
         Operation::CreateTable { name, options } => Decision::from_result(schema::create_table(view, name, *options)),
         Operation::CreateIndex { table, name, paths, is_unique } => {
@@ -310,7 +320,7 @@ fn request_rows(view: &mut View<'_, '_>, operation: &Operation) {
                 _ = view.get_row(&table.create_row_key(&insert.key), insert::get_insert_need(table, insert, view.time));
             }
         }
-        Operation::Transaction(transaction) => {
+        Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
             transaction::request_transaction_rows(view, transaction);
             if let Some(key) = &transaction.idempotency_key {
                 _ = view.get(&idempotency::create_state_key(key));
@@ -322,16 +332,24 @@ fn request_rows(view: &mut View<'_, '_>, operation: &Operation) {
 
 impl Decision {
     fn into_entry(self, intent: &Intent) -> Entry {
-        let Self { outcome, effects, first_verdict } = self;
+        let Self { outcome, effects, results, first_verdict } = self;
         let first_position = first_verdict.as_ref().map(|verdict| verdict.position);
-        let outcome = first_verdict.map_or_else(|| outcome.into(), |verdict| verdict.outcome);
+        let outcome = match first_verdict {
+            Some(verdict) => verdict.outcome,
+            None if results.is_empty() => outcome.into(),
+            None => StoredOutcome::CommittedWithResults(results),
+        };
         let origin = Origin { intent_id: intent.id, settled_below: intent.settled_below, outcome, first_position };
         Entry { origin: Some(origin), effects }
     }
 
     fn from_result(result: Result<Vec<Effect>, Stop>) -> Result<Self, Missing> {
+        Self::from_transaction(result.map(|effects| Commit { effects, results: Vec::new() }))
+    }
+
+    fn from_transaction(result: Result<Commit, Stop>) -> Result<Self, Missing> {
         match result {
-            Ok(effects) => Ok(Self { effects, ..Outcome::Committed.into() }),
+            Ok(Commit { effects, results }) => Ok(Self { effects, results, ..Outcome::Committed.into() }),
             Err(Stop::Decided(outcome)) => Ok(outcome.into()),
             Err(Stop::Missing) => Err(Missing),
         }
@@ -340,6 +358,6 @@ impl Decision {
 
 impl From<Outcome> for Decision {
     fn from(outcome: Outcome) -> Self {
-        Self { outcome, effects: Vec::new(), first_verdict: None }
+        Self { outcome, effects: Vec::new(), results: Vec::new(), first_verdict: None }
     }
 }

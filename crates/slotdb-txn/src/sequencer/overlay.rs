@@ -10,7 +10,9 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use slotdb_format::block::Record;
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::{EffectLocation, EffectRef, Entries, EntriesBuilder, Entry, KeyHash, StoredValue};
+use slotdb_format::log::{
+    EffectLocation, EffectRef, Entries, EntriesBuilder, Entry, EntryBuffer, KeyHash, StoredValue,
+};
 use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
 
@@ -176,6 +178,33 @@ impl Overlay {
         newer.clear();
         newer.shrink_to(4 * older.len(), |index| index.hash.0);
         self.older_end = Position(self.get_next_position().0 - 1);
+    }
+
+    /// Calls `visit`, in log order, with each effect after `position` whose keyspace `is_selected` accepts.
+    pub fn visit_effects_after(
+        &self,
+        position: Position,
+        is_selected: impl Fn(KeyspaceId) -> bool,
+        mut visit: impl FnMut(EffectRef<'_>),
+    ) {
+        fn visit_batch<B: AsRef<[u8]>>(
+            entries: &EntryBuffer<B>,
+            skipped_count: u64,
+            is_selected: &impl Fn(KeyspaceId) -> bool,
+            visit: &mut impl FnMut(EffectRef<'_>),
+        ) {
+            let locations = entries.get_effect_locations();
+            let first_index = locations.partition_point(|location| u64::from(location.entry_index) < skipped_count);
+            let indexes = (first_index..locations.len()).filter(|index| is_selected(locations[*index].keyspace));
+            indexes.for_each(|index| visit(entries.get_effect(index)));
+        }
+        let RecentEntries { closed, open_start, open, .. } = &self.entries;
+        let count_skipped = |first_position: &Position| position.next().0.saturating_sub(first_position.0);
+        let first_index = closed.partition_point(|(first, entries)| count_skipped(first) >= entries.len() as u64);
+        for (first_position, entries) in closed.range(first_index..) {
+            visit_batch(entries, count_skipped(first_position), &is_selected, &mut visit);
+        }
+        visit_batch(open, count_skipped(open_start), &is_selected, &mut visit);
     }
 
     /// Whether a write in the overlay has a key with this hash.

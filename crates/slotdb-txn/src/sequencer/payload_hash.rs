@@ -5,7 +5,9 @@
 
 use serde::Serialize;
 use slotdb_format::codec::append_value;
-use slotdb_format::model::{Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, Transaction, Value};
+use slotdb_format::model::{
+    Allocation, Check, Comparison, Condition, FieldUpdate, KeyRange, Mutation, MutationKind, Transaction, Value,
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub(super) fn compute_payload_hash(Transaction { checks, mutations, idempotency_key: _ }: &Transaction) -> [u8; 16] {
@@ -63,6 +65,13 @@ fn append_mutation(buffer: Vec<u8>, Mutation { table, key, kind }: &Mutation) ->
             append_variant(buffer, 4, (path, delta, floor, ceiling))
         }
         MutationKind::SetExpiry { ttl_ms } => append_variant(buffer, 5, ttl_ms),
+        MutationKind::Allocate(allocation) => {
+            let Allocation { pool, ranges, count, is_adjacent, value, ttl_ms } = &**allocation;
+            let fields =
+                (pool, count, u8::from(*is_adjacent), get_value_tag(value), value.as_bytes(), ttl_ms, ranges.len());
+            let append_range = |buffer, KeyRange { start, end }: &KeyRange| append_value(&(start, end), buffer);
+            ranges.iter().fold(append_variant(buffer, 7, fields), append_range)
+        }
         MutationKind::Replace { value } => append_variant(buffer, 6, (get_value_tag(value), value.as_bytes())),
     }
 }

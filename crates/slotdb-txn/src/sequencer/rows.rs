@@ -13,6 +13,8 @@ use crate::catalog::Table;
 use crate::index::{Index, create_entry_value};
 use crate::keyspace::{create_effect, create_expiry_key};
 
+/// Up to this many rows, a linear search finds an earlier write faster than a hash map.
+const MAX_LINEAR_SEARCH_WRITES: usize = 16;
 /// Rows with their index and expiry entries.
 const MAX_EFFECT_BYTES: usize = 2 * MAX_INTENT_BYTES;
 
@@ -23,6 +25,35 @@ pub(super) struct RowWrite<'a> {
     /// The stored value, even if it has expired.
     pub old: Option<StoredValue>,
     pub new: Option<StoredValue>,
+}
+
+/// The net change of each row that a transaction's mutations have written so far.
+#[derive(Default)]
+pub(super) struct RowWrites<'a> {
+    pub writes: Vec<RowWrite<'a>>,
+    /// Empty up to `MAX_LINEAR_SEARCH_WRITES`.
+    indexes: HashMap<StateKey, usize>,
+}
+
+impl<'a> RowWrites<'a> {
+    pub fn find_index(&self, key: &StateKey) -> Option<usize> {
+        match self.indexes.is_empty() {
+            true => self.writes.iter().position(|write| write.key == *key),
+            false => self.indexes.get(key).copied(),
+        }
+    }
+
+    /// Records `write`. `index` is the result of [`Self::find_index`] for its key; an earlier write keeps its `old`.
+    pub fn set_write(&mut self, index: Option<usize>, write: RowWrite<'a>) {
+        match index {
+            Some(index) => self.writes[index].new = write.new,
+            None => self.writes.push(write),
+        }
+        if self.writes.len() > MAX_LINEAR_SEARCH_WRITES {
+            let unindexed = self.writes.iter().enumerate().skip(self.indexes.len());
+            self.indexes.extend(unindexed.map(|(index, write)| (write.key.clone(), index)));
+        }
+    }
 }
 
 /// A row's entry in one unique index.

@@ -9,25 +9,23 @@ use slotdb_format::block::Record;
 use slotdb_format::collections::{HashMap, HashSet};
 use slotdb_format::limits::{MAX_EVALUATED_BYTES, MAX_INTENT_BYTES, MAX_READ_ROW_BYTES};
 use slotdb_format::log::{Effect, StateKey, StoredValue};
+use slotdb_format::model::json::EditFailure;
 use slotdb_format::model::{
-    Check, Condition, FailureReason, InvalidInput, Key, Mutation, MutationKind, Name, Transaction, Value,
+    Check, Condition, FailureReason, InvalidInput, Key, Mutation, MutationKind, MutationResult, Name, Transaction,
+    Value,
 };
 use slotdb_format::time::Timestamp;
 
+use super::allocation::allocate_keys;
 use super::field_cache::FieldId;
-use super::json_evaluator::EditFailure;
 use super::range::{check_range, request_range};
 use super::rows::{
-    RowWrite, check_effect_bytes, check_written_bytes, create_effects, create_removed_value, is_indexed,
+    RowWrite, RowWrites, check_effect_bytes, check_written_bytes, create_effects, create_removed_value, is_indexed,
 };
 use super::view::{Stop, View};
 use crate::catalog::Table;
 use crate::load::ValueNeed;
 
-/// Up to this many mutations, a linear search finds an earlier write of a row faster than a hash map.
-const MAX_LINEAR_SEARCH_MUTATIONS: usize = 16;
-/// Keeps the first byte of an expiry key below the end of every scan.
-const MAX_EXPIRY: Timestamp = Timestamp(i64::MAX as u64);
 static EMPTY_OBJECT: Value = Value::Json(Bytes::from_static(b"{}"));
 
 /// The state of one transaction's evaluation. A transaction without JSON work allocates none of it.
@@ -46,6 +44,14 @@ struct Evaluation<'a> {
     links: Vec<MutationLink>,
     /// The earliest known failure of an update or increment, with the index of its mutation.
     edit_failure: Option<(usize, EditFailure)>,
+    /// Each with the index of its mutation.
+    results: Vec<(usize, MutationResult)>,
+}
+
+/// What a transaction that commits adds to its entry.
+pub(super) struct Commit {
+    pub effects: Vec<Effect>,
+    pub results: Vec<MutationResult>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -59,7 +65,7 @@ struct MutationLink {
     is_value_unused: bool,
 }
 
-pub(super) fn evaluate_transaction(view: &mut View<'_, '_>, transaction: &Transaction) -> Result<Vec<Effect>, Stop> {
+pub(super) fn evaluate_transaction(view: &mut View<'_, '_>, transaction: &Transaction) -> Result<Commit, Stop> {
     let mut evaluation = Evaluation { mutations: &transaction.mutations, ..Evaluation::default() };
     for (check_index, check) in transaction.checks.iter().enumerate() {
         match check {
@@ -83,7 +89,8 @@ pub(super) fn evaluate_transaction(view: &mut View<'_, '_>, transaction: &Transa
     check_written_bytes("rows", row_bytes, MAX_INTENT_BYTES)?;
     let effects = create_effects(view, writes)?;
     check_effect_bytes(effects.iter().map(Effect::get_payload_bytes).sum())?;
-    Ok(effects)
+    evaluation.results.sort_unstable_by_key(|(mutation_index, _)| *mutation_index);
+    Ok(Commit { effects, results: evaluation.results.into_iter().map(|(_, result)| result).collect() })
 }
 
 /// Adds every missing row and range that `transaction` names to the pending load.
@@ -103,7 +110,8 @@ pub(super) fn request_transaction_rows(view: &mut View<'_, '_>, transaction: &Tr
     }
     let mut requested_keys: HashSet<StateKey> = HashSet::default();
     for (mutation_index, mutation) in transaction.mutations.iter().enumerate() {
-        if let Ok(table) = evaluation.get_table(view, &mutation.table)
+        if !matches!(mutation.kind, MutationKind::Allocate(_))
+            && let Ok(table) = evaluation.get_table(view, &mutation.table)
             && requested_keys.insert(table.create_row_key(&mutation.key))
         {
             let need = evaluation.get_mutation_need(table, mutation_index, view.time);
@@ -161,20 +169,19 @@ impl<'a> Evaluation<'a> {
 
     /// The net change of each row.
     fn apply_mutations<'v: 'a>(&mut self, view: &mut View<'v, '_>) -> Result<Vec<RowWrite<'a>>, Stop> {
-        let mut writes: Vec<RowWrite<'a>> = Vec::with_capacity(self.mutations.len());
-        let mut write_indexes: HashMap<StateKey, usize> = HashMap::default();
-        let is_hashed = self.mutations.len() > MAX_LINEAR_SEARCH_MUTATIONS;
-        let mut final_bytes = 0;
+        let (mut rows, mut final_bytes) = (RowWrites::default(), 0);
+        rows.writes.reserve_exact(self.mutations.len());
         for (mutation_index, mutation) in self.mutations.iter().enumerate() {
             let table = self.get_table(view, &mutation.table)?;
+            if let MutationKind::Allocate(allocation) = &mutation.kind {
+                let keys = allocate_keys(view, table, allocation, &mut rows)?;
+                self.results.push((mutation_index, MutationResult::Keys(keys)));
+                continue;
+            }
             let key = table.create_row_key(&mutation.key);
-            let write_index = if is_hashed {
-                write_indexes.get(&key).copied()
-            } else {
-                writes.iter().position(|write| write.key == key)
-            };
+            let write_index = rows.find_index(&key);
             let current = match write_index {
-                Some(index) => writes[index].new.clone().map(|value| Record { version: view.position, value }),
+                Some(index) => rows.writes[index].new.clone().map(|value| Record { version: view.position, value }),
                 None => self.read_mutated_row(view, table, mutation_index, &key)?,
             };
             if mutation.kind == MutationKind::Delete && get_live_value(view, current.as_ref()).is_none() {
@@ -185,15 +192,9 @@ impl<'a> Evaluation<'a> {
                 final_bytes += new.as_ref().map_or(0, StoredValue::get_value_bytes);
                 check_written_bytes("rows", final_bytes, MAX_INTENT_BYTES)?;
             }
-            match write_index {
-                Some(index) => writes[index].new = new,
-                None => {
-                    write_indexes.extend(is_hashed.then(|| (key.clone(), writes.len())));
-                    writes.push(RowWrite { table, key, old: current.map(|record| record.value), new });
-                }
-            }
+            rows.set_write(write_index, RowWrite { table, key, old: current.map(|record| record.value), new });
         }
-        Ok(writes)
+        Ok(rows.writes)
     }
 
     /// The stored row, for its first mutation.
@@ -246,15 +247,13 @@ impl<'a> Evaluation<'a> {
         let Mutation { key, kind, .. } = &self.mutations[mutation_index];
         let reject =
             |view: &View<'_, '_>, reason| Err(view.create_rejection(table, key.as_bytes(), reason, current.cloned()));
-        let time = view.time;
-        let get_expiry =
-            |ttl_ms: &Option<u64>| ttl_ms.map(|ttl_ms| Timestamp(time.0.saturating_add(ttl_ms)).min(MAX_EXPIRY));
         let live_value = get_live_value(view, current);
         let (value, expires_at) = match (kind, live_value) {
             (MutationKind::Create { .. }, Some(_)) => return reject(view, FailureReason::RowExists),
             (MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms }, _) => {
-                (value.clone(), get_expiry(ttl_ms))
+                (value.clone(), view.compute_expiry(*ttl_ms))
             }
+            (MutationKind::Allocate(_), _) => unreachable!("an allocation names no row"),
             (MutationKind::Delete, _) => return Ok(create_removed_value(table)),
             (MutationKind::Update(_) | MutationKind::SetExpiry { .. } | MutationKind::Replace { .. }, None) => {
                 return reject(view, FailureReason::RowAbsent);
@@ -262,7 +261,7 @@ impl<'a> Evaluation<'a> {
             (MutationKind::Replace { value }, Some(_)) => {
                 (value.clone(), current.and_then(|record| record.value.get_expiry()))
             }
-            (MutationKind::SetExpiry { ttl_ms }, Some(value)) => (value.clone(), get_expiry(ttl_ms)),
+            (MutationKind::SetExpiry { ttl_ms }, Some(value)) => (value.clone(), view.compute_expiry(*ttl_ms)),
             (MutationKind::Update(_) | MutationKind::Increment { .. }, _) => {
                 let value = self.apply_edits(view, table, mutation_index, live_value.unwrap_or(&EMPTY_OBJECT))?;
                 match self.edit_failure.take_if(|(failed_index, _)| *failed_index == mutation_index) {
@@ -298,10 +297,14 @@ impl<'a> Evaluation<'a> {
         if !self.counted_rows.remove(&table.create_row_key(&self.mutations[first_index].key)) {
             view.count_evaluation(value)?;
         }
-        Ok(view.json.edit_value(first_index, value, edits, is_indexed(table))?.unwrap_or_else(|failure| {
-            self.edit_failure = self.edit_failure.take().into_iter().chain([failure]).min_by_key(|(index, _)| *index);
-            value.clone()
-        }))
+        let (value, sums) =
+            view.json.edit_value(first_index, value, edits, is_indexed(table))?.unwrap_or_else(|failure| {
+                self.edit_failure =
+                    self.edit_failure.take().into_iter().chain([failure]).min_by_key(|(index, _)| *index);
+                (value.clone(), Vec::new())
+            });
+        self.results.extend(sums.into_iter().map(|(index, sum)| (index, MutationResult::Counter(sum))));
+        Ok(value)
     }
 }
 

@@ -12,12 +12,16 @@ use slotdb_format::model::{FailedCheck, FailureReason, InvalidInput, Key, KeyRan
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::{Run, ScanRequest};
 
+use super::allocation::Pools;
 use super::field_cache::FieldCache;
 use super::json_evaluator::JsonEvaluator;
 use super::overlay::Overlay;
 use crate::catalog::Table;
 use crate::load::{Loader, Missing, ValueNeed};
 use crate::{Catalog, StateView};
+
+/// Keeps the first byte of an expiry key below the end of every scan.
+const MAX_EXPIRY: Timestamp = Timestamp(i64::MAX as u64);
 
 pub(super) struct View<'a, 'b> {
     pub state: &'a StateView,
@@ -27,6 +31,8 @@ pub(super) struct View<'a, 'b> {
     pub first_expiry_key: &'a Bytes,
     pub earliest_expiry: Timestamp,
     pub fields: &'a RefCell<FieldCache>,
+    /// `None` on a copy of the sequencer, where an allocation takes no key and the verdict is not used.
+    pub pools: Option<&'a RefCell<Pools>>,
     pub loader: &'a mut Loader<'b>,
     /// The position and log time of the entry being decided.
     pub position: Position,
@@ -91,6 +97,11 @@ impl View<'_, '_> {
         let uncommitted =
             Run::collect(writes.iter().map(|(key, write)| (Bytes::copy_from_slice(key), write.to_record())), limit);
         Ok(uncommitted.merge(committed))
+    }
+
+    /// The expiry of a row that this entry writes.
+    pub fn compute_expiry(&self, ttl_ms: Option<u64>) -> Option<Timestamp> {
+        ttl_ms.map(|ttl_ms| Timestamp(self.time.0.saturating_add(ttl_ms)).min(MAX_EXPIRY))
     }
 
     /// Accounts for scanning `value`. The first call always succeeds.

@@ -101,7 +101,8 @@ impl WriterRecord {
         self.written_at = Some(time);
         self.settle(settled_below);
         if !(is_planted(PlantedBug::ForgetRejection) && matches!(outcome, StoredOutcome::Rejected(_))) {
-            let verdict = StoredVerdict { position: first_position.unwrap_or(position), outcome };
+            let verdict =
+                StoredVerdict { position: first_position.unwrap_or(position), outcome: outcome.without_results() };
             self.insert_verdict(intent_id.sequence, verdict);
         }
     }

@@ -1,5 +1,6 @@
 //! The state machine without a log or a network: scenarios, and random histories against a model.
 
+mod allocation;
 mod background;
 mod costs;
 mod drops;

@@ -79,7 +79,7 @@ impl ModelState {
                     Operation::Abort => Outcome::Aborted,
                     _ => Outcome::Committed,
                 };
-                Verdict { position: self.position, outcome }
+                Verdict::new(self.position, outcome)
             }
         };
         let settled_below = self.settled_below.entry(intent.id.writer_id).or_default();
@@ -95,14 +95,12 @@ impl ModelState {
         range_failure: Option<Outcome>,
     ) -> Verdict {
         match (self.idempotency_keys.get(key), transaction) {
-            (Some((Some(first), _)), Some(transaction)) if first != transaction => {
-                Verdict { position: self.position, outcome: INVALID }
-            }
+            (Some((Some(first), _)), Some(transaction)) if first != transaction => Verdict::new(self.position, INVALID),
             (Some((_, verdict)), _) => verdict.clone(),
             (None, _) => {
                 let outcome =
                     transaction.map_or(Outcome::Aborted, |first| self.apply_transaction(first, range_failure));
-                let verdict = Verdict { position: self.position, outcome };
+                let verdict = Verdict::new(self.position, outcome);
                 self.idempotency_keys.insert(key.to_owned(), (transaction.cloned(), verdict.clone()));
                 verdict
             }
@@ -165,6 +163,7 @@ impl ModelState {
             (MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms }, _) => {
                 Some((value.clone(), get_expiry(ttl_ms)))
             }
+            (MutationKind::Allocate(_), _) => unreachable!("the simulation's oracle models allocation"),
             (MutationKind::Delete, None) => return Ok(()),
             (MutationKind::Delete, Some(_)) => None,
             (MutationKind::Update(_) | MutationKind::SetExpiry { .. } | MutationKind::Replace { .. }, None) => {
@@ -208,9 +207,10 @@ impl ModelState {
     }
 }
 
-/// Removes what the model does not predict: error text, and which duplicate a unique violation names.
+/// Removes what the model does not predict: results, error text, and which duplicate a unique violation names.
 pub fn normalize_verdict(mut verdict: StoredVerdict) -> StoredVerdict {
     match &mut verdict.outcome {
+        StoredOutcome::CommittedWithResults(_) => verdict.outcome = StoredOutcome::Committed,
         StoredOutcome::Invalid(_) => verdict.outcome = INVALID.into(),
         StoredOutcome::Rejected(check) if matches!(check.reason, StoredReason::UniqueViolation { .. }) => {
             assert!(check.row_version.is_some());
@@ -221,7 +221,7 @@ pub fn normalize_verdict(mut verdict: StoredVerdict) -> StoredVerdict {
     verdict
 }
 
-pub fn store_verdict(Verdict { position, outcome }: Verdict) -> StoredVerdict {
+pub fn store_verdict(Verdict { position, outcome, .. }: Verdict) -> StoredVerdict {
     StoredVerdict { position, outcome: outcome.into() }
 }
 

@@ -4,6 +4,7 @@ pub(crate) mod cursor;
 mod database;
 #[cfg(feature = "embedded")]
 mod embedded;
+mod keys;
 mod read;
 mod scan;
 mod schema;
@@ -14,10 +15,12 @@ mod write;
 
 pub use cursor::CursorPage;
 pub use database::Database;
+pub use keys::{KeyVerdict, KeyedRun};
 pub use read::{Conflicts, Lookup};
 pub use scan::{Page, Pages, Scan, create_key_range};
 pub use schema::IndexDefinition;
 pub use serializable::ReadWriteTransaction;
+use slotdb_format::time::convert_to_ms;
 pub use transaction::TransactionBuilder;
 pub use watch::{Watch, WatchItem, WatchOptions};
 pub use write::{InsertReceipt, Verdict, WriteReport};
@@ -27,9 +30,4 @@ use crate::{Error, RefusalReason};
 /// The error for a read whose result is of another kind than its query.
 fn create_mismatch_error() -> Error {
     RefusalReason::Unavailable("the node's response does not match the request".to_owned()).into()
-}
-
-/// Rounds up, so that a positive duration stays positive.
-fn convert_to_ms(duration: std::time::Duration) -> u64 {
-    u64::try_from(duration.as_nanos().div_ceil(1_000_000)).unwrap_or(u64::MAX)
 }

@@ -2,7 +2,7 @@
 //!
 //! All reads of an attempt come from one snapshot and record a check. Writes stay in the client
 //! until the commit, which sends both as one intent. If the checks hold at its position, the attempt
-//! is equivalent to running there. An attempt without writes is serialized at its snapshot.
+//! is equivalent to running there. An attempt without writes or an idempotency key is serialized at its snapshot.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,15 +10,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use slotdb_format::model::json::{Document, EditError};
+use slotdb_format::model::json::{Document, EditFailure};
 use slotdb_format::model::{FieldUpdate, Mutation, MutationKind, Name, Operation, Transaction};
 
-use super::{Database, Scan, convert_to_ms};
+use super::{Database, Scan, Verdict, convert_to_ms};
 use crate::runtime::generate_random;
 use crate::value::encode_text;
 use crate::{
-    Check, Consistency, Error, FailedCheck, FailureReason, InvalidInput, Key, Outcome, Position, RefusalReason, Result,
-    Row, Value,
+    Check, Consistency, Error, FailedCheck, FailureReason, InvalidInput, Key, KeyVerdict, Position, RefusalReason,
+    Result, Row, Value,
 };
 
 const MAX_ATTEMPTS: u32 = 32;
@@ -47,8 +47,12 @@ struct Attempt {
     is_finished: bool,
     row_checks: BTreeMap<(Name, Key), Check>,
     range_checks: Vec<Check>,
-    /// The mutations of each row in order, from its last put or delete on.
-    writes: BTreeMap<(Name, Key), Vec<MutationKind>>,
+    /// The mutations of each row, each with its number among all of the attempt. A put or delete replaces the
+    /// earlier ones, unless one has a result.
+    writes: BTreeMap<(Name, Key), Vec<(usize, MutationKind)>>,
+    write_count: usize,
+    idempotency_key: Option<String>,
+    verdict: Option<Verdict>,
 }
 
 impl Database {
@@ -167,23 +171,60 @@ impl ReadWriteTransaction {
         self.add_write(table, key.into(), MutationKind::Update(updates))
     }
 
+    /// Adds `delta` to an integer field, without reading the row and so without a conflict. An absent row or
+    /// field counts as 0. A later read of the row shows the sum, and conflicts as any read does.
+    pub fn increment(&self, table: &str, key: impl Into<Key>, path: &str, delta: i64) -> Result<()> {
+        self.increment_within(table, key, path, delta, None, None)
+    }
+
+    /// As [`Self::increment`]; a result below `floor` or above `ceiling` is [`Error::InvalidInput`].
+    pub fn increment_within(
+        &self,
+        table: &str,
+        key: impl Into<Key>,
+        path: &str,
+        delta: i64,
+        floor: Option<i64>,
+        ceiling: Option<i64>,
+    ) -> Result<()> {
+        self.add_write(table, key.into(), MutationKind::Increment { path: path.to_owned(), delta, floor, ceiling })
+    }
+
+    /// Returns the verdict that `idempotency_key` has in this attempt's snapshot. If it has none, the commit gives
+    /// it one, and conflicts with any other use of the key. Each attempt must call it.
+    pub async fn use_idempotency_key(&self, idempotency_key: &str) -> Result<Option<KeyVerdict>> {
+        self.lock_attempt()?.idempotency_key = Some(idempotency_key.to_owned());
+        self.read_snapshot(|database| async move { database.read_key_verdict(idempotency_key).await }).await
+    }
+
+    /// The verdict of this attempt's commit, which has the results of its increments.
+    /// `None` before the commit, and if there was nothing to send.
+    pub fn get_verdict(&self) -> Option<Verdict> {
+        self.0.attempt.lock().verdict.clone()
+    }
+
     pub fn delete(&self, table: &str, key: impl Into<Key>) -> Result<()> {
         self.add_write(table, key.into(), MutationKind::Delete)
     }
 
     /// Returns the position at which the attempt is serialized, or `None` if something that it read
-    /// has changed and nothing was written. A violation of a unique index, and an update or
+    /// has changed and nothing was written. A violation of a unique index, a floor or a ceiling, and an update or
     /// replacement of an absent row, is [`Error::InvalidInput`].
     pub async fn commit(&self) -> Result<Option<Position>> {
         let transaction = self.lock_attempt()?.finish();
-        if transaction.mutations.is_empty() {
+        if transaction.mutations.is_empty() && transaction.idempotency_key.is_none() {
             let snapshot_position = *self.0.snapshot_position.lock().await;
             return Ok(Some(snapshot_position.unwrap_or_else(|| self.0.database.get_last_position())));
         }
         if transaction.mutations.iter().any(|mutation| matches!(mutation.kind, MutationKind::Replace { .. })) {
             self.0.database.require_current_nodes("`replace`").await?;
         }
-        let verdict = self.0.database.commit_operation(Operation::Transaction(transaction)).await?;
+        let operation = match transaction.idempotency_key {
+            Some(_) => Operation::Attempt(transaction),
+            None => Operation::Transaction(transaction),
+        };
+        let verdict = self.0.database.commit_operation(operation).await?;
+        self.0.attempt.lock().verdict = Some(verdict.clone());
         match verdict.get_failed_check() {
             Some(FailedCheck { reason: FailureReason::UniqueViolation { index }, table, key, .. }) => {
                 Err(InvalidInput(format!("row {key} of table {table:?} has the same values in unique index {index:?}"))
@@ -194,7 +235,13 @@ impl ReadWriteTransaction {
                 "row {key} of table {table:?} is absent, so it cannot be updated or replaced"
             ))
             .into()),
-            _ => Ok((verdict.outcome == Outcome::Committed).then_some(verdict.position)),
+            Some(FailedCheck {
+                reason: reason @ (FailureReason::BelowFloor { .. } | FailureReason::AboveCeiling { .. }),
+                table,
+                key,
+                ..
+            }) => Err(create_edit_error(table, key, EditFailure::Rejected(reason.clone()))),
+            _ => Ok(verdict.is_committed().then_some(verdict.position)),
         }
     }
 
@@ -221,7 +268,9 @@ impl ReadWriteTransaction {
     async fn get_rows(&self, keys: Vec<(Name, Key)>) -> Result<Vec<Option<Row>>> {
         let writes: Vec<Vec<MutationKind>> = {
             let attempt = self.lock_attempt()?;
-            keys.iter().map(|entry| attempt.writes.get(entry).cloned().unwrap_or_default()).collect()
+            let list_kinds =
+                |entry| attempt.writes.get(entry).into_iter().flatten().map(|(_, kind)| kind.clone()).collect();
+            keys.iter().map(list_kinds).collect()
         };
         let needs_stored_row = |kinds: &[MutationKind]| kinds.first().is_none_or(needs_previous_row);
         let stored_keys: Vec<(Name, Key)> = keys
@@ -243,7 +292,7 @@ impl ReadWriteTransaction {
         let rows = keys.iter().zip(writes).map(|((table, key), kinds)| {
             let stored_row = if needs_stored_row(&kinds) { stored_rows.next().flatten() } else { None };
             (kinds.into_iter().try_fold(stored_row, |row, kind| apply_write(key, row, kind)))
-                .map_err(|error| InvalidInput(format!("row {key} of table {table:?}: {error}")).into())
+                .map_err(|failure| create_edit_error(table, key, failure))
         });
         rows.collect()
     }
@@ -272,11 +321,13 @@ impl ReadWriteTransaction {
 
     fn add_write(&self, table: &str, key: Key, kind: MutationKind) -> Result<()> {
         let mut attempt = self.lock_attempt()?;
+        let number = attempt.write_count;
+        attempt.write_count += 1;
         let kinds = attempt.writes.entry((table.into(), key)).or_default();
         if !needs_previous_row(&kind) {
-            kinds.clear();
+            kinds.truncate(kinds.iter().rposition(|(_, kind)| kind.has_result()).map_or(0, |index| index + 1));
         }
-        kinds.push(kind);
+        kinds.push((number, kind));
         Ok(())
     }
 
@@ -293,30 +344,47 @@ impl Attempt {
     fn finish(&mut self) -> Transaction {
         self.is_finished = true;
         let checks = std::mem::take(&mut self.row_checks).into_values().chain(self.range_checks.drain(..)).collect();
-        let mutations: Vec<Mutation> = std::mem::take(&mut self.writes)
+        let mut mutations: Vec<(usize, Mutation)> = std::mem::take(&mut self.writes)
             .into_iter()
             .flat_map(|((table, key), kinds)| {
-                kinds.into_iter().map(move |kind| Mutation { table: table.clone(), key: key.clone(), kind })
+                kinds
+                    .into_iter()
+                    .map(move |(number, kind)| (number, Mutation { table: table.clone(), key: key.clone(), kind }))
             })
             .collect();
-        Transaction { checks, mutations, idempotency_key: None }
+        mutations.sort_unstable_by_key(|(number, _)| *number);
+        let mutations = mutations.into_iter().map(|(_, mutation)| mutation).collect();
+        Transaction { checks, mutations, idempotency_key: self.idempotency_key.take() }
     }
 }
 
 fn needs_previous_row(kind: &MutationKind) -> bool {
-    matches!(kind, MutationKind::Update(_) | MutationKind::Replace { .. })
+    matches!(kind, MutationKind::Update(_) | MutationKind::Replace { .. } | MutationKind::Increment { .. })
+}
+
+fn create_edit_error(table: &str, key: &Key, failure: EditFailure) -> Error {
+    let problem = match failure {
+        EditFailure::Rejected(FailureReason::BelowFloor { path }) => format!("field {path:?} would be below its floor"),
+        EditFailure::Rejected(FailureReason::AboveCeiling { path }) => {
+            format!("field {path:?} would be above its ceiling")
+        }
+        EditFailure::Rejected(reason) => format!("{reason:?}"),
+        EditFailure::Invalid(problem) => problem,
+    };
+    InvalidInput(format!("row {key} of table {table:?}: {problem}")).into()
 }
 
 /// The row at `key` after `kind`. An absent row stays absent after an update or replacement, whose commit fails.
-fn apply_write(key: &Key, row: Option<Row>, kind: MutationKind) -> Result<Option<Row>, EditError> {
+fn apply_write(key: &Key, row: Option<Row>, kind: MutationKind) -> Result<Option<Row>, EditFailure> {
     let (value, expires_at) = match (kind, row) {
         (MutationKind::Put { value, .. }, _) => (value, None),
         (MutationKind::Replace { value }, Some(row)) => (value, row.expires_at),
-        (MutationKind::Update(updates), Some(row)) => {
-            row.value.validate()?;
-            let mut document = Document::new(&row.value);
-            updates.iter().try_for_each(|update| document.replace_field(&update.path, update.value.as_ref()))?;
-            (document.encode_updated_value().unwrap_or(row.value), row.expires_at)
+        (kind @ MutationKind::Update(_), row @ Some(_)) | (kind @ MutationKind::Increment { .. }, row) => {
+            let (value, expires_at) = row.map_or((Value::Json("{}".into()), None), |row| (row.value, row.expires_at));
+            value.validate().map_err(|error| EditFailure::Invalid(error.0))?;
+            let mut document = Document::new(&value);
+            document.apply_edit(&kind)?;
+            (document.encode_updated_value().unwrap_or(value), expires_at)
         }
         _ => return Ok(None),
     };

@@ -8,7 +8,7 @@ use slotdb_format::model::{FieldUpdate, Mutation, MutationKind, Name, Operation,
 
 use super::{Database, Lookup, Verdict, convert_to_ms};
 use crate::value::encode_text;
-use crate::{Check, Comparison, Condition, Consistency, InvalidInput, Key, Position, Result, Value};
+use crate::{Allocation, Check, Comparison, Condition, Consistency, InvalidInput, Key, Position, Result, Value};
 
 /// Checks see the state before the transaction. Mutations apply in order, all or none.
 #[derive(Clone, Debug)]
@@ -116,7 +116,7 @@ impl TransactionBuilder {
         self.add_mutation(table, key, MutationKind::Update(vec![FieldUpdate { path: path.to_owned(), value: None }]))
     }
 
-    /// Adds `delta` to an integer field. An absent row or field counts as 0.
+    /// Adds `delta` to an integer field. An absent row or field counts as 0. The verdict has the new value.
     pub fn increment(self, table: &str, key: impl Into<Key>, path: &str, delta: i64) -> Self {
         self.increment_within(table, key, path, delta, None, None)
     }
@@ -139,6 +139,12 @@ impl TransactionBuilder {
         self.add_mutation(table, key, MutationKind::SetExpiry { ttl_ms: ttl.map(convert_to_ms) })
     }
 
+    /// Creates rows of `table` under the first available keys of a pool, which the verdict has. Rejects the
+    /// transaction if there are too few; see [`crate::FailedCheck::is_exhausted`].
+    pub fn allocate(self, table: &str, allocation: Allocation) -> Self {
+        self.add_mutation(table, Key::default(), MutationKind::Allocate(Box::new(allocation)))
+    }
+
     pub fn add_mutation(mut self, table: &str, key: impl Into<Key>, kind: MutationKind) -> Self {
         self.transaction.mutations.push(Mutation { table: table.into(), key: key.into(), kind });
         self
@@ -151,6 +157,9 @@ impl TransactionBuilder {
         }
         if !self.unfolded_reads.is_empty() {
             Box::pin(self.check_unfolded_reads()).await?;
+        }
+        if self.transaction.has_allocation() {
+            Box::pin(self.database.require_current_nodes("`allocate`")).await?;
         }
         self.database.commit_operation(Operation::Transaction(self.transaction)).await
     }

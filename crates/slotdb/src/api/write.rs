@@ -5,7 +5,7 @@ use slotdb_client::{Reply, Request};
 use slotdb_format::model::{Insert, Operation};
 
 use super::{Database, create_mismatch_error};
-use crate::{Acknowledgement, FailedCheck, IntentId, Key, Outcome, Position, Result, Value};
+use crate::{Acknowledgement, FailedCheck, IntentId, Key, MutationResult, Outcome, Position, Result, Value};
 
 /// What the log decided. It is durable and final.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,6 +16,9 @@ pub struct Verdict {
     pub position: Position,
     /// [`Outcome::Invalid`] appears only when resolving; other calls return it as an error.
     pub outcome: Outcome,
+    /// One for each increment and allocation of a committed transaction, in order. A retry or a resolve
+    /// gets none once the transaction has left the retained history.
+    pub results: Vec<MutationResult>,
 }
 
 impl Verdict {
@@ -28,6 +31,20 @@ impl Verdict {
             Outcome::Rejected(failed_check) => Some(failed_check),
             _ => None,
         }
+    }
+
+    /// The value after the transaction's first increment.
+    pub fn get_counter(&self) -> Option<i64> {
+        self.results
+            .iter()
+            .find_map(|result| if let MutationResult::Counter(value) = result { Some(*value) } else { None })
+    }
+
+    /// The keys of the transaction's first allocation.
+    pub fn get_allocated_keys(&self) -> Option<&[Key]> {
+        self.results
+            .iter()
+            .find_map(|result| if let MutationResult::Keys(keys) = result { Some(&keys[..]) } else { None })
     }
 
     fn check_valid(self) -> Result<Self> {
@@ -73,9 +90,12 @@ impl WriteReport {
         let intent_id = self.intent_id.ok_or_else(create_mismatch_error)?;
         let verdict = match acknowledgement {
             Acknowledgement::Stored => None,
-            Acknowledgement::Decided(verdict) => {
-                Some(Verdict { intent_id, position: verdict.position, outcome: verdict.outcome })
-            }
+            Acknowledgement::Decided(verdict) => Some(Verdict {
+                intent_id,
+                position: verdict.position,
+                outcome: verdict.outcome,
+                results: verdict.results,
+            }),
         };
         Ok(InsertReceipt { verdict })
     }
@@ -100,6 +120,7 @@ impl Database {
     }
 
     /// The first verdict of `idempotency_key`, or else [`Outcome::Aborted`], which every later use of the key then gets.
+    /// [`Self::lookup_key`] leaves an unused key unused.
     pub async fn resolve_key(&self, idempotency_key: &str) -> Result<Verdict> {
         self.submit(Operation::ResolveKey(idempotency_key.to_owned())).await.into_verdict()
     }

@@ -36,7 +36,8 @@ impl<'a> RowOmissions<'a> {
         }
         let mut unreached_points = HashMap::new();
         for write in &history.writes {
-            if let WriteResult::Decided(Verdict { position, outcome: Outcome::Rejected(failed_check) }) = &write.result
+            if let WriteResult::Decided(Verdict { position, outcome: Outcome::Rejected(failed_check), .. }) =
+                &write.result
                 && failed_check.row.is_none()
             {
                 let index = latest_starts.partition_point(|(_, start_us)| *start_us <= write.call.end_us);

@@ -187,13 +187,14 @@ fn collect_verdicts<'a>(history: &'a History, report: &mut Report) -> HashMap<In
 }
 
 /// Equality, except that either rejection may omit its row, which a repeated one does once the row is gone.
+/// A history does not record results.
 fn is_same_decision(left: &Verdict, right: &Verdict) -> bool {
     match (&left.outcome, &right.outcome) {
         (Outcome::Rejected(first), Outcome::Rejected(second)) if first.row.is_none() || second.row.is_none() => {
             (left.position, &first.table, &first.key, &first.reason)
                 == (right.position, &second.table, &second.key, &second.reason)
         }
-        _ => left == right,
+        _ => (left.position, &left.outcome) == (right.position, &right.outcome),
     }
 }
 

@@ -322,5 +322,5 @@ fn get_monotonic_time_us() -> u64 {
 }
 
 fn create_acknowledgement(position: Position, outcome: Outcome) -> Acknowledgement {
-    Acknowledgement::Decided(Verdict { position, outcome })
+    Acknowledgement::Decided(Verdict::new(position, outcome))
 }

@@ -129,7 +129,7 @@ fn add_call(worker_call: WorkerCall, recorder: &Recorder) -> anyhow::Result<()> 
     };
     let (intent_id, result) = match result {
         WorkerResult::Committed(position) => {
-            (None, WriteResult::Decided(Verdict { position: Position(position), outcome: Outcome::Committed }))
+            (None, WriteResult::Decided(Verdict::new(Position(position), Outcome::Committed)))
         }
         WorkerResult::Stored => (None, WriteResult::Stored),
         WorkerResult::Refused(message) => (None, WriteResult::NotApplied(message)),

@@ -178,7 +178,7 @@ fn parse_result(status: u16, body: &Json) -> anyhow::Result<WriteResult> {
         (504, None) if body["intent_id"].is_string() => return Ok(WriteResult::Unknown),
         _ => anyhow::bail!("the response is not a documented result of this write"),
     };
-    Ok(WriteResult::Decided(Verdict { position: Position::deserialize(&body["position"])?, outcome }))
+    Ok(WriteResult::Decided(Verdict::new(Position::deserialize(&body["position"])?, outcome)))
 }
 
 fn parse_failed_check(check: &Json) -> anyhow::Result<FailedCheck> {

@@ -53,7 +53,7 @@ pub fn replay_shard(
 /// The result that a client gets for `outcome` at `position`.
 pub fn convert_outcome(outcome: &StoredOutcome, position: Position) -> WriteResult {
     match outcome {
-        StoredOutcome::Committed => WriteResult::Committed(position),
+        StoredOutcome::Committed | StoredOutcome::CommittedWithResults(_) => WriteResult::Committed(position),
         StoredOutcome::Rejected(_) => WriteResult::Rejected(position),
         StoredOutcome::Invalid(_) | StoredOutcome::Aborted => WriteResult::Refused,
     }
@@ -96,7 +96,7 @@ impl<'a> Replay<'a> {
         let mut expected = self.model.evaluate_operation(write.to_operation(self.names), entry.time);
         expected.iter_mut().chain([&mut entry.changes]).for_each(|changes| sort_changes(changes));
         let is_right = match (&expected, outcome) {
-            (Ok(expected_changes), StoredOutcome::Committed) => *expected_changes == entry.changes,
+            (Ok(expected_changes), outcome) if outcome.is_committed() => *expected_changes == entry.changes,
             (Err(rejection), StoredOutcome::Rejected(failed)) => {
                 entry.changes.is_empty()
                     && *rejection == Rejection { key: failed.key.clone(), version: failed.row_version }

@@ -1,11 +1,11 @@
 //! Decides each logged intent again on the naive model, from the operation that its client started.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use slotdb_format::log::{Origin, StoredOutcome, StoredReason};
 use slotdb_format::model::{
-    Check, Comparison, Condition, Conflict, FailedCheck, FailureReason, Insert, InvalidInput, Key, Mutation,
-    MutationKind, Name, Operation, Outcome, Row, Transaction, Verdict,
+    Allocation, Check, Comparison, Condition, Conflict, FailedCheck, FailureReason, Insert, InvalidInput, Key, KeyPart,
+    Mutation, MutationKind, MutationResult, Name, Operation, Outcome, Row, Transaction, Verdict,
 };
 use slotdb_format::time::Timestamp;
 
@@ -22,6 +22,8 @@ pub struct Evaluator {
     first_uses: BTreeMap<String, (Option<Transaction>, Verdict)>,
     /// The shortest retention of idempotency keys that was ever set.
     key_retention_ms: Option<u64>,
+    /// The results of the transaction that is being applied.
+    results: Vec<MutationResult>,
 }
 
 impl Evaluator {
@@ -34,6 +36,7 @@ impl Evaluator {
                 Some(key) => return self.apply_with_key(key, Some(transaction), logged),
                 None => self.apply_transaction(transaction, logged),
             },
+            Operation::Attempt(transaction) => return self.apply_attempt(transaction, logged),
             Operation::ResolveKey(key) => return self.apply_with_key(key, None, logged),
             Operation::Insert(insert) => self.apply_insert(insert, logged, has_effects),
             Operation::CreateTable { name, options } => {
@@ -84,8 +87,36 @@ impl Evaluator {
         let result =
             transaction.map_or(Err(Outcome::Aborted), |transaction| self.apply_transaction(transaction, logged));
         let verdict = self.create_verdict(result);
-        self.first_uses.insert(key.to_owned(), (transaction.cloned(), verdict.clone()));
+        self.record_first_use(key, transaction, &verdict);
         verdict
+    }
+
+    fn apply_attempt(&mut self, transaction: &Transaction, logged: &Origin) -> Verdict {
+        let key = transaction.idempotency_key.as_deref().expect("an attempt has a key");
+        let result = match self.first_uses.contains_key(key) {
+            true => Err(create_rejection(&"".into(), &Key::default(), FailureReason::RangeChanged, None)),
+            false => self.apply_transaction(transaction, logged),
+        };
+        let verdict = self.create_verdict(result);
+        if verdict.outcome == Outcome::Committed {
+            self.record_first_use(key, Some(transaction), &verdict);
+        }
+        verdict
+    }
+
+    fn record_first_use(&mut self, key: &str, transaction: Option<&Transaction>, verdict: &Verdict) {
+        self.first_uses.insert(key.to_owned(), (transaction.cloned(), verdict.clone()));
+        self.tables.key_verdicts.entry(key.to_owned()).or_default().insert(verdict.position, Some(verdict.clone()));
+    }
+
+    /// Drops an idempotency key at the last position, as the log has. Returns whether its retention had passed.
+    pub fn remove_key(&mut self, key: &str) -> bool {
+        let position = self.tables.get_position();
+        self.tables.key_verdicts.entry(key.to_owned()).or_default().insert(position, None);
+        self.first_uses.remove(key).is_none_or(|(_, verdict)| {
+            let age_ms = self.get_time().0 - self.tables.get_time(verdict.position).0;
+            self.key_retention_ms.is_some_and(|retention_ms| age_ms >= retention_ms)
+        })
     }
 
     fn apply_insert(&mut self, insert: &Insert, logged: &Origin, has_effects: bool) -> Evaluation {
@@ -122,18 +153,64 @@ impl Evaluator {
             self.evaluate_check(check, logged)?;
         }
         let mut writes = Writes::new();
-        for mutation @ Mutation { table, key, .. } in &transaction.mutations {
+        for mutation @ Mutation { table, key, kind } in &transaction.mutations {
             self.get_table(table)?;
+            if let MutationKind::Allocate(allocation) = kind {
+                self.allocate_keys(table, allocation, &mut writes)?;
+                continue;
+            }
             let index = writes.iter().position(|write| write.0 == *table && write.1 == *key);
             let old = index.map_or_else(|| self.tables.get_row(table, key, position), |index| writes[index].2.clone());
             let new = self.evaluate_mutation(mutation, old.as_ref())?;
+            if let (MutationKind::Increment { path, .. }, Some(row)) = (kind, &new) {
+                self.results.push(MutationResult::Counter(parse_document(&row.value)[path] as i64));
+            }
             match index {
                 Some(index) => writes[index].2 = new,
                 None if old.is_some() || new.is_some() => writes.push((table.clone(), key.clone(), new)),
                 None => {}
             }
         }
+        // A row that the transaction creates and deletes again is no change.
+        writes.retain(|(table, key, row)| row.is_some() || self.tables.get_row(table, key, position).is_some());
         self.commit_writes(writes)
+    }
+
+    /// Tries every key of every range. The keys of the workload's pools all have the same number of parts.
+    fn allocate_keys(&mut self, table: &Name, allocation: &Allocation, writes: &mut Writes) -> Evaluation {
+        let Allocation { pool, ranges, count, is_adjacent, value, ttl_ms } = allocation;
+        let mut pool_keys: BTreeSet<Key> = self.get_table(pool)?.versions.keys().cloned().collect();
+        pool_keys.extend(writes.iter().filter(|write| write.0 == *pool).map(|write| write.1.clone()));
+        let (position, count) = (self.tables.get_position(), *count as usize);
+        let has_row = |table: &Name, key: &Key| match writes.iter().find(|write| write.0 == *table && write.1 == *key) {
+            Some((.., row)) => row.is_some(),
+            None => self.tables.get_row(table, key, position).is_some(),
+        };
+        let mut keys: Vec<Key> = Vec::new();
+        'ranges: for range in ranges {
+            keys.retain(|_| !is_adjacent);
+            for key in pool_keys.iter().filter(|key| range.contains(key) && has_row(pool, key) && !has_row(table, key))
+            {
+                if *is_adjacent && keys.last().is_some_and(|last| !is_next_key(last, key)) {
+                    keys.clear();
+                }
+                keys.extend(Some(key.clone()).filter(|key| !keys.contains(key)));
+                if keys.len() == count {
+                    break 'ranges;
+                }
+            }
+        }
+        if keys.len() < count {
+            return Err(create_rejection(pool, &Key::default(), FailureReason::RowAbsent, None));
+        }
+        let expires_at = ttl_ms.map(|ttl_ms| Timestamp(self.get_time().0 + ttl_ms));
+        for key in &keys {
+            let row = Row { key: key.clone(), value: value.clone(), version: position, expires_at };
+            writes.retain(|write| write.0 != *table || write.1 != *key);
+            writes.push((table.clone(), key.clone(), Some(row)));
+        }
+        self.results.push(MutationResult::Keys(keys));
+        Ok(())
     }
 
     fn evaluate_check(&mut self, check: &Check, logged: &Origin) -> Evaluation {
@@ -171,6 +248,7 @@ impl Evaluator {
         let mut document = old.map(|row| parse_document(&row.value)).unwrap_or_default();
         let old_expiry = old.and_then(|row| row.expires_at);
         let (value, expires_at) = match (kind, old) {
+            (MutationKind::Allocate(_), _) => unreachable!("an allocation names no row"),
             (MutationKind::Delete, _) => return Ok(None),
             (MutationKind::Create { .. }, Some(_)) => return reject(FailureReason::RowExists),
             (MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms }, _) => {
@@ -242,15 +320,23 @@ impl Evaluator {
         self.tables.get_time(self.tables.get_position())
     }
 
-    fn create_verdict(&self, result: Evaluation) -> Verdict {
-        Verdict { position: self.tables.get_position(), outcome: result.err().unwrap_or(Outcome::Committed) }
+    fn create_verdict(&mut self, result: Evaluation) -> Verdict {
+        let results = Some(std::mem::take(&mut self.results)).filter(|_| result.is_ok()).unwrap_or_default();
+        Verdict { position: self.tables.get_position(), outcome: result.err().unwrap_or(Outcome::Committed), results }
     }
 }
 
-/// Equality, except for the wording of an invalid outcome.
+/// Equality, except for the results and the wording of an invalid outcome.
 pub fn is_same_verdict(left: &Verdict, right: &Verdict) -> bool {
     let are_invalid = matches!((&left.outcome, &right.outcome), (Outcome::Invalid(_), Outcome::Invalid(_)));
     left.position == right.position && (are_invalid || left.outcome == right.outcome)
+}
+
+fn is_next_key(key: &Key, next: &Key) -> bool {
+    let mut parts = key.to_parts().expect("a row key is a tuple");
+    let Some(KeyPart::Integer(last)) = parts.last_mut() else { return false };
+    *last += 1;
+    Key::from_parts(parts) == *next
 }
 
 fn find_failure(condition: &Condition, row: Option<&Row>) -> Option<FailureReason> {

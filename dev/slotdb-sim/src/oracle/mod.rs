@@ -32,6 +32,7 @@ use slotdb_format::log::{EncodedBatch, LogHead, Origin, StoredOutcome};
 use slotdb_format::model::{Check, Operation, Outcome, Route, Verdict};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::ClientResponse;
+use slotdb_txn::keyspace::IDEMPOTENCY_KEYS;
 pub use statistics::Statistics;
 pub use tables::{Document, encode_document, parse_document};
 pub use time::{ClockId, TimeModel};
@@ -123,7 +124,16 @@ impl Oracle {
                 self.record_table_id(*intent_id, *table_id)?;
                 self.check_stored(*intent_id)
             }
-            ClientResponse::Decided { intent_id, verdict } => self.check_verdict(*intent_id, verdict),
+            // A connection that has closed no longer asks for results, so only what its client reports must have them.
+            ClientResponse::Decided { intent_id, verdict } => {
+                let entry = self.intents.get(intent_id).and_then(|record| record.entry.as_ref());
+                let results = entry.map(|(_, logged)| logged.results.clone()).unwrap_or_default();
+                self.check_verdict(*intent_id, &Verdict { results, ..verdict.clone() })
+            }
+            ClientResponse::DecidedWithResults { intent_id, position, results } => {
+                let verdict = Verdict { position: *position, outcome: Outcome::Committed, results: results.clone() };
+                self.check_verdict(*intent_id, &verdict)
+            }
             ClientResponse::Read { result: Ok(response), .. } => {
                 require!(response.position <= self.get_position(), Durability, "{response:?} is uncommitted");
                 self.reveal_position(response.position);
@@ -229,6 +239,12 @@ impl Oracle {
             self.evaluator.tables.times.push(batch.time);
             self.removals.record_entry(position, &entry);
             rejections::check_no_row_copy(position, &entry)?;
+            for effect in
+                entry.effects.iter().filter(|effect| effect.key.keyspace == IDEMPOTENCY_KEYS && effect.value.is_none())
+            {
+                let key = String::from_utf8_lossy(&effect.key.key);
+                require!(self.evaluator.remove_key(&key), Retention, "key {key:?} is dropped early, at {position}");
+            }
             entry.origin.iter().try_for_each(|origin| self.apply_origin(position, origin, entry.effects.is_empty()))?;
         }
         Ok(())
@@ -265,6 +281,15 @@ impl Oracle {
             VerdictAgreement,
             "{operation:?} is logged as {origin:?}; expected {expected:?} with row version {seen_version:?}"
         );
+        // Only the first entry may hold the results.
+        let expected_results = if origin.first_position.is_none() { &expected.results[..] } else { &[] };
+        require!(
+            logged.results == expected_results && origin.outcome.has_results() != expected.results.is_empty(),
+            VerdictAgreement,
+            "{operation:?} is logged as {origin:?}; expected {expected:?}"
+        );
+        self.statistics.count_allocations(operation, &logged);
+        logged.results = expected.results;
         let has_range_check = matches!(operation, Operation::Transaction(transaction)
             if transaction.checks.iter().any(|check| matches!(check, Check::RangeUnchanged { .. })));
         *match &logged.outcome {

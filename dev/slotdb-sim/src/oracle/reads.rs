@@ -63,6 +63,12 @@ impl Oracle {
         self.statistics.read_count += 1;
         if let Query::Changes { table, range, after } = &read.query {
             return self.check_changes(table, range, *after, response);
+        } else if let Query::Results { position } = read.query {
+            let entry =
+                self.intents.values().filter_map(|record| record.entry.as_ref()).find(|(at, _)| *at == position);
+            let expected = entry.map(|(_, verdict)| QueryResult::Results(verdict.results.clone()));
+            require!(expected.as_ref() == Some(&response.result), VerdictAgreement, "{read:?} returned {response:?}");
+            return Ok(());
         } else if let Query::Watch(watch) = &read.query {
             for change in self.removals.check_watch(tables, watch, response)? {
                 self.statistics.watched_change_count += 1;
@@ -109,6 +115,9 @@ impl Oracle {
         let expected = self.get_oldest_position();
         require!(oldest_position <= expected, Retention, "{read:?} was refused, although {expected} is retained");
         let is_earlier = match (read.query.get_watch_position(), read.consistency) {
+            (_, Consistency::AtPosition(position)) if matches!(read.query, Query::Results { .. }) => {
+                position <= oldest_position
+            }
             (Some(position), _) | (_, Consistency::AtPosition(position)) => position < oldest_position,
             (_, Consistency::AtTime(time)) => time < self.evaluator.tables.get_time(oldest_position),
             _ => false,

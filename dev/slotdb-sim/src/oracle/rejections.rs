@@ -11,9 +11,14 @@ use super::{CheckResult, Oracle, require};
 use crate::workload::has_padding;
 
 impl Oracle {
-    /// Whether `reported` is `expected`, or lacks only a row that is no longer live at the end of the log.
+    /// Whether `reported` is `expected`, or lacks only a row that is no longer live at the end of the log,
+    /// or results whose entry is no longer retained.
     pub(super) fn is_permitted_report(&self, reported: &Verdict, expected: &Verdict) -> bool {
-        let Outcome::Rejected(check) = &expected.outcome else { return reported == expected };
+        let Outcome::Rejected(check) = &expected.outcome else {
+            let without_results = Verdict::new(expected.position, expected.outcome.clone());
+            return reported == expected
+                || (*reported == without_results && expected.position <= self.get_oldest_position());
+        };
         let mut without_row = expected.clone();
         let row = take_row(&mut without_row);
         let live_row = self.evaluator.tables.get_row(&check.table, &check.key, self.get_position());

@@ -1,6 +1,6 @@
 //! Counts of what happened in a run, which show that the checks had something to check.
 
-use slotdb_format::model::QueryResult;
+use slotdb_format::model::{MutationResult, Operation, Outcome, QueryResult, Verdict};
 use slotdb_format::wire::ClientResponse;
 
 macro_rules! define_statistics {
@@ -36,6 +36,13 @@ define_statistics! {
     repeated_verdict_count,
     /// Committed transactions with a range check.
     serializable_commit_count,
+    allocation_count,
+    exhausted_allocation_count,
+    /// Committed attempts of closures with an idempotency key.
+    keyed_attempt_count,
+    /// Results that nodes have read from the bucket, for a repeated verdict and for a lookup.
+    history_verdict_count,
+    history_result_count,
     direct_insert_count,
     dropped_table_count,
     refused_count,
@@ -86,10 +93,21 @@ define_statistics! {
 }
 
 impl Statistics {
+    pub fn count_allocations(&mut self, operation: &Operation, verdict: &Verdict) {
+        let allocations = verdict.results.iter().filter(|result| matches!(result, MutationResult::Keys(_)));
+        self.allocation_count += allocations.count() as u64;
+        match (operation, &verdict.outcome) {
+            (Operation::Attempt(_), Outcome::Committed) => self.keyed_attempt_count += 1,
+            (_, Outcome::Rejected(check)) if check.is_exhausted() => self.exhausted_allocation_count += 1,
+            _ => {}
+        }
+    }
+
     pub fn count_history_read(&mut self, response: &ClientResponse) {
         if let ClientResponse::Read { result: Ok(response), .. } = response {
             match response.result {
                 QueryResult::Changes(_) | QueryResult::Watch { .. } => self.history_watch_count += 1,
+                QueryResult::Results(_) => self.history_result_count += 1,
                 _ => self.history_read_count += 1,
             }
         }

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::model::{Conflict, Decimal, Insert, Key, KeyRange, Name, Query, QueryResult, Row, Value};
+use slotdb_format::model::{
+    Conflict, Decimal, Insert, Key, KeyRange, Name, Outcome, Query, QueryResult, Row, Value, Verdict,
+};
 use slotdb_format::time::Timestamp;
 use slotdb_txn::keyspace::FIRST_USER_KEYSPACE;
 
@@ -45,6 +47,8 @@ pub struct Tables {
     /// The log time of each position from 1 on.
     pub times: Vec<Timestamp>,
     pub conflicts: Vec<Conflict>,
+    /// Each verdict that an idempotency key has had. `None` is its removal.
+    pub key_verdicts: BTreeMap<String, BTreeMap<Position, Option<Verdict>>>,
 }
 
 impl Table {
@@ -106,7 +110,22 @@ impl Tables {
                     .filter(|conflict| !self.is_dropped_between(&conflict.insert.table, conflict.position, position));
                 QueryResult::Conflicts(conflicts.take(*limit as usize).cloned().collect())
             }
-            Query::Tables | Query::TableCreation { .. } | Query::Changes { .. } | Query::Watch(_) => return None,
+            Query::KeyVerdict { idempotency_key } => {
+                let versions = self.key_verdicts.get(idempotency_key);
+                let mut verdict = versions.and_then(|versions| versions.range(..=position).next_back()?.1.clone());
+                let has_results =
+                    verdict.as_mut().is_some_and(|verdict| !std::mem::take(&mut verdict.results).is_empty());
+                if let Some(Verdict { position: decided_at, outcome: Outcome::Rejected(check), .. }) = &mut verdict {
+                    let live_row = check.row.as_ref().and(self.get_row(&check.table, &check.key, position));
+                    check.row = live_row.filter(|row| row.version < *decided_at);
+                }
+                QueryResult::KeyVerdict { verdict, has_results }
+            }
+            Query::Results { .. }
+            | Query::Tables
+            | Query::TableCreation { .. }
+            | Query::Changes { .. }
+            | Query::Watch(_) => return None,
         })
     }
 

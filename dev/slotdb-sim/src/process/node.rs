@@ -253,6 +253,8 @@ impl Machine {
                     continue;
                 }
                 TaskResult::Verdict(connection_id, Ok(response)) => {
+                    let has_results = matches!(response, ClientResponse::DecidedWithResults { .. });
+                    context.oracle.statistics.history_verdict_count += u64::from(has_results);
                     process.send_response(connection_id, response, context)?;
                     continue;
                 }
@@ -374,9 +376,7 @@ impl Process {
                 self.tasks.start_task(async move { TaskResult::Input(Input::Decoded(job.execute())) })
             }
             Output::ExecuteRead(job) => self.tasks.start_task(async move { TaskResult::Read(job.execute().await) }),
-            Output::CompleteVerdict(job) => {
-                self.tasks.start_task(async move { TaskResult::Verdict(job.get_connection_id(), job.execute().await) })
-            }
+            Output::CompleteVerdict(job) => self.tasks.complete_verdict(*job),
             Output::ReadHistory { connection_id, request_id, request } => {
                 self.tasks.read_history(connection_id, request_id, request)
             }

@@ -16,7 +16,7 @@ use slotdb_checkpoint::{
     CheckpointRecord, Engine, Publication, Retention, StorageError, ZonalCollector, collect_garbage, read_newest,
     write_checkpoint,
 };
-use slotdb_cluster::{Input, ReadOutcome};
+use slotdb_cluster::{Input, ReadOutcome, VerdictJob};
 use slotdb_format::ids::{ConnectionId, RequestId, SlotNumber};
 use slotdb_format::model::ReadRequest;
 use slotdb_format::wire::{ClientResponse, Refusal};
@@ -94,6 +94,14 @@ impl Tasks {
 
     pub fn start_task(&self, task: impl Future<Output = TaskResult> + 'static) {
         self.spawn_future(task.map(Completion::Result));
+    }
+
+    pub fn complete_verdict(&self, job: VerdictJob) {
+        let history = self.history.clone();
+        self.start_task(async move {
+            let read_history = |request| async move { history.execute_read(&request).await };
+            TaskResult::Verdict(job.get_connection_id(), job.execute(read_history).await)
+        });
     }
 
     /// A read that outlasts its timeout is cancelled, as in the real driver.

@@ -3,6 +3,7 @@
 //! A workload first creates the schema, then draws independent operations. A multi-step operation
 //! continues from its results, and checks its application's invariant on what it reads.
 
+mod allocations;
 mod drops;
 mod large_values;
 mod operations;
@@ -53,6 +54,8 @@ pub enum Continuation {
     /// Adds or removes a booking of the room that was read, if its range is unchanged.
     BookRoom,
     Watch,
+    /// Reads the results of the idempotency key that was looked up.
+    ReadResults,
 }
 
 impl Continuation {
@@ -72,6 +75,7 @@ pub struct Workload {
     has_large_values: bool,
     /// The share of the operations that use the table which is dropped.
     basket_share: f64,
+    has_allocations: bool,
     /// No new operation starts.
     pub is_stopped: bool,
 }
@@ -82,9 +86,13 @@ impl Workload {
     }
 
     /// The random workload of a scenario. For one `seed` in 20 it also writes rows up to the size limit,
-    /// and for one in 5 it also drops a table.
+    /// for one in 5 it also drops a table, and for two in 7 it also allocates.
     pub fn from_seed(seed: u64) -> Self {
+        let has_allocations = seed % 7 >= 5;
+        let venue = allocations::create_venue().into_iter().filter(|_| has_allocations);
         Self {
+            script: create_schema().into_iter().chain(venue).collect(),
+            has_allocations,
             has_large_values: seed % 20 == 6,
             basket_share: if seed % 5 == 3 { 0.3 } else { 0.0 },
             ..Self::new_random()
@@ -105,6 +113,7 @@ impl Workload {
             is_watching: false,
             has_large_values: false,
             basket_share: 0.0,
+            has_allocations: false,
             is_stopped: true,
         }
     }
@@ -135,6 +144,9 @@ impl Workload {
         }
         if self.basket_share > 0.0 && random.draw_bool(self.basket_share) {
             return Some(drops::draw_basket_operation(last_position, random));
+        }
+        if self.has_allocations && random.draw_bool(0.35) {
+            return Some(allocations::draw_allocation_operation(random));
         }
         let step = draw_operation(last_position, log_time, random);
         let is_second_watch =
@@ -186,6 +198,13 @@ impl Workload {
                     unfolded: Some(unfolded),
                 };
                 Some(Step::new(request, Continuation::ReadNextPage))
+            }
+            (Continuation::ReadResults, _, QueryResult::KeyVerdict { verdict: Some(verdict), has_results: true }) => {
+                let request = create_read(
+                    Query::Results { position: verdict.position },
+                    Consistency::AtPosition(verdict.position),
+                );
+                Some(Step::new(request, Continuation::Done))
             }
             (Continuation::Transfer, _, QueryResult::Page { rows, .. }) => {
                 let total: i64 = rows.iter().map(|row| parse_document(&row.value)["balance"] as i64).sum();

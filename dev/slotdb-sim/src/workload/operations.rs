@@ -17,7 +17,7 @@ use crate::oracle::{encode_document, parse_document};
 
 /// Few enough that inserts sometimes collide, and that updates and reads find rows.
 const ORDER_COUNT: i64 = 150;
-const IDEMPOTENCY_KEY_COUNT: u64 = 24;
+pub const IDEMPOTENCY_KEY_COUNT: u64 = 24;
 
 pub fn draw_operation(last_position: Position, log_time: Timestamp, random: &mut Random) -> Step {
     let consistency = random.choose(&[
@@ -268,7 +268,7 @@ pub fn create_value<const N: usize>(fields: [(&str, f64); N]) -> Value {
     encode_document(&fields.into_iter().map(|(name, value)| (name.to_owned(), value)).collect())
 }
 
-fn create_increment(event: i64, delta: i64) -> Mutation {
+pub fn create_increment(event: i64, delta: i64) -> Mutation {
     create_mutation(
         COUNTERS,
         event,

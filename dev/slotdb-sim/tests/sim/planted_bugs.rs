@@ -227,3 +227,8 @@ fn dropping_the_entries_outside_a_compacted_span_is_caught() {
 fn collecting_the_output_of_a_running_compaction_is_caught() {
     assert_caught(PlantedBug::CollectCompactionOutput, run_random_faults, Property::NoCrash);
 }
+
+#[test]
+fn a_pool_index_that_misses_writes_is_caught() {
+    assert_caught(PlantedBug::PoolSkipsEarlierWrites, run_random_faults, Property::VerdictAgreement);
+}

@@ -6,6 +6,7 @@
 
 mod comparison;
 mod document;
+mod edit;
 mod object;
 mod parser;
 mod tokens;
@@ -13,6 +14,7 @@ mod validation;
 
 pub use self::comparison::evaluate_comparison;
 pub use self::document::{Document, EditError};
+pub use self::edit::EditFailure;
 use self::tokens::decode_string;
 pub use self::validation::{decode_text, validate_text};
 pub use super::index_key::encode_document_entry_key;

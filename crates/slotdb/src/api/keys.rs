@@ -1,0 +1,94 @@
+//! Looking up an idempotency key, and closures that run once for a key.
+
+use slotdb_format::model::{Query, QueryResult};
+
+use super::{Database, ReadWriteTransaction, create_mismatch_error};
+use crate::{Consistency, Error, MutationResult, Outcome, Position, RefusalReason, Result, Verdict};
+
+/// The verdict that an idempotency key has.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyVerdict {
+    /// The position of the key's first use.
+    pub position: Position,
+    pub outcome: Outcome,
+    /// As [`Verdict::results`].
+    pub results: Vec<MutationResult>,
+}
+
+/// The result of [`Database::run_transaction_once`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "the key may have been aborted"]
+pub struct KeyedRun<T> {
+    pub verdict: KeyVerdict,
+    /// What the closure returned. `None` if the key had its verdict already, so this call wrote nothing.
+    pub value: Option<T>,
+}
+
+impl KeyVerdict {
+    pub fn is_committed(&self) -> bool {
+        self.outcome == Outcome::Committed
+    }
+}
+
+impl From<Verdict> for KeyVerdict {
+    fn from(Verdict { position, outcome, results, .. }: Verdict) -> Self {
+        Self { position, outcome, results }
+    }
+}
+
+impl Database {
+    /// The verdict of `idempotency_key`, or `None` if it has none yet. It is a read with this handle's
+    /// consistency, so a transaction with the key may still commit later.
+    pub async fn lookup_key(&self, idempotency_key: &str) -> Result<Option<KeyVerdict>> {
+        Ok(self.read_key_verdict(idempotency_key).await?.1)
+    }
+
+    /// As [`Self::run_transaction`], unless `idempotency_key` has a verdict. The attempt that commits gives it one.
+    pub async fn run_transaction_once<T, E, F>(
+        &self,
+        idempotency_key: &str,
+        mut body: impl FnMut(ReadWriteTransaction) -> F,
+    ) -> Result<KeyedRun<T>, E>
+    where
+        E: From<Error>,
+        F: Future<Output = Result<T, E>>,
+    {
+        let mut transaction = self.begin_transaction();
+        loop {
+            if let Some(verdict) = transaction.use_idempotency_key(idempotency_key).await? {
+                return Ok(KeyedRun { verdict, value: None });
+            }
+            let value = body(transaction.clone()).await.inspect_err(|_| transaction.abort())?;
+            match transaction.commit_or_retry().await? {
+                Some(next_attempt) => transaction = next_attempt,
+                None => {
+                    let verdict = transaction.get_verdict().ok_or_else(create_mismatch_error)?.into();
+                    return Ok(KeyedRun { verdict, value: Some(value) });
+                }
+            }
+        }
+    }
+
+    /// Also returns the position of the snapshot.
+    pub(super) async fn read_key_verdict(&self, idempotency_key: &str) -> Result<(Position, Option<KeyVerdict>)> {
+        self.require_current_nodes("the lookup of an idempotency key").await?;
+        let response = self.query(Query::KeyVerdict { idempotency_key: idempotency_key.to_owned() }).await?;
+        let QueryResult::KeyVerdict { verdict, has_results } = response.result else {
+            return Err(create_mismatch_error());
+        };
+        let Some(verdict) = verdict else { return Ok((response.position, None)) };
+        let results = if has_results { self.read_results(verdict.position).await? } else { Vec::new() };
+        Ok((response.position, Some(KeyVerdict { position: verdict.position, outcome: verdict.outcome, results })))
+    }
+
+    async fn read_results(&self, position: Position) -> Result<Vec<MutationResult>> {
+        let response =
+            self.with_consistency(Consistency::AtPosition(position)).query(Query::Results { position }).await;
+        match response.map(|response| response.result) {
+            Ok(QueryResult::Results(results)) => Ok(results),
+            Ok(_) => Err(create_mismatch_error()),
+            Err(Error::Refused(RefusalReason::NotRetained { .. })) => Ok(Vec::new()),
+            Err(error) => Err(error),
+        }
+    }
+}
