@@ -257,7 +257,7 @@ impl SlotStream {
 
     fn handle_put_failure(&mut self, now: Instant, slot_number: SlotNumber, sent_at: Instant) {
         let Some(missing) = self.missing_slots.get_mut(&slot_number) else { return };
-        self.pacer.record_put_failure(now, sent_at, missing.is_retried);
+        self.pacer.record_put_failure(sent_at, missing.is_retried);
         // A hedge that fails leaves the other PUT its time.
         if missing.in_flight_count == 0 {
             missing.retry.record_failure(now);

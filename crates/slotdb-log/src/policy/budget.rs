@@ -15,12 +15,11 @@ const INITIAL_LIMIT_DIVISOR: usize = 3;
 const DECREASE_DIVISOR: usize = 4;
 /// Otherwise it adds this fraction.
 const INCREASE_DIVISOR: usize = 8;
-/// The repeats of one slot take at most this fraction of the unused bytes, which leaves some for the next slots.
-const SLOT_SHARE_DIVISOR: usize = 8;
-/// The failures of one PUT latency multiply the request interval by this.
-const THROTTLE_FACTOR: u32 = 2;
+/// A failure removes about this many requests from those of one PUT latency. So the rate falls only while more than
+/// `RECOVERY_SHARE / FAILURE_WEIGHT` of the PUTs fail: fewer slots are no remedy for failures at random.
+const FAILURE_WEIGHT: f64 = 1.0;
 /// The request interval shrinks by about this share in each PUT latency.
-const RECOVERY_SHARE: f64 = 0.2;
+const RECOVERY_SHARE: f64 = 0.14;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct RepeatBudget {
@@ -30,8 +29,6 @@ pub(super) struct RepeatBudget {
     /// The mean time between two PUTs is at least this.
     request_interval: Duration,
     next_request_at: Instant,
-    /// When `request_interval` last grew.
-    throttled_at: Instant,
 }
 
 impl RepeatBudget {
@@ -43,7 +40,6 @@ impl RepeatBudget {
             request_interval: *interval_range.start(),
             interval_range,
             next_request_at: Instant(0),
-            throttled_at: Instant(0),
         }
     }
 
@@ -51,9 +47,8 @@ impl RepeatBudget {
         self.limit_bytes
     }
 
-    /// The most bytes that the next slot may repeat.
-    pub fn get_repeat_bytes(&self) -> usize {
-        self.limit_bytes.saturating_sub(self.in_flight_bytes) / SLOT_SHARE_DIVISOR
+    pub fn get_unused_bytes(&self) -> usize {
+        self.limit_bytes.saturating_sub(self.in_flight_bytes)
     }
 
     pub fn record_put_start(&mut self, byte_count: usize) {
@@ -86,13 +81,11 @@ impl RepeatBudget {
         self.next_request_at = self.next_request_at.max(due_at) + self.request_interval;
     }
 
-    /// A PUT that was sent at `sent_at` failed while slots were `slot_interval` apart.
-    pub fn record_failure(&mut self, now: Instant, sent_at: Instant, slot_interval: Duration) {
-        // A PUT from before the last decrease says nothing about the current rate.
-        if sent_at >= self.throttled_at {
-            let interval = self.request_interval.max(slot_interval) * THROTTLE_FACTOR;
-            (self.request_interval, self.throttled_at) = (interval.min(*self.interval_range.end()), now);
-        }
+    /// A PUT failed while slots were `slot_interval` apart and PUTs took `latency`.
+    pub fn record_failure(&mut self, slot_interval: Duration, latency: Duration) {
+        let interval = self.request_interval.max(slot_interval);
+        let interval = interval.mul_f64(1.0 + FAILURE_WEIGHT * interval.div_duration_f64(latency));
+        self.request_interval = interval.min(*self.interval_range.end());
     }
 
     /// A PUT succeeded `latency_count` typical latencies after the previous one. So the first success after an

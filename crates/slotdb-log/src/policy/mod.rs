@@ -66,8 +66,10 @@ const MIN_SLOTS_PER_LATENCY: u32 = 10;
 const REPEAT_AGE_FACTOR: f64 = 3.75;
 /// A burst gets this many slots even if no reordering is known, since one slot a burst would never show it.
 const MIN_REPEAT_SLOT_COUNT: u32 = 4;
-/// A delay of PUTs alone may be the store's own, so it leaves this multiple of the new batches' bytes in flight.
-const DELAYED_LIMIT_FACTOR: usize = 4;
+/// A delay of PUTs alone may be the store's own, so it leaves this many copies of each batch.
+const DELAYED_COPY_COUNT: usize = 4;
+/// An overdue batch takes at most this fraction of the unused bytes, which leaves some for the next slots.
+const OVERDUE_SHARE_DIVISOR: usize = 8;
 
 /// Applies a [`SlotPolicy`] to the observed load and to the store's responses.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -124,8 +126,23 @@ impl Pacer {
         let (shortest, longest) = (latency / MAX_SLOTS_PER_LATENCY, latency / MIN_SLOTS_PER_LATENCY);
         let in_order_interval = longest.saturating_sub(self.get_repeat_age() / 2);
         // The byte limit allows about `1 / new_share` copies of a batch, which are spread over half of the latency.
-        let new_share = self.get_new_bytes_in_flight() as f64 / self.budget.get_limit_bytes().max(1) as f64;
-        in_order_interval.max(latency.mul_f64(new_share.min(1.0) / 2.0)).clamp(shortest, longest)
+        let new_share = self.load.get_capped_byte_count(latency) as f64 / self.budget.get_limit_bytes().max(1) as f64;
+        // A slow store is no reason for fewer slots: they would be larger, and so slower still.
+        let spread_interval =
+            if self.get_min_copy_count() > 1 { shortest } else { latency.mul_f64(new_share.min(1.0) / 2.0) };
+        in_order_interval.max(spread_interval).clamp(shortest, longest)
+    }
+
+    /// The copies of each batch that are sent even beyond the byte limit. A store that slows down fills any limit
+    /// with the PUTs already in flight, and needs repeats most just then.
+    fn get_min_copy_count(&self) -> usize {
+        let is_store_slow = self.puts.is_delayed() && !self.is_link_queueing;
+        if is_store_slow && self.allows_copies(DELAYED_COPY_COUNT) { DELAYED_COPY_COUNT } else { 1 }
+    }
+
+    /// Whether `copy_count` copies of every batch stay within `max_bytes_per_second`.
+    fn allows_copies(&self, copy_count: usize) -> bool {
+        self.get_new_bytes_in_flight() * copy_count < self.policy.get_max_bytes_in(self.puts.latency.get_typical())
     }
 
     fn get_new_bytes_in_flight(&self) -> usize {
@@ -149,15 +166,23 @@ impl Pacer {
     ///
     /// The newest batches come first, since a copy is worth most right after its original. One more than the reordering
     /// asks for is eligible, which covers a PUT that stalls or fails. Overdue batches take the remaining bytes.
+    ///
+    /// A batch delays all later ones whatever its size, and each further copy of it gains less. So the n-th newest may take
+    /// 1/(1 + 2 + … + n) of the unused bytes: a large batch gets its first copies before a small one gets its last.
     pub fn select_repeats(&self, now: Instant, batches: &[(Instant, usize)]) -> Vec<usize> {
+        // Copies of only some batches gain nothing, since the others delay those.
+        if !self.allows_copies(2) {
+            return Vec::new();
+        }
         let count_older = |age: Duration| batches.partition_point(|(sent_at, _)| now - *sent_at > age);
         let recent_start = count_older(self.get_repeat_age()).saturating_sub(1);
         let overdue_end = count_older(self.get_hedge_delay()).min(recent_start);
-        let mut remaining_bytes = self.budget.get_repeat_bytes();
-        let mut indexes = Vec::new();
-        for index in (recent_start..batches.len()).rev().chain(0..overdue_end) {
-            if let Some(byte_count) = remaining_bytes.checked_sub(batches[index].1) {
-                remaining_bytes = byte_count;
+        let recent = (recent_start..batches.len()).rev().map(|index| (index, (1..=batches.len() - index).sum()));
+        let required_start = batches.len().saturating_sub(self.get_min_copy_count() - 1);
+        let (mut unused_bytes, mut indexes) = (self.budget.get_unused_bytes(), Vec::new());
+        for (index, divisor) in recent.chain((0..overdue_end).map(|index| (index, OVERDUE_SHARE_DIVISOR))) {
+            if index >= required_start || batches[index].1 <= unused_bytes / divisor {
+                unused_bytes = unused_bytes.saturating_sub(batches[index].1);
                 indexes.push(index);
             }
         }
@@ -203,16 +228,16 @@ impl Pacer {
     pub fn record_put_success(&mut self, now: Instant, sent_at: Instant) {
         let elapsed = now - std::mem::replace(&mut self.last_success_at, now);
         if self.puts.record_put(now - sent_at, if self.is_link_queueing { Duration::ZERO } else { elapsed }) {
-            self.budget.halve_byte_limit(self.get_new_bytes_in_flight() * DELAYED_LIMIT_FACTOR);
+            self.budget.halve_byte_limit(self.get_new_bytes_in_flight() * DELAYED_COPY_COUNT);
         }
         self.budget.record_success(elapsed.div_duration_f64(self.puts.latency.get_typical()));
     }
 
     /// Some stores refuse a second write of one key within a second. So a failed retry lowers the request rate
     /// only if no PUT has succeeded meanwhile.
-    pub fn record_put_failure(&mut self, now: Instant, sent_at: Instant, is_retry: bool) {
+    pub fn record_put_failure(&mut self, sent_at: Instant, is_retry: bool) {
         if !is_retry || self.last_success_at < sent_at {
-            self.budget.record_failure(now, sent_at, self.get_interval());
+            self.budget.record_failure(self.get_interval(), self.puts.latency.get_typical());
         }
     }
 

@@ -12,7 +12,7 @@ const BASELINE_FALL_DIVISOR: u32 = 32;
 /// A PUT is slow if it exceeds the baseline by this fraction.
 const SLOW_MARGIN_DIVISOR: u32 = 8;
 /// About half of all PUTs exceed the baseline, so this many slow ones in a row are no coincidence.
-const CONGESTED_PUT_COUNT: u32 = 32;
+const CONGESTED_PUT_COUNT: u64 = 32;
 /// Until a slot has landed, the reordering is assumed to be this fraction of the latency.
 const INITIAL_REORDERING_DIVISOR: u32 = 8;
 /// Each sample has a weight of one in this many in the mean reordering.
@@ -26,7 +26,7 @@ pub(super) struct PutLatency {
     pub reordering: Duration,
     /// The typical latency without a queue.
     pub baseline: Duration,
-    slow_put_count: u32,
+    slow_put_count: u64,
 }
 
 impl PutLatency {
@@ -53,8 +53,13 @@ impl PutLatency {
             None => typical.min(self.baseline + unqueued_time / BASELINE_RISE_DIVISOR),
         };
         let is_slow = latency > self.baseline + self.baseline / SLOW_MARGIN_DIVISOR;
-        self.slow_put_count = if is_slow { self.slow_put_count % CONGESTED_PUT_COUNT + 1 } else { 0 };
-        self.slow_put_count == CONGESTED_PUT_COUNT
+        self.slow_put_count = if is_slow { self.slow_put_count + 1 } else { 0 };
+        is_slow && self.slow_put_count.is_multiple_of(CONGESTED_PUT_COUNT)
+    }
+
+    /// Whether a run of slow PUTs continues.
+    pub fn is_delayed(&self) -> bool {
+        self.slow_put_count >= CONGESTED_PUT_COUNT
     }
 
     pub fn record_reordering(&mut self, lead_time: Duration) {

@@ -38,6 +38,10 @@ pub struct Scenario {
     pub reports_link_queue: bool,
     /// Takes the time in seconds. PUTs above this rate fail.
     pub get_max_put_rate: fn(f64) -> f64,
+    /// Takes the time in seconds. The share of the other PUTs that fail.
+    pub get_failure_share: fn(f64) -> f64,
+    /// The size of a bulk writer's entries, and their bytes a second. Their latency is not reported.
+    pub bulk_load: Option<(usize, f64)>,
     /// A second PUT of a slot within a second fails.
     pub limits_keys: bool,
     /// The report covers the time from the first of these to the second.
@@ -68,6 +72,7 @@ pub struct Model {
     stream: SlotStream,
     now: Instant,
     next_arrival_seconds: f64,
+    next_bulk_seconds: f64,
     arrivals: Vec<Instant>,
     is_batch_requested: bool,
     /// By the slot that introduced each.
@@ -98,6 +103,7 @@ impl Model {
             stream: SlotStream::new(scenario.policy, SlotNumber(0)),
             now: Instant(0),
             next_arrival_seconds: 0.0,
+            next_bulk_seconds: 0.0,
             arrivals: vec![Instant(0); if let Load::Closed(count) = scenario.load { count } else { 0 }],
             is_batch_requested: false,
             uncommitted: BTreeMap::new(),
@@ -136,10 +142,10 @@ impl Model {
                 self.next_arrival_seconds += self.random.sample::<f64, _>(Exp1) / rate;
             }
             self.deliver_responses();
+            // A leader sends the retries that are due while its scheduler closes the batch.
+            self.execute_due_puts();
             self.start_due_slot();
-            while let Some((tag, _)) = self.stream.poll_request(self.now) {
-                self.execute_put(tag);
-            }
+            self.execute_due_puts();
         }
         std::mem::take(&mut self.totals)
     }
@@ -183,13 +189,25 @@ impl Model {
             .unzip();
         let repeats = self.stream.select_repeats(now, &sizes);
         let (slot_number, arrivals) = (self.stream.get_next_slot(), std::mem::take(&mut self.arrivals));
-        let byte_count = BATCH_HEADER_BYTES + arrivals.len() * self.scenario.entry_bytes;
+        let mut byte_count = BATCH_HEADER_BYTES + arrivals.len() * self.scenario.entry_bytes;
+        while let Some((entry_bytes, bytes_per_second)) = self.scenario.bulk_load
+            && self.next_bulk_seconds <= self.get_seconds()
+        {
+            byte_count += entry_bytes;
+            self.next_bulk_seconds += entry_bytes as f64 / bytes_per_second;
+        }
         let slot_bytes = byte_count + repeats.iter().map(|index| sizes[*index].1).sum::<usize>();
         self.stream.start_slot(now, vec![self.zeros.slice(..slot_bytes)], arrivals.len().max(1), byte_count);
         self.slot_batches
             .insert(slot_number, repeats.iter().map(|index| numbers[*index]).chain([slot_number]).collect());
         self.uncommitted.insert(slot_number, Batch { sent_at: now, byte_count, arrivals, is_durable: false });
         self.totals.new_bytes += byte_count;
+    }
+
+    fn execute_due_puts(&mut self) {
+        while let Some((tag, _)) = self.stream.poll_request(self.now) {
+            self.execute_put(tag);
+        }
     }
 
     /// A PUT of a slot that exists is answered as if it had created the slot, which saves the comparison.
@@ -207,6 +225,8 @@ impl Model {
         self.link_free_at =
             self.link_free_at.max(now) + Duration::from_secs_f64(byte_count as f64 / scenario.link_bytes_per_second);
         let latency_ms = (scenario.sample_latency_ms)(&mut self.random, seconds, byte_count as f64 / 1e3);
+        let failure_share = (scenario.get_failure_share)(seconds);
+        let is_refused = is_refused || (failure_share > 0.0 && self.random.random_bool(failure_share));
         let response = if is_refused { StoreResponse::Failed } else { StoreResponse::Done };
         let answered_at = self.link_free_at + Duration::from_secs_f64(latency_ms / 1e3);
         self.responses.entry(answered_at).or_default().push((tag, response));

@@ -116,6 +116,25 @@ fn request_rate_follows_a_store_that_throttles() {
     assert_report!(report, report.put_rate < 125.0 && report.p99_ms < 100.0);
 }
 
+/// Without repeats in the episodes, p99 is over 400 ms.
+#[test]
+fn store_that_slows_down_and_fails_at_random_keeps_its_repeats() {
+    let report = run_with(|scenario| {
+        (scenario.sample_latency_ms, scenario.measured_seconds) = (sample_degraded_ms, (2, 122));
+        scenario.get_failure_share = |seconds| if is_in_episode(seconds) { 0.1 } else { 0.0 };
+    });
+    assert_report!(report, report.p99_ms < 250.0);
+}
+
+/// Single PUTs have a p99 of 79.5 ms.
+#[test]
+fn large_batches_are_repeated_and_leave_the_interval_short() {
+    for entry_bytes in [2_000, 60_000, 1_000_000] {
+        let report = run_with(|scenario| scenario.bulk_load = Some((entry_bytes, 16e6)));
+        assert_report!(report, report.p99_ms < 68.0 && report.put_rate > 990.0);
+    }
+}
+
 #[test]
 fn outage_gets_few_requests_and_the_rate_returns_within_a_second() {
     let get_max_put_rate = |seconds| if (2.0..5.0).contains(&seconds) { 0.0 } else { f64::INFINITY };
@@ -152,6 +171,8 @@ fn create_peak_scenario() -> Scenario {
         link_bytes_per_second: f64::INFINITY,
         reports_link_queue: true,
         get_max_put_rate: |_| f64::INFINITY,
+        get_failure_share: |_| 0.0,
+        bulk_load: None,
         limits_keys: false,
         measured_seconds: (2, 12),
     }
@@ -187,4 +208,13 @@ fn sample_slow_ms(random: &mut StdRng, _: f64, _: f64) -> f64 {
 
 fn sample_zonal_ms(random: &mut StdRng, _: f64, _: f64) -> f64 {
     random.random_range(5.0..10.0)
+}
+
+/// Two seconds of every twelve.
+fn is_in_episode(seconds: f64) -> bool {
+    seconds % 12.0 >= 10.0
+}
+
+fn sample_degraded_ms(random: &mut StdRng, seconds: f64, kilobytes: f64) -> f64 {
+    sample_size_dependent_ms(random, seconds, kilobytes) * if is_in_episode(seconds) { 4.0 } else { 1.0 }
 }
