@@ -18,7 +18,7 @@ use slotdb_format::wire::{EncodedPage, Refusal, RequestError};
 use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{LoadError, ScanRequest, Scanner, break_if, yield_once};
 
-use self::rows::{FoundRow, ReserveBytes, RowReader, UnfoldedRecords, detach_row};
+use self::rows::{FoundRow, MAX_CONCURRENT_LOOKUPS, ReserveBytes, RowReader, UnfoldedRecords, detach_row};
 use super::Snapshot;
 use super::base_reads::{MAX_CONCURRENT_READS, select_priority};
 use super::catalog::Table;
@@ -28,11 +28,9 @@ use super::keyspace::get_creation_position;
 /// The initial size of a page's buffer is this much for each row of its limit, up to `MAX_INITIAL_ROWS`.
 const INITIAL_ROW_BYTES: usize = 64;
 const MAX_INITIAL_ROWS: usize = 256;
-/// Index entries whose rows are read together.
-const MAX_RESOLVED_ENTRIES: usize = 2 * MAX_CONCURRENT_READS;
-/// A page ends early once it has skipped this many deleted or expired keys.
-const MAX_SKIPPED_KEYS: usize = 100_000;
-/// It also ends once it has crossed this much stored data, which includes overwritten and deleted rows.
+/// Index entries whose rows are read together, once the page has shown the size of its rows.
+const MAX_RESOLVED_ENTRIES: usize = 16 * MAX_CONCURRENT_LOOKUPS;
+/// A page ends early once it has crossed this much stored data, which includes overwritten, deleted and expired rows.
 const MAX_SCANNED_BYTES: usize = 8 * MAX_PAGE_BYTES;
 
 /// How the entries of an index scan are resolved to rows.
@@ -139,13 +137,12 @@ impl Snapshot {
         reserve_bytes: ReserveBytes<'_>,
     ) -> Result<EncodedPage, RequestError> {
         let mut scanner = self.create_merging_scanner(request, unfolded);
-        let (mut page, mut skipped_count, mut is_reserved) = (create_page(request), 0, true);
+        let (mut page, mut is_reserved) = (create_page(request), true);
         let visit = |block: &RowBlock, index| {
             let (visible_until, encoded) = (block.get_visible_until(index), block.get_encoded_entry(index));
             is_reserved = reserve_bytes(page.get_size_bytes() + encoded.len());
             if !is_reserved || self.time >= visible_until {
-                skipped_count += 1;
-                return break_if(!is_reserved || skipped_count >= MAX_SKIPPED_KEYS);
+                return break_if(!is_reserved);
             }
             page.append_encoded_row(encoded, visible_until);
             break_if(is_page_full(&page, request))
@@ -169,19 +166,18 @@ impl Snapshot {
         let priority = select_priority(request.limit);
         let mut reader = RowReader { snapshot: self, unfolded: source.unfolded, priority, reserve_bytes };
         let mut scanner = self.create_merging_scanner(request, &self.collect_unfolded_entries(index, source).await?);
-        let (mut page, mut skipped_count) = (create_page(request), 0);
+        let mut page = create_page(request);
         let last_key = 'page: loop {
-            let entry_limit = (request.limit - page.get_row_count()).min(MAX_RESOLVED_ENTRIES);
+            let entry_limit = (request.limit - page.get_row_count()).min(count_next_entries(&page));
             let (mut entry_keys, mut row_keys) = (Vec::new(), Vec::new());
             let visit = |block: &RowBlock, index| {
-                match block.get_record(index).and_then(|record| record.into_row(block.share_key(index), self.time)) {
-                    Some(Row { key, value, .. }) => {
-                        entry_keys.push(key);
-                        row_keys.push(StateKey { keyspace: source.table.keyspace, key: value.as_bytes().clone() });
-                    }
-                    None => skipped_count += 1,
+                let entry =
+                    block.get_record(index).and_then(|record| record.into_row(block.share_key(index), self.time));
+                if let Some(Row { key, value, .. }) = entry {
+                    entry_keys.push(key);
+                    row_keys.push(StateKey { keyspace: source.table.keyspace, key: value.as_bytes().clone() });
                 }
-                break_if(row_keys.len() >= entry_limit || skipped_count >= MAX_SKIPPED_KEYS)
+                break_if(row_keys.len() >= entry_limit)
             };
             let last_key = scanner.visit_entries(visit).await?;
             let mut found_rows = reader.find_rows(&row_keys, page.get_size_bytes()).await?;
@@ -199,8 +195,7 @@ impl Snapshot {
                     break 'page Some(entry_key.as_bytes().clone());
                 }
             }
-            let is_too_costly = skipped_count >= MAX_SKIPPED_KEYS || scanner.has_reached_byte_limit();
-            if last_key.is_none() || is_page_full(&page, request) || is_too_costly {
+            if last_key.is_none() || is_page_full(&page, request) || scanner.has_reached_byte_limit() {
                 break last_key;
             }
             yield_once().await;
@@ -268,6 +263,13 @@ impl Snapshot {
 
 fn create_page(request: &ScanRequest) -> EncodedPage {
     EncodedPage::with_capacity(request.limit.min(MAX_INITIAL_ROWS) * INITIAL_ROW_BYTES)
+}
+
+/// How many index entries to resolve together. Each group waits for the bucket, so it should fill the page.
+fn count_next_entries(page: &EncodedPage) -> usize {
+    let remaining_bytes = MAX_PAGE_BYTES.saturating_sub(page.get_size_bytes());
+    let fitting_count = remaining_bytes * page.get_row_count() / page.get_size_bytes().max(1);
+    fitting_count.clamp(MAX_CONCURRENT_LOOKUPS, MAX_RESOLVED_ENTRIES)
 }
 
 fn is_page_full(page: &EncodedPage, request: &ScanRequest) -> bool {

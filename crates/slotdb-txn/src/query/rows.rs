@@ -12,7 +12,10 @@ use slotdb_lsm::LoadError;
 use slotdb_lsm::table::ReadPriority;
 
 use crate::Snapshot;
+use crate::base_reads::MAX_CONCURRENT_READS;
 
+/// The headers that one read has in flight.
+pub(super) const MAX_CONCURRENT_LOOKUPS: usize = 2 * MAX_CONCURRENT_READS;
 /// What a read of one header holds while it is in flight: about one block.
 const HEADER_READ_BYTES: usize = 16 << 10;
 /// A smaller value may share its buffer with other rows.
@@ -60,10 +63,16 @@ impl RowReader<'_> {
         }
         if !missing_indexes.is_empty() {
             let found_bytes: usize = rows.iter().map(FoundRow::get_byte_count).sum();
-            self.reserve(held_bytes + found_bytes + missing_indexes.len() * HEADER_READ_BYTES)?;
-            let headers = missing_indexes.iter().map(|index| reader.get_header(&keys[*index], self.priority));
-            for (header, index) in try_join_all(headers).await?.into_iter().zip(missing_indexes) {
-                rows[index] = self.convert_header(&keys[index], header);
+            let lookup_count = missing_indexes.len().min(MAX_CONCURRENT_LOOKUPS);
+            self.reserve(held_bytes + found_bytes + lookup_count * HEADER_READ_BYTES)?;
+            // Consecutive keys often share a block. A first pass over every n-th key requests all of those blocks at once.
+            let stride = missing_indexes.len().div_ceil(lookup_count);
+            for offset in 0..stride {
+                let indexes = missing_indexes[offset..].iter().step_by(stride);
+                let headers = indexes.clone().map(|index| reader.get_header(&keys[*index], self.priority));
+                for (header, index) in try_join_all(headers.collect::<Vec<_>>()).await?.into_iter().zip(indexes) {
+                    rows[*index] = self.convert_header(&keys[*index], header);
+                }
             }
         }
         Ok(rows)

@@ -69,6 +69,42 @@ proptest! {
 }
 
 #[test]
+fn head_of_a_backlog_takes_one_page_while_each_removal_hides_an_older_row() {
+    let mut database = TestDatabase::new();
+    for first_key in (0..151_000).step_by(1000) {
+        database.commit(write_rows((first_key..first_key + 1000).map(|key| put_seat(key, "1"))));
+    }
+    database.seal_layers(true);
+    for first_key in (0..150_000).step_by(1000) {
+        database.commit(write_rows((first_key..first_key + 1000).map(|key| mutate_seat(key, MutationKind::Delete))));
+    }
+    let query = Query::Scan { table: "seats".into(), index: None, range: KeyRange::all(), is_reverse: false, limit: 1 };
+    let Ok(QueryResult::Page { rows, .. }) = database.execute_query(&query) else { panic!("expected a page") };
+    assert_eq!(rows.into_iter().map(|row| row.key).collect::<Vec<_>>(), [150_000.into()]);
+}
+
+#[test]
+fn index_scan_of_uncached_rows_keeps_their_order_in_large_groups() {
+    let mut database = TestDatabase::new();
+    database.commit(create_index("seats", "n", false));
+    for first_key in [0, 500, 1000] {
+        let keys = first_key..first_key + 500;
+        database.commit(write_rows(keys.map(|key| put_seat(key, &format!(r#"{{"n":{}}}"#, -key)))));
+    }
+    database.flush_to_checkpoint();
+    let query = Query::Scan {
+        table: "seats".into(),
+        index: Some("n".into()),
+        range: KeyRange::all(),
+        is_reverse: false,
+        limit: 10_000,
+    };
+    let rows = scan_all_pages(&database.state.get_snapshot(), query, &[]).unwrap();
+    let expected = (0..1500).rev().map(|key| (Key::from(key), create_json(&format!(r#"{{"n":{}}}"#, -key))));
+    assert!(rows.into_iter().map(|row| (row.key, row.value)).eq(expected));
+}
+
+#[test]
 fn either_end_of_a_queue_takes_one_page_while_its_removals_are_in_memory() {
     let mut database = TestDatabase::new();
     let delete_seat = |key| mutate_seat(key, MutationKind::Delete);
