@@ -17,6 +17,7 @@ use axum::http::HeaderMap;
 use parking_lot::Mutex;
 use slotdb::{ConnectOptions, Database};
 use slotdb_node::{Access, NodeHandle};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::budget::ByteBudget;
@@ -54,6 +55,7 @@ pub struct Caller {
     /// A write stays in the client until its verdict or its timeout, even if its caller has gone.
     pub write_budget: ByteBudget,
     json_threads: [Arc<Semaphore>; 2],
+    json_runtime: Handle,
 }
 
 pub struct DirectInserts {
@@ -87,7 +89,15 @@ impl Callers {
             let json_threads = [Arc::new(Semaphore::new(MAX_JSON_THREADS_PER_CALLER)), self.json_threads.clone()];
             let database = Database::from_node(group.node.clone(), ConnectOptions::default());
             let direct_inserts = group.direct_inserts.clone();
-            Arc::new(Caller { database, direct_inserts, request_budget, response_budget, write_budget, json_threads })
+            Arc::new(Caller {
+                database,
+                direct_inserts,
+                request_budget,
+                response_budget,
+                write_budget,
+                json_threads,
+                json_runtime: self.default_group.node.get_read_runtime(),
+            })
         };
         group.shares[hash as usize % SHARE_COUNT].get_or_init(create_caller).clone()
     }
@@ -128,7 +138,7 @@ impl Caller {
         }
         let [caller_threads, server_threads] = self.json_threads.clone();
         let permits = (caller_threads.acquire_owned().await, server_threads.acquire_owned().await);
-        let task = tokio::task::spawn_blocking(move || {
+        let task = self.json_runtime.spawn_blocking(move || {
             let _permits = permits;
             work()
         });

@@ -132,6 +132,11 @@ impl Drop for Owner {
 }
 
 impl NodeHandle {
+    /// The runtime for work that should yield busy cores to commits.
+    pub fn get_read_runtime(&self) -> tokio::runtime::Handle {
+        self.owner.0.runtimes.read.clone()
+    }
+
     /// The bound address.
     pub fn get_address(&self) -> SocketAddr {
         self.address

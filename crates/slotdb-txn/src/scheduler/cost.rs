@@ -14,7 +14,7 @@ pub(super) const KEY_COST: usize = 256;
 pub(super) const EFFECT_COST: usize = 64;
 /// The last level has no highest cost.
 const LEVEL_COUNT: usize = 8;
-pub(super) const CLASS_COUNT: usize = 2 * LEVEL_COUNT;
+pub(super) const CLASS_COUNT: usize = 3 * LEVEL_COUNT;
 const HISTORY_SLOT_COUNT: usize = 1 << 14;
 /// A sample counts as at most this multiple of the estimate, since a thread may be preempted during a measurement.
 const MAX_SAMPLE_FACTOR: usize = 8;
@@ -40,20 +40,23 @@ impl CostClock {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct CostClass {
     pub level: usize,
+    /// It may log more than the base class does. The others never wait for the log's rate, however long they take
+    /// to load or to check, so no writer of large rows shares a queue with them.
+    pub is_paced: bool,
     /// It scans or writes over `max_inline_json_bytes`. No such submission runs while a worker evaluates one,
-    /// so no large row changes and the worker's results stay valid.
+    /// so no large row changes and the worker's results stay valid. It implies `is_paced`.
     pub is_exclusive: bool,
 }
 
 impl CostClass {
-    pub const BASE: Self = Self { level: 0, is_exclusive: false };
+    pub const BASE: Self = Self { level: 0, is_paced: false, is_exclusive: false };
 
     pub fn from_index(index: usize) -> Self {
-        Self { level: index / 2, is_exclusive: index % 2 == 1 }
+        Self { level: index / 3, is_paced: index % 3 >= 1, is_exclusive: index % 3 == 2 }
     }
 
     pub fn get_index(self) -> usize {
-        2 * self.level + usize::from(self.is_exclusive)
+        3 * self.level + usize::from(self.is_paced) + usize::from(self.is_exclusive)
     }
 }
 

@@ -16,7 +16,7 @@ pub struct SchedulerLimits {
     pub load_bytes_per_key: usize,
     /// The reservations of all loads. The base class alone may have 8,192 keys in flight by default.
     pub max_load_bytes: usize,
-    /// The log rate that the other classes keep however much they delay commits.
+    /// The log rate that the paced classes keep however much they delay commits.
     pub min_log_bytes_per_second: usize,
     /// The memory of the forwarded submissions that wait.
     pub max_backlog_bytes: usize,
@@ -34,7 +34,7 @@ impl Default for SchedulerLimits {
             base_class_cost: 4 << 10,
             load_bytes_per_key: 32 << 10,
             max_load_bytes: 256 << 20,
-            min_log_bytes_per_second: 32_000_000,
+            min_log_bytes_per_second: 8_000_000,
             max_backlog_bytes: 512 << 20,
             max_batch_age: Duration::MAX,
         }

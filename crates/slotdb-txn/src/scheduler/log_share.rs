@@ -1,11 +1,12 @@
 //! Shares the log's bandwidth among the cost classes.
 //!
-//! Batches commit in order, so every byte in flight can delay a later write. The classes above the base class are
+//! Batches commit in order, so every byte in flight can delay a later write. The classes that log large entries are
 //! therefore paced. Each may always use its equal share of the rate, and any of them may use what the others leave.
-//! The nodes' send windows limit the base class.
 //!
-//! The rate rises while commits are about as fast as those that follow few paced bytes, and falls otherwise.
-//! The bytes in flight are limited to a multiple of that rate times that latency. See `journal/measured-cost.md`.
+//! The rate rises while the slowest commit of a round is little slower than without paced bytes, and falls otherwise.
+//! That covers whatever large batches cost: compression, fewer repeats, the store's bandwidth. The classes that use
+//! their whole share pause for a round whenever the latency without them must be measured again.
+//! The bytes in flight are limited to a multiple of the rate times that latency. See `journal/measured-cost.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,14 +18,20 @@ use slotdb_format::time::Instant;
 use super::cost::{CLASS_COUNT, CostClass};
 
 /// The highest rate, which a class gets at once if no other class logs, is this multiple of the lowest.
-const MAX_RATE_FACTOR: f64 = 8.0;
-/// The rate falls if the mean commit latency exceeds this multiple of `idle_latency`.
-const MAX_DELAY_FACTOR: f64 = 1.25;
-/// Past this multiple of `base_latency`, the classes that use all of their share drain for a round, which shows whether they or the
-/// store are the cause.
-const DRAIN_DELAY_FACTOR: f64 = 2.0;
-/// The base class may change its rate by this share of the lowest rate without any effect on the latency.
-const NEGLIGIBLE_RATE_SHARE: f64 = 1.0 / 64.0;
+const MAX_RATE_FACTOR: f64 = 32.0;
+/// A rate that is not used returns to this multiple of the lowest.
+const INITIAL_RATE_FACTOR: f64 = 2.0;
+/// The paced classes may slow the slowest commit by this, or by the following fraction if that is more.
+const TOLERATED_DELAY: Duration = Duration::from_millis(15);
+const TOLERATED_DELAY_DIVISOR: u32 = 4;
+/// Past this multiple of `base_latency`, a pause shows whether the paced classes or the store are the cause.
+const PAUSE_DELAY_FACTOR: u32 = 2;
+/// The most rounds between two pauses.
+const MAX_PAUSE_INTERVAL_ROUNDS: u32 = 32;
+/// The slowest of fewer commits says little about the tail, which is then taken as 1.5 times their mean.
+const MIN_TAIL_SAMPLE_COUNT: u32 = 8;
+/// The unpaced classes may change their rate by this share of the lowest rate without any effect on the latency.
+const NEGLIGIBLE_RATE_SHARE: f64 = 1.0 / 128.0;
 /// Half of what a leader keeps uncommitted, so the base class always has room.
 const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
 /// The following are multiples of the base latency.
@@ -43,7 +50,7 @@ struct ClassUsage {
     /// Includes `open_bytes`.
     in_flight_bytes: usize,
     open_bytes: usize,
-    is_draining: bool,
+    is_paused: bool,
 }
 
 struct ClosedBatch {
@@ -51,13 +58,14 @@ struct ClosedBatch {
     closed_at: Instant,
     /// By the index of each paced class that has entries in it.
     class_bytes: Vec<(usize, usize)>,
-    /// Few paced bytes were in flight before it.
+    /// Few paced bytes were in flight with it; during a pause, few of the paused classes.
     is_unloaded: bool,
 }
 
 #[derive(Default)]
 struct LatencySum {
     total: Duration,
+    longest: Duration,
     sample_count: u32,
 }
 
@@ -66,7 +74,7 @@ struct Round {
     started_at: Instant,
     latencies: LatencySum,
     unloaded_latencies: LatencySum,
-    base_class_bytes: usize,
+    unpaced_bytes: usize,
     paced_bytes: usize,
     batch_count: usize,
     /// For each class, the batches that closed while it had used its share.
@@ -81,11 +89,14 @@ pub(super) struct LogShare {
     rate: f64,
     /// The latency of a commit behind few paced bytes.
     base_latency: Duration,
-    /// The same, but no drain raises it: the work of a class that drains still slows the nodes.
-    idle_latency: Duration,
-    /// The rate of the base class when `idle_latency` was measured.
-    idle_base_class_rate: f64,
-    is_draining: bool,
+    /// The slowest commit of the last two rounds with few paced bytes.
+    idle_tails: [Duration; 2],
+    /// The rate of the unpaced classes in the last of those rounds.
+    idle_unpaced_rate: f64,
+    /// The rounds since then, and after how many a pause is due. The second grows while they agree.
+    idle_age_rounds: u32,
+    pause_interval_rounds: u32,
+    is_pausing: bool,
     /// Until then, the paced classes together have used the rate.
     next_allowed_at: Instant,
     classes: [ClassUsage; CLASS_COUNT],
@@ -98,11 +109,13 @@ impl LogShare {
         Self {
             is_congested: false,
             min_rate: min_bytes_per_second as f64,
-            rate: min_bytes_per_second as f64,
+            rate: min_bytes_per_second as f64 * INITIAL_RATE_FACTOR,
             base_latency: LatencyEstimator::default().get_typical(),
-            idle_latency: LatencyEstimator::default().get_typical(),
-            idle_base_class_rate: 0.0,
-            is_draining: false,
+            idle_tails: [LatencyEstimator::default().get_high(); 2],
+            idle_unpaced_rate: 0.0,
+            idle_age_rounds: 0,
+            pause_interval_rounds: 1,
+            is_pausing: false,
             next_allowed_at: Instant(0),
             classes: Default::default(),
             uncommitted: VecDeque::new(),
@@ -112,11 +125,12 @@ impl LogShare {
 
     /// When `class` may log its next entry; `Instant::NEVER` if it must wait for a commit.
     pub fn get_allowed_time(&self, now: Instant, class: CostClass) -> Instant {
-        if class == CostClass::BASE {
+        if !class.is_paced {
             return now;
+        } else if self.classes[class.get_index()].is_paused && !self.uncommitted.is_empty() {
+            return Instant::NEVER;
         }
-        let is_shared = !self.classes[class.get_index()].is_draining
-            && self.count_in_flight_bytes() <= self.get_max_bytes(self.get_rate_and_class_count(now, class).0);
+        let is_shared = self.count_in_flight_bytes() <= self.get_max_bytes(self.get_rate_and_class_count(now, class).0);
         self.get_own_time(now, class).min(if is_shared { self.next_allowed_at } else { Instant::NEVER })
     }
 
@@ -124,8 +138,11 @@ impl LogShare {
     fn get_own_time(&self, now: Instant, class: CostClass) -> Instant {
         let (usage, (rate, class_count)) =
             (&self.classes[class.get_index()], self.get_rate_and_class_count(now, class));
-        let max_bytes = if usage.is_draining { self.get_unloaded_bytes() } else { self.get_max_bytes(rate) };
-        if usage.in_flight_bytes * class_count <= max_bytes { usage.next_allowed_at } else { Instant::NEVER }
+        if usage.in_flight_bytes * class_count <= self.get_max_bytes(rate) {
+            usage.next_allowed_at
+        } else {
+            Instant::NEVER
+        }
     }
 
     fn get_max_bytes(&self, rate: f64) -> usize {
@@ -134,8 +151,8 @@ impl LogShare {
 
     pub fn record_entries(&mut self, now: Instant, class: CostClass, byte_count: usize) {
         self.classes[class.get_index()].logged_at = Some(now);
-        if class == CostClass::BASE {
-            self.round.base_class_bytes += byte_count;
+        if !class.is_paced {
+            self.round.unpaced_bytes += byte_count;
             return;
         }
         let (rate, class_count) = self.get_rate_and_class_count(now, class);
@@ -151,13 +168,14 @@ impl LogShare {
 
     pub fn record_closed_batch(&mut self, now: Instant, last_position: Position) {
         self.round.batch_count += 1;
-        for index in (0..CLASS_COUNT).filter(|index| self.classes[*index].in_flight_bytes > 0) {
-            self.round.limited_batch_counts[index] +=
-                usize::from(self.get_own_time(now, CostClass::from_index(index)) > now);
+        for index in 0..CLASS_COUNT {
+            let usage = &self.classes[index];
+            let is_used = usage.in_flight_bytes > 0 || usage.next_allowed_at > now;
+            let is_limited = is_used && self.get_own_time(now, CostClass::from_index(index)) > now;
+            self.round.limited_batch_counts[index] += usize::from(is_limited);
         }
-        let loading = self.classes.iter().filter(|usage| usage.is_draining || !self.is_draining);
-        let is_unloaded =
-            loading.map(|usage| usage.in_flight_bytes - usage.open_bytes).sum::<usize>() <= self.get_unloaded_bytes();
+        let loading = self.classes.iter().filter(|usage| usage.is_paused || !self.is_pausing);
+        let is_unloaded = loading.map(|usage| usage.in_flight_bytes).sum::<usize>() <= self.get_unloaded_bytes();
         let open_bytes = self.classes.iter_mut().map(|usage| std::mem::take(&mut usage.open_bytes));
         let class_bytes = open_bytes.enumerate().filter(|(_, byte_count)| *byte_count > 0).collect();
         self.uncommitted.push_back(ClosedBatch { last_position, closed_at: now, class_bytes, is_unloaded });
@@ -182,30 +200,53 @@ impl LogShare {
     fn finish_round(&mut self, now: Instant, latency: Duration) {
         let round = std::mem::replace(&mut self.round, Round { started_at: now, ..Round::default() });
         let duration_s = (now - round.started_at).as_secs_f64();
-        // Paced bytes also slow the batches between them, which get fewer repeats.
-        let is_idle = !self.is_draining && round.paced_bytes as f64 <= self.min_rate * BURST_LATENCIES * duration_s;
-        let unloaded_latency = round.unloaded_latencies.get_mean().filter(|_| is_idle || self.is_draining);
-        self.base_latency = unloaded_latency.unwrap_or(self.base_latency).min(latency);
-        let base_class_rate = round.base_class_bytes as f64 / duration_s;
-        if is_idle {
-            (self.idle_latency, self.idle_base_class_rate) = (self.base_latency, base_class_rate);
-        }
-        self.idle_latency = self.idle_latency.min(latency);
-        self.is_draining = latency > self.base_latency.mul_f64(DRAIN_DELAY_FACTOR);
+        let (paced_rate, unpaced_rate) =
+            (round.paced_bytes as f64 / duration_s, round.unpaced_bytes as f64 / duration_s);
+        self.measure_idle_latency(&round, paced_rate, unpaced_rate);
+        self.base_latency = self.base_latency.min(latency);
+        let idle_tail = self.idle_tails[0].min(self.idle_tails[1]);
+        let max_tail = idle_tail + TOLERATED_DELAY.max(idle_tail / TOLERATED_DELAY_DIVISOR);
+        let (is_outdated, is_cause_unknown) =
+            (self.is_idle_outdated(unpaced_rate), latency > self.base_latency * PAUSE_DELAY_FACTOR);
+        let rate = if self.is_congested || (round.latencies.longest > max_tail && !is_cause_unknown) {
+            self.rate * 0.75
+        } else if is_cause_unknown || (self.is_pausing && !is_outdated) {
+            self.rate
+        } else if paced_rate >= self.rate / 2.0 && !is_outdated {
+            self.rate * 1.125
+        } else {
+            (self.rate * 0.75).max(self.rate.min(self.min_rate * INITIAL_RATE_FACTOR))
+        };
+        // The paced classes together get at least as much as the others take.
+        self.rate = rate.max(unpaced_rate).clamp(self.min_rate, self.min_rate * MAX_RATE_FACTOR);
+        let was_pausing = self.is_pausing;
+        self.is_pausing = is_outdated || is_cause_unknown || self.idle_age_rounds >= self.pause_interval_rounds;
         for (index, limited_count) in round.limited_batch_counts.into_iter().enumerate() {
-            let is_limited =
-                2 * limited_count > round.batch_count && self.is_contended(now, CostClass::from_index(index));
-            self.classes[index].is_draining = self.is_draining && is_limited;
+            let is_limited = 2 * limited_count > round.batch_count || (was_pausing && self.classes[index].is_paused);
+            self.classes[index].is_paused =
+                self.is_pausing && is_limited && self.is_contended(now, CostClass::from_index(index));
         }
-        // More writes get more slots and so commit sooner, which an `idle_latency` from a lower load does not show.
-        let is_idle_outdated =
-            base_class_rate > 2.0 * self.idle_base_class_rate + self.min_rate * NEGLIGIBLE_RATE_SHARE;
-        let is_delayed = self.is_congested || is_idle_outdated || latency > self.idle_latency.mul_f64(MAX_DELAY_FACTOR);
-        let is_rate_used = round.paced_bytes as f64 >= self.rate * duration_s / 2.0;
-        let rate = self.rate * if is_rate_used && !is_delayed { 1.125 } else { 0.75 };
-        // The paced classes together get at least as much as the base class takes.
-        self.rate = rate.max(base_class_rate).clamp(self.min_rate, self.min_rate * MAX_RATE_FACTOR);
-        tracing::debug!(?latency, ?self.base_latency, self.rate, round.paced_bytes, self.is_draining, "a round of the log share ended");
+        tracing::debug!(?latency, ?round.latencies.longest, ?max_tail, self.rate, paced_rate, self.is_pausing, "a round of the log share ended");
+    }
+
+    fn measure_idle_latency(&mut self, round: &Round, paced_rate: f64, unpaced_rate: f64) {
+        // A pause ends even without a sample, as when no other class writes during it.
+        self.idle_age_rounds = if self.is_pausing { 0 } else { self.idle_age_rounds.saturating_add(1) };
+        // Paced bytes also slow the batches between them, which get fewer repeats.
+        let is_idle = self.is_pausing || paced_rate <= self.min_rate * BURST_LATENCIES;
+        let Some(latency) = round.unloaded_latencies.get_mean().filter(|_| is_idle) else { return };
+        let tail = round.unloaded_latencies.estimate_tail();
+        let is_changed = self.is_idle_outdated(unpaced_rate) || tail > self.idle_tails[0] * PAUSE_DELAY_FACTOR;
+        (self.idle_tails, self.pause_interval_rounds) = match is_changed {
+            true => ([tail; 2], 2),
+            false => ([tail, self.idle_tails[0]], (self.pause_interval_rounds * 4).min(MAX_PAUSE_INTERVAL_ROUNDS)),
+        };
+        (self.base_latency, self.idle_unpaced_rate, self.idle_age_rounds) = (latency, unpaced_rate, 0);
+    }
+
+    /// More writes get more slots and so commit sooner, which a latency from a lower load does not show.
+    fn is_idle_outdated(&self, unpaced_rate: f64) -> bool {
+        unpaced_rate > 2.0 * self.idle_unpaced_rate + self.min_rate * NEGLIGIBLE_RATE_SHARE
     }
 
     /// The current rate, and the number of paced classes that share it if `class` is one of them.
@@ -215,7 +256,7 @@ impl LogShare {
             (false, true) => self.rate,
             (false, false) => self.min_rate * MAX_RATE_FACTOR,
         };
-        (rate, 1 + self.iter_other_classes(now, class).filter(|other| *other != CostClass::BASE).count())
+        (rate, 1 + self.iter_other_classes(now, class).filter(|other| other.is_paced).count())
     }
 
     fn is_contended(&self, now: Instant, class: CostClass) -> bool {
@@ -241,6 +282,12 @@ impl LogShare {
 impl LatencySum {
     fn add_sample(&mut self, latency: Duration) {
         (self.total, self.sample_count) = (self.total + latency, self.sample_count + 1);
+        self.longest = self.longest.max(latency);
+    }
+
+    fn estimate_tail(&self) -> Duration {
+        let mean = self.get_mean().filter(|_| self.sample_count < MIN_TAIL_SAMPLE_COUNT);
+        mean.map_or(self.longest, |mean| self.longest.max(mean * 3 / 2))
     }
 
     /// At least a millisecond, so that a round has a duration.

@@ -22,6 +22,8 @@ pub(super) struct QueuedSubmission {
     pub received_at: Option<Instant>,
     /// A lower bound from the submission's size, raised when an attempt or a load exceeds it.
     pub known_cost: usize,
+    /// The same, raised only when an attempt would log more.
+    pub write_cost: usize,
     /// What its attempts, loads and evaluations on workers have used.
     pub measured_cost: usize,
     /// `known_cost`, or more if earlier submissions of its kind have cost more. It decides `class`.
@@ -57,6 +59,7 @@ impl QueuedSubmission {
             inbox_name,
             received_at,
             known_cost,
+            write_cost: known_cost,
             measured_cost: 0,
             expected_cost: known_cost,
             class: CostClass::BASE,
@@ -72,6 +75,7 @@ impl QueuedSubmission {
         self.expected_cost = history.estimate_cost(self.get_kind_hash(limits), self.known_cost);
         self.class.level = find_level(self.expected_cost, limits.base_class_cost);
         self.class.is_exclusive = self.known_cost > limits.max_inline_json_bytes.max(limits.base_class_cost);
+        self.class.is_paced = self.class.is_exclusive || self.write_cost > limits.base_class_cost;
     }
 
     /// The level of `known_cost`. It is part of the kind, so a writer's requests for large rows say nothing about

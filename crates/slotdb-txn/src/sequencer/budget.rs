@@ -15,7 +15,7 @@ pub(crate) struct Budget {
     pub(super) json: JsonEvaluator,
     pub(super) max_written_bytes: usize,
     /// The size of an entry that was not appended because it passed `max_written_bytes`.
-    pub(super) refused_bytes: usize,
+    pub(crate) refused_bytes: usize,
 }
 
 /// Why a submission is not sequenced yet.

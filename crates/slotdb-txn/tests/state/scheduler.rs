@@ -27,8 +27,12 @@ struct Scenario {
 }
 
 impl Scenario {
+    /// The paced classes start at 32 MB/s.
     fn start(database: TestDatabase) -> Self {
-        Self::start_with_limits(database, SchedulerLimits::default())
+        Self::start_with_limits(
+            database,
+            SchedulerLimits { min_log_bytes_per_second: 16_000_000, ..SchedulerLimits::default() },
+        )
     }
 
     fn start_with_limits(database: TestDatabase, limits: SchedulerLimits) -> Self {
@@ -187,6 +191,20 @@ fn short_submissions_that_take_long_leave_the_base_class() {
     };
     assert_eq!(count_predecessors(0), 1000);
     assert!(count_predecessors(200) < 100, "{} submissions precede it", count_predecessors(200));
+}
+
+#[test]
+fn short_submissions_that_take_long_do_not_wait_for_writers_of_large_rows() {
+    let (mut scenario, reading_count) = (Scenario::start(TestDatabase::new()), AtomicU64::new(0));
+    // Every attempt takes as long as 25 kB cost, so both kinds have the same level.
+    let read_clock = move || Duration::from_micros(reading_count.fetch_add(1, Relaxed) * 100);
+    scenario.scheduler.set_cost_clock(CostClock::new(read_clock));
+    let put_row = || write_rows([put_seat(1, &format!("\"{}\"", "x".repeat(30_000)))]);
+    scenario.submit(None, (2..400).map(|writer| (writer, 0, put_row())));
+    scenario.submit(None, (0..500).map(|sequence| (1, sequence, put_small_row(2))));
+    let writers = scenario.close_batches(2);
+    assert_eq!(writers.iter().filter(|writer| **writer == 1).count(), 500);
+    assert!(writers.len() < 550, "the large rows are not paced: {} entries", writers.len());
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::*;
 
-const MIN_RATE: usize = 32_000_000;
+const MIN_RATE: usize = 8_000_000;
 
 /// A class with entries of `entry_bytes`, which arrive every `interval_ms`, or without end if that is 0.
 struct Load {
@@ -22,7 +22,7 @@ fn run_loads(loads: &[Load], latencies_ms: [u64; 2], bytes_per_ms: u64) -> (Vec<
     for time_ms in 0..20_000 {
         let (now, is_measured, mut batch_bytes) = (Instant((1000 + time_ms) * 1000), time_ms >= 10_000, 0);
         for (index, load) in loads.iter().enumerate() {
-            let class = CostClass { level: load.level, is_exclusive: false };
+            let class = CostClass { level: load.level, is_paced: load.level > 0, is_exclusive: false };
             while arrivals_ms[index] <= time_ms && share.get_allowed_time(now, class) <= now {
                 share.record_entries(now, class, load.entry_bytes);
                 batch_bytes += load.entry_bytes as u64;
@@ -71,10 +71,17 @@ fn store_below_the_lowest_rate_gets_no_growing_queue() {
 }
 
 #[test]
-fn rate_stays_lowest_until_the_latency_of_a_busy_base_class_is_known() {
+fn pause_finds_the_latency_of_a_busy_base_class_that_started_with_the_load() {
     let busy = Load { entry_bytes: 5000, ..SMALL };
-    assert_eq!(run_loads(&[busy, LARGE], [40, 40], 1_000_000).0[1].0, 32);
+    assert!(run_loads(&[busy, LARGE], [40, 40], 1_000_000).0[1].0 >= 200);
     assert!(run_loads(&[SMALL, LARGE], [40, 40], 1_000_000).0[1].0 >= 200);
+}
+
+/// Each entry takes 20 ms of the store's bandwidth, though their mean rate would be far below it.
+#[test]
+fn entries_that_delay_few_commits_by_much_get_the_lowest_rate() {
+    let (results, _) = run_loads(&[SMALL, Load { entry_bytes: 2_000_000, ..LARGE }], [40, 40], 100_000);
+    assert!((7..=9).contains(&results[1].0), "results are {results:?}");
 }
 
 #[test]

@@ -105,7 +105,10 @@ impl Queues {
         let mut budget = match memo {
             Some(memo) => Budget::new(usize::MAX, usize::MAX, Some(memo)),
             None if queued.class.is_exclusive => Budget::new(max_inline_bytes, max_cost, None),
-            None => Budget::new(max_cost.min(max_inline_bytes), max_cost.min(max_inline_bytes), None),
+            None if queued.class.is_paced => {
+                Budget::new(max_cost.min(max_inline_bytes), max_cost.min(max_inline_bytes), None)
+            }
+            None => Budget::new(max_cost.min(max_inline_bytes), base_cost, None),
         };
         let (open_bytes, effect_count) = (sequencer.get_open_bytes(), sequencer.get_open_effect_count());
         let (result, time_cost) = self.clock.measure_cost(|| {
@@ -115,6 +118,7 @@ impl Queues {
             sequencer.get_open_bytes() - open_bytes + (sequencer.get_open_effect_count() - effect_count) * EFFECT_COST;
         let (mut cost, is_base_class) = (KEY_COST.max(time_cost + log_cost), queued.class == CostClass::BASE);
         queued.measured_cost += cost;
+        queued.write_cost = queued.write_cost.max(budget.refused_bytes);
         match result {
             Ok(()) => {
                 self.history.record_cost(queued.get_kind_hash(&self.limits), queued.known_cost, queued.measured_cost);

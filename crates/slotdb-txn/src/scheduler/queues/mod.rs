@@ -206,7 +206,7 @@ impl Queues {
     /// Runs one submission of `class`, or several of the base class, and charges it. Returns the cost.
     fn run_turn(&mut self, now: Instant, class: CostClass, sequencer: &mut Sequencer) -> usize {
         self.classes.start_turn(class);
-        let open_bytes = sequencer.get_open_bytes();
+        let (open_bytes, effect_count) = (sequencer.get_open_bytes(), sequencer.get_open_effect_count());
         let cost = if class == CostClass::BASE {
             self.run_base_turn(now, sequencer)
         } else if let Some((queued, memo)) = self.evaluated.take() {
@@ -217,7 +217,8 @@ impl Queues {
             self.run_queued(now, queued, None, sequencer)
         };
         if sequencer.get_open_bytes() > open_bytes {
-            self.log_share.record_entries(now, class, sequencer.get_open_bytes() - open_bytes);
+            let effect_cost = (sequencer.get_open_effect_count() - effect_count) * EFFECT_COST;
+            self.log_share.record_entries(now, class, sequencer.get_open_bytes() - open_bytes + effect_cost);
         }
         self.classes.charge_class(class, cost);
         cost
