@@ -20,7 +20,7 @@ use crate::history::{Clock, History};
 use crate::neighbour::{NeighbourArgs, NeighbourKind, NeighbourProcess, NeighbourReport};
 use crate::recovery::record_final_state;
 use crate::report::{Report, ReportArgs};
-use crate::worker::{Fleet, FleetOptions, LoadArgs, RouteName, Session, Target, prepare_database};
+use crate::worker::{Fleet, FleetOptions, HoldCheck, LoadArgs, RouteName, Session, Target, prepare_database};
 
 /// The time that a new cluster gets to finish its start-up work before it counts as idle.
 const SETTLE_TIME: Duration = Duration::from_secs(1);
@@ -76,7 +76,8 @@ impl OnsaleArgs {
             node_arguments: self.node_arguments.clone(),
             has_proxies: self.fault.needs_proxies(),
             has_http: self.neighbour.is_some(),
-            has_disk_cache: !self.neighbour.is_some_and(NeighbourKind::reads_uncached_rows),
+            has_disk_cache: !self.neighbour.is_some_and(NeighbourKind::reads_uncached_rows)
+                && self.load.hold_check != Some(HoldCheck::UncachedRow),
             clock_skew_ms: self.fault.get_clock_skew_ms(),
         }
     }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use slotdb_format::model::Route;
+use slotdb_format::model::{Name, Route};
 
+use super::HoldCheck;
 use crate::history::{ClientInfo, Write};
 use crate::workload::{Hold, WorkloadArgs};
 
@@ -30,6 +31,9 @@ pub struct LoadArgs {
     /// Give every hold an idempotency key.
     #[arg(long)]
     pub idempotency_keys: bool,
+    /// Make every hold check other rows too.
+    #[arg(long, value_enum, value_name = "ROWS", conflicts_with_all = ["idempotency_keys", "worker_command"])]
+    pub hold_check: Option<HoldCheck>,
     /// Consistency of the reads of --read-rate.
     #[arg(long, value_enum, default_value_t = ReadConsistency::Local)]
     pub read_consistency: ReadConsistency,
@@ -73,6 +77,10 @@ pub struct LoadArgs {
 impl LoadArgs {
     pub fn create_hold(&self, hold: Hold, ttl_ms: Option<u32>) -> Write {
         Write::Hold { hold, ttl_ms, has_idempotency_key: self.idempotency_keys }
+    }
+
+    pub fn get_checked_table(&self) -> Name {
+        format!("{}_checked", self.table_prefix).into()
     }
 
     pub fn get_timeout(&self) -> Duration {

@@ -6,6 +6,7 @@
 mod args;
 mod external;
 mod fleet;
+mod hold_check;
 mod load;
 mod session;
 mod target;
@@ -18,6 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use slotdb_format::model::{KeyRange, Operation};
 
+pub use self::hold_check::HoldCheck;
 pub use args::{LoadArgs, ReadConsistency, RouteName, TransactionKind};
 pub use fleet::{Fleet, FleetOptions};
 pub use session::{Scan, Session};
@@ -56,6 +58,9 @@ struct WorkerConfig {
 /// Creates the tables and the rows that the load needs. Several processes may do so at once.
 pub async fn prepare_database(session: &Session, args: &LoadArgs) -> anyhow::Result<()> {
     session.create_tables().await?;
+    if let Some(hold_check) = args.hold_check {
+        hold_check.load_rows(session, args.get_checked_table()).await?;
+    }
     if args.retain_log {
         let history_ms = Some(RETAINED_HISTORY_MS);
         session.execute_setup(Operation::SetRetention { history_ms, idempotency_key_ms: None }).await?;
@@ -98,7 +103,8 @@ pub fn run_worker_process() -> anyhow::Result<()> {
         let is_observer = config.role == Role::Observer;
         let info = ClientInfo { schedule: Some(schedule), is_observer, ..config.load.create_client_info() };
         let name = format!("{:?}-{}", config.role, config.index).to_lowercase();
-        let session = Session::create(database, &config.history_directory, &name, info)?;
+        let mut session = Session::create(database, &config.history_directory, &name, info)?;
+        session.hold_check = config.load.hold_check.map(|hold_check| (hold_check, config.load.get_checked_table()));
         if is_embedded {
             prepare_database(&session, &config.load).await?;
         }

@@ -6,9 +6,12 @@ use std::path::Path;
 use anyhow::{bail, ensure};
 use slotdb::{Acknowledgement, Database, Error};
 use slotdb_format::ids::Position;
-use slotdb_format::model::{Consistency, KeyRange, Operation, Outcome, Query, QueryResult, Route, Row, TableOptions};
+use slotdb_format::model::{
+    Consistency, KeyRange, Name, Operation, Outcome, Query, QueryResult, Route, Row, TableOptions,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::HoldCheck;
 use crate::history::{
     BALANCE_FIELD, ClientInfo, Clock, Event, FrameFileWriter, Page, ReadRecord, ReadResult, RowsDigest, Table,
     TableNames, Timing, UnixMicros, Write, WriteRecord, WriteResult, create_history_file, parse_integer_field,
@@ -40,6 +43,8 @@ pub struct ScanPage {
 
 pub struct Session {
     pub clock: Clock,
+    /// With its table.
+    pub hold_check: Option<(HoldCheck, Name)>,
     database: Database,
     local_database: Database,
     /// The consistency that `Database::scan` gives a strong scan of one page.
@@ -54,6 +59,7 @@ impl Session {
     pub fn create(database: Database, directory: &Path, name: &str, info: ClientInfo) -> anyhow::Result<Self> {
         Ok(Self {
             clock: Clock::start(),
+            hold_check: None,
             local_database: database.with_consistency(Consistency::Local),
             page_database: database.with_consistency(Consistency::StrongPage),
             database,
@@ -93,7 +99,13 @@ impl Session {
 
     /// Fails only if the request was invalid or could not be recorded.
     pub async fn execute_write(&self, write: Write, scheduled_at: UnixMicros) -> anyhow::Result<WriteResult> {
-        let submission = self.database.submit(write.to_operation(&self.tables));
+        let mut operation = write.to_operation(&self.tables);
+        if let (Some((hold_check, table)), Write::Hold { hold, .. }, Operation::Transaction(transaction)) =
+            (&self.hold_check, write, &mut operation)
+        {
+            transaction.checks.extend(hold_check.create_check(table.clone(), hold, self.seen_position.get()));
+        }
+        let submission = self.database.submit(operation);
         let (started_at, seen_position) = (self.clock.now(), self.seen_position.get());
         let report = submission.await;
         let timing = Timing { scheduled_at, started_at, completed_at: self.clock.now() };
