@@ -1,6 +1,7 @@
 //! The lease object. It says who tries to lead and where; it decides nothing.
 //!
-//! From format 2 on, a [`ClockReading`] follows the lease in the same envelope.
+//! From format 2 on, a [`ClockReading`] follows the lease in the same envelope, and from format 3 on `is_idle`
+//! follows that.
 
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use slotdb_format::time::{Instant, Timestamp};
 
 /// Some stores refuse to overwrite an object more often.
 pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// The same while the log has had no write for this long, and two standbys can replace the leader without the lease.
+pub(super) const IDLE_RENEWAL_INTERVAL: Duration = RENEWAL_INTERVAL.saturating_mul(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Lease {
@@ -24,6 +27,9 @@ pub(super) struct Lease {
     pub has_followers: bool,
     /// Every lower slot had landed. It tells slots that were deleted from outside from the end of the log.
     pub resume_slot: SlotNumber,
+    /// The next renewal may take `IDLE_RENEWAL_INTERVAL`.
+    #[serde(skip)]
+    pub is_idle: bool,
 }
 
 /// What the log, one node's wall clock and the store's clock read at the same moment.
@@ -54,7 +60,9 @@ pub(super) fn decode_clock_reading(bytes: &[u8]) -> Option<ClockReading> {
 fn decode_body(bytes: &[u8]) -> Result<(Lease, Option<ClockReading>), DecodeError> {
     match get_format_version(bytes)? {
         1 => Ok((decode_object(ObjectKind::Lease, bytes)?, None)),
-        _ => decode_object(ObjectKind::Lease, bytes),
+        2 => decode_object(ObjectKind::Lease, bytes),
+        _ => decode_object(ObjectKind::Lease, bytes)
+            .map(|(lease, reading, is_idle)| (Lease { is_idle, ..lease }, reading)),
     }
 }
 
@@ -69,7 +77,18 @@ impl Lease {
     }
 
     fn new_without_holder(resume_slot: SlotNumber) -> Self {
-        Self { node_id: NodeId(0), address: String::new(), renewed_at: Instant(0), has_followers: false, resume_slot }
+        Self {
+            node_id: NodeId(0),
+            address: String::new(),
+            renewed_at: Instant(0),
+            has_followers: false,
+            resume_slot,
+            is_idle: false,
+        }
+    }
+
+    pub fn get_renewal_interval(&self) -> Duration {
+        if self.is_idle { IDLE_RENEWAL_INTERVAL } else { RENEWAL_INTERVAL }
     }
 
     pub fn to_request(&self, condition: PutCondition, reading: Option<ClockReading>) -> StoreRequest {
@@ -77,6 +96,6 @@ impl Lease {
     }
 
     pub fn encode(&self, reading: Option<ClockReading>) -> Bytes {
-        encode_object(ObjectKind::Lease, &(self, reading))
+        encode_object(ObjectKind::Lease, &(self, reading, self.is_idle))
     }
 }

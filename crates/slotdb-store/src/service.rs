@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use slotdb_checkpoint::{
     CheckpointRecord, Publication, Retention, StorageError, read_floor, read_newest, write_checkpoint,
 };
-use slotdb_format::ids::SlotNumber;
+use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::model::{ReadRequest, ReadResponse};
 use slotdb_format::wire::RequestError;
 use slotdb_history::{DEFAULT_STEP_BYTES, History};
@@ -31,6 +31,8 @@ use crate::{ObjectClient, StorageConfig, create_table_cache, start_engine};
 const POLLS_PER_CHECKPOINT: u32 = 5;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that has applied nothing since the newest checkpoint waits for none, and makes one poll in this many.
+const IDLE_POLL_DIVISOR: u64 = 10;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MIN_RETENTION_MS: u64 = 5000;
 /// How long a checkpoint is warmed before the node gets it. What is still cold is loaded on demand.
@@ -53,6 +55,7 @@ struct Shared {
     newest: watch::Sender<Arc<CheckpointRecord>>,
     poll_requested: Notify,
     is_reload_requested: AtomicBool,
+    applied_position: AtomicU64,
     pending_layers: Mutex<Vec<Arc<SealedLayer>>>,
     write_requested: Notify,
     collected_below: Arc<AtomicU64>,
@@ -81,6 +84,7 @@ impl CheckpointService {
             newest: watch::Sender::new(Arc::new(record)),
             poll_requested: Notify::new(),
             is_reload_requested: AtomicBool::new(false),
+            applied_position: AtomicU64::new(u64::MAX),
             pending_layers: Mutex::default(),
             write_requested: Notify::new(),
             collected_below: Arc::default(),
@@ -101,6 +105,11 @@ impl CheckpointService {
         self.shared.write_requested.notify_one();
     }
 
+    /// Records how far the node has applied the log.
+    pub fn record_position(&self, position: Position) {
+        self.shared.applied_position.store(position.0, Ordering::Relaxed);
+    }
+
     /// Handles `Output::ReloadCheckpoint` without blocking.
     pub fn reload_checkpoint(&self) {
         self.shared.is_reload_requested.store(true, Ordering::Relaxed);
@@ -115,11 +124,15 @@ impl CheckpointService {
 
 async fn follow_checkpoints(shared: Arc<Shared>, mut reader: Arc<TableReader>, on_checkpoint: impl Fn(Checkpoint)) {
     let (mut moved_at, mut checkpoint_interval) = (Instant::now(), Duration::MAX);
-    loop {
+    for poll_index in 0u64.. {
         let poll_interval = checkpoint_interval.max(moved_at.elapsed()) / POLLS_PER_CHECKPOINT;
-        let _ =
+        let request =
             timeout(poll_interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL), shared.poll_requested.notified()).await;
         shared.history.evict_unused();
+        let is_idle = shared.applied_position.load(Ordering::Relaxed) == shared.newest.borrow().cursor.head.position.0;
+        if is_idle && request.is_err() && reader.has_all_metadata() && poll_index % IDLE_POLL_DIVISOR != 0 {
+            continue;
+        }
         let is_reload = shared.is_reload_requested.swap(false, Ordering::Relaxed);
         let has_moved = match open_newer_checkpoint(&shared).await {
             Ok(newer) => newer.map(|newer| reader = newer).is_some(),

@@ -6,7 +6,7 @@
 use slotdb_format::time::Instant;
 
 use super::lease_watch::LeaseWatch;
-use crate::lease::RENEWAL_INTERVAL;
+use crate::lease::{Lease, RENEWAL_INTERVAL};
 use crate::timeouts::Timeouts;
 
 /// What a node has observed of leaders that it does not hear.
@@ -25,7 +25,7 @@ pub(super) struct LeaderActivity {
 /// The earliest start of a round of reading the log after which this node may try, if the round finds no slot.
 pub(super) fn get_acquisition_time(activity: &LeaderActivity, watch: &LeaseWatch, timeouts: &Timeouts) -> Instant {
     let takeover_timeout = timeouts.get_takeover_timeout();
-    let lease_timeout = RENEWAL_INTERVAL + takeover_timeout;
+    let lease_timeout = watch.get_lease().map_or(RENEWAL_INTERVAL, Lease::get_renewal_interval) + takeover_timeout;
     // A holder that renews the lease although its address refuses connections has advertised a wrong address.
     let has_holder_stopped = activity.absent_since.is_some()
         && !activity.was_deposed

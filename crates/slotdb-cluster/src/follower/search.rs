@@ -94,7 +94,14 @@ impl Search {
         tail: &LogTail,
     ) -> Option<StoreRequest> {
         let resume_slot = self.get_lease_resume_slot();
-        let lease = Lease { node_id, address: address.to_owned(), renewed_at: now, has_followers: false, resume_slot };
+        let lease = Lease {
+            node_id,
+            address: address.to_owned(),
+            renewed_at: now,
+            has_followers: false,
+            resume_slot,
+            is_idle: false,
+        };
         let condition = self.lease.get_condition().filter(|_| tail.get_end_slot() >= resume_slot)?;
         Some(lease.to_request(condition, self.lease.clock_reading))
     }

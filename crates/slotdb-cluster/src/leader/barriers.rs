@@ -15,7 +15,7 @@ use crate::wire::{Barrier, BarrierKeys, PeerMessage};
 
 const BARRIER_PROBE_INTERVAL: Duration = Duration::from_millis(3);
 /// Keeps the local reads of every node current while no slots are written.
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(80);
+const PROBE_INTERVAL: Duration = Duration::from_millis(80);
 const MAX_REQUESTS: usize = 65_536;
 /// A barrier lists the keys of at most this many keyspaces, each up to this size.
 const MAX_LISTED_KEYSPACES: usize = 8;
@@ -36,6 +36,8 @@ struct BarrierRequest {
 pub(super) struct Barriers {
     requests: VecDeque<BarrierRequest>,
     probed_at: Instant,
+    /// Replaces a shorter `PROBE_INTERVAL` while the leader is idle.
+    pub idle_probe_interval: Option<Duration>,
     /// The first uncommitted batches, each indexed by the first barrier that covers it.
     batches: Vec<BatchWrites>,
     /// The latest log time that a read has waited for since `take_awaited_time`.
@@ -123,7 +125,7 @@ impl Barriers {
             Some(request) => {
                 (self.probed_at + BARRIER_PROBE_INTERVAL).max(request.received_at + Duration::from_micros(1))
             }
-            None => self.probed_at.max(current_at) + IDLE_PROBE_INTERVAL,
+            None => self.probed_at.max(current_at) + self.idle_probe_interval.unwrap_or_default().max(PROBE_INTERVAL),
         };
         if effects.is_due(now, due_at) {
             self.probed_at = now;

@@ -23,6 +23,8 @@ use crate::operation::{FoldTag, LeaderTag, Operation};
 
 /// Finds the objects of nodes that died or cannot reach the leader, within a second in all.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
+/// The same second still leaves 100 ms each for the listing, the GET and the slot's PUT, but nothing for a retry.
+const IDLE_SEARCH_INTERVAL: Duration = MAX_SEARCH_AGE.saturating_sub(Duration::from_millis(300));
 /// While searches find such objects, their writers are waiting for it.
 const BUSY_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Past this size, a search's objects are queued up to the first unread one, and only that one is read.
@@ -38,6 +40,7 @@ pub(super) struct FoldTask {
     search: Option<InboxSearch>,
     search_count: u64,
     next_search_at: Instant,
+    pub is_idle: bool,
     found: BTreeMap<FoldOrder, FoundObject>,
     found_bytes: usize,
     /// The scheduler holds what arrives from this time on, until another search has finished.
@@ -144,7 +147,7 @@ impl FoldTask {
         }
         if self.search.is_none() && effects.is_due(now, self.next_search_at) {
             self.search_count += 1;
-            self.next_search_at = now + SEARCH_INTERVAL;
+            self.next_search_at = now + if self.is_idle { IDLE_SEARCH_INTERVAL } else { SEARCH_INTERVAL };
             self.search = Some(InboxSearch::new(now, self.search_count));
         }
         if let Some(search) = self.search.as_mut().filter(|_| has_capacity) {

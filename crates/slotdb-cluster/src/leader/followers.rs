@@ -81,6 +81,10 @@ impl Followers {
         self.links.len()
     }
 
+    pub fn get_longest_ping_interval(&self) -> Duration {
+        self.links.iter().map(|follower| follower.ping_interval).max().unwrap_or_default()
+    }
+
     pub fn has_link(&self, link: PeerLink) -> bool {
         self.links.iter().any(|follower| follower.link == link)
     }

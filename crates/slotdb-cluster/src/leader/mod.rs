@@ -34,7 +34,7 @@ use super::clock::LogClock;
 use super::effects::Effects;
 use super::follower::TakeoverPlan;
 use super::leader_view::{LeaderHealth, LeaderView};
-use super::lease::{ClockReading, Lease, RENEWAL_INTERVAL};
+use super::lease::{ClockReading, IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
 use super::replica::Replica;
 use super::store_access::StoreAccess;
 use super::timeouts::Timeouts;
@@ -65,6 +65,8 @@ pub(super) struct Leader {
     store_watch: StoreWatch,
     log_time: Timestamp,
     renew_lease_at: Instant,
+    /// The latest lease that was sent has [`Lease::is_idle`] set, and its PUT has not failed.
+    is_lease_idle: bool,
     committed_at: Option<Instant>,
 }
 
@@ -93,6 +95,7 @@ impl Leader {
             log_time: Timestamp(0),
             // Some stores refuse to overwrite an object more often.
             renew_lease_at: if plan.is_lease_won { now + RENEWAL_INTERVAL } else { now },
+            is_lease_idle: false,
             committed_at: None,
             config,
         }
@@ -312,6 +315,7 @@ impl Leader {
             LeaderTag::Fold(tag) => self.fold.handle_response(now, tag, response, &mut self.scheduler),
             LeaderTag::RenewLease { sent_at } => {
                 let is_renewed = response == StoreResponse::Done;
+                self.is_lease_idle &= is_renewed;
                 self.renew_lease_at =
                     now + if is_renewed { RENEWAL_INTERVAL } else { context.timeouts.get_store_timeout() };
                 if is_renewed && context.clock.needs_sample(context.now) {
@@ -355,6 +359,8 @@ impl Leader {
         // While a claim is undecided, the replica may apply another leader's entries at the sequencer's positions.
         let cursor = self.get_writer().and_then(LogWriter::get_cursor);
         let committed_position = cursor.map_or(Position(0), |cursor| cursor.head.position);
+        self.fold.is_idle = self.is_idle(now);
+        self.barriers.idle_probe_interval = self.fold.is_idle.then(|| self.get_idle_probe_interval(effects));
         self.fold.run_due_work(now, committed_position, self.scheduler.has_capacity(), effects);
         let writer = self.epoch.log.get_writer_mut();
         let barriers = writer.map(|writer| self.barriers.run_due_work(now, writer, &replica.state, effects));
@@ -401,6 +407,19 @@ impl Leader {
         self.scheduler.send_commands(now, self.log_time, awaited_time, effects);
     }
 
+    /// An idle leader sends its periodic requests to the store as rarely as its guarantees allow.
+    fn is_idle(&self, now: Instant) -> bool {
+        self.committed_at.is_some_and(|committed_at| now - committed_at >= IDLE_RENEWAL_INTERVAL)
+            && self.get_writer().is_some_and(|writer| writer.get_oldest_write_time().is_none())
+    }
+
+    /// The longest interval at which each probe's result reaches every follower before the previous one is too old.
+    fn get_idle_probe_interval(&self, effects: &Effects) -> Duration {
+        let delivery_delay =
+            effects.store_latency.get.get_hedge_delay() + self.followers.get_longest_ping_interval() * 3;
+        self.config.tuning.max_staleness.saturating_sub(delivery_delay)
+    }
+
     /// A leader that commits nothing lets its lease expire.
     fn renew_lease(
         &mut self,
@@ -410,7 +429,10 @@ impl Leader {
         timeouts: &Timeouts,
         effects: &mut Effects,
     ) {
-        if now >= self.renew_lease_at
+        let is_idle = self.is_idle(now) && self.followers.has_several_ranked(now);
+        let extension =
+            if is_idle && self.is_lease_idle { IDLE_RENEWAL_INTERVAL - RENEWAL_INTERVAL } else { Duration::ZERO };
+        if now >= self.renew_lease_at + extension
             && (self.committed_at.is_some_and(|committed_at| now - committed_at < timeouts.get_commit_timeout())
                 || self.get_health(now, timeouts) == LeaderHealth::Responsive)
         {
@@ -422,7 +444,9 @@ impl Leader {
                 renewed_at: now,
                 has_followers,
                 resume_slot,
+                is_idle,
             };
+            self.is_lease_idle = is_idle;
             effects.start_store_request(
                 Operation::Lead(LeaderTag::RenewLease { sent_at: now }),
                 lease.to_request(PutCondition::Overwrite, Some(reading)),

@@ -304,8 +304,15 @@ impl Script {
 
 /// The lease of `LEADER`.
 pub fn encode_lease(renewed_at: Instant, has_followers: bool) -> Bytes {
-    Lease { node_id: NodeId(2), address: LEADER.to_owned(), renewed_at, has_followers, resume_slot: SlotNumber(0) }
-        .encode(None)
+    Lease {
+        node_id: NodeId(2),
+        address: LEADER.to_owned(),
+        renewed_at,
+        has_followers,
+        resume_slot: SlotNumber(0),
+        is_idle: false,
+    }
+    .encode(None)
 }
 
 /// The cursor of `LEADER`, whose claim has this release's format.

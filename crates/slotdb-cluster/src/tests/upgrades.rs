@@ -1,7 +1,7 @@
 //! A node beside a leader of an older format.
 
 use bytes::Bytes;
-use slotdb_format::codec::{ObjectKind, encode_object};
+use slotdb_format::codec::{ObjectKind, decode_object, encode_object};
 use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
 use slotdb_format::log::{LogCursor, LogHead, Slot};
 use slotdb_format::model::Operation;
@@ -11,7 +11,7 @@ use slotdb_format::wire::{ClientResponse, NodeRole, Refusal, RequestError};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::script::{LEADER, Peer, Script, encode_lease};
-use crate::lease::Lease;
+use crate::lease::{ClockReading, Lease};
 
 const OLD_WINDOW: u32 = 4;
 
@@ -20,6 +20,12 @@ fn convert_to_format_2(object: Bytes) -> Bytes {
     bytes[4..6].copy_from_slice(&2u16.to_le_bytes());
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.into()
+}
+
+fn convert_lease_to_format_2(lease: Bytes) -> Bytes {
+    let (lease, reading, _is_idle): (Lease, Option<ClockReading>, bool) =
+        decode_object(ObjectKind::Lease, &lease).unwrap();
+    convert_to_format_2(encode_object(ObjectKind::Lease, &(lease, reading)))
 }
 
 /// A claim of format 2 without a batch.
@@ -34,7 +40,7 @@ fn store_old_claim(script: &mut Script, claim_slot: SlotNumber) {
 fn start_beside_old_leader(peer: Peer) -> Script {
     let mut script = Script::new();
     store_old_claim(&mut script, SlotNumber(0));
-    script.lease_encoder = Some(|now| convert_to_format_2(encode_lease(now, false)));
+    script.lease_encoder = Some(|now| convert_lease_to_format_2(encode_lease(now, false)));
     script.set_peer(LEADER, peer);
     script
 }
@@ -96,7 +102,7 @@ fn old_leader_that_is_paused_is_replaced_when_its_lease_has_expired() {
 #[test]
 fn old_standby_that_replaces_a_stopped_old_leader_is_kept() {
     let mut script = start_beside_old_leader(Peer::OtherRelease);
-    script.lease_encoder = Some(|now| convert_to_format_2(encode_lease(now, true)));
+    script.lease_encoder = Some(|now| convert_lease_to_format_2(encode_lease(now, true)));
     script.run_for(5050);
     script.fail_leader(Peer::Stopped);
     script.run_for(80);
@@ -115,7 +121,7 @@ fn lease_of_an_old_node_has_no_holder_after_the_upgrade() {
     let old_cursor = LogCursor { window: OLD_WINDOW, ..LogCursor::default() };
     let get_address = |bytes: &Bytes, cursor| Lease::decode_for_log(bytes, cursor).unwrap().address;
     let (new_lease, new_cursor) = (encode_lease(Instant(1), true), super::script::create_cursor());
-    let old_lease = convert_to_format_2(new_lease.clone());
+    let old_lease = convert_lease_to_format_2(new_lease.clone());
     assert_eq!(get_address(&old_lease, &old_cursor), LEADER);
     assert_eq!(get_address(&new_lease, &new_cursor), LEADER);
     assert_eq!(get_address(&old_lease, &new_cursor), "");

@@ -55,6 +55,7 @@ impl Outputs {
     pub fn dispatch_outputs(&mut self, node: &mut Node) {
         // First, so that the view has the position of every verdict and shares no released memory.
         self.context.reads.publish_view(self.clock, node.get_read_view());
+        self.checkpoints.service.record_position(node.get_log_head().position);
         let mut reads = Vec::new();
         while let Some(output) = node.poll_output() {
             match output {

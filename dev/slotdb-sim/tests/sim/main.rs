@@ -8,6 +8,7 @@ mod direct_inserts;
 mod drops;
 mod failover;
 mod history;
+mod idle;
 mod model_check;
 #[cfg(debug_assertions)]
 mod planted_bugs;

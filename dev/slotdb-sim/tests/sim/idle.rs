@@ -1,0 +1,75 @@
+//! A cluster without writes sends few requests to the store, and keeps its promises.
+
+use std::time::Duration;
+
+use slotdb_format::model::Route;
+use slotdb_format::time::Instant;
+use slotdb_format::wire::NodeRole;
+use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
+use slotdb_sim::workload::{create_order, create_schema};
+
+const SECOND: Duration = Duration::from_secs(1);
+const PARTITION: NodeFault =
+    NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
+
+/// The seed also shifts the time against the periodic requests. Returns the index of a follower too.
+fn start_idle_cluster(seed: u64) -> (Simulation, usize) {
+    let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3));
+    simulation.run_scripts(0..3, |_| create_schema()).unwrap();
+    simulation.run_for(15 * SECOND + Duration::from_millis(seed * 110)).unwrap();
+    let follower_index = simulation.list_nodes(NodeRole::Follower)[0];
+    (simulation, follower_index)
+}
+
+#[test]
+fn idle_leader_probes_the_log_at_most_six_times_a_second() {
+    let (mut simulation, _) = start_idle_cluster(0);
+    let initial_count = simulation.get_statistics().slot_read_count;
+    simulation.run_for(10 * SECOND).unwrap();
+    let probe_count = simulation.get_statistics().slot_read_count - initial_count;
+    assert!((34..=60).contains(&probe_count), "{probe_count} probes in 10 s");
+}
+
+#[test]
+fn first_write_to_a_direct_table_takes_one_put() {
+    for seed in 0..30 {
+        let (mut simulation, follower_index) = start_idle_cluster(seed);
+        simulation.set_put_latency(80);
+        let (started_at, position) = (simulation.get_time(), simulation.get_oracle().get_position());
+        simulation.run_scripts([follower_index], |_| vec![create_order(0, 0, Route::Log)]).unwrap();
+        assert!(simulation.get_oracle().get_position() > position);
+        let latency = simulation.get_time() - started_at;
+        assert!(latency <= Duration::from_millis(100), "seed {seed}: {latency:?}");
+    }
+}
+
+#[test]
+fn direct_row_of_a_node_that_is_cut_off_and_dies_is_folded_within_a_second() {
+    let mut unfolded_count = 0;
+    for seed in 0..30 {
+        let (mut simulation, follower_index) = start_idle_cluster(seed);
+        simulation.inject_fault(Fault::Node(Target::Node(follower_index), PARTITION));
+        simulation.run_for(5 * SECOND).unwrap();
+        simulation.run_scripts([follower_index], |_| vec![create_order(0, 0, Route::Direct)]).unwrap();
+        unfolded_count += u32::from(simulation.get_oracle().check_folded(Instant(0), Duration::ZERO).is_err());
+        let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: false };
+        simulation.inject_fault(Fault::Node(Target::Node(follower_index), kill));
+        simulation.run_for(Duration::from_millis(900)).unwrap();
+        simulation.get_oracle().check_folded(Instant(0), Duration::ZERO).unwrap();
+        assert_eq!(simulation.get_statistics().epoch_count, 1, "seed {seed}: a working leader was deposed");
+    }
+    assert!(unfolded_count >= 15, "only {unfolded_count} rows were acknowledged before their fold");
+}
+
+#[test]
+fn last_node_replaces_an_idle_leader_once_the_lease_has_missed_a_renewal() {
+    for seed in 0..10 {
+        let (mut simulation, survivor_index) = start_idle_cluster(seed);
+        for node_index in (0..3).filter(|index| *index != survivor_index) {
+            let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: false };
+            simulation.inject_fault(Fault::Node(Target::Node(node_index), kill));
+        }
+        simulation.run_for(Duration::from_millis(4500)).unwrap();
+        assert_eq!(simulation.list_nodes(NodeRole::Leader), [survivor_index], "seed {seed}");
+    }
+}
