@@ -1,7 +1,8 @@
 //! Measures the scheduler's thread on the on-sale mix: `cargo run --release -p slotdb-txn --example scheduler_benchmark`.
 //!
 //! As on a leader, workers prepare and compress, and another thread applies, so the scheduler finds little in
-//! its cache. A batch has 4 ms of a million writes a second, and commits 12 batches later.
+//! its cache. A batch has 6 ms of a million writes a second, and commits 12 batches later. Holds compete for
+//! the seats of a few venues as those of `slotdb bench onsale` do, so most rejections are due to an uncommitted hold.
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock and starts threads")]
 
 use std::collections::VecDeque;
@@ -23,36 +24,42 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const WRITE_COUNT: u64 = 2_000_000;
-const WRITES_PER_BATCH: u64 = 4000;
+const WRITES_PER_BATCH: u64 = 6000;
+const PARTS_PER_BATCH: u64 = 6;
 const WRITES_PER_GROUP: u64 = 50;
 const WRITER_COUNT: u64 = 12;
 const UNCOMMITTED_BATCH_COUNT: usize = 12;
-const WORKER_COUNT: usize = 3;
+const WORKER_COUNT: usize = 4;
 const LAYER_BYTES: usize = 64 << 20;
-const SEAT_COUNT: u64 = 500_000;
+const VENUE_COUNT: f64 = 3000.0;
+const WINDOW_SEAT_COUNT: u64 = 32;
+const SEATS_RELEASED_PER_HOLD: f64 = 4.0;
 
 fn main() {
     let selected_percent =
         std::env::args().nth(1).map(|text| text.parse().expect("the argument is a percentage of holds"));
     for hold_percent in selected_percent.map_or(vec![0, 13, 100], |percent| vec![percent]) {
-        let mut times_ns = [(); 5].map(|()| measure_scheduler(hold_percent).as_nanos() / u128::from(WRITE_COUNT));
+        let to_write_ns = |time: Duration| time.as_nanos() / u128::from(WRITE_COUNT);
+        let mut times_ns = [(); 3].map(|()| measure_scheduler(hold_percent).map(to_write_ns));
         times_ns.sort_unstable();
-        println!("{hold_percent}% holds: {times_ns:?} ns a write");
+        println!("{hold_percent}% holds: {times_ns:?} ns a write of the scheduler and of the workers");
     }
 }
 
-/// Returns the time for which the scheduler's thread was busy.
-fn measure_scheduler(hold_percent: u64) -> Duration {
+/// Returns the times for which the scheduler's thread and all workers were busy.
+fn measure_scheduler(hold_percent: u64) -> [Duration; 2] {
     let groups = (0..WRITE_COUNT / WRITES_PER_GROUP).map(|number| create_group(number, hold_percent)).collect();
     let ((input_sender, inputs), (report_sender, reports)) = (mpsc::channel(), mpsc::channel());
     let (job_sender, jobs) = mpsc::channel::<Job>();
-    let jobs = Mutex::new(jobs);
-    std::thread::scope(|scope| {
+    let (jobs, worker_time) = (Mutex::new(jobs), &Mutex::new(Duration::ZERO));
+    let scheduler_time = std::thread::scope(|scope| {
         for _ in 0..WORKER_COUNT {
             let (jobs, input_sender, report_sender) = (&jobs, input_sender.clone(), report_sender.clone());
             scope.spawn(move || {
                 for job in std::iter::from_fn(|| jobs.lock().recv().ok()) {
-                    match job.execute() {
+                    let (started_at, result) = (std::time::Instant::now(), job.execute());
+                    *worker_time.lock() += started_at.elapsed();
+                    match result {
                         JobResult::Completion(result) => {
                             _ = input_sender.send(Some(SchedulerInput::Completion(result)))
                         }
@@ -63,7 +70,8 @@ fn measure_scheduler(hold_percent: u64) -> Duration {
         }
         scope.spawn(move || run_node(groups, &input_sender, &reports));
         run_scheduler(&inputs, job_sender, &report_sender)
-    })
+    });
+    [scheduler_time, *worker_time.lock()]
 }
 
 fn run_scheduler(inputs: &Receiver<Option<SchedulerInput>>, jobs: Sender<Job>, reports: &Sender<Report>) -> Duration {
@@ -100,15 +108,24 @@ fn run_node(
     let start = Command::Start { sequencer: Box::new(Sequencer::new(&state)), inherited: Vec::new() };
     send_commands(vec![start, Command::FinishSearch { covered_until: Instant::NEVER }]);
     let (mut uncommitted, mut submitted_count, mut sequenced_count) = (VecDeque::new(), 0, 0);
+    let origin = std::time::Instant::now();
+    let advance_time = || {
+        let time = Timestamp(1 + origin.elapsed().as_millis() as u64);
+        Command::AdvanceTime { time, awaited_time: Timestamp(0) }
+    };
     while sequenced_count < WRITE_COUNT {
-        let mut commands = Vec::new();
-        while let Some(submissions) = groups.pop_front_if(|_| submitted_count < sequenced_count + 2 * WRITES_PER_BATCH)
-        {
-            submitted_count += WRITES_PER_GROUP;
-            commands.push(Command::Submit { submissions, inbox_name: None, received_at: Instant(0) });
+        // The request for the batch follows the last submissions at once, so some jobs are running then.
+        for part_count in 1..=PARTS_PER_BATCH {
+            std::thread::sleep(Duration::from_micros(WRITES_PER_BATCH / PARTS_PER_BATCH));
+            let max_count = sequenced_count + WRITES_PER_BATCH * (PARTS_PER_BATCH + part_count) / PARTS_PER_BATCH;
+            let mut commands = vec![advance_time()];
+            let max_count = max_count.min(submitted_count + WRITES_PER_BATCH / PARTS_PER_BATCH);
+            while let Some(submissions) = groups.pop_front_if(|_| submitted_count < max_count) {
+                submitted_count += WRITES_PER_GROUP;
+                commands.push(Command::Submit { submissions, inbox_name: None, received_at: Instant(0) });
+            }
+            send_commands(commands);
         }
-        send_commands(commands);
-        std::thread::sleep(Duration::from_micros(WRITES_PER_BATCH));
         send_commands(vec![Command::CloseBatch]);
         let get_batch = |report| {
             if let Report::Batch { time, entries, .. } = report { Some((time, entries.entries)) } else { None }
@@ -147,8 +164,10 @@ fn create_state() -> State {
 
 fn create_group(group_number: u64, hold_percent: u64) -> SubmissionGroup {
     let encode_write = |index: u64| {
-        let hash = xxh3_64(&(group_number * WRITES_PER_GROUP + index).to_le_bytes());
-        let operation = if hash % 100 < hold_percent { create_hold(hash / 100) } else { create_order(hash) };
+        let number = group_number * WRITES_PER_GROUP + index;
+        let (hash, hold_count) = (xxh3_64(&number.to_le_bytes()), number * hold_percent / 100);
+        let operation =
+            if hash % 100 < hold_percent { create_hold(hash / 100, hold_count) } else { create_order(hash) };
         let sequence = group_number / WRITER_COUNT * WRITES_PER_GROUP + index;
         EncodedSubmission::from(&create_submission(group_number % WRITER_COUNT, sequence, operation))
     };
@@ -167,14 +186,17 @@ fn create_order(hash: u64) -> Operation {
     Operation::Insert(Insert::new("orders", hash.cast_signed(), value))
 }
 
-/// One to four adjacent seats.
-fn create_hold(hash: u64) -> Operation {
-    let first_seat = hash / 4 % SEAT_COUNT;
+/// One to eight adjacent seats, in a window that moves through a venue. A venue's demand is inverse to its rank.
+fn create_hold(hash: u64, earlier_hold_count: u64) -> Operation {
+    let rank = VENUE_COUNT.powf(f64::from((hash >> 8) as u32) / f64::from(u32::MAX)).floor();
+    let venue_share = (1.0 + 1.0 / rank).log(VENUE_COUNT);
+    let window_start = (earlier_hold_count as f64 * venue_share * SEATS_RELEASED_PER_HOLD) as u64;
+    let first_seat = window_start + hash / 8 % WINDOW_SEAT_COUNT;
     let create_seat = |seat: u64| Mutation {
         table: "seats".into(),
-        key: seat.cast_signed().into(),
+        key: (rank as i64, seat.cast_signed()).into(),
         kind: MutationKind::Create { value: hash.to_le_bytes().to_vec().into(), ttl_ms: Some(600_000) },
     };
-    let mutations = (first_seat..=first_seat + hash % 4).map(create_seat).collect();
+    let mutations = (first_seat..=first_seat + hash % 8).map(create_seat).collect();
     Operation::Transaction(Transaction { mutations, ..Transaction::default() })
 }
