@@ -2,12 +2,15 @@
 //!
 //! Records merge by union, so a record built from recent entries alone needs no load when it is
 //! applied, and is combined with the checkpoint's record only when a lookup needs that.
+//! A sequencer answers no intent, so its copy adds only the sequence numbers of its own entries, without verdicts.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use slotdb_format::collections::HashMap;
-use slotdb_format::ids::{IntentId, Position, WriterId};
-use slotdb_format::log::{Batch, Origin};
+use slotdb_format::ids::{IntentId, Position, Sequence, WriterId};
+use slotdb_format::log::Batch;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
 use super::Checkpoint;
@@ -30,10 +33,19 @@ pub(super) struct WriterRecords {
 struct CachedWriter {
     /// Shared with sealed layers until the next change, so that a seal copies no record.
     record: Arc<WriterRecord>,
+    sequenced: SequenceSet,
     /// The checkpoint's record has been merged in.
     is_complete: bool,
     last_position: Position,
     last_time: Timestamp,
+}
+
+/// Every sequence number below `settled_below`, and those of `runs`.
+#[derive(Clone, Default)]
+struct SequenceSet {
+    settled_below: Sequence,
+    /// The last number of each run by its first. Runs do not overlap. A writer whose intents arrive in order has one.
+    runs: BTreeMap<Sequence, Sequence>,
 }
 
 impl WriterRecords {
@@ -52,12 +64,22 @@ impl WriterRecords {
         }
     }
 
-    pub fn apply_origin(&mut self, origin: &Origin, position: Position, time: Timestamp) {
-        let writer = self.writers.entry(origin.intent_id.writer_id).or_default();
+    /// Records that a sequencer's entry at `position` has this intent.
+    #[inline]
+    pub fn record_sequenced(
+        &mut self,
+        intent_id: IntentId,
+        settled_below: Sequence,
+        position: Position,
+        time: Timestamp,
+    ) {
+        let writer = self.writers.entry(intent_id.writer_id).or_default();
         (writer.last_position, writer.last_time) = (position, time);
-        Arc::make_mut(&mut writer.record).apply_origin(origin.clone(), position, time);
+        writer.sequenced.insert_sequence(intent_id.sequence, settled_below);
     }
 
+    /// An intent of [`Self::record_sequenced`] is `Discarded`.
+    #[inline]
     pub fn get_status(
         &mut self,
         IntentId { writer_id, sequence }: IntentId,
@@ -67,6 +89,9 @@ impl WriterRecords {
     ) -> Result<IntentStatus, Missing> {
         let create_writer = || CachedWriter { last_time: time, ..CachedWriter::default() };
         let writer = self.writers.entry(writer_id).or_insert_with(create_writer);
+        if writer.sequenced.contains_sequence(sequence) {
+            return Ok(IntentStatus::Discarded);
+        }
         let status = writer.record.get_status(sequence);
         if writer.is_complete || status != IntentStatus::NotApplied {
             return Ok(status);
@@ -112,5 +137,71 @@ impl CachedWriter {
         }
         self.is_complete = true;
         Ok(())
+    }
+}
+
+impl SequenceSet {
+    #[inline]
+    fn contains_sequence(&self, sequence: Sequence) -> bool {
+        let is_in_run = || self.runs.range(..=sequence).next_back().is_some_and(|(_, last)| sequence <= *last);
+        sequence < self.settled_below
+            || (self.runs.last_key_value().is_some_and(|(_, last)| sequence <= *last)
+                && (is_in_run() || is_planted(PlantedBug::DeduplicateByWatermark)))
+    }
+
+    #[inline]
+    fn insert_sequence(&mut self, sequence: Sequence, settled_below: Sequence) {
+        if settled_below > self.settled_below {
+            self.settled_below = settled_below;
+            while let Some(run) = self.runs.first_entry().filter(|run| *run.get() < settled_below) {
+                run.remove();
+            }
+        }
+        let previous_last = match self.runs.last_entry().filter(|run| *run.key() <= sequence) {
+            Some(run) => Some(run.into_mut()),
+            None => self.runs.range_mut(..=sequence).next_back().map(|(_, last)| last),
+        };
+        match previous_last {
+            Some(last) if sequence.0.saturating_sub(last.0) <= 1 => *last = sequence.max(*last),
+            _ => _ = self.runs.insert(sequence, sequence),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn sequence_set_matches_a_plain_set(
+            insertions in vec((0..60u64, 0..8u64), 0..80),
+            base in prop_oneof![Just(0), Just(u64::MAX - 59)],
+        ) {
+            let (mut set, mut expected) = (SequenceSet::default(), BTreeSet::new());
+            for (index, (offset, lag)) in (0u64..).zip(insertions) {
+                let settled_count = (index / 2).saturating_sub(lag);
+                set.insert_sequence(Sequence(base + offset), Sequence(base + settled_count));
+                expected.extend((0..settled_count).chain([offset]));
+                let actual = (0..60).filter(|offset| set.contains_sequence(Sequence(base + offset)));
+                prop_assert_eq!(&BTreeSet::from_iter(actual), &expected);
+            }
+        }
+    }
+
+    #[test]
+    fn consecutive_numbers_are_one_run_and_settled_runs_are_removed() {
+        let mut set = SequenceSet::default();
+        (0..1000)
+            .filter(|number| number % 100 != 0)
+            .for_each(|number| set.insert_sequence(Sequence(number), Sequence(0)));
+        assert_eq!(set.runs.len(), 10);
+        set.insert_sequence(Sequence(1000), Sequence(900));
+        assert_eq!(Vec::from_iter(set.runs), [(Sequence(901), Sequence(1000))]);
     }
 }

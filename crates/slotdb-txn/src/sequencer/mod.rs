@@ -24,10 +24,11 @@ mod view;
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use slotdb_format::ids::{IntentId, Position};
+use slotdb_format::ids::{IntentId, Position, Sequence};
 use slotdb_format::limits::MAX_INTENT_BYTES;
 use slotdb_format::log::{Batch, Effect, Entries, Entry, Origin, StoredOutcome, StoredVerdict};
 use slotdb_format::model::{Intent, MutationResult, Operation, Outcome, Submission};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
 use self::allocation::Pools;
@@ -246,14 +247,18 @@ impl Sequencer {
         Ok(status == IntentStatus::NotApplied)
     }
 
-    /// Records that the next entry has `origin`. `last_time` is that entry's time.
-    fn record_origin(&mut self, origin: &Origin) {
-        self.writers.apply_origin(origin, self.overlay.get_next_position(), self.last_time);
+    /// Records that the next entry has this intent. `last_time` is that entry's time.
+    fn record_intent(&mut self, intent_id: IntentId, settled_below: Sequence) {
+        self.writers.record_sequenced(intent_id, settled_below, self.overlay.get_next_position(), self.last_time);
     }
 
     fn append_entry(&mut self, entry: Entry, time: Timestamp) {
         self.last_time = self.get_batch_time(time);
-        entry.origin.iter().for_each(|origin| self.record_origin(origin));
+        if let Some(Origin { intent_id, settled_below, outcome, .. }) = &entry.origin
+            && !(is_planted(PlantedBug::ForgetRejection) && matches!(outcome, StoredOutcome::Rejected(_)))
+        {
+            self.record_intent(*intent_id, *settled_below);
+        }
         for effect in &entry.effects {
             if effect.value.is_some() {
                 self.background.observe_write(effect.key.keyspace, &effect.key.key, self.overlay.get_next_position());

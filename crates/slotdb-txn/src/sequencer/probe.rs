@@ -92,13 +92,13 @@ impl Sequencer {
     /// would give the same. Otherwise it returns `false`, and the caller sequences that submission.
     pub fn append_prepared(&mut self, entries: &EntriesBuilder, index: usize, probe: Probe, time: Timestamp) -> bool {
         let (entry, loaded) = (entries.get_entry(index), LoadedRecords::default());
-        let origin = entry.get_origin().expect("the entry of an insert has an origin");
+        let (intent_id, settled_below) = entry.get_intent().expect("the entry of an insert has an origin");
         let is_current = self.are_written_rows_absent(probe)
             && entry.get_effect_locations().iter().all(|effect| !self.overlay.contains_hash(effect.hash))
-            && matches!(self.is_new_intent(origin.intent_id, &mut Loader::new(&loaded)), Ok(true));
+            && matches!(self.is_new_intent(intent_id, &mut Loader::new(&loaded)), Ok(true));
         if is_current {
             self.last_time = self.get_batch_time(time);
-            self.record_origin(&origin);
+            self.record_intent(intent_id, settled_below);
             self.overlay.append_encoded_entry(entries, index);
         }
         is_current
