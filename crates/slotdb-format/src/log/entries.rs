@@ -98,7 +98,7 @@ impl<B: AsRef<[u8]>> EntryBuffer<B> {
     }
 
     #[inline]
-    fn get_effect_indexes(&self, entry_index: usize) -> Range<usize> {
+    pub fn get_effect_indexes(&self, entry_index: usize) -> Range<usize> {
         let start = entry_index.checked_sub(1).map_or(0, |previous| self.entries[previous].effects_end);
         start as usize..self.entries[entry_index].effects_end as usize
     }
@@ -122,7 +122,9 @@ impl<B: AsRef<[u8]>> EntryBuffer<B> {
         self.entries.first().map_or(&[], |first| &self.bytes.as_ref()[first.offset as usize..])
     }
 
-    fn get_byte_range(&self, entry_index: usize) -> Range<usize> {
+    /// In the buffer.
+    #[inline]
+    pub fn get_byte_range(&self, entry_index: usize) -> Range<usize> {
         let end = self.entries.get(entry_index + 1).map_or(self.bytes.as_ref().len(), |next| next.offset as usize);
         self.entries[entry_index].offset as usize..end
     }
@@ -151,19 +153,26 @@ impl EntriesBuilder {
         self.entries.push(EntryLocation::new(entry.origin.as_ref(), offset, self.effects.len()));
     }
 
-    /// Copies an entry of `source` with its hashes. Nothing is decoded.
-    #[inline]
-    pub fn append_from<B: AsRef<[u8]>>(&mut self, source: &EntryBuffer<B>, source_index: usize) {
-        let (offset, entry_index) = (self.start_entry(), self.len() as u32);
-        let EntryRef { buffer, location, effects } = source.get_entry(source_index);
-        self.bytes.extend_from_slice(&buffer[source.get_byte_range(source_index)]);
-        let move_effect = |effect: &EffectLocation| EffectLocation {
-            offset: effect.offset - location.offset + offset,
-            entry_index,
+    /// Copies the entries of `source` at `entry_indexes` with their hashes. Nothing is decoded.
+    pub fn append_range<B: AsRef<[u8]>>(&mut self, source: &EntryBuffer<B>, entry_indexes: Range<usize>) {
+        let Some(last_index) = entry_indexes.clone().next_back() else { return };
+        let first_index = entry_indexes.start;
+        let bytes = source.get_byte_range(first_index).start..source.get_byte_range(last_index).end;
+        let effects = source.get_effect_indexes(first_index).start..source.get_effect_indexes(last_index).end;
+        let offset_change = self.start_entry().wrapping_sub(bytes.start as u32);
+        let entry_index_change = (self.len() as u32).wrapping_sub(first_index as u32);
+        let effect_index_change = (self.effects.len() as u32).wrapping_sub(effects.start as u32);
+        self.bytes.extend_from_slice(&source.bytes.as_ref()[bytes]);
+        self.effects.extend(source.effects[effects].iter().map(|effect| EffectLocation {
+            offset: effect.offset.wrapping_add(offset_change),
+            entry_index: effect.entry_index.wrapping_add(entry_index_change),
             ..*effect
-        };
-        self.effects.extend(effects.iter().map(move_effect));
-        self.entries.push(EntryLocation { offset, effects_end: self.effects.len() as u32, ..*location });
+        }));
+        self.entries.extend(source.entries[entry_indexes].iter().map(|entry| EntryLocation {
+            offset: entry.offset.wrapping_add(offset_change),
+            effects_end: entry.effects_end.wrapping_add(effect_index_change),
+            ..*entry
+        }));
     }
 
     pub fn finish(mut self) -> Entries {
@@ -225,7 +234,7 @@ impl Entries {
     /// A copy of the entries at `entry_indexes`.
     pub fn copy_range(&self, entry_indexes: Range<usize>) -> Self {
         let mut builder = EntriesBuilder::default();
-        entry_indexes.for_each(|entry_index| builder.append_from(self, entry_index));
+        builder.append_range(self, entry_indexes);
         builder.finish()
     }
 }

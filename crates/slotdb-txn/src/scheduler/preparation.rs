@@ -1,6 +1,6 @@
 //! Decodes arrived submissions, probes their rows and encodes the entries of new inserts, on any thread.
 
-use slotdb_format::log::EntriesBuilder;
+use slotdb_format::log::{Entries, EntriesBuilder};
 use slotdb_format::model::{Mutation, Operation};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::Instant;
@@ -32,7 +32,7 @@ pub(super) enum Arrival {
 pub(super) struct PreparedGroup {
     pub items: Vec<(Item, Probe)>,
     pub next_index: usize,
-    pub entries: EntriesBuilder,
+    pub entries: Entries,
     /// When the last of the submissions was received.
     pub received_at: Option<Instant>,
 }
@@ -65,7 +65,7 @@ impl PreparedGroup {
             (Item::Decoded(Some(Box::new(QueuedSubmission::new(decoded, byte_count, inbox_name, received_at)))), probe)
         };
         let items: Vec<_> = submissions.into_iter().zip(decoded).map(prepare_item).collect();
-        Self { items, next_index: 0, entries, received_at }
+        Self { items, next_index: 0, entries: entries.finish(), received_at }
     }
 
     /// Loads what sequencing the group reads into the cache. Short loops of independent loads overlap their misses.

@@ -38,7 +38,7 @@ pub(crate) use self::budget::{Budget, Deferral};
 use self::field_cache::FieldCache;
 use self::json_evaluator::JsonEvaluator;
 pub(crate) use self::json_evaluator::JsonMemo;
-use self::overlay::Overlay;
+use self::overlay::{EntryRanges, Overlay};
 pub use self::probe::{Probe, Prober};
 use self::transaction::Commit;
 use self::view::{Stop, View};
@@ -195,6 +195,11 @@ impl Sequencer {
 
     /// Closes the open batch and returns its time and entries.
     pub fn take_batch(&mut self) -> Option<(Timestamp, Entries)> {
+        self.close_batch().map(|(time, ranges)| (time, ranges.join_entries()))
+    }
+
+    /// As [`Self::take_batch`], but leaves the copying to the caller.
+    pub(crate) fn close_batch(&mut self) -> Option<(Timestamp, Arc<EntryRanges>)> {
         Some((self.last_time, self.overlay.close_batch()?))
     }
 

@@ -4,11 +4,10 @@
 //! A probe only saves work: without one, or with an outdated one, an intent gets the same entry.
 //! See `journal/sequencer-thread.md`.
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use slotdb_format::ids::Position;
-use slotdb_format::log::{EntriesBuilder, KeyHash};
+use slotdb_format::log::{Entries, EntriesBuilder, KeyHash};
 use slotdb_format::model::{Key, Name, Operation, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
@@ -82,15 +81,13 @@ impl Sequencer {
     }
 
     /// Loads the overlay's slots for `entries` into the cache. A short loop of independent loads overlaps their misses.
-    pub fn prefetch_entries(&self, entries: &EntriesBuilder) {
-        black_box(
-            entries.get_effect_locations().iter().filter(|effect| self.overlay.contains_hash(effect.hash)).count(),
-        );
+    pub fn prefetch_entries(&self, entries: &Entries) {
+        self.overlay.prefetch_hashes(entries.get_effect_locations().iter().map(|effect| effect.hash));
     }
 
     /// Appends an entry of [`Prober::prepare_insert`], without decoding it, if evaluating its submission now
     /// would give the same. Otherwise it returns `false`, and the caller sequences that submission.
-    pub fn append_prepared(&mut self, entries: &EntriesBuilder, index: usize, probe: Probe, time: Timestamp) -> bool {
+    pub fn append_prepared(&mut self, entries: &Entries, index: usize, probe: Probe, time: Timestamp) -> bool {
         let (entry, loaded) = (entries.get_entry(index), LoadedRecords::default());
         let (intent_id, settled_below) = entry.get_intent().expect("the entry of an insert has an origin");
         let is_current = self.are_written_rows_absent(probe)
@@ -99,7 +96,7 @@ impl Sequencer {
         if is_current {
             self.last_time = self.get_batch_time(time);
             self.record_intent(intent_id, settled_below);
-            self.overlay.append_encoded_entry(entries, index);
+            self.overlay.append_shared_entry(entries, index);
         }
         is_current
     }

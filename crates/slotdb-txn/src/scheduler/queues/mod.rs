@@ -307,10 +307,10 @@ impl Queues {
         self.log_share.record_closed_batch(now, sequencer.get_last_position());
         self.background.record_closed_batch(now);
         let is_offloaded = sequencer.get_open_bytes() >= self.limits.min_compressed_bytes;
-        let (time, entries) = sequencer.take_batch().expect("a due batch has an entry");
-        let compress = move || Report::Batch { closed_at: now, time, entries: entries.into() };
+        let (time, ranges) = sequencer.close_batch().expect("a due batch has an entry");
+        let compress = move || Report::Batch { closed_at: now, time, entries: ranges.join_entries().into() };
         self.outputs.push_back(match is_offloaded {
-            true => SchedulerOutput::Compute(Job::new(|| JobResult::Report(compress()))),
+            true => SchedulerOutput::Compute(Job::new(move || JobResult::Report(compress()))),
             false => SchedulerOutput::Report(compress()),
         });
     }
