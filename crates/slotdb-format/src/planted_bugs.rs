@@ -47,6 +47,10 @@ pub enum PlantedBug {
     DecideBeforeInboxSearch,
     /// The sequencer trusts a probe although its overlay has released later writes.
     TrustStaleProbe,
+    /// The sequencer appends a worker's entry although a key that it read after its first has been written since.
+    ValidateFirstReadOnly,
+    /// The sequencer appends a worker's entry to a batch with another log time than the worker assumed.
+    IgnorePreparedTime,
     /// A stored direct insert enters whichever table has its name.
     IgnoreTableId,
     /// A background step appends what its job prepared, although the row has been written since.

@@ -30,7 +30,7 @@ pub use changes::ChangePage;
 pub use checkpoint::{Checkpoint, CheckpointChanges, SealedLayer, collect_changes};
 pub use committed::{DirectAdmission, State};
 pub use load::{LoadRequest, LoadedRecords};
-pub use sequencer::{BackgroundStep, Probe, Prober, Sequencer};
+pub use sequencer::{BackgroundStep, Probe, Sequencer};
 pub use snapshot::Snapshot;
 pub use state_view::StateView;
 pub use summary::WriteSummary;

@@ -79,7 +79,6 @@ impl WriterRecords {
     }
 
     /// An intent of [`Self::record_sequenced`] is `Discarded`.
-    #[inline]
     pub fn get_status(
         &mut self,
         IntentId { writer_id, sequence }: IntentId,
@@ -98,6 +97,16 @@ impl WriterRecords {
         }
         writer.merge_stored_record(writer_id, checkpoint, loader)?;
         Ok(writer.record.get_status(sequence))
+    }
+
+    /// Whether [`Self::get_status`] would return `NotApplied` without reading the checkpoint.
+    #[inline]
+    pub fn is_known_new(&self, IntentId { writer_id, sequence }: IntentId) -> bool {
+        self.writers.get(&writer_id).is_some_and(|writer| {
+            writer.is_complete
+                && !writer.sequenced.contains_sequence(sequence)
+                && writer.record.get_status(sequence) == IntentStatus::NotApplied
+        })
     }
 
     pub fn is_record_full(&self, writer_id: WriterId) -> bool {

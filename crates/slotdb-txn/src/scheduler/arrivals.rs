@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use slotdb_format::ids::Position;
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, Timestamp};
 
+use super::cost::CostClock;
 use super::io::{Completed, Completion, Job, JobResult, SchedulerOutput};
 use super::limits::SchedulerLimits;
-use super::preparation::{Arrival, JOB_BYTES, PreparedGroup};
+use super::preparation::{Arrival, GroupEvaluator, JOB_BYTES, PreparedGroup};
 use super::queued::QueuedSubmission;
 use crate::Sequencer;
 
@@ -20,10 +21,18 @@ pub(super) enum Stage {
     SearchFinished { covered_until: Instant },
 }
 
+/// What the preparation of a stage assumes.
+#[derive(Clone, Copy)]
+struct StageBasis {
+    /// That of the committed state.
+    position: Position,
+    /// The log time of the stage's batch, if a worker evaluates its submissions.
+    time: Option<Timestamp>,
+}
+
 pub(super) struct Arrivals {
     unprepared: VecDeque<Arrival>,
-    /// Each with the position of the state that it is prepared on.
-    stages: VecDeque<(Position, Stage)>,
+    stages: VecDeque<(StageBasis, Stage)>,
     first_stage_number: u64,
     limits: SchedulerLimits,
     /// Freed by the next preparation, since freeing what other threads allocated misses the cache.
@@ -51,7 +60,12 @@ impl Arrivals {
 
     /// The oldest position that a probe assumes.
     pub fn get_oldest_position(&self) -> Option<Position> {
-        self.stages.front().map(|(position, _)| *position)
+        self.stages.front().map(|(basis, _)| basis.position)
+    }
+
+    /// The log times at which workers evaluate the stages, in order.
+    pub fn iter_assumed_times(&self) -> impl DoubleEndedIterator<Item = Option<Timestamp>> {
+        self.stages.iter().map(|(basis, _)| basis.time)
     }
 
     pub fn get_first_stage(&mut self) -> Option<&mut Stage> {
@@ -84,15 +98,22 @@ impl Arrivals {
                 .any(|byte_count| byte_count >= JOB_BYTES)
     }
 
-    pub fn start_stages(&mut self, sequencer: &Sequencer, outputs: &mut VecDeque<SchedulerOutput>) {
+    /// `time` is the log time of the batch that the new stages are expected to enter.
+    pub fn start_stages(
+        &mut self,
+        sequencer: &Sequencer,
+        time: Timestamp,
+        clock: &CostClock,
+        outputs: &mut VecDeque<SchedulerOutput>,
+    ) {
         while self.stages.len() < MAX_STAGES
             && self.is_stage_due()
             && let Some(first) = self.unprepared.pop_front()
         {
             let prober = sequencer.create_prober();
-            let position = prober.get_position();
+            let basis = StageBasis { position: prober.get_position(), time: None };
             if let Arrival::SearchFinished { covered_until } = first {
-                self.stages.push_back((position, Stage::SearchFinished { covered_until }));
+                self.stages.push_back((basis, Stage::SearchFinished { covered_until }));
                 continue;
             }
             let (mut byte_count, mut arrivals) = (first.count_bytes(), vec![first]);
@@ -104,15 +125,19 @@ impl Arrivals {
             }
             let (finished, base_class_cost) = (std::mem::take(&mut self.finished), self.limits.base_class_cost);
             if byte_count < self.limits.min_prepared_bytes {
-                self.stages
-                    .push_back((position, Stage::Prepared(PreparedGroup::new(&prober, arrivals, base_class_cost))));
+                let group = PreparedGroup::new(&prober, arrivals, base_class_cost, None);
+                self.stages.push_back((basis, Stage::Prepared(group)));
                 continue;
             }
             let stage_number = self.first_stage_number + self.stages.len() as u64;
-            self.stages.push_back((position, Stage::Preparing));
+            // A batch waits for the stages that assume its time, so those are not to include the decoding of large ones.
+            let is_evaluated =
+                byte_count <= base_class_cost * arrivals.iter().map(Arrival::count_forwarded).sum::<usize>();
+            let evaluator = is_evaluated.then(|| GroupEvaluator::new(time, clock.clone()));
+            self.stages.push_back((StageBasis { time: is_evaluated.then_some(time), ..basis }, Stage::Preparing));
             outputs.push_back(SchedulerOutput::Compute(Job::new(move || {
                 drop(finished);
-                let group = PreparedGroup::new(&prober, arrivals, base_class_cost);
+                let group = PreparedGroup::new(&prober, arrivals, base_class_cost, evaluator);
                 JobResult::Completion(Completion(Completed::Prepared { stage_number, group }))
             })));
         }

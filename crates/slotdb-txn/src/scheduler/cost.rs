@@ -12,6 +12,9 @@ const NANOSECONDS_PER_BYTE: u128 = 4;
 pub(super) const KEY_COST: usize = 256;
 /// Every node indexes and checkpoints each effect of an entry.
 pub(super) const EFFECT_COST: usize = 64;
+/// The base class is charged at most this multiple of its highest cost for an attempt. A longer one was preempted,
+/// or its kind is about to leave the class.
+pub(super) const MAX_BASE_CHARGE_FACTOR: usize = 4;
 /// The last level has no highest cost.
 const LEVEL_COUNT: usize = 8;
 pub(super) const CLASS_COUNT: usize = 3 * LEVEL_COUNT;

@@ -76,11 +76,14 @@ pub struct BacklogStatus {
     pub has_overflowed: bool,
 }
 
-/// How often submissions have had to wait.
+/// How often submissions have taken each path.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SchedulerCounters {
     pub queued_turn_count: u64,
     pub worker_evaluation_count: u64,
+    /// Entries of the base class that a worker evaluated, and that the sequencer appended or evaluated again.
+    pub valid_entry_count: u64,
+    pub invalid_entry_count: u64,
     /// Loads that stopped at their permits.
     pub oversized_load_count: u64,
     /// Loads that waited for a permit.

@@ -1,15 +1,15 @@
-//! Decodes arrived submissions, probes their rows and encodes the entries of new inserts, on any thread.
+//! Decodes arrived submissions, probes their rows and prepares the entries of the base class, on any thread.
 
-use slotdb_format::log::{Entries, EntriesBuilder};
 use slotdb_format::model::{Mutation, Operation};
 use slotdb_format::store::InboxName;
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
 use slotdb_lsm::prefetch_bytes;
 
-use super::cost::KEY_COST;
+use super::cost::{CostClock, KEY_COST, MAX_BASE_CHARGE_FACTOR};
 use super::queued::QueuedSubmission;
-use crate::{Probe, Prober, Sequencer};
+use crate::sequencer::{EntryPreparer, PreparedEntries, Prober};
+use crate::{Probe, Sequencer};
 
 /// A job takes arrivals until it has this many bytes, about a quarter of a millisecond of work.
 pub(super) const JOB_BYTES: usize = 96 << 10;
@@ -30,56 +30,116 @@ pub(super) enum Arrival {
 }
 
 pub(super) struct PreparedGroup {
-    pub items: Vec<(Item, Probe)>,
+    /// All that the sequencer reads of a submission whose entry is valid.
+    pub items: Vec<Item>,
+    /// One for each item.
+    pub sources: Vec<(Source, Probe)>,
     pub next_index: usize,
-    pub entries: Entries,
+    pub entries: PreparedEntries,
     /// When the last of the submissions was received.
     pub received_at: Option<Instant>,
 }
 
-pub(super) enum Item {
-    /// A forwarded insert of the base class whose entry is in [`PreparedGroup::entries`].
-    Insert { submission: EncodedSubmission, entry_index: usize },
+#[derive(Clone, Copy)]
+pub(super) struct Item {
+    pub byte_count: usize,
+    /// In [`PreparedGroup::entries`]. Only a forwarded submission of the base class has an entry.
+    pub entry_index: Option<u32>,
+}
+
+pub(super) enum Source {
+    /// A new insert, whose entry is nearly always valid.
+    Encoded(EncodedSubmission),
     /// `None` once it has been taken.
     Decoded(Option<Box<QueuedSubmission>>),
     /// No node has validated these bytes. They are ignored.
-    Malformed { byte_count: usize, inbox_name: Option<InboxName> },
+    Malformed { inbox_name: Option<InboxName> },
+}
+
+/// Evaluates the submissions of one group, unless they take longer than the base class allows.
+pub(super) struct GroupEvaluator {
+    time: Timestamp,
+    clock: CostClock,
+    /// The shapes that took too long once. The sequencer measures the rest of their submissions and gives them a class.
+    costly_shapes: Vec<u64>,
+}
+
+impl GroupEvaluator {
+    /// `time` is the log time that the group's batch is expected to have.
+    pub fn new(time: Timestamp, clock: CostClock) -> Self {
+        Self { time, clock, costly_shapes: Vec::new() }
+    }
+
+    fn prepare_entry(
+        &mut self,
+        preparer: &mut EntryPreparer<'_>,
+        queued: &QueuedSubmission,
+        probe: Probe,
+        base_class_cost: usize,
+    ) -> Option<usize> {
+        if queued.known_cost > base_class_cost || self.costly_shapes.contains(&queued.shape_hash) {
+            return None;
+        }
+        let prepare = || preparer.prepare_evaluated(&queued.submission, probe, self.time, base_class_cost);
+        let (entry_index, cost) = self.clock.measure_cost(prepare);
+        let is_costly = cost > base_class_cost * MAX_BASE_CHARGE_FACTOR;
+        self.costly_shapes.extend(is_costly.then_some(queued.shape_hash));
+        entry_index.filter(|_| !is_costly)
+    }
 }
 
 impl PreparedGroup {
-    pub fn new(prober: &Prober, arrivals: Vec<Arrival>, base_class_cost: usize) -> Self {
+    /// Without `evaluator`, only new inserts get an entry.
+    pub fn new(
+        prober: &Prober,
+        arrivals: Vec<Arrival>,
+        base_class_cost: usize,
+        mut evaluator: Option<GroupEvaluator>,
+    ) -> Self {
         let byte_count = arrivals.iter().map(Arrival::count_bytes).sum::<usize>().min(JOB_BYTES);
         let submissions = flatten_arrivals(arrivals);
         let decoded: Vec<_> = submissions.iter().map(|(submission, ..)| submission.decode().ok()).collect();
         let mut probes = prober.probe_rows(decoded.iter().flatten()).into_iter();
         let received_at = submissions.iter().filter_map(|(_, _, received_at)| *received_at).max();
-        let mut entries = EntriesBuilder::with_capacity(submissions.len(), byte_count);
+        let mut preparer = EntryPreparer::new(prober, submissions.len(), byte_count + byte_count / 4);
         let prepare_item = |((submission, inbox_name, received_at), decoded): (Received, Option<_>)| {
             let byte_count = submission.get_byte_count();
-            let Some(decoded) = decoded else { return (Item::Malformed { byte_count, inbox_name }, Probe::default()) };
+            let create_item = |index: Option<usize>| Item { byte_count, entry_index: index.map(|index| index as u32) };
+            let Some(decoded) = decoded else {
+                return (create_item(None), (Source::Malformed { inbox_name }, Probe::default()));
+            };
             let probe = probes.next().expect("each decoded submission has a probe");
-            let is_base_class = byte_count + KEY_COST <= base_class_cost;
-            if inbox_name.is_none() && is_base_class && prober.prepare_insert(&decoded, probe, &mut entries) {
-                return (Item::Insert { submission, entry_index: entries.len() - 1 }, probe);
+            let is_preparable = inbox_name.is_none() && byte_count + KEY_COST <= base_class_cost;
+            if is_preparable && let Some(entry_index) = preparer.prepare_new_insert(&decoded, probe) {
+                return (create_item(Some(entry_index)), (Source::Encoded(submission), probe));
             }
-            (Item::Decoded(Some(Box::new(QueuedSubmission::new(decoded, byte_count, inbox_name, received_at)))), probe)
+            let queued = Box::new(QueuedSubmission::new(decoded, byte_count, inbox_name, received_at));
+            let evaluator = evaluator.as_mut().filter(|_| is_preparable);
+            let entry_index =
+                evaluator.and_then(|evaluator| evaluator.prepare_entry(&mut preparer, &queued, probe, base_class_cost));
+            (create_item(entry_index), (Source::Decoded(Some(queued)), probe))
         };
-        let items: Vec<_> = submissions.into_iter().zip(decoded).map(prepare_item).collect();
-        Self { items, next_index: 0, entries: entries.finish(), received_at }
+        let (items, sources) = submissions.into_iter().zip(decoded).map(prepare_item).unzip();
+        Self { items, sources, next_index: 0, entries: preparer.finish(), received_at }
     }
 
     /// Loads what sequencing the group reads into the cache. Short loops of independent loads overlap their misses.
     pub fn prefetch(&self, sequencer: &Sequencer) {
         sequencer.prefetch_entries(&self.entries);
-        let get_mutations = |item| match item {
-            &(Item::Decoded(Some(ref queued)), _) => match &queued.submission.intent.operation {
+        let is_invalid =
+            |index: usize| self.entries.is_evaluated(index) && sequencer.has_conflict(&self.entries, index);
+        let needs_evaluation = |item: &Item| item.entry_index.is_none_or(|index| is_invalid(index as usize));
+        let sources = self.items.iter().zip(&self.sources).filter(|(item, _)| needs_evaluation(item));
+        let sources: Vec<&Source> = sources.map(|(_, (source, _))| source).collect();
+        let get_mutations = |source| match source {
+            &Source::Decoded(Some(ref queued)) => match &queued.submission.intent.operation {
                 Operation::Transaction(transaction) => &transaction.mutations[..],
                 _ => &[],
             },
             _ => &[],
         };
         let is_prefetched = |mutations: &&[Mutation]| (1..=MAX_PREFETCHED_MUTATIONS).contains(&mutations.len());
-        let mutations: Vec<&[Mutation]> = self.items.iter().map(get_mutations).filter(is_prefetched).collect();
+        let mutations: Vec<&[Mutation]> = sources.into_iter().map(get_mutations).filter(is_prefetched).collect();
         let rows: Vec<_> = mutations
             .into_iter()
             .flatten()
@@ -93,6 +153,11 @@ impl PreparedGroup {
 }
 
 impl Arrival {
+    /// The number of submissions that a worker may evaluate.
+    pub fn count_forwarded(&self) -> usize {
+        if let Self::Forwarded { submissions, inbox_name: None, .. } = self { submissions.len() } else { 0 }
+    }
+
     pub fn count_bytes(&self) -> usize {
         match self {
             Self::Forwarded { submissions, .. } => submissions.get_byte_count(),

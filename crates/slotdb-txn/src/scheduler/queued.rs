@@ -30,7 +30,7 @@ pub(super) struct QueuedSubmission {
     pub expected_cost: usize,
     pub class: CostClass,
     /// Of the writer, the operation's variant and the first tables that it names.
-    shape_hash: u64,
+    pub shape_hash: u64,
     pub loaded: LoadedRecords,
     pub load_permit: Option<LoadPermit>,
     pub has_reserved_key: bool,

@@ -24,8 +24,11 @@ pub(super) struct FieldId<'a> {
 }
 
 /// Direct-mapped: an entry replaces the previous one of its slot.
-#[derive(Default)]
-pub(super) struct FieldCache(Vec<Option<CachedField>>);
+pub(super) struct FieldCache {
+    /// Empty until the first insertion.
+    slots: Vec<Option<CachedField>>,
+    slot_count: usize,
+}
 
 #[derive(Clone)]
 struct CachedField {
@@ -35,22 +38,33 @@ struct CachedField {
     text: FieldText,
 }
 
+impl Default for FieldCache {
+    fn default() -> Self {
+        Self::new(SLOT_COUNT)
+    }
+}
+
 impl FieldCache {
+    pub fn new(slot_count: usize) -> Self {
+        Self { slots: Vec::new(), slot_count }
+    }
+
     pub fn get_field(&self, id: FieldId<'_>) -> Option<&FieldText> {
-        let field = self.0.get(id.get_slot_index())?.as_ref()?;
+        let field = self.slots.get(id.compute_hash() % self.slot_count)?.as_ref()?;
         (field.version == id.version && field.row_key == *id.row_key && *field.path == *id.path).then_some(&field.text)
     }
 
     pub fn insert_field(&mut self, id: FieldId<'_>, text: FieldText) {
         let row_key = StateKey { keyspace: id.row_key.keyspace, key: Bytes::copy_from_slice(&id.row_key.key) };
-        self.0.resize(SLOT_COUNT, None);
-        self.0[id.get_slot_index()] = Some(CachedField { row_key, version: id.version, path: id.path.into(), text });
+        self.slots.resize(self.slot_count, None);
+        self.slots[id.compute_hash() % self.slot_count] =
+            Some(CachedField { row_key, version: id.version, path: id.path.into(), text });
     }
 }
 
 impl FieldId<'_> {
-    fn get_slot_index(self) -> usize {
+    fn compute_hash(self) -> usize {
         let row_hash = KeyHash::new(self.row_key.keyspace, &self.row_key.key);
-        xxh3_64_with_seed(self.path.as_bytes(), row_hash.0) as usize % SLOT_COUNT
+        xxh3_64_with_seed(self.path.as_bytes(), row_hash.0) as usize
     }
 }

@@ -14,6 +14,7 @@ mod insert;
 mod json_evaluator;
 mod overlay;
 mod payload_hash;
+mod prepared;
 mod probe;
 mod range;
 mod rows;
@@ -33,13 +34,15 @@ use slotdb_format::time::Timestamp;
 
 use self::allocation::Pools;
 pub use self::background::BackgroundStep;
-use self::background::BackgroundWork;
+use self::background::{BackgroundWork, find_queue_time};
 pub(crate) use self::budget::{Budget, Deferral};
 use self::field_cache::FieldCache;
 use self::json_evaluator::JsonEvaluator;
 pub(crate) use self::json_evaluator::JsonMemo;
 use self::overlay::{EntryRanges, Overlay};
-pub use self::probe::{Probe, Prober};
+pub(crate) use self::prepared::{EntryPreparer, PreparedEntries};
+pub use self::probe::Probe;
+pub(crate) use self::probe::Prober;
 use self::transaction::Commit;
 use self::view::{Stop, View};
 use super::keyspace::{CATALOG, RANGE_TOMBSTONES};
@@ -49,7 +52,7 @@ use super::{Catalog, IntentStatus, LoadRequest, LoadedRecords, State, StateView}
 
 /// A leader's evaluator: committed state plus its own uncommitted entries. Dropped on step-down.
 pub struct Sequencer {
-    state: StateView,
+    state: Arc<StateView>,
     /// Includes the uncommitted entries.
     writers: WriterRecords,
     overlay: Overlay,
@@ -78,7 +81,10 @@ struct Decision {
 impl Sequencer {
     /// `state` must be at the end of the log that the first batch extends.
     pub fn new(state: &State) -> Self {
-        let (writers, state) = (state.get_writer_records().clone(), state.get_view());
+        Self::from_view(state.get_view().into(), state.get_writer_records().clone())
+    }
+
+    fn from_view(state: Arc<StateView>, writers: WriterRecords) -> Self {
         Self {
             writers,
             overlay: Overlay::new(state.head.position),
@@ -111,7 +117,7 @@ impl Sequencer {
     /// Appends to the open batch an entry for each of the submission's intents that is neither
     /// applied nor in flight, unfolded inserts first. On `Err`, the caller retries it later.
     /// `time` never decreases; the open batch keeps the time of its first entry.
-    /// `probe` is the result of [`Prober::probe_rows`] for `submission`, or the default.
+    /// `probe` is the result of a probe for `submission`, or the default.
     ///
     /// One call stops, with a request that reads nothing, once it has appended `MAX_INTENT_BYTES`.
     pub fn sequence_submission(
@@ -210,7 +216,7 @@ impl Sequencer {
         if checkpoint_position > self.state.get_checkpoint().get_position() {
             self.writers.evict_idle(checkpoint_position, self.last_time);
         }
-        self.state = state;
+        self.state = state.into();
         self.release_committed(probed_position);
     }
 
@@ -231,6 +237,19 @@ impl Sequencer {
         if !self.is_new_intent(intent.id, loader)? {
             return Ok(());
         }
+        let decision = self.evaluate_within_budget(intent, probe, loader, time, budget)?;
+        self.append_entry(decision.into_entry(intent), time);
+        Ok(())
+    }
+
+    fn evaluate_within_budget(
+        &self,
+        intent: &Intent,
+        probe: Probe,
+        loader: &mut Loader<'_>,
+        time: Timestamp,
+        budget: &mut Budget,
+    ) -> Result<Decision, Missing> {
         let are_written_rows_absent = self.are_written_rows_absent(probe);
         let view = &mut self.create_view(loader, time);
         view.are_written_rows_absent = are_written_rows_absent;
@@ -243,8 +262,7 @@ impl Sequencer {
             budget.refused_bytes = written_bytes;
             return Err(Missing);
         }
-        self.append_entry(decision.into_entry(intent), time);
-        Ok(())
+        Ok(decision)
     }
 
     fn is_new_intent(&mut self, intent_id: IntentId, loader: &mut Loader<'_>) -> Result<bool, Missing> {
@@ -265,8 +283,8 @@ impl Sequencer {
             self.record_intent(*intent_id, *settled_below);
         }
         for effect in &entry.effects {
-            if effect.value.is_some() {
-                self.background.observe_write(effect.key.keyspace, &effect.key.key, self.overlay.get_next_position());
+            if let Some((keyspace, queue_time)) = find_queue_time(effect) {
+                self.background.observe_time(keyspace, queue_time, self.overlay.get_next_position());
             }
             if effect.key.keyspace == CATALOG {
                 Arc::make_mut(&mut self.catalog).apply_effect(effect);
@@ -274,6 +292,11 @@ impl Sequencer {
             }
         }
         self.overlay.append_entry(&entry);
+    }
+
+    /// The log time of the last entry appended.
+    pub(crate) fn get_last_time(&self) -> Timestamp {
+        self.last_time
     }
 
     /// The log time that the next entry gets if the caller's time is `time`.

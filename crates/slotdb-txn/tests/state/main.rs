@@ -10,7 +10,7 @@ mod fields;
 mod harness;
 mod indexes;
 mod model;
-mod probes;
+mod prepared;
 mod random_histories;
 mod ranges;
 mod reads;

@@ -88,6 +88,8 @@ define_statistics! {
     queued_turn_count,
     overflow_count,
     worker_evaluation_count,
+    valid_entry_count,
+    invalid_entry_count,
     oversized_load_count,
     delayed_load_count,
 }

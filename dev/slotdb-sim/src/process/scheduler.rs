@@ -83,6 +83,8 @@ impl SchedulerThread {
         let counters = self.scheduler.take_counters();
         statistics.queued_turn_count += counters.queued_turn_count;
         statistics.worker_evaluation_count += counters.worker_evaluation_count;
+        statistics.valid_entry_count += counters.valid_entry_count;
+        statistics.invalid_entry_count += counters.invalid_entry_count;
         statistics.oversized_load_count += counters.oversized_load_count;
         statistics.overflow_count += counters.overflow_count;
         statistics.delayed_load_count += counters.delayed_load_count;

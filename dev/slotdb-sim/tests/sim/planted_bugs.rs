@@ -172,6 +172,16 @@ fn trusting_a_stale_probe_is_caught() {
 }
 
 #[test]
+fn validating_only_the_first_read_of_a_workers_entry_is_caught() {
+    assert_caught(PlantedBug::ValidateFirstReadOnly, run_contention_on_a_fast_store, Property::VerdictAgreement);
+}
+
+#[test]
+fn ignoring_the_log_time_of_a_workers_entry_is_caught() {
+    assert_caught(PlantedBug::IgnorePreparedTime, run_contention_on_a_fast_store, Property::VerdictAgreement);
+}
+
+#[test]
 fn deleting_void_slots_is_caught() {
     assert_caught(PlantedBug::DeleteVoidSlots, run_stale_takeover, Property::Durability);
 }

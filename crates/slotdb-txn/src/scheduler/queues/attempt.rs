@@ -6,15 +6,11 @@
 use slotdb_format::time::Instant;
 
 use super::Queues;
-use crate::scheduler::cost::{CostClass, EFFECT_COST, KEY_COST, get_max_cost};
+use crate::scheduler::cost::{CostClass, EFFECT_COST, KEY_COST, MAX_BASE_CHARGE_FACTOR, get_max_cost};
 use crate::scheduler::io::{Completed, Completion, Job, JobResult, Load, SchedulerOutput};
 use crate::scheduler::queued::QueuedSubmission;
 use crate::sequencer::{Budget, Deferral, JsonMemo};
 use crate::{LoadRequest, LoadedRecords, Probe, Sequencer};
-
-/// The base class is charged at most this multiple of its highest cost for an attempt. A longer one was preempted,
-/// or its kind is about to leave the class.
-const MAX_BASE_CHARGE_FACTOR: usize = 4;
 
 impl Queues {
     /// Sequences `queued` if it is in the base class and need not wait. Returns the cost.
@@ -111,8 +107,9 @@ impl Queues {
             None => Budget::new(max_cost.min(max_inline_bytes), base_cost, None),
         };
         let (open_bytes, effect_count) = (sequencer.get_open_bytes(), sequencer.get_open_effect_count());
+        let time = self.get_next_batch_time(sequencer);
         let (result, time_cost) = self.clock.measure_cost(|| {
-            sequencer.sequence_within_budget(&queued.submission, probe, &queued.loaded, self.time, &mut budget)
+            sequencer.sequence_within_budget(&queued.submission, probe, &queued.loaded, time, &mut budget)
         });
         let log_cost =
             sequencer.get_open_bytes() - open_bytes + (sequencer.get_open_effect_count() - effect_count) * EFFECT_COST;

@@ -1,6 +1,7 @@
 //! The scheduler's queues, and the step that selects what runs next.
 
 mod attempt;
+mod batching;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,18 +16,16 @@ use super::backlog::Backlog;
 use super::class_queues::ClassQueues;
 use super::cost::{CostClass, CostClock, CostHistory, EFFECT_COST, get_max_cost};
 use super::direct_order::DirectOrder;
-use super::io::{Command, Completed, Job, JobResult, Load, Report, SchedulerCounters, SchedulerOutput};
+use super::io::{Command, Completed, Load, Report, SchedulerCounters, SchedulerOutput};
 use super::limits::SchedulerLimits;
 use super::loads::LoadPools;
 use super::log_share::LogShare;
-use super::preparation::{Arrival, Item};
+use super::preparation::{Arrival, Item, Source};
 use super::progress::ProgressTracker;
 use super::queued::QueuedSubmission;
 use crate::sequencer::JsonMemo;
 use crate::{Probe, Sequencer};
 
-/// A batch ends with the submission that takes it past this size.
-const MAX_BATCH_BYTES: usize = 4 << 20;
 /// The work between two looks at the inputs: about a quarter of a millisecond, since most of the cost is bytes.
 const STEP_COST: usize = 384 << 10;
 /// The base class runs this much in one turn, so that selecting a class is a small part of its time.
@@ -144,19 +143,21 @@ impl Queues {
         while let Some((_, queued)) = self.failed_loads.pop_front_if(|(retry_at, _)| *retry_at <= now) {
             self.classes.push_submission(queued);
         }
-        self.arrivals.start_stages(sequencer, &mut self.outputs);
-        let mut step_cost = 0;
+        self.start_stages(sequencer);
+        let (mut step_cost, mut is_closing) = (0, false);
         while step_cost < STEP_COST
             && self.has_batch_capacity(sequencer)
             && let Some(class) = self.find_next_class(now)
         {
-            // A due batch leaves before anything that would delay it by more than a turn of the base class.
-            if get_max_cost(class.level, self.limits.base_class_cost) > BASE_TURN_COST && self.is_batch_due(sequencer) {
+            // A requested batch leaves before anything that would delay it by more than a turn of the base class.
+            let is_long_turn = get_max_cost(class.level, self.limits.base_class_cost) > BASE_TURN_COST;
+            is_closing = self.is_batch_awaited(sequencer) && (is_long_turn || self.is_next_batch_first(sequencer));
+            if is_closing {
                 break;
             }
             step_cost += self.run_turn(now, class, sequencer);
         }
-        if self.is_batch_due(sequencer) {
+        if is_closing || self.is_batch_due(sequencer) {
             self.close_batch(now, sequencer);
         } else if self.has_batch_capacity(sequencer) {
             self.run_background_step(now, sequencer);
@@ -233,6 +234,11 @@ impl Queues {
                 self.run_queued(now, queued, None, sequencer)
             } else {
                 match self.arrivals.get_first_stage() {
+                    Some(Stage::Prepared(group)) if group.next_index == group.items.len() => {
+                        self.arrivals.remove_first_stage();
+                        // The next stage may belong to the next batch.
+                        break;
+                    }
                     Some(Stage::Prepared(_)) => self.run_next_item(sequencer),
                     Some(&mut Stage::SearchFinished { covered_until }) => {
                         self.arrivals.remove_first_stage();
@@ -241,7 +247,7 @@ impl Queues {
                     }
                     Some(Stage::Preparing) => break,
                     None => {
-                        self.arrivals.start_stages(sequencer, &mut self.outputs);
+                        self.start_stages(sequencer);
                         if self.arrivals.has_ready_stage() { continue } else { break }
                     }
                 }
@@ -250,33 +256,38 @@ impl Queues {
         cost
     }
 
-    /// Takes the next item of the first stage, which is prepared. Returns the cost.
+    /// Takes the next item of the first stage, which is prepared and has one. Returns the cost.
     fn run_next_item(&mut self, sequencer: &mut Sequencer) -> usize {
+        let time = self.get_next_batch_time(sequencer);
         let Some(Stage::Prepared(group)) = self.arrivals.get_first_stage() else { return 0 };
         if group.next_index == 0 {
             group.prefetch(sequencer);
         }
+        let item_index = group.next_index;
         group.next_index += 1;
-        let (queued, probe) = match group.items.get_mut(group.next_index - 1) {
-            Some(&mut (Item::Insert { ref submission, entry_index }, probe)) => {
-                let byte_count = submission.get_byte_count();
-                if self.direct_order.is_open(group.received_at)
-                    && sequencer.append_prepared(&group.entries, entry_index, probe, self.time)
-                {
-                    self.progress.record_arrival(byte_count, None);
-                    return byte_count + 2 * EFFECT_COST;
-                }
+        let Item { byte_count, entry_index } = group.items[item_index];
+        if let Some(entry_index) = entry_index.map(|index| index as usize)
+            && self.direct_order.is_open(group.received_at)
+        {
+            let (open_bytes, effect_count) = (sequencer.get_open_bytes(), sequencer.get_open_effect_count());
+            let evaluated_count = u64::from(group.entries.is_evaluated(entry_index));
+            if sequencer.append_prepared(&group.entries, entry_index, time) {
+                self.counters.valid_entry_count += evaluated_count;
+                self.progress.record_arrival(byte_count, None);
+                let effect_count = sequencer.get_open_effect_count() - effect_count;
+                return sequencer.get_open_bytes() - open_bytes + (effect_count + 1) * EFFECT_COST;
+            }
+            self.counters.invalid_entry_count += evaluated_count;
+        }
+        let (queued, probe) = match group.sources[item_index] {
+            (Source::Encoded(ref submission), probe) => {
                 let decoded = submission.decode().expect("a prepared submission decodes");
                 (Box::new(QueuedSubmission::new(decoded, byte_count, None, group.received_at)), probe)
             }
-            Some(&mut (Item::Decoded(ref mut queued), probe)) => (queued.take().expect("an item runs once"), probe),
-            Some(&mut (Item::Malformed { byte_count, inbox_name }, _)) => {
+            (Source::Decoded(ref mut queued), probe) => (queued.take().expect("an item runs once"), probe),
+            (Source::Malformed { inbox_name }, _) => {
                 self.progress.record_arrival(byte_count, inbox_name);
                 self.progress.record_finished(byte_count, inbox_name);
-                return 0;
-            }
-            None => {
-                self.arrivals.remove_first_stage();
                 return 0;
             }
         };
@@ -287,7 +298,7 @@ impl Queues {
     fn run_background_step(&mut self, now: Instant, sequencer: &mut Sequencer) {
         if self.background.is_ready(now, sequencer) {
             sequencer.set_index_builds_paused(self.log_share.is_congested);
-            for request in self.background.run_step(now, self.time, sequencer) {
+            for request in self.background.run_step(now, self.get_next_batch_time(sequencer), sequencer) {
                 self.outputs.push_back(SchedulerOutput::Load(Load {
                     queued: None,
                     request,
@@ -295,28 +306,5 @@ impl Queues {
                 }));
             }
         }
-    }
-
-    fn is_batch_due(&self, sequencer: &Sequencer) -> bool {
-        self.is_batch_requested && sequencer.get_open_bytes() > 0
-    }
-
-    fn close_batch(&mut self, now: Instant, sequencer: &mut Sequencer) {
-        self.is_batch_requested = false;
-        self.progress.is_report_requested = true;
-        self.log_share.record_closed_batch(now, sequencer.get_last_position());
-        self.background.record_closed_batch(now);
-        let is_offloaded = sequencer.get_open_bytes() >= self.limits.min_compressed_bytes;
-        let (time, ranges) = sequencer.close_batch().expect("a due batch has an entry");
-        let compress = move || Report::Batch { closed_at: now, time, entries: ranges.join_entries().into() };
-        self.outputs.push_back(match is_offloaded {
-            true => SchedulerOutput::Compute(Job::new(move || JobResult::Report(compress()))),
-            false => SchedulerOutput::Report(compress()),
-        });
-    }
-
-    fn has_batch_capacity(&self, sequencer: &Sequencer) -> bool {
-        let batch_age = Duration::from_millis(self.time.0.saturating_sub(sequencer.get_batch_time(self.time).0));
-        sequencer.get_open_bytes() < MAX_BATCH_BYTES && batch_age <= self.limits.max_batch_age
     }
 }

@@ -19,7 +19,7 @@ use super::Sequencer;
 use super::indexed_row::create_entry_effects;
 use super::schema::{create_status_effects, delete_obsolete_keyspaces};
 use crate::index::IndexStatus;
-use crate::keyspace::{EXPIRIES, FIRST_USER_KEYSPACE, IDEMPOTENCY_KEY_TIMES, create_tombstone_effects};
+use crate::keyspace::{EXPIRIES, FIRST_USER_KEYSPACE, IDEMPOTENCY_KEY_TIMES, create_tombstone_effects, get_key_time};
 use crate::{Catalog, LoadRequest};
 
 pub(super) struct BackgroundWork {
@@ -57,17 +57,20 @@ impl BackgroundWork {
         Self { expiries: self.expiries.copy_cursor(), ..Self::new(&Catalog::default()) }
     }
 
-    /// Records that the entry at `position` stores a value under `key` in `keyspace`.
-    #[inline]
-    pub fn observe_write(&mut self, keyspace: KeyspaceId, key: &[u8], position: Position) {
-        if matches!(keyspace, EXPIRIES | IDEMPOTENCY_KEY_TIMES) {
-            self.get_queue(keyspace).observe_key(key, position);
-        }
+    /// Records that the entry at `position` adds a key with `time` to the queue in `keyspace`.
+    pub fn observe_time(&mut self, keyspace: KeyspaceId, time: Timestamp, position: Position) {
+        self.get_queue(keyspace).observe_time(time, position);
     }
 
     fn get_queue(&mut self, keyspace: KeyspaceId) -> &mut TimeQueue {
         if keyspace == EXPIRIES { &mut self.expiries } else { &mut self.key_times }
     }
+}
+
+/// The keyspace and the time of the key that `effect` adds to a queue, if it does.
+pub(super) fn find_queue_time(Effect { key, value }: &Effect) -> Option<(KeyspaceId, Timestamp)> {
+    let is_queued = value.is_some() && matches!(key.keyspace, EXPIRIES | IDEMPOTENCY_KEY_TIMES);
+    is_queued.then(|| (key.keyspace, get_key_time(&key.key)))
 }
 
 impl Sequencer {

@@ -81,10 +81,10 @@ impl TimeQueue {
         Timestamp(self.delay_ms.map_or(u64::MAX, |delay_ms| self.unscanned.earliest.0.saturating_add(delay_ms)))
     }
 
-    /// Records that the entry at `position` adds `key`.
-    pub(super) fn observe_key(&mut self, key: &[u8], position: Position) {
-        let time = get_key_time(key);
-        debug_assert!(key >= &self.unscanned.next_key[..], "a key of time {time:?} is written behind the cursor");
+    /// Records that the entry at `position` adds a key with `time`.
+    pub(super) fn observe_time(&mut self, time: Timestamp, position: Position) {
+        let is_ahead = time.0.to_be_bytes()[..] >= self.unscanned.next_key[..];
+        debug_assert!(is_ahead, "a key of time {time:?} is written behind the cursor");
         self.unscanned.earliest = self.unscanned.earliest.min(time);
         while self.written_times.pop_back_if(|(_, earliest)| *earliest >= time).is_some() {}
         self.written_times.push_back((position, time));

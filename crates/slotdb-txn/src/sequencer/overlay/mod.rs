@@ -3,7 +3,7 @@
 mod entry_ranges;
 mod write_index;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -27,6 +27,8 @@ pub(super) struct Overlay {
     index: WriteIndex,
     /// Each keyspace that was written. Its keys are kept in order from its first range read on, which most never have.
     sorted_keys: BTreeMap<KeyspaceId, OnceCell<SortedKeys>>,
+    /// The keys that [`Self::get`] was asked for since [`Self::record_lookups`].
+    lookups: Option<RefCell<Vec<KeyHash>>>,
 }
 
 #[derive(Clone)]
@@ -66,6 +68,7 @@ impl Overlay {
             entries: RecentEntries { closed, open_start, open, large_values },
             index: WriteIndex::new(open_start.effect_number, 0),
             sorted_keys: BTreeMap::new(),
+            lookups: None,
         }
     }
 
@@ -111,7 +114,7 @@ impl Overlay {
     /// Indexes the open batch's effects from `first_index` on. Reads a key only after a hash match, or if its keyspace is sorted.
     #[inline]
     fn index_last_entry(&mut self, first_index: usize) {
-        let Self { entries, index, sorted_keys } = self;
+        let Self { entries, index, sorted_keys, .. } = self;
         let has_capacity = index.has_capacity(entries.count_effects());
         for effect in entries.open.iter_last_effects(first_index) {
             if has_capacity {
@@ -183,16 +186,27 @@ impl Overlay {
         self.index.prefetch_buckets(hashes);
     }
 
-    /// Whether a write in the overlay has a key with this hash. Reads no key.
+    /// `false` only if no write in the overlay has a key with this hash. Reads only the index.
     #[inline]
-    pub fn contains_hash(&self, hash: KeyHash) -> bool {
-        let match_effect = |number| (self.entries.get_effect(number).1.location.hash == hash).then_some(());
-        self.index.find_effect(hash, match_effect).is_some()
+    pub fn may_contain_hash(&self, hash: KeyHash) -> bool {
+        self.index.find_effect(hash, Some).is_some()
+    }
+
+    /// Starts a new record of the keys that are looked up. An evaluation looks here first for each key that it reads.
+    pub fn record_lookups(&mut self) {
+        self.lookups.get_or_insert_default().get_mut().clear();
+    }
+
+    /// Moves the record of [`Self::record_lookups`] to the end of `hashes`.
+    pub fn take_lookups(&mut self, hashes: &mut Vec<KeyHash>) {
+        self.lookups.iter_mut().for_each(|lookups| hashes.append(lookups.get_mut()));
     }
 
     /// The newest write of `key`, if the overlay has one.
     pub fn get(&self, keyspace: KeyspaceId, key: &[u8]) -> Option<Write<'_>> {
-        self.index.find_effect(KeyHash::new(keyspace, key), |number| {
+        let hash = KeyHash::new(keyspace, key);
+        self.lookups.iter().for_each(|lookups| lookups.borrow_mut().push(hash));
+        self.index.find_effect(hash, |number| {
             let (start, located) = self.entries.get_effect(number);
             let effect = located.decode_effect();
             ((effect.keyspace, effect.key) == (keyspace, key)).then(|| Write {
@@ -211,6 +225,7 @@ impl Overlay {
         range: &'b KeyRange,
         key_count: &'b mut usize,
     ) -> impl Iterator<Item = (&'a [u8], Write<'a>)> + 'b {
+        assert!(self.lookups.is_none(), "a range of keyspace {keyspace:?} is read while lookups are recorded");
         let start_sorting = || SortedKeys { first_position: self.get_next_position(), keys: BTreeSet::new() };
         let sorted = self.sorted_keys.get(&keyspace).filter(|_| !range.is_empty());
         let keys = sorted.map(|sorted| sorted.get_or_init(start_sorting)).into_iter().flat_map(move |sorted| {

@@ -1,0 +1,70 @@
+//! When the open batch closes, and the log time of the next.
+//!
+//! A worker's entry is valid only at the log time that it assumed. So the stages that start after a request for the
+//! open batch assume a later time, the batch takes the earlier stages first, and the next batch gets that later time.
+//! None of this affects a verdict: an entry with another time is evaluated again.
+
+use std::time::Duration;
+
+use slotdb_format::time::{Instant, Timestamp};
+
+use super::Queues;
+use crate::Sequencer;
+use crate::scheduler::io::{Job, JobResult, Report, SchedulerOutput};
+
+/// A batch ends with the submission that takes it past this size.
+const MAX_BATCH_BYTES: usize = 4 << 20;
+
+impl Queues {
+    pub(super) fn start_stages(&mut self, sequencer: &Sequencer) {
+        let next_time = self.get_next_batch_time(sequencer).max(sequencer.get_last_time());
+        let is_ending = self.is_batch_awaited(sequencer) || !self.has_batch_capacity(sequencer);
+        let time = if is_ending { next_time } else { sequencer.get_batch_time(next_time) };
+        self.arrivals.start_stages(sequencer, time, &self.clock, &mut self.outputs);
+    }
+
+    /// The log time for an entry that starts a batch: the one that stages assume for it, or else the current one.
+    #[inline]
+    pub(super) fn get_next_batch_time(&self, sequencer: &Sequencer) -> Timestamp {
+        let assumed_time = self.arrivals.iter_assumed_times().flatten().next_back();
+        assumed_time.filter(|time| *time > sequencer.get_last_time() && self.is_recent(*time)).unwrap_or(self.time)
+    }
+
+    /// Whether a slot waits for the open batch, and that has an entry.
+    pub(super) fn is_batch_awaited(&self, sequencer: &Sequencer) -> bool {
+        self.is_batch_requested && sequencer.get_open_bytes() > 0
+    }
+
+    pub(super) fn is_batch_due(&self, sequencer: &Sequencer) -> bool {
+        let time = sequencer.get_last_time();
+        let needs_first_stage = self.arrivals.iter_assumed_times().next() == Some(Some(time)) && time < self.time;
+        self.is_batch_awaited(sequencer) && !(needs_first_stage && self.has_batch_capacity(sequencer))
+    }
+
+    /// Whether the first stage assumes a later log time than that of the open batch.
+    pub(super) fn is_next_batch_first(&self, sequencer: &Sequencer) -> bool {
+        self.arrivals.iter_assumed_times().next().flatten() > Some(sequencer.get_last_time())
+    }
+
+    pub(super) fn has_batch_capacity(&self, sequencer: &Sequencer) -> bool {
+        sequencer.get_open_bytes() < MAX_BATCH_BYTES && self.is_recent(sequencer.get_batch_time(self.time))
+    }
+
+    fn is_recent(&self, batch_time: Timestamp) -> bool {
+        Duration::from_millis(self.time.0.saturating_sub(batch_time.0)) <= self.limits.max_batch_age
+    }
+
+    pub(super) fn close_batch(&mut self, now: Instant, sequencer: &mut Sequencer) {
+        self.is_batch_requested = false;
+        self.progress.is_report_requested = true;
+        self.log_share.record_closed_batch(now, sequencer.get_last_position());
+        self.background.record_closed_batch(now);
+        let is_offloaded = sequencer.get_open_bytes() >= self.limits.min_compressed_bytes;
+        let (time, ranges) = sequencer.close_batch().expect("a due batch has an entry");
+        let compress = move || Report::Batch { closed_at: now, time, entries: ranges.join_entries().into() };
+        self.outputs.push_back(match is_offloaded {
+            true => SchedulerOutput::Compute(Job::new(move || JobResult::Report(compress()))),
+            false => SchedulerOutput::Report(compress()),
+        });
+    }
+}
