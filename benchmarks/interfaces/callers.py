@@ -10,10 +10,14 @@ A client library runs in a program of its own, which reads each list as one line
 | `create`; `increment`; `update` | `rows`; `keys`, `path`; `key`, `path`, `value` | The outcome of one transaction |
 | `closure` | `keys`, `path` | Reads the rows, adds 1 to each one's field, and returns the fields' sum |
 | `create_index` | `index`, `path` | `null` |
+| `scan_by_cursor` | `prefix`, `limit` | The rows, read a page at a time with each page's cursor |
+| `scan_compressed`; `poll` | `prefix`, `index` | The rows, with gzip; with `If-None-Match` |
 | `watch` | `after`, `count` | The rows that the next `count` transactions wrote |
+| `watch_previous` | `after`, `count`, `other_table` | The rows that they replaced, in a watch of both tables |
 | `resolve` | `idempotency_key` | The outcome |
 """
 
+import gzip
 import http.client
 import itertools
 import json
@@ -27,6 +31,7 @@ from cluster import NODE_PROGRAMS, PYTHON_PROGRAMS, RUST_RUNNER, Cluster
 
 Call = dict[str, Any]
 TIMEOUT_SECONDS = 120
+HTTP_ONLY_CALLS = frozenset(["scan_compressed", "poll"])
 
 
 class Interface:
@@ -48,6 +53,8 @@ class Interface:
 
 
 class Library(Interface):
+    unsupported_calls = HTTP_ONLY_CALLS
+
     def __init__(self, cluster: Cluster, command: list[str]) -> None:
         self.process = cluster.start_process([*command, cluster.address])
 
@@ -62,6 +69,8 @@ class Http(Interface):
 
     def __init__(self, cluster: Cluster) -> None:
         self.connection = http.client.HTTPConnection(cluster.http_address, timeout=TIMEOUT_SECONDS)
+        # The entity tag and the body of each path that has been polled.
+        self.polled_results: dict[str, tuple[str, bytes]] = {}
 
     def execute_calls(self, calls: list[Call]) -> list[Any]:
         # A node closes a connection that has been idle.
@@ -78,6 +87,12 @@ class Http(Interface):
                 return convert_rows(self.get_rows(table, call["keys"], "strong"))
             case "scan":
                 return convert_rows(self.scan_rows(table, call["prefix"], call["index"]))
+            case "scan_by_cursor":
+                return convert_rows(self.scan_rows(table, call["prefix"], None, call["limit"]))
+            case "scan_compressed" | "poll":
+                path = f"tables/{table}/rows?{urlencode({'prefix': encode_json(call['prefix']), 'limit': 10_000})}"
+                body = self.poll_path(path) if call["call"] == "poll" else self.get_compressed(path)
+                return convert_rows(json.loads(body)["rows"])
             case "insert":
                 row = {"key": call["key"], "value": call["value"]}
                 return self.send_request("POST", f"tables/{table}/rows", row)["outcome"] == "committed"
@@ -87,7 +102,16 @@ class Http(Interface):
                 self.send_request("PUT", f"tables/{table}/indexes/{call['index']}", {"paths": [call["path"]]})
                 return None
             case "watch":
-                return convert_changes(self.read_change_sets(table, call["after"], call["count"]))
+                return convert_changes(
+                    self.read_change_sets(f"tables/{table}/watch?after={call['after']}", call["count"])
+                )
+            case "watch_previous":
+                query = {
+                    "tables": encode_json([table, call["other_table"]]),
+                    "after": call["after"],
+                    "previous": "true",
+                }
+                return convert_previous_rows(self.read_change_sets(f"watch?{urlencode(query)}", call["count"]))
             case "resolve":
                 return self.send_request("POST", "resolve", {"idempotency_key": call["idempotency_key"]})["outcome"]
             case _:
@@ -97,14 +121,31 @@ class Http(Interface):
         body = {"keys": [{"table": table, "key": key} for key in keys]}
         return self.send_request("POST", f"get?consistency={consistency}", body)["rows"]
 
-    def scan_rows(self, table: str, prefix: list[Any], index: str | None) -> list[Any]:
-        rows, options = [], {"limit": 10_000} | ({"index": index} if index else {})
+    def scan_rows(self, table: str, prefix: list[Any], index: str | None, limit: int = 10_000) -> list[Any]:
+        rows, options = [], {"limit": limit} | ({"index": index} if index else {})
         bounds = {"prefix": encode_json(prefix)}
         while bounds:
             page = self.send_request("GET", f"tables/{table}/rows?{urlencode(options | bounds)}")
             rows += page["rows"]
             bounds = page["cursor"] and {"cursor": page["cursor"]}
         return rows
+
+    def get_compressed(self, path: str) -> bytes:
+        """Decompressing is part of the time."""
+        _, body = self.exchange_messages("GET", path, None, {"Accept-Encoding": "gzip"}, 200)
+        start = time.perf_counter()
+        text = gzip.decompress(body)
+        self.elapsed_seconds += time.perf_counter() - start
+        return text
+
+    def poll_path(self, path: str) -> bytes:
+        """Only the conditional request is timed."""
+        if path not in self.polled_results:
+            response, body = self.exchange_messages("GET", path, None, {}, 200)
+            self.polled_results[path], self.elapsed_seconds = (response.headers["ETag"], body), 0.0
+        entity_tag, body = self.polled_results[path]
+        self.exchange_messages("GET", path, None, {"If-None-Match": entity_tag}, 304)
+        return body
 
     def add_one(self, table: str, keys: list[Any], path: str) -> int:
         checks, mutations = [], []
@@ -115,9 +156,9 @@ class Http(Interface):
         self.send_request("POST", "transactions", {"checks": checks, "mutations": mutations})
         return sum(mutation["value"][path] for mutation in mutations)
 
-    def read_change_sets(self, table: str, after: int, count: int) -> list[Any]:
+    def read_change_sets(self, path: str, count: int) -> list[Any]:
         start = time.perf_counter()
-        self.connection.request("GET", f"/v1/tables/{table}/watch?after={after}")
+        self.connection.request("GET", f"/v1/{path}")
         response, chunks, event_count = self.connection.getresponse(), [b""], 0
         # The first event only reports the position.
         while event_count <= count:
@@ -130,19 +171,23 @@ class Http(Interface):
         return [json.loads(event.split(b"data: ", 1)[1]) for event in events]
 
     def send_request(self, method: str, path: str, body: object = None) -> Any:
-        body_bytes = None if body is None else encode_json(body)
+        return json.loads(self.exchange_messages(method, path, None if body is None else encode_json(body), {}, 200)[1])
+
+    def exchange_messages(
+        self, method: str, path: str, body: bytes | None, headers: dict[str, str], expected_status: int
+    ) -> tuple[http.client.HTTPResponse, bytes]:
         start = time.perf_counter()
-        self.connection.request(method, f"/v1/{path}", body_bytes)
+        self.connection.request(method, f"/v1/{path}", body, headers)
         response = self.connection.getresponse()
         text = response.read()
         self.elapsed_seconds += time.perf_counter() - start
-        if response.status != 200:
+        if response.status != expected_status:
             sys.exit(f"{method} {path} has the status {response.status}: {text[:500]!r}")
-        return json.loads(text)
+        return response, text
 
 
 class CommandLine(Interface):
-    unsupported_calls = frozenset(["get_many", "insert_concurrently", "closure"])
+    unsupported_calls = HTTP_ONLY_CALLS | {"get_many", "insert_concurrently", "closure"}
 
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
@@ -155,6 +200,17 @@ class CommandLine(Interface):
             case "scan":
                 flags = ["--index", call["index"]] if call["index"] else []
                 return convert_rows(self.run_command(["scan", table, "--prefix", json.dumps(call["prefix"]), *flags]))
+            case "scan_by_cursor":
+                command = ["scan", table, "--prefix", json.dumps(call["prefix"]), "--limit", str(call["limit"])]
+                rows, flags = [], ["--page"]
+                while flags:
+                    *page_rows, end = self.run_command(command + flags)
+                    rows += page_rows
+                    flags = end["cursor"] and ["--cursor", end["cursor"]]
+                return convert_rows(rows)
+            case "watch_previous":
+                flags = ["--after", str(call["after"]), "--limit", str(call["count"]), "--previous"]
+                return convert_previous_rows(self.run_command(["watch", table, call["other_table"], *flags]))
             case "insert":
                 [verdict] = self.run_command(["put", table, json.dumps(call["key"]), "-", "--if-absent"], call["value"])
                 return verdict["outcome"] == "committed"
@@ -180,6 +236,7 @@ class CommandLine(Interface):
 def start_interfaces(cluster: Cluster) -> dict[str, Interface]:
     return {
         "Rust": Library(cluster, [RUST_RUNNER]),
+        "Rust, parsed": Library(cluster, [RUST_RUNNER, "--parse"]),
         "Python": Library(cluster, [sys.executable, str(PYTHON_PROGRAMS / "feature_runner.py")]),
         "Node.js": Library(cluster, ["node", str(NODE_PROGRAMS / "feature-runner.js")]),
         "HTTP": Http(cluster),
@@ -200,6 +257,10 @@ def create_transaction(table: str, call: Call) -> dict[str, Any]:
 
 def convert_changes(change_sets: list[Any]) -> list[Any]:
     return convert_rows(itertools.chain.from_iterable(change_set["changes"] for change_set in change_sets))
+
+
+def convert_previous_rows(change_sets: list[Any]) -> list[Any]:
+    return convert_rows(change["previous"] for change_set in change_sets for change in change_set["changes"])
 
 
 def convert_rows(rows: Iterable[Any]) -> list[Any]:

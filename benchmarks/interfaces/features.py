@@ -1,5 +1,6 @@
 """Times each feature through each interface, and checks every result and the final content of each table."""
 
+import copy
 import gc
 import random
 import statistics
@@ -31,12 +32,12 @@ def generate_multi_gets(table: Table, key_count: int) -> Calls:
         yield {"call": "get_many", "keys": keys}, table.get_rows(keys)
 
 
-def generate_scans(table: Table, group_count: int, row_count: int, index: str | None = None) -> Calls:
+def generate_scans(table: Table, group_count: int, row_count: int, index: str | None = None, **fields: object) -> Calls:
     if index:
         table.http.execute_calls([{"call": "create_index", "table": table.name, "index": index, "path": "group"}])
     table.write_groups(group_count, row_count)
     while keys := table.choose_group():
-        yield {"call": "scan", "prefix": keys[0][:1], "index": index}, table.get_rows(keys)
+        yield {"call": "scan", "prefix": keys[0][:1], "index": index} | fields, table.get_rows(keys)
 
 
 def generate_inserts(table: Table, size_bytes: int) -> Calls:
@@ -85,6 +86,19 @@ def generate_watches(table: Table, transaction_count: int, row_count: int) -> Ca
         yield {"call": "watch", "after": first_position - 1, "count": transaction_count}, expected
 
 
+def generate_previous_watches(table: Table, transaction_count: int, row_count: int) -> Calls:
+    """As `generate_watches`, for transactions that increment existing rows."""
+    other_table = f"{table.name}_other"
+    table.http.send_request("PUT", f"tables/{other_table}")
+    table.write_groups(transaction_count, row_count)
+    while expected := copy.deepcopy([row for keys in table.groups for row in table.get_rows(keys)]):
+        after = min(table.increment_rows(keys) for keys in table.groups) - 1
+        yield (
+            {"call": "watch_previous", "after": after, "count": transaction_count, "other_table": other_table},
+            expected,
+        )
+
+
 def generate_resolves(table: Table) -> Calls:
     while idempotency_key := table.generator.randbytes(16).hex():
         table.write_rows(table.add_group(1), idempotency_key)
@@ -100,6 +114,29 @@ CASES: dict[str, tuple[str, int, Callable[[Table], Calls]]] = {
     "Multi-get, 5,000 keys": ("get_many", 3, partial(generate_multi_gets, key_count=5000)),
     "Scan, 20 rows": ("scan", 50, partial(generate_scans, group_count=1000, row_count=20)),
     "Scan, 50,000 rows": ("scan", 1, partial(generate_scans, group_count=1, row_count=50_000)),
+    "Cursor, 2 x 20 rows": (
+        "scan_by_cursor",
+        25,
+        partial(generate_scans, group_count=500, row_count=39, call="scan_by_cursor", limit=20),
+    ),
+    "Cursor, 5 x 10,000 rows": (
+        "scan_by_cursor",
+        1,
+        partial(generate_scans, group_count=1, row_count=49_999, call="scan_by_cursor", limit=10_000),
+    ),
+    "Scan, 5,000 rows": ("scan", 5, partial(generate_scans, group_count=1, row_count=5000)),
+    "Scan with gzip, 20 rows": (
+        "scan_compressed",
+        50,
+        partial(generate_scans, group_count=1000, row_count=20, call="scan_compressed"),
+    ),
+    "Scan with gzip, 5,000 rows": (
+        "scan_compressed",
+        5,
+        partial(generate_scans, group_count=1, row_count=5000, call="scan_compressed"),
+    ),
+    "Unchanged poll, 20 rows": ("poll", 50, partial(generate_scans, group_count=1000, row_count=20, call="poll")),
+    "Unchanged poll, 5,000 rows": ("poll", 5, partial(generate_scans, group_count=1, row_count=5000, call="poll")),
     "Index query, 20 rows": ("scan", 50, partial(generate_scans, group_count=1000, row_count=20, index="groups")),
     "Index query, 50,000 rows": ("scan", 1, partial(generate_scans, group_count=1, row_count=50_000, index="groups")),
     "Insert, 300 B": ("insert", 15, partial(generate_inserts, size_bytes=300)),
@@ -115,6 +152,16 @@ CASES: dict[str, tuple[str, int, Callable[[Table], Calls]]] = {
     "Closure, 1,000 rows": ("closure", 3, partial(generate_increments, row_count=1000, call="closure")),
     "Watch, 1 row": ("watch", 15, partial(generate_watches, transaction_count=1, row_count=1)),
     "Watch, 100 x 100 rows": ("watch", 1, partial(generate_watches, transaction_count=100, row_count=100)),
+    "Watch previous, 1 row": (
+        "watch_previous",
+        15,
+        partial(generate_previous_watches, transaction_count=1, row_count=1),
+    ),
+    "Watch previous, 100 x 100 rows": (
+        "watch_previous",
+        1,
+        partial(generate_previous_watches, transaction_count=100, row_count=100),
+    ),
     "Resolve": ("resolve", 10, generate_resolves),
     "Index build, 100 rows": ("create_index", 1, partial(generate_index_builds, row_count=100)),
     "Index build, 30,000 rows": ("create_index", 1, partial(generate_index_builds, row_count=30_000)),

@@ -10,6 +10,7 @@ import resource
 from cluster import Cluster
 from features import measure_features
 from files import measure_files
+from floor import measure_floor
 from load import measure_clients, measure_http
 
 
@@ -22,6 +23,7 @@ def main() -> None:
     features.add_argument("names", nargs="*", type=str.lower, help="only the cases whose names start like this")
     files = commands.add_parser("files", help="import, export, backup and restore")
     files.add_argument("row_counts", nargs="*", type=int, default=[100, 500_000])
+    commands.add_parser("floor", help="the decoding of a large read by Python and Node.js alone")
     commands.add_parser("http", help="HTTP with many connections; needs wrk")
     clients = commands.add_parser("clients", help="the on-sale at peak load through Rust, Python and Node.js")
     clients.add_argument("flags", nargs="*", default=["--duration", "20"], help="flags of `bench onsale`, after --")
@@ -35,6 +37,8 @@ def main() -> None:
     match arguments.command:
         case "files":
             measure_files(profile, generator, arguments.row_counts)
+        case "floor":
+            measure_floor(generator)
         case "clients":
             measure_clients(["--storage-profile", profile, *arguments.flags])
         case "features":

@@ -64,6 +64,14 @@ class Table:
         verdict = self.http.send_request("POST", "transactions", transaction | {"idempotency_key": idempotency_key})
         return verdict["position"]
 
+    def increment_rows(self, keys: list[Key]) -> int:
+        """Adds 1 to the field `count` of each row. Returns the position of the transaction."""
+        for key in keys:
+            self.rows[key]["count"] += 1
+        transaction = create_transaction(self.name, {"call": "increment", "keys": keys, "path": "count"})
+        self.http.connection.close()
+        return self.http.send_request("POST", "transactions", transaction)["position"]
+
     def choose_group(self) -> list[Key]:
         """Group i is drawn with a probability proportional to 1 / (i + 1)."""
         return self.groups[int((len(self.groups) + 1) ** self.generator.random()) - 1]

@@ -1,6 +1,6 @@
 //! Runs and times calls on the Rust client. `callers.py` describes the calls and the line protocol.
 //!
-//! The client returns values as JSON text, so parsing them is not part of a call's time.
+//! The client returns values as JSON text, so parsing them is part of a call's time only with `--parse`.
 
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use serde_json::{Value as Json, json};
 use slotdb::json::{JsonKey, JsonVerdict};
 use slotdb::{
     Change, ChangeKind, Consistency, Database, IndexDefinition, KeyRange, Position, ReadWriteTransaction, Row, Scan,
-    Value, Verdict,
+    Value, Verdict, WatchOptions,
 };
 
 #[derive(Deserialize)]
@@ -27,6 +27,7 @@ enum Call {
     Get { key: JsonKey, local: bool },
     GetMany { keys: Vec<JsonKey> },
     Scan { prefix: JsonKey, index: Option<String> },
+    ScanByCursor { prefix: JsonKey, limit: usize },
     Insert { key: JsonKey, value: Json },
     InsertConcurrently { rows: Vec<(JsonKey, Json)> },
     Create { rows: Vec<(JsonKey, Json)> },
@@ -35,6 +36,7 @@ enum Call {
     Closure { keys: Vec<JsonKey>, path: String },
     CreateIndex { index: String, path: String },
     Watch { after: Position, count: usize },
+    WatchPrevious { after: Position, count: usize, other_table: String },
     Resolve { idempotency_key: String },
 }
 
@@ -47,12 +49,16 @@ enum Output {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
-    let database = Database::connect(std::env::args().skip(1)).await?;
+    let is_parse_timed = std::env::args().any(|argument| argument == "--parse");
+    let database = Database::connect(std::env::args().next_back()).await?;
     for line in std::io::stdin().lines() {
         let mut outputs: Vec<(Duration, Output)> = Vec::new();
         for TableCall { table, call } in serde_json::from_str::<Vec<TableCall>>(&line?)? {
             let start = Instant::now();
-            let output = execute_call(&database, &table, call).await?;
+            let mut output = execute_call(&database, &table, call).await?;
+            if is_parse_timed {
+                output = Output::Json(convert_output(output)?);
+            }
             outputs.push((start.elapsed(), output));
         }
         let results =
@@ -76,6 +82,26 @@ async fn execute_call(database: &Database, table: &str, call: Call) -> anyhow::R
         Call::Scan { prefix, index } => {
             let scan = index.iter().fold(Scan::new(table, KeyRange::prefix(prefix.0)), |scan, index| scan.index(index));
             Output::Lookups(database.scan(scan).await?.rows.into_iter().map(Some).collect())
+        }
+        Call::ScanByCursor { prefix, limit } => {
+            let (scan, mut rows, mut cursor) =
+                (Scan::new(table, KeyRange::prefix(prefix.0)).limit(limit), vec![], None);
+            loop {
+                let result = database.scan_page(scan.clone(), cursor.as_deref()).await?;
+                rows.extend(result.page.rows.into_iter().map(Some));
+                cursor = result.cursor;
+                if cursor.is_none() {
+                    break Output::Lookups(rows);
+                }
+            }
+        }
+        Call::WatchPrevious { after, count, other_table } => {
+            let options = WatchOptions::new().table(table, KeyRange::all()).table(&other_table, KeyRange::all());
+            let (mut watch, mut rows) = (database.watch_tables(options.include_previous(true), after), vec![]);
+            for _ in 0..count {
+                rows.extend(watch.next_change_set().await?.changes.into_iter().map(|change| change.previous));
+            }
+            Output::Lookups(rows)
         }
         Call::Insert { key, value } => Output::Json(database.insert(table, key.0, value).await?.is_accepted().into()),
         Call::InsertConcurrently { rows } => {
@@ -125,7 +151,7 @@ async fn add_one(attempt: ReadWriteTransaction, table: &str, keys: &[JsonKey], p
 }
 
 fn convert_output(output: Output) -> anyhow::Result<Json> {
-    let convert_row = |key, value: Value| anyhow::Ok(json!([JsonKey(key), parse_value(&value)?]));
+    let convert_row = |key, value: Value| anyhow::Ok(Json::Array(vec![json!(JsonKey(key)), parse_value(&value)?]));
     match output {
         Output::Json(json) => Ok(json),
         Output::Verdict(verdict) => Ok(JsonVerdict::from(verdict).outcome.into()),

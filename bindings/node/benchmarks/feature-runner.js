@@ -15,6 +15,13 @@ const EXECUTORS = {
   get: async ({ table, key, local }) => [await (local ? localDatabase : database).get(table, key)],
   get_many: ({ table, keys }) => database.getMany(keys.map((key) => [table, key])),
   scan: async ({ table, prefix, index }) => (await database.scan(table, { prefix, index })).rows,
+  async scan_by_cursor({ table, prefix, limit }) {
+    const pages = [await database.scanPage(table, { prefix, limit })];
+    for (let cursor = pages[0]?.cursor; cursor; cursor = pages.at(-1)?.cursor) {
+      pages.push(await database.scanPage(table, { prefix, limit, cursor }));
+    }
+    return pages.flatMap((page) => page.rows);
+  },
   insert: async ({ table, key, value }) => (await database.insert(table, key, value)).accepted,
   async insert_concurrently({ table, rows }) {
     const receipts = await Promise.all(rows.map(([key, value]) => database.insert(table, key, value)));
@@ -36,11 +43,10 @@ const EXECUTORS = {
       return total;
     }),
   create_index: ({ table, index, path }) => database.createIndex(table, index, [path]),
-  async watch({ table, after, count }) {
-    const watch = database.watch(table, { after });
-    const changeSets = [];
-    while (changeSets.length < count) changeSets.push(await watch.readChangeSet());
-    return changeSets.flatMap((changeSet) => changeSet?.changes);
+  watch: ({ table, after, count }) => readChanges(database.watch(table, { after }), count),
+  async watch_previous({ table, other_table, after, count }) {
+    const changes = await readChanges(database.watch([table, other_table], { after, previous: true }), count);
+    return changes.map((change) => change?.previous);
   },
   resolve: async ({ idempotency_key }) => (await database.resolveKey(idempotency_key)).outcome,
 };
@@ -48,6 +54,16 @@ const EXECUTORS = {
 /** @param {import("slotdb").TransactionBuilder} builder */
 async function commitBuilder(builder) {
   return (await builder.commit()).outcome;
+}
+
+/**
+ * @param {import("slotdb").Watch} watch
+ * @param {number} count
+ */
+async function readChanges(watch, count) {
+  const changeSets = [];
+  while (changeSets.length < count) changeSets.push(await watch.readChangeSet());
+  return changeSets.flatMap((changeSet) => changeSet?.changes);
 }
 
 await database.getStatus();

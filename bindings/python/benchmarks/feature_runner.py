@@ -25,6 +25,20 @@ def execute_call(table: str, call: dict[str, Any]) -> object:
             return database.get_many((table, tuple(key)) for key in call["keys"])
         case "scan":
             return database.scan(table, prefix=tuple(call["prefix"]), index=call["index"]).rows
+        case "scan_by_cursor":
+            pages = [database.scan_page(table, prefix=tuple(call["prefix"]), limit=call["limit"])]
+            while cursor := pages[-1].cursor:
+                pages.append(
+                    database.scan_page(table, prefix=tuple(call["prefix"]), limit=call["limit"], cursor=cursor)
+                )
+            return [row for page in pages for row in page.rows]
+        case "watch_previous":
+            watch = database.watch([table, call["other_table"]], after=call["after"], previous=True)
+            return [
+                change.previous
+                for change_set in itertools.islice(watch, call["count"])
+                for change in change_set.changes
+            ]
         case "insert":
             return database.insert(table, tuple(call["key"]), call["value"]).accepted
         case "insert_concurrently":

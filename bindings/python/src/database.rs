@@ -10,13 +10,14 @@ use crate::arguments::{
     create_input_error, parse_consistency, parse_duration, parse_key, parse_keys, parse_optional_duration, parse_route,
     parse_scan, parse_unsigned, parse_value,
 };
+use crate::objects::FractionType;
 use crate::operation::Operation;
 use crate::results::convert_error;
 use crate::streams::{MergedPage, Pages, Watch};
 use crate::transaction::{ReadWriteTransaction, TransactionBuilder};
 
 #[pyclass(frozen, module = "slotdb._native")]
-pub struct Database(slotdb::Database);
+pub struct Database(slotdb::Database, FractionType);
 
 #[pymethods]
 impl Database {
@@ -33,10 +34,13 @@ impl Database {
         let database_id = database_id.map_err(|error| convert_error(py, InvalidInput(error.to_string()).into()))?;
         let options =
             ConnectOptions { database_id, token, ca_certificate_pem, tls_server_name, ..ConnectOptions::default() };
-        slotdb::Database::connect_lazily(addresses, options).map(Self).map_err(|error| convert_error(py, error))
+        slotdb::Database::connect_lazily(addresses, options)
+            .map(|database| Self(database, FractionType::default()))
+            .map_err(|error| convert_error(py, error))
     }
 
-    #[pyo3(signature = (*, consistency=None, at_position=None, at_time_ms=None, min_position=None, timeout=None, route=None))]
+    #[pyo3(signature = (*, consistency=None, at_position=None, at_time_ms=None, min_position=None, timeout=None, route=None, fractions=None))]
+    #[expect(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn with_options(
         &self,
         consistency: Option<&str>,
@@ -45,6 +49,7 @@ impl Database {
         min_position: Option<&Bound<'_, PyAny>>,
         timeout: Option<&Bound<'_, PyAny>>,
         route: Option<&str>,
+        fractions: Option<&str>,
     ) -> PyResult<Self> {
         let mut database = self.0.clone();
         if let Some(consistency) = parse_consistency(consistency, at_position, at_time_ms)? {
@@ -59,7 +64,15 @@ impl Database {
         if let Some(route) = route {
             database = database.with_route(parse_route(route)?);
         }
-        Ok(Self(database))
+        let fraction_type = match fractions {
+            None => self.1,
+            Some("float") => FractionType::Float,
+            Some("decimal") => FractionType::Decimal,
+            Some(name) => {
+                return Err(create_input_error(format!("fractions must be \"float\" or \"decimal\", not {name:?}")));
+            }
+        };
+        Ok(Self(database, fraction_type))
     }
 
     fn get_last_position(&self) -> u64 {
@@ -73,14 +86,14 @@ impl Database {
 
     fn create_builder(&self, idempotency_key: Option<String>) -> TransactionBuilder {
         let builder = self.0.transaction();
-        TransactionBuilder::new(match idempotency_key {
-            Some(key) => builder.idempotency_key(key),
-            None => builder,
-        })
+        TransactionBuilder::new(
+            idempotency_key.into_iter().fold(builder, |builder, key| builder.idempotency_key(key)),
+            self.1,
+        )
     }
 
     fn begin_transaction(&self) -> ReadWriteTransaction {
-        ReadWriteTransaction(self.0.begin_transaction())
+        ReadWriteTransaction(self.0.begin_transaction(), self.1)
     }
 
     fn insert(&self, table: String, key: &Bound<'_, PyAny>, value: &Bound<'_, PyAny>) -> PyResult<Operation> {
@@ -101,12 +114,14 @@ impl Database {
     }
 
     fn scan(&self, table: &str, options: &Bound<'_, PyDict>) -> PyResult<Operation> {
-        Ok(Operation::new(MergedPage::read_pages(self.0.scan_incrementally(parse_scan(table, options)?))))
+        Ok(Operation::new(MergedPage::read_pages(self.0.scan_incrementally(parse_scan(table, options)?)))
+            .with_fraction_type(self.1))
     }
 
     fn scan_pages(&self, table: &str, page_rows: &Bound<'_, PyAny>, options: &Bound<'_, PyDict>) -> PyResult<Pages> {
         Ok(Pages::new(
             self.0.scan_pages(parse_scan(table, options)?.page_rows(parse_unsigned("page_rows", page_rows)?)),
+            self.1,
         ))
     }
 
@@ -121,7 +136,7 @@ impl Database {
         for (table, prefix) in parse_keys(prefixes)? {
             options = options.table(&table, KeyRange::prefix(prefix));
         }
-        Ok(Watch::new(self.0.watch_tables(options, Position(parse_unsigned("after", after)?))))
+        Ok(Watch::new(self.0.watch_tables(options, Position(parse_unsigned("after", after)?)), self.1))
     }
 
     fn resolve_intent(&self, intent_id: &str) -> PyResult<Operation> {
@@ -194,6 +209,6 @@ impl Database {
         T: crate::results::ToPython + Send + 'static,
         F: Future<Output = slotdb::Result<T>> + Send + 'static,
     {
-        Operation::new(create_future(self.0.clone()))
+        Operation::new(create_future(self.0.clone())).with_fraction_type(self.1)
     }
 }

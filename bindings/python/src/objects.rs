@@ -1,6 +1,8 @@
 //! Builds the Python objects of results without running Python code, which would dominate a large read.
 
-use jiter::{PythonParse, StringCacheMode};
+use std::cell::Cell;
+
+use jiter::{FloatMode, PythonParse, StringCacheMode};
 use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -36,13 +38,43 @@ impl Dataclass {
     }
 }
 
-/// Gives what `json.loads` gives, except that a number which a `float` would round is a `Decimal`.
+/// The type of a stored number that has a fraction or an exponent.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum FractionType {
+    /// A `float`, unless that would round the number.
+    #[default]
+    Float,
+    Decimal,
+}
+
+thread_local! {
+    static FRACTION_TYPE: Cell<FractionType> = Cell::default();
+}
+
+impl FractionType {
+    /// That of the operation whose result this thread is converting.
+    pub fn get_current() -> Self {
+        FRACTION_TYPE.get()
+    }
+
+    /// Runs `convert`, in which [`decode_json`] uses this type.
+    pub fn apply_to<T>(self, convert: impl FnOnce() -> T) -> T {
+        let outer_type = FRACTION_TYPE.replace(self);
+        let result = convert();
+        FRACTION_TYPE.set(outer_type);
+        result
+    }
+}
+
+/// Gives what `json.loads` gives, except that a fraction has the current [`FractionType`].
 pub fn decode_json<'py>(py: Python<'py>, text: &[u8]) -> PyResult<Bound<'py, PyAny>> {
-    if find_long_numbers(text).any(|number| !number.is_integer() && !number.survives_f64()) {
+    let is_float = FractionType::get_current() == FractionType::Float;
+    if is_float && find_long_numbers(text).any(|number| !number.is_integer() && !number.survives_f64()) {
         return decode_with_decimals(py, text);
     }
     // `jiter` refuses a lone surrogate and an integer of more than 4,300 digits.
-    let parser = PythonParse { cache_mode: StringCacheMode::Keys, ..PythonParse::default() };
+    let float_mode = if is_float { FloatMode::Float } else { FloatMode::Decimal };
+    let parser = PythonParse { cache_mode: StringCacheMode::Keys, float_mode, ..PythonParse::default() };
     parser.python_parse(py, text).or_else(|_| decode_with_decimals(py, text))
 }
 
@@ -60,7 +92,7 @@ fn decode_with_decimals<'py>(py: Python<'py>, text: &[u8]) -> PyResult<Bound<'py
 #[pyfunction]
 fn parse_float<'py>(py: Python<'py>, text: &str) -> PyResult<Bound<'py, PyAny>> {
     let create_float = || Ok(PyFloat::new(py, text.parse()?).into_any());
-    if (NumberToken { offset: 0, text }).survives_f64() {
+    if FractionType::get_current() == FractionType::Float && (NumberToken { offset: 0, text }).survives_f64() {
         return create_float();
     }
     // `Decimal` refuses an exponent of more than 18 digits, which a zero or a format 1 value can have.

@@ -5,7 +5,7 @@
 
 use std::pin::Pin;
 use std::sync::{Mutex, OnceLock};
-use std::task::Poll;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use pyo3::exceptions::{PyRuntimeError, PyStopIteration};
@@ -13,6 +13,7 @@ use pyo3::prelude::*;
 use slotdb::host::HostRuntime;
 
 use crate::event_loop::Waiter;
+use crate::objects::FractionType;
 use crate::results::{ToPython, convert_error};
 
 /// How often a blocked caller runs Python's signal handlers.
@@ -27,12 +28,32 @@ pub struct Operation {
     future: Mutex<Option<BoxedFuture>>,
     /// Set when it is first awaited.
     waiter: OnceLock<Py<Waiter>>,
+    fraction_type: FractionType,
 }
 
 impl Operation {
     pub fn new<T: ToPython + Send + 'static>(future: impl Future<Output = slotdb::Result<T>> + Send + 'static) -> Self {
         let future: BoxedFuture = Box::pin(async move { Ok(Box::new(future.await?) as _) });
-        Self { future: Mutex::new(Some(future)), waiter: OnceLock::new() }
+        Self { future: Mutex::new(Some(future)), waiter: OnceLock::new(), fraction_type: FractionType::default() }
+    }
+
+    /// For an operation whose result can hold row values.
+    pub fn with_fraction_type(self, fraction_type: FractionType) -> Self {
+        Self { fraction_type, ..self }
+    }
+
+    /// `None` while the result is not ready. A scan also converts pages during the poll.
+    fn poll_result<'py>(
+        &self,
+        py: Python<'py>,
+        runtime: &HostRuntime,
+        future: &mut BoxedFuture,
+        waker: &Waker,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        self.fraction_type.apply_to(|| match runtime.poll_future(future, waker) {
+            Poll::Ready(output) => output.map_err(|error| convert_error(py, error))?.to_python(py).map(Some),
+            Poll::Pending => Ok(None),
+        })
     }
 
     fn take_future(&self) -> PyResult<BoxedFuture> {
@@ -48,8 +69,8 @@ impl Operation {
         let waiter = runtime.create_waiter();
         let waker = waiter.get_waker();
         loop {
-            if let Poll::Ready(output) = runtime.poll_future(&mut future, &waker) {
-                return convert_output(py, output);
+            if let Some(result) = self.poll_result(py, runtime, &mut future, &waker)? {
+                return Ok(result);
             }
             py.detach(|| waiter.wait_until_woken(SIGNAL_CHECK_INTERVAL));
             py.check_signals()?;
@@ -70,17 +91,13 @@ impl Operation {
             }
         };
         let mut future = self.take_future()?;
-        if let Poll::Ready(output) = get_runtime(py)?.poll_future(&mut future, &waiter.get().create_waker()) {
-            return Err(PyStopIteration::new_err((convert_output(py, output)?.unbind(),)));
+        if let Some(result) = self.poll_result(py, get_runtime(py)?, &mut future, &waiter.get().create_waker())? {
+            return Err(PyStopIteration::new_err((result.unbind(),)));
         }
         *lock_mutex(&self.future) = Some(future);
         waiter.get().set_blocking(true);
         Ok(waiter)
     }
-}
-
-fn convert_output(py: Python<'_>, output: Output) -> PyResult<Bound<'_, PyAny>> {
-    output.map_err(|error| convert_error(py, error))?.to_python(py)
 }
 
 /// This process's runtime. A forked child starts its own, and leaves its copy of the parent's untouched.

@@ -9,15 +9,16 @@ use slotdb::TableChangeSet;
 use tokio::sync::Mutex;
 
 use crate::arguments::parse_optional_duration;
+use crate::objects::FractionType;
 use crate::operation::Operation;
 use crate::results::{ToPython, create_page};
 
 #[pyclass(frozen, module = "slotdb._native")]
-pub struct Pages(Arc<Mutex<slotdb::Pages>>);
+pub struct Pages(Arc<Mutex<slotdb::Pages>>, FractionType);
 
 impl Pages {
-    pub fn new(pages: slotdb::Pages) -> Self {
-        Self(Arc::new(Mutex::new(pages)))
+    pub fn new(pages: slotdb::Pages, fraction_type: FractionType) -> Self {
+        Self(Arc::new(Mutex::new(pages)), fraction_type)
     }
 }
 
@@ -25,7 +26,7 @@ impl Pages {
 impl Pages {
     fn read_page(&self) -> Operation {
         let pages = self.0.clone();
-        Operation::new(async move { pages.lock().await.next_page().await })
+        Operation::new(async move { pages.lock().await.next_page().await }).with_fraction_type(self.1)
     }
 }
 
@@ -69,11 +70,16 @@ pub struct Watch {
     watch: Arc<Mutex<slotdb::Watch<TableChangeSet>>>,
     /// A copy that can be read while `watch` is locked by a waiting reader.
     resume_position: Arc<AtomicU64>,
+    fraction_type: FractionType,
 }
 
 impl Watch {
-    pub fn new(watch: slotdb::Watch<TableChangeSet>) -> Self {
-        Self { resume_position: Arc::new(watch.get_resume_position().0.into()), watch: Arc::new(Mutex::new(watch)) }
+    pub fn new(watch: slotdb::Watch<TableChangeSet>, fraction_type: FractionType) -> Self {
+        Self {
+            resume_position: Arc::new(watch.get_resume_position().0.into()),
+            watch: Arc::new(Mutex::new(watch)),
+            fraction_type,
+        }
     }
 }
 
@@ -97,7 +103,8 @@ impl Watch {
                 Some(timeout) => tokio::time::timeout(timeout, read).await.unwrap_or(Ok(None)),
                 None => read.await,
             }
-        }))
+        })
+        .with_fraction_type(self.fraction_type))
     }
 
     fn get_resume_position(&self) -> u64 {

@@ -13,6 +13,7 @@ use crate::arguments::{
     parse_value,
 };
 use crate::encoder::encode_json;
+use crate::objects::FractionType;
 use crate::operation::{Operation, lock_mutex};
 use crate::results::{RangeCheck, ToPython, convert_error};
 
@@ -20,11 +21,11 @@ type Any<'py> = Bound<'py, PyAny>;
 
 /// The `Option` is empty only while a step is applied.
 #[pyclass(frozen, module = "slotdb._native")]
-pub struct TransactionBuilder(Mutex<Option<slotdb::TransactionBuilder>>);
+pub struct TransactionBuilder(Mutex<Option<slotdb::TransactionBuilder>>, FractionType);
 
 impl TransactionBuilder {
-    pub fn new(builder: slotdb::TransactionBuilder) -> Self {
-        Self(Mutex::new(Some(builder)))
+    pub fn new(builder: slotdb::TransactionBuilder, fraction_type: FractionType) -> Self {
+        Self(Mutex::new(Some(builder)), fraction_type)
     }
 
     /// Converts the key, then applies `step`, which must not call Python.
@@ -128,16 +129,16 @@ impl TransactionBuilder {
     }
 
     fn commit(&self) -> Operation {
-        Operation::new(lock_mutex(&self.0).clone().expect("no step is in progress").commit())
+        Operation::new(lock_mutex(&self.0).clone().expect("no step is in progress").commit()).with_fraction_type(self.1)
     }
 }
 
 #[pyclass(frozen, module = "slotdb._native")]
-pub struct ReadWriteTransaction(pub slotdb::ReadWriteTransaction);
+pub struct ReadWriteTransaction(pub slotdb::ReadWriteTransaction, pub FractionType);
 
 impl ToPython for slotdb::ReadWriteTransaction {
     fn to_python<'py>(&self, py: Python<'py>) -> PyResult<Any<'py>> {
-        ReadWriteTransaction(self.clone()).into_bound_py_any(py)
+        ReadWriteTransaction(self.clone(), FractionType::get_current()).into_bound_py_any(py)
     }
 }
 
@@ -145,12 +146,12 @@ impl ToPython for slotdb::ReadWriteTransaction {
 impl ReadWriteTransaction {
     fn get_many(&self, keys: &Any<'_>) -> PyResult<Operation> {
         let (transaction, keys) = (self.0.clone(), parse_keys(keys)?);
-        Ok(Operation::new(async move { transaction.get_many(keys).await }))
+        Ok(Operation::new(async move { transaction.get_many(keys).await }).with_fraction_type(self.1))
     }
 
     fn scan(&self, table: &str, options: &Bound<'_, PyDict>) -> PyResult<Operation> {
         let (transaction, scan) = (self.0.clone(), parse_scan(table, options)?);
-        Ok(Operation::new(async move { transaction.scan(scan).await }))
+        Ok(Operation::new(async move { transaction.scan(scan).await }).with_fraction_type(self.1))
     }
 
     fn put(&self, py: Python<'_>, table: &str, key: &Any<'_>, value: &Any<'_>, ttl: Option<&Any<'_>>) -> PyResult<()> {
@@ -178,7 +179,7 @@ impl ReadWriteTransaction {
     /// Gives `None` if the attempt committed, or else the next attempt.
     fn commit_or_retry(&self) -> Operation {
         let transaction = self.0.clone();
-        Operation::new(async move { transaction.commit_or_retry().await })
+        Operation::new(async move { transaction.commit_or_retry().await }).with_fraction_type(self.1)
     }
 
     fn abort(&self) {

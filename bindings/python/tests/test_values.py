@@ -103,6 +103,25 @@ def test_subclasses_encode_as_the_json_module_does(addresses: str, database: slo
     assert json.dumps(value, separators=(",", ":")) in run_command(addresses, "get", table, "1")
 
 
+def test_every_read_of_a_decimal_handle_gives_the_stored_digits(database: slotdb.Database, table: str) -> None:
+    exact, start = database.with_options(fractions="decimal").with_options(timeout=60), database.last_position
+    assert exact.transaction().put(table, 1, [Decimal("19.90"), 2]).commit()
+    rejection = exact.transaction().check_absent(table, 1).commit().failed_check
+    assert rejection is not None
+    rows: list[Any] = [exact.get(table, 1), *exact.scan(table).rows, *exact.scan_page(table).rows, rejection.row]
+    rows += next(exact.scan_pages(table)).rows + next(iter(exact.watch(table, after=start))).changes
+
+    def read_and_conflict_once(transaction: slotdb.ReadWriteTransaction) -> None:
+        rows.extend([transaction.get(table, 1), transaction.scan(table)[0]])
+        transaction.put(table, 2, 0)
+        if len(rows) == 8:
+            assert database.transaction().put(table, 3, 0).commit()
+
+    exact.run_transaction(read_and_conflict_once)
+    assert [repr(row.value) for row in rows] == ["[Decimal('19.90'), 2]"] * 10
+    assert repr(database.scan(table).rows[0].value) == "[19.9, 2]"
+
+
 def test_times_and_uuids_are_strings_that_sort_in_their_order(database: slotdb.Database, table: str) -> None:
     noon = datetime(2027, 1, 2, 12, tzinfo=UTC)
     times = [noon.astimezone(timezone(timedelta(hours=9))), noon + timedelta(microseconds=1), noon + timedelta(hours=1)]

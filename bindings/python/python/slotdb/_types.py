@@ -41,6 +41,7 @@ class Options(TypedDict, total=False):
     min_position: int
     timeout: float
     route: Route
+    fractions: Literal["float", "decimal"]
 
 
 class ScanOptions(TypedDict, total=False):
