@@ -41,7 +41,7 @@ pub async fn start_node(options: NodeOptions) -> Result<NodeHandle, NodeError> {
 async fn open_node(options: NodeOptions, runtimes: Runtimes) -> Result<NodeHandle, NodeError> {
     let bucket = options.bucket.clone();
     let convert_error = |error: BucketError| NodeError::from_bucket(&bucket, &error);
-    let probe = async { tokio::try_join!(bucket.probe_conditional_puts(), bucket.read_database_id()) };
+    let probe = async { tokio::try_join!(bucket.probe_for_node(), bucket.read_database_id()) };
     // The error of the probe explains a bucket that cannot be used, so it takes precedence.
     let (probe_result, backup_result) = tokio::join!(probe, refuse_backup(&bucket));
     let (clock_sample, database_id) = probe_result.map_err(convert_error)?;

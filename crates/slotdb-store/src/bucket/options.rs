@@ -110,4 +110,9 @@ impl BucketError {
     pub(crate) fn is_throttled(&self) -> bool {
         matches!(self, Self::Store(error) if matches!(super::retry::find_status(error), Some(429 | 503)))
     }
+
+    /// For a write, whether the store may be one that accepts one write a second to a key.
+    pub(super) fn is_key_limited(&self) -> bool {
+        matches!(self, Self::Store(error) if super::retry::find_status(error) == Some(429))
+    }
 }

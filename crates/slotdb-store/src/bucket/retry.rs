@@ -61,8 +61,7 @@ impl Backoff {
         }
         tracing::debug!(%error, "retrying a store request");
         self.delay = (self.delay * 2).clamp(FIRST_DELAY, MAX_DELAY);
-        let is_key_limited = self.access == Access::Write
-            && matches!(&error, BucketError::Store(error) if find_status(error) == Some(429));
+        let is_key_limited = self.access == Access::Write && error.is_key_limited();
         let delay = if is_key_limited { MAX_DELAY } else { self.delay.mul_f64(rand::random_range(0.5..1.0)) };
         tokio::time::sleep(delay).await;
         Ok(())

@@ -10,6 +10,7 @@ use slotdb_format::codec::{ObjectKind, decode_object, encode_object};
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::store::{PutCondition, StoredObject};
 use slotdb_format::time::{self, MAX_CLOCK_SAMPLE_DURATION, StoreClockSample, Timestamp};
+use tokio_util::sync::CancellationToken;
 
 use super::retry::{Access, Backoff, attempt_put, retry_transient_errors};
 use super::{Bucket, BucketError};
@@ -38,6 +39,13 @@ impl ClockSample {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cleanup {
+    Awaited,
+    /// A delete that the store refuses as a second write of its key is retried in the background.
+    DetachedAtKeyLimit,
+}
+
 impl Bucket {
     /// Returns `None` if no database was created under this prefix. Fails on a newer format.
     pub async fn read_database_id(&self) -> Result<Option<DatabaseId>, BucketError> {
@@ -61,11 +69,21 @@ impl Bucket {
     /// Fails with [`BucketError::ConditionNotEnforced`] if the store accepts a create of an existing
     /// object, more than one of several concurrent creates, or an `If-Match` with a stale version.
     pub async fn probe_conditional_puts(&self) -> Result<ClockSample, BucketError> {
+        self.probe_and_clean_up(Cleanup::Awaited).await
+    }
+
+    /// [`Self::probe_conditional_puts`] for a process that keeps running. On a store that accepts one write a second
+    /// to a key, it returns a second earlier, before its objects are deleted.
+    pub async fn probe_for_node(&self) -> Result<ClockSample, BucketError> {
+        self.probe_and_clean_up(Cleanup::DetachedAtKeyLimit).await
+    }
+
+    async fn probe_and_clean_up(&self, cleanup: Cleanup) -> Result<ClockSample, BucketError> {
         let mut backoff = Backoff::new(Access::Read);
         loop {
             let (paths, mut garbage_paths) = (std::array::from_fn(|_| create_probe_path()), Vec::new());
             let result = self.run_probe(&paths, &mut garbage_paths).await;
-            let deletions = paths.into_iter().chain(garbage_paths).map(|path| self.delete_probe_object(path));
+            let deletions = paths.into_iter().chain(garbage_paths).map(|path| self.delete_probe_object(path, cleanup));
             let deletion = join_all(deletions).await.into_iter().collect::<Result<(), _>>();
             match result {
                 // A retry of only the read would accept a store whose reads always lag.
@@ -178,13 +196,24 @@ impl Bucket {
         Ok(ClockSample { started_at, taken_at, store_time: object.ok_or(BucketError::WriteNotVisible)?.modified_at })
     }
 
-    /// Fails only on a permanent error. After `request_timeout` the retries continue in the
-    /// background, since nothing reads the object.
-    async fn delete_probe_object(&self, path: Path) -> Result<(), BucketError> {
-        let bucket = self.clone();
-        let deletion = tokio::spawn(async move { retry_request(|| bucket.delete_object(&path)).await });
-        match tokio::time::timeout(self.request_timeout, deletion).await {
-            Ok(Ok(Err(error))) if !error.is_transient() => Err(error),
+    /// Fails only on a permanent error. Nothing reads the object, so the retries continue in the background after
+    /// `request_timeout`, or earlier as `cleanup` says.
+    async fn delete_probe_object(&self, path: Path, cleanup: Cleanup) -> Result<(), BucketError> {
+        let (bucket, key_limited) = (self.clone(), CancellationToken::new());
+        let report_key_limit = {
+            let key_limited = key_limited.clone();
+            move |error: &BucketError| {
+                if cleanup == Cleanup::DetachedAtKeyLimit && error.is_key_limited() {
+                    key_limited.cancel()
+                }
+            }
+        };
+        let deletion =
+            tokio::spawn(
+                async move { retry_request(|| bucket.delete_object(&path).inspect_err(&report_key_limit)).await },
+            );
+        match tokio::time::timeout(self.request_timeout, key_limited.run_until_cancelled(deletion)).await {
+            Ok(Some(Ok(Err(error)))) if !error.is_transient() => Err(error),
             _ => Ok(()),
         }
     }

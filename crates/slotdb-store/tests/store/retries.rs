@@ -1,6 +1,8 @@
 //! Maintenance commands and the start-up check on a store whose requests fail.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -182,6 +184,26 @@ async fn the_startup_check_survives_lost_replies_with_one_write_a_second_to_a_ke
     // The first write of each of the three objects lands, so every later create loses or is throttled.
     emulator.add_fault(Fault::new(FaultKind::ErrorAfterApply).with_key_substring("probe/").with_count(3)).unwrap();
     run_startup_check(&emulator, &start_throttling_proxy(&emulator).await, "started").await;
+}
+
+#[tokio::test]
+async fn a_node_starts_before_the_deletes_that_the_key_limit_delays() {
+    let (emulator, is_started) = (start_emulator(), Arc::new(AtomicBool::new(false)));
+    let is_accepted = is_started.clone();
+    let select_failure = move |_, request: &Request| {
+        (request.method == "DELETE" && !is_accepted.load(Ordering::Relaxed)).then_some(Failure::Status(429))
+    };
+    let proxy = Proxy::start(&emulator, select_failure).await;
+    proxy.open_bucket("started").probe_for_node().await.unwrap();
+    let delete_count = proxy.get_requests().iter().filter(|request| request.method == "DELETE").count();
+    assert!(delete_count <= 6, "delete_count is {delete_count}");
+    is_started.store(true, Ordering::Relaxed);
+    let cleanup = async {
+        while emulator.get_counters().object_count > 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), cleanup).await.expect("the probe's objects are deleted");
 }
 
 #[tokio::test]
