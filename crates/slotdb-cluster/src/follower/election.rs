@@ -53,10 +53,10 @@ impl Succession {
         self.rank.is_some_and(|rank| rank < STANDBY_COUNT)
     }
 
-    /// How long this node leaves the takeover to the standbys ahead of it. One whose process has ended gets no time.
-    pub fn get_rank_delay(&self, links: &Links, timeouts: &Timeouts) -> Duration {
+    /// How long this node leaves the takeover to the standbys ahead of it: `turn` for each whose process has not ended.
+    pub fn get_rank_delay(&self, links: &Links, turn: Duration) -> Duration {
         let ahead = self.standby_addresses.iter().take(self.rank.unwrap_or(0) as usize);
-        timeouts.get_takeover_timeout() * ahead.filter(|address| !links.is_refused(address)).count() as u32
+        turn * ahead.filter(|address| !links.is_refused(address)).count() as u32
     }
 
     /// When this node takes over from a leader that it does not hear, and why. `None` if it needs the lease.
@@ -76,6 +76,9 @@ impl Succession {
             () if is_agreed => (silence.started_at + silence.timeout, "the leader is silent"),
             () => return None,
         };
-        Some((failed_at.max(silence.fence_found_at) + self.get_rank_delay(links, timeouts), reason))
+        Some((
+            failed_at.max(silence.fence_found_at) + self.get_rank_delay(links, timeouts.get_takeover_timeout()),
+            reason,
+        ))
     }
 }

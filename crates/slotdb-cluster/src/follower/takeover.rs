@@ -100,8 +100,10 @@ impl Follower {
             is_absent &= links.is_not_leader(address);
         }
         search.activity.absent_since = is_absent.then(|| search.activity.absent_since.unwrap_or(now));
+        // The lease rule has waited for the detection delay already, and its conditional PUT picks one of two nodes.
+        let turn = timeouts.get_takeover_timeout() - timeouts.get_detection_delay();
         let rank_delay =
-            self.succession.as_ref().map_or(Duration::ZERO, |succession| succession.get_rank_delay(links, timeouts));
+            self.succession.as_ref().map_or(Duration::ZERO, |succession| succession.get_rank_delay(links, turn));
         let acquisition_at = search.get_acquisition_time(rank_delay, tail, timeouts);
         let is_due = acquisition_at.is_some() && search.log_read_at >= acquisition_at;
         let acquisition = is_due.then(|| search.create_acquisition(now, self.node_id, links.get_own_address(), tail));

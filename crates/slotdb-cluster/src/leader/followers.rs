@@ -46,7 +46,7 @@ pub(super) struct WriterProgress {
 }
 
 pub(super) struct Followers {
-    /// In order of arrival.
+    /// In order of arrival, which starts again for a standby that lags.
     links: Vec<FollowerLink>,
     min_direct_count: usize,
     commit_times: CommitTimes,
@@ -262,8 +262,20 @@ impl Followers {
         }
     }
 
+    /// A candidate first applies what it lacks, and no follower replaces one that makes progress. So a standby whose
+    /// lag is longer than a whole takeover gives its rank to a follower that keeps up.
+    fn demote_lagging_standby(&mut self, now: Instant, timeouts: &Timeouts) {
+        let [standby, others @ ..] = &self.links[..] else { return };
+        let is_current = |other: &FollowerLink| !other.delivery.is_lagging(now) && !self.is_overdue(now, other, 1);
+        if standby.delivery.get_lag(now) >= timeouts.get_takeover_timeout() && others.iter().any(is_current) {
+            tracing::info!(address = standby.address, "the standby lags, so it gets the last rank");
+            self.links.rotate_left(1);
+        }
+    }
+
     pub fn run_due_work(&mut self, now: Instant, timeouts: &Timeouts, replica: &Replica, effects: &mut Effects) {
         self.tolerance = timeouts.get_tolerance();
+        self.demote_lagging_standby(now, timeouts);
         let link_timeout = LINK_TIMEOUT + timeouts.get_detection_delay();
         for follower in self.links.extract_if(.., |follower| now - follower.ping_due_at >= link_timeout) {
             effects.push(Output::Disconnect(follower.link));
@@ -294,5 +306,32 @@ impl Followers {
         for follower in &self.links {
             effects.send(follower.link, PeerMessage::NotLeader { leader_address: None, is_deposed });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::ids::ConnectionId;
+
+    use super::*;
+
+    /// The leader commits one position every 10 ms for a second. Returns the index of the follower with rank 0.
+    fn find_standby(positions_per_second: [u64; 2]) -> usize {
+        let (mut followers, timeouts) = (Followers::new(Instant(0), 4), Timeouts::new(Instant(0)));
+        let links = [0, 1].map(|number| PeerLink::Inbound(ConnectionId(number)));
+        for step in 0..100 {
+            let now = Instant(step * 10_000);
+            for (link, rate) in links.into_iter().zip(positions_per_second) {
+                let ping = (String::new(), Duration::from_millis(10));
+                followers.record_ping(now, link, ping, Position(step * rate / 100), Position(step + 1));
+            }
+            followers.demote_lagging_standby(now, &timeouts);
+        }
+        links.iter().position(|link| followers.get_standby_link(Instant(1_000_000)) == Some(*link)).unwrap()
+    }
+
+    #[test]
+    fn standby_loses_its_rank_only_if_it_lags_and_another_follower_does_not() {
+        assert_eq!([[100, 100], [10, 100], [100, 10], [0, 0]].map(find_standby), [0, 1, 0, 0]);
     }
 }

@@ -46,8 +46,13 @@ impl Delivery {
         }
     }
 
+    /// For how long it has lacked a committed batch.
+    pub fn get_lag(&self, now: Instant) -> Duration {
+        self.awaited.map_or(Duration::ZERO, |(_, awaited_since)| now - awaited_since)
+    }
+
     pub fn is_lagging(&self, now: Instant) -> bool {
-        self.awaited.is_some_and(|(_, awaited_since)| now - awaited_since >= MAX_LAG)
+        self.get_lag(now) >= MAX_LAG
     }
 
     /// Keeps or replaces the relay. Without candidates, the leader streams to the follower.
