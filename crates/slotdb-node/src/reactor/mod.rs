@@ -68,7 +68,7 @@ impl Reactor {
             let request_count = if is_standby { self.node.get_takeover_request_count() } else { 0 };
             self.context.takeover_request_count.store(request_count, Ordering::Relaxed);
             self.context.log_position.store(self.node.get_log_head().position.0, Ordering::Relaxed);
-            self.log_role_change();
+            self.handle_role_change();
         }
     }
 
@@ -125,9 +125,10 @@ impl Reactor {
         deadline
     }
 
-    fn log_role_change(&mut self) {
+    fn handle_role_change(&mut self) {
         let (role, leader) = self.node.get_role();
         if role != std::mem::replace(&mut self.role, role) {
+            self.context.options.bucket.set_background_paused(role == NodeRole::Candidate);
             tracing::info!(?role, leader, position = self.node.get_log_head().position.0, "role changed");
         }
     }

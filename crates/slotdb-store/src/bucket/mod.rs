@@ -97,6 +97,12 @@ impl Bucket {
         self.bulk_store.clone()
     }
 
+    /// While `is_paused`, compaction, warming and checkpoints start no request, which leaves the link to a takeover.
+    /// The pause ends after the request timeout, since a takeover that takes longer may be waiting for a checkpoint.
+    pub fn set_background_paused(&self, is_paused: bool) {
+        self.rate_limits.set_background_pause(is_paused.then_some(self.request_timeout));
+    }
+
     /// HTTP attempts of both clients.
     pub fn get_request_counts(&self) -> RequestCounts {
         self.counters.get_counts()

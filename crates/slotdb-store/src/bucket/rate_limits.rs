@@ -8,7 +8,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::BucketError;
 
@@ -42,6 +43,8 @@ pub(crate) enum RequestClass {
 pub(crate) struct RateLimits {
     foreground: RateLimiter,
     background: RateLimiter,
+    /// No background request starts before this time.
+    paused_until: watch::Sender<Option<Instant>>,
 }
 
 impl Default for RateLimits {
@@ -49,6 +52,7 @@ impl Default for RateLimits {
         Self {
             foreground: RateLimiter::new(RATE_RANGE, FOREGROUND_STEPS),
             background: RateLimiter::new(RATE_RANGE, BACKGROUND_STEPS),
+            paused_until: watch::Sender::default(),
         }
     }
 }
@@ -67,6 +71,9 @@ impl RateLimits {
         class: RequestClass,
         attempt: impl Future<Output = Result<T, E>>,
     ) -> Result<T, BucketError> {
+        if let RequestClass::Background = class {
+            self.wait_until_resumed().await;
+        }
         self.get_limiter(class).wait_for_turn().await;
         let result = attempt.await.map_err(Into::into);
         if let RequestClass::Foreground = class {
@@ -74,6 +81,17 @@ impl RateLimits {
         }
         self.record_result(&result);
         result
+    }
+
+    /// Delays the background requests that have not started for `duration`. `None` ends that delay.
+    pub fn set_background_pause(&self, duration: Option<Duration>) {
+        self.paused_until.send_replace(duration.map(|duration| Instant::now() + duration));
+    }
+
+    async fn wait_until_resumed(&self) {
+        let mut receiver = self.paused_until.subscribe();
+        let Some(deadline) = *receiver.borrow_and_update() else { return };
+        _ = timeout_at(deadline, receiver.changed()).await;
     }
 
     /// Background work yields to every other request.
@@ -161,7 +179,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn background_work_uses_the_limit_and_yields_it_to_foreground_reads() {
-        let RateLimits { foreground, background } = &RateLimits::default();
+        let RateLimits { foreground, background, .. } = &RateLimits::default();
         // The first refusals lower the rate too far.
         run_load([background], create_limited_store()).await;
         let [[accepted, refused]] = run_load([background], create_limited_store()).await;
@@ -170,6 +188,26 @@ mod tests {
             run_load([foreground, background], create_limited_store()).await;
         assert!(accepted > 5200 && refused < 900, "foreground: {accepted} accepted and {refused} refused");
         assert!((50..200).contains(&background_count), "background_count is {background_count}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pause_delays_only_background_requests_until_it_is_ended_or_expires() {
+        let limits = RateLimits::default();
+        for (resume_ms, expected_ms) in [(100, 100), (5000, 3000)] {
+            let started_at = Instant::now();
+            let measure_delay = async |class| {
+                let attempt = async { Ok::<_, BucketError>(started_at.elapsed().as_millis()) };
+                limits.run_attempt(class, attempt).await.unwrap()
+            };
+            let resume = async {
+                sleep(Duration::from_millis(resume_ms)).await;
+                limits.set_background_pause(None);
+            };
+            limits.set_background_pause(Some(Duration::from_secs(3)));
+            let delays_ms =
+                tokio::join!(measure_delay(RequestClass::Foreground), measure_delay(RequestClass::Background), resume);
+            assert_eq!(delays_ms, (0, expected_ms, ()));
+        }
     }
 
     #[tokio::test(start_paused = true)]
