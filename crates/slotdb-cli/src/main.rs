@@ -2,9 +2,11 @@
 //!
 //! Results go to standard output; logs and errors go to standard error.
 
+mod bill;
 mod bucket_args;
 mod confirmation;
 mod data;
+mod doctor;
 mod logging;
 mod maintenance;
 mod server;
@@ -38,6 +40,8 @@ enum Command {
     Dev(server::DevArgs),
     /// Run one node.
     Serve(server::ServeArgs),
+    /// Check and measure a bucket, and predict latency and cost on it.
+    Doctor(doctor::DoctorArgs),
     /// Set up TLS and tokens.
     #[command(subcommand)]
     Security(server::SecurityCommand),
@@ -63,6 +67,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(args) => slotdb_bench::run_demo(args)?,
         Command::Dev(args) => server::run_dev(args)?,
         Command::Serve(args) => server::run_serve(args)?,
+        Command::Doctor(args) => tokio::runtime::Runtime::new()?.block_on(doctor::run_doctor(args))?,
         Command::Security(command) => server::run_security(command)?,
         Command::Data(command) => return block_on(data::run_data_command(command))?,
         Command::Maintenance(command) => return maintenance::run_maintenance_command(command),

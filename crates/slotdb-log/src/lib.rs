@@ -23,7 +23,7 @@ pub use epoch::{Candidacy, Epoch, EpochEvent, EpochTag, WriterEvent};
 pub use error::LogError;
 pub use policy::SlotPolicy;
 pub use reader::{LogReader, ReaderEvent, ReaderTag};
-pub use slot_stream::StreamTag;
+pub use slot_stream::{StreamTag, store_model};
 pub use tail::LogTail;
 pub use takeover::{Takeover, TakeoverEvent, TakeoverTag, get_takeover_request_count};
 pub use unknown_slot::HedgeDelays;

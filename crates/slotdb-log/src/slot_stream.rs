@@ -5,8 +5,7 @@
 //! - A slot is at most `window` past the highest slot known to have landed with this stream's bytes.
 //! - Every attempt at a slot sends the same bytes, until the slot lands or proves to be foreign.
 
-#[cfg(test)]
-mod store_model;
+pub mod store_model;
 #[cfg(test)]
 mod tests;
 

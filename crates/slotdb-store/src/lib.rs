@@ -16,7 +16,9 @@ mod tables;
 mod zonal;
 
 pub use background::{lower_thread_priority, start_engine};
-pub use bucket::{Bucket, BucketError, BucketOptions, ClockSample, Credentials, RequestCounts};
+pub use bucket::{
+    Bucket, BucketError, BucketOptions, ClockSample, Credentials, RequestCounts, RequestOutcome, TimedRequest,
+};
 pub use config::StorageConfig;
 pub use history::{LogScanner, recover_state};
 pub use object_client::ObjectClient;

@@ -10,7 +10,8 @@ use slotdb::{ConnectOptions, Database, NodeRole, NodeStatus};
 
 use super::ConnectArgs;
 use super::output::Printer;
-use super::zonal_status::{ZonalPrices, ZonalReport, sample_zonal_status};
+use super::zonal_status::{ZonalReport, sample_zonal_status};
+use crate::bill::{Prices, RequestUsage, Usage};
 
 /// One silent node must not hold up the report.
 const DEFAULT_NODE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -20,14 +21,8 @@ pub struct StatusArgs {
     /// Measure rates over this time.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(10..), value_name = "MS")]
     sample_ms: u32,
-    /// Price of a million PUT or LIST requests. The default is that of S3 Standard.
-    #[arg(long, default_value_t = 5.0, value_name = "DOLLARS")]
-    put_price: f64,
-    /// Price of a million GET requests.
-    #[arg(long, default_value_t = 0.4, value_name = "DOLLARS")]
-    get_price: f64,
     #[command(flatten)]
-    zonal_prices: ZonalPrices,
+    prices: Prices,
 }
 
 /// Request rates are those of the regional bucket, summed over the nodes that answered.
@@ -75,7 +70,7 @@ pub async fn show_status(
         join_all(connection.nodes.iter().map(|address| sample_node(address, options.clone(), interval))),
         join_all(connection.nodes.iter().map(|address| sample_zonal_status(address, options.clone(), interval))),
     );
-    let zonal = ZonalReport::new(&args.zonal_prices, &Vec::from_iter(zonal_samples.into_iter().flatten()));
+    let zonal = ZonalReport::new(&args.prices, &Vec::from_iter(zonal_samples.into_iter().flatten()));
     let report = create_report(&args, &connection.nodes, samples, zonal);
     printer.print_item(&report, format_report)?;
     printer.flush()?;
@@ -121,8 +116,12 @@ fn create_report(args: &StatusArgs, addresses: &[String], samples: Vec<Samples>,
         status: samples.as_ref().ok().map(|[_, last]| last.clone()),
         error: samples.as_ref().err().map(ToString::to_string),
     });
-    let total_put_rate = put_rate + zonal.as_ref().map_or(0.0, ZonalReport::get_put_rate);
-    let regional_dollars = (put_rate * args.put_price + get_rate * args.get_price) * 3600.0 / 1e6;
+    let usage = Usage {
+        regional: RequestUsage { put_rate, get_rate, ..RequestUsage::default() },
+        zonal: zonal.as_ref().map(|zonal| zonal.usage).unwrap_or_default(),
+        ..Usage::default()
+    };
+    let total_put_rate = put_rate + usage.zonal.put_rate;
     Report {
         database_id,
         leader_address,
@@ -131,7 +130,7 @@ fn create_report(args: &StatusArgs, addresses: &[String], samples: Vec<Samples>,
         put_megabytes_per_second: get_rates(|status| status.put_bytes).fold(0.0, |sum, rate| sum + rate) / 1e6,
         get_requests_per_second: get_rate,
         writes_per_put: if total_put_rate > 0.0 { writes_per_second / total_put_rate } else { 0.0 },
-        request_dollars_per_hour: regional_dollars + zonal.as_ref().map_or(0.0, |zonal| zonal.dollars_per_hour),
+        request_dollars_per_hour: args.prices.compute_bill(&usage).get_request_dollars_per_hour(),
         zonal,
         nodes: nodes.collect(),
     }

@@ -6,18 +6,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use slotdb::{ConnectOptions, Database, ZonalBucketStatus, ZonalNodeStatus};
 
-#[derive(clap::Args)]
-pub struct ZonalPrices {
-    /// Price of a million PUT requests to a zonal bucket. The default is that of S3 Express One Zone.
-    #[arg(long, default_value_t = 1.13, value_name = "DOLLARS")]
-    zonal_put_price: f64,
-    /// Price of a million GET requests to a zonal bucket.
-    #[arg(long, default_value_t = 0.03, value_name = "DOLLARS")]
-    zonal_get_price: f64,
-    /// Price of a gigabyte that is uploaded to a zonal bucket.
-    #[arg(long, default_value_t = 0.0032, value_name = "DOLLARS")]
-    zonal_upload_price: f64,
-}
+use crate::bill::{Prices, RequestUsage};
 
 pub struct ZonalSamples {
     statuses: [ZonalNodeStatus; 2],
@@ -30,7 +19,9 @@ pub struct ZonalReport {
     is_committing: bool,
     /// The setting of the leader.
     write_quorum: Option<u8>,
-    pub dollars_per_hour: f64,
+    dollars_per_hour: f64,
+    #[serde(skip)]
+    pub usage: RequestUsage,
     buckets: Vec<BucketReport>,
 }
 
@@ -55,7 +46,7 @@ pub async fn sample_zonal_status(address: &str, options: ConnectOptions, interva
 
 impl ZonalReport {
     /// `None` if no node has the setting.
-    pub fn new(prices: &ZonalPrices, samples: &[ZonalSamples]) -> Option<Self> {
+    pub fn new(prices: &Prices, samples: &[ZonalSamples]) -> Option<Self> {
         let statuses = || samples.iter().map(|sample| &sample.statuses[1]);
         statuses().find(|status| status.write_quorum.is_some())?;
         let mut buckets = BTreeMap::<&str, BucketReport>::new();
@@ -74,22 +65,20 @@ impl ZonalReport {
                 report.errors_per_second += get_rate(|bucket| bucket.error_count);
             }
         }
-        let dollars_per_second = buckets.values().map(|bucket| {
-            bucket.put_requests_per_second * prices.zonal_put_price / 1e6
-                + bucket.get_requests_per_second * prices.zonal_get_price / 1e6
-                + bucket.put_megabytes_per_second * prices.zonal_upload_price / 1e3
-        });
+        let mut usage = RequestUsage::default();
+        for bucket in buckets.values() {
+            usage.put_rate += bucket.put_requests_per_second;
+            usage.get_rate += bucket.get_requests_per_second;
+            usage.upload_byte_rate += bucket.put_megabytes_per_second * 1e6;
+        }
         let leader = statuses().find(|status| status.buckets.iter().any(|bucket| bucket.is_reachable.is_some()));
         Some(Self {
             is_committing: statuses().any(|status| status.is_committing),
             write_quorum: leader.and_then(|status| status.write_quorum),
-            dollars_per_hour: dollars_per_second.sum::<f64>() * 3600.0,
+            dollars_per_hour: prices.compute_zonal_dollars_per_hour(&usage),
+            usage,
             buckets: buckets.into_values().collect(),
         })
-    }
-
-    pub fn get_put_rate(&self) -> f64 {
-        self.buckets.iter().map(|bucket| bucket.put_requests_per_second).sum()
     }
 
     pub fn format_table(&self) -> String {

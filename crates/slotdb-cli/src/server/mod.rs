@@ -13,6 +13,8 @@ mod zonal;
 pub use dev::{DevArgs, run_dev};
 pub use security::{SecurityCommand, run_security};
 pub use serve::{ServeArgs, run_serve};
+pub use tuning::SlotIntervalArgs;
+pub use zonal::ZonalArgs;
 
 /// The port of `slotdb serve`, and of the first node of `slotdb dev`.
 pub const DEFAULT_PORT: u16 = 7400;

@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use clap::builder::BoolishValueParser;
 use slotdb::DatabaseId;
 use slotdb_node::{NodeOptions, Security, check_listen_address, start_node};
 
@@ -36,8 +37,8 @@ pub struct ServeArgs {
     /// Address of the HTTP API, metrics and health checks [default: --listen with its port plus 10].
     #[arg(long, env = "SLOTDB_HTTP_LISTEN", value_name = "IP:PORT")]
     http_listen: Option<SocketAddr>,
-    /// Do not serve HTTP.
-    #[arg(long, env = "SLOTDB_NO_HTTP", conflicts_with = "http_listen")]
+    /// Do not serve HTTP. The variable takes 1 or 0, true or false.
+    #[arg(long, env = "SLOTDB_NO_HTTP", value_parser = BoolishValueParser::new())]
     no_http: bool,
     /// Require TLS and tokens, from a directory that `slotdb security init` wrote.
     #[arg(long, env = "SLOTDB_SECURITY_DIRECTORY", value_name = "PATH")]
@@ -80,6 +81,8 @@ pub fn run_serve(args: ServeArgs) -> anyhow::Result<()> {
     };
     options.storage.cache_directory = args.cache_directory;
     args.tuning.apply_to(&mut options);
+    // As a rule of the parser, this would also refuse SLOTDB_NO_HTTP=0.
+    anyhow::ensure!(!args.no_http || args.http_listen.is_none(), "--no-http cannot be used with --http-listen");
     let http_address = (!args.no_http).then(|| args.http_listen.unwrap_or(http::derive_address(args.listen)));
     http_address.map_or(Ok(()), |address| check_listen_address(address, options.security.as_ref()))?;
     process::run_nodes(args.threads, async |runtimes| {

@@ -2,15 +2,28 @@
 
 use std::time::Duration;
 
+use slotdb_log::SlotPolicy;
 use slotdb_node::NodeOptions;
 
 const MAX_DURATION_MS: f64 = 3_600_000.0;
 
 #[derive(clap::Args)]
-pub struct TuningArgs {
+pub struct SlotIntervalArgs {
     /// Shortest time between two log PUTs, which caps their cost. A longer interval adds latency at high load.
     #[arg(long, env = "SLOTDB_SLOT_INTERVAL_MS", value_parser = parse_milliseconds, value_name = "MS")]
     slot_interval_ms: Option<Duration>,
+}
+
+impl SlotIntervalArgs {
+    pub fn apply_to(&self, policy: &mut SlotPolicy) {
+        override_setting(&mut policy.slot_interval, self.slot_interval_ms);
+    }
+}
+
+#[derive(clap::Args)]
+pub struct TuningArgs {
+    #[command(flatten)]
+    slot_interval: SlotIntervalArgs,
     /// Memory for cached checkpoint data.
     #[arg(long, env = "SLOTDB_CACHE_MIB", value_name = "MIB")]
     cache_mib: Option<u32>,
@@ -35,7 +48,7 @@ pub struct TuningArgs {
 impl TuningArgs {
     pub fn apply_to(&self, options: &mut NodeOptions) {
         let NodeOptions { tuning, storage, max_connections, .. } = options;
-        override_setting(&mut tuning.slot_policy.slot_interval, self.slot_interval_ms);
+        self.slot_interval.apply_to(&mut tuning.slot_policy);
         override_setting(&mut tuning.slot_policy.window, self.window);
         override_setting(&mut tuning.max_pending_intents, self.max_pending_intents);
         override_setting(&mut tuning.layer_bytes, self.layer_bytes);

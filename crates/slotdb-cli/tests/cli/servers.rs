@@ -32,7 +32,11 @@ fn serve_reads_its_environment_logs_json_and_stops_on_sigterm() {
         ("SLOTDB_ENDPOINT", &emulator.get_endpoint()),
         ("SLOTDB_LISTEN", "127.0.0.1:0"),
         ("SLOTDB_LOG_FORMAT", "json"),
+        ("SLOTDB_NO_HTTP", "0"),
     ]));
+    assert!(server.http_urls.starts_with("http://"));
+    let mut command = create_command(&["serve", "--bucket", "memory", "--http-listen", "127.0.0.1:0"]);
+    Output::collect(command.env("SLOTDB_NO_HTTP", "1"), b"").expect_error("--no-http cannot be used with");
     server.run_client(&["create-table", "rows"]).expect_exit_code(0);
     assert!(server.stop(Signal::TERM).success());
     let log = server.read_log();

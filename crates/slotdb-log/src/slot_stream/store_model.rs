@@ -1,4 +1,5 @@
 //! Runs a [`SlotStream`] in simulated time, between a source of writes and a model of a store.
+//! It tests the slot policy, and predicts its latency on a measured store.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -28,18 +29,18 @@ pub enum Load {
 }
 
 #[derive(Clone, Copy)]
-pub struct Scenario {
+pub struct Scenario<L = fn(&mut StdRng, f64, f64) -> f64, F = fn(f64) -> f64> {
     pub policy: SlotPolicy,
     pub load: Load,
     pub entry_bytes: usize,
     /// Takes the time in seconds and the PUT's size in kB.
-    pub sample_latency_ms: fn(&mut StdRng, f64, f64) -> f64,
+    pub sample_latency_ms: L,
     pub link_bytes_per_second: f64,
     pub reports_link_queue: bool,
     /// Takes the time in seconds. PUTs above this rate fail.
     pub get_max_put_rate: fn(f64) -> f64,
     /// Takes the time in seconds. The share of the other PUTs that fail.
-    pub get_failure_share: fn(f64) -> f64,
+    pub get_failure_share: F,
     /// The size of a bulk writer's entries, and their bytes a second. Their latency is not reported.
     pub bulk_load: Option<(usize, f64)>,
     /// A second PUT of a slot within a second fails.
@@ -66,8 +67,8 @@ struct Batch {
     is_durable: bool,
 }
 
-pub struct Model {
-    scenario: Scenario,
+pub struct Model<L, F> {
+    scenario: Scenario<L, F>,
     random: StdRng,
     stream: SlotStream,
     now: Instant,
@@ -95,8 +96,8 @@ struct Totals {
     new_bytes: usize,
 }
 
-impl Model {
-    pub fn run_scenario(scenario: Scenario) -> Report {
+impl<L: Fn(&mut StdRng, f64, f64) -> f64 + Copy, F: Fn(f64) -> f64 + Copy> Model<L, F> {
+    pub fn run_scenario(scenario: Scenario<L, F>) -> Report {
         let mut model = Self {
             scenario,
             random: StdRng::seed_from_u64(1),
@@ -119,8 +120,12 @@ impl Model {
         model.run_until(start_second);
         let mut totals = model.run_until(end_second);
         totals.latencies.sort_unstable();
-        let get_percentile_ms =
-            |percent: usize| totals.latencies[totals.latencies.len() * percent / 100].as_secs_f64() * 1e3;
+        let get_percentile_ms = |percent: usize| {
+            totals
+                .latencies
+                .get(totals.latencies.len() * percent / 100)
+                .map_or(f64::INFINITY, |latency| latency.as_secs_f64() * 1e3)
+        };
         let get_rate = |count: usize| count as f64 / (end_second - start_second) as f64;
         Report {
             p50_ms: get_percentile_ms(50),
@@ -197,7 +202,12 @@ impl Model {
             self.next_bulk_seconds += entry_bytes as f64 / bytes_per_second;
         }
         let slot_bytes = byte_count + repeats.iter().map(|index| sizes[*index].1).sum::<usize>();
-        self.stream.start_slot(now, vec![self.zeros.slice(..slot_bytes)], arrivals.len().max(1), byte_count);
+        self.stream.start_slot(
+            now,
+            vec![self.zeros.slice(..slot_bytes.min(self.zeros.len()))],
+            arrivals.len().max(1),
+            byte_count,
+        );
         self.slot_batches
             .insert(slot_number, repeats.iter().map(|index| numbers[*index]).chain([slot_number]).collect());
         self.uncommitted.insert(slot_number, Batch { sent_at: now, byte_count, arrivals, is_durable: false });

@@ -27,11 +27,16 @@ pub(crate) use read::{ZonalRead, ZonalReadStatus};
 pub(crate) use scan::ScanTag;
 pub(crate) use writer::ZonalWriter;
 
+use crate::policy::SlotPolicy;
+
 /// The window of the regional log in an epoch with zonal buckets.
 pub(crate) const COPY_WINDOW: u32 = 2;
 /// More than twice the slots in flight at the default interval. A takeover fences 1.5 windows in each bucket.
 const DEFAULT_WINDOW: u32 = 32;
-const DEFAULT_COPY_INTERVAL: Duration = Duration::from_millis(100);
+/// A regional PUT takes about this many times as long as a zonal one. The policy's waits shrink by as much.
+const LATENCY_RATIO: u32 = 6;
+/// Three zonal PUTs cost this share of a regional one on S3, so the policy's bill pays for more slots.
+const PRICE_PERCENT: u32 = 70;
 
 /// How a leader uses zonal buckets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -60,6 +65,20 @@ pub enum ZonalPolicyError {
 }
 
 impl ZonalPolicy {
+    pub const DEFAULT_COPY_INTERVAL: Duration = Duration::from_millis(100);
+
+    /// The policy of a zonal log that costs about as much as a regional log with `regional`.
+    pub fn derive_slot_policy(regional: SlotPolicy) -> SlotPolicy {
+        SlotPolicy {
+            window: DEFAULT_WINDOW,
+            slot_interval: regional.slot_interval * PRICE_PERCENT / 100,
+            entries_per_slot: regional.entries_per_slot * u64::from(PRICE_PERCENT) / 100,
+            max_slot_wait: regional.max_slot_wait / LATENCY_RATIO,
+            initial_put_latency: regional.initial_put_latency / LATENCY_RATIO,
+            ..regional
+        }
+    }
+
     pub fn new(bucket_ids: [ZonalBucketId; 3], write_quorum: u8) -> Result<Self, ZonalPolicyError> {
         if let Some((first, second)) =
             [(0, 1), (0, 2), (1, 2)].into_iter().find(|&(a, b)| bucket_ids[a] == bucket_ids[b])
@@ -70,6 +89,6 @@ impl ZonalPolicy {
             return Err(ZonalPolicyError::InvalidWriteQuorum(write_quorum));
         }
         let quorum = ZonalQuorum { bucket_ids, write_quorum, window: DEFAULT_WINDOW };
-        Ok(Self { quorum, copy_interval: DEFAULT_COPY_INTERVAL })
+        Ok(Self { quorum, copy_interval: Self::DEFAULT_COPY_INTERVAL })
     }
 }

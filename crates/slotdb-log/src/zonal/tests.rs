@@ -90,7 +90,7 @@ impl Buckets {
 }
 
 fn create_writer(write_quorum: u8) -> ZonalWriter {
-    let policy = ZonalPolicy { quorum: create_quorum(write_quorum), copy_interval: DEFAULT_COPY_INTERVAL };
+    let policy = ZonalPolicy { quorum: create_quorum(write_quorum), copy_interval: ZonalPolicy::DEFAULT_COPY_INTERVAL };
     ZonalWriter::new(EPOCH_ID, policy, SlotPolicy::default(), LogHead::default())
 }
 
@@ -190,7 +190,7 @@ fn regional_copy_waits_for_its_interval_and_is_full_until_the_regional_log_catch
     assert_eq!(writer.copy.get_next_slot_time(), Instant::NEVER);
     buckets.write_batch(&mut writer);
     assert_eq!(writer.copy.take_slot_batches(buckets.now).len(), 1);
-    let due_at = buckets.now + DEFAULT_COPY_INTERVAL;
+    let due_at = buckets.now + ZonalPolicy::DEFAULT_COPY_INTERVAL;
     while !writer.copy.is_full() {
         buckets.write_batch(&mut writer);
     }

@@ -18,11 +18,6 @@ use crate::commit_tracker::CommitTracker;
 use crate::policy::SlotPolicy;
 use crate::slot_stream::{SlotStream, StreamEvent};
 
-/// A regional PUT takes about this many times as long as a zonal one. The policy's waits shrink by as much.
-const LATENCY_RATIO: u32 = 6;
-/// Three zonal PUTs cost this share of a regional one on S3, so the policy's bill pays for more slots.
-const PRICE_PERCENT: u32 = 70;
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ZonalWriter {
     epoch_id: EpochId,
@@ -37,14 +32,7 @@ pub(crate) struct ZonalWriter {
 impl ZonalWriter {
     /// The first batch follows `start`. The window of `policy` replaces that of `slot_policy`.
     pub fn new(epoch_id: EpochId, policy: ZonalPolicy, slot_policy: SlotPolicy, start: LogHead) -> Self {
-        let slot_policy = SlotPolicy {
-            window: policy.quorum.window,
-            slot_interval: slot_policy.slot_interval * PRICE_PERCENT / 100,
-            entries_per_slot: slot_policy.entries_per_slot * u64::from(PRICE_PERCENT) / 100,
-            max_slot_wait: slot_policy.max_slot_wait / LATENCY_RATIO,
-            initial_put_latency: slot_policy.initial_put_latency / LATENCY_RATIO,
-            ..slot_policy
-        };
+        let slot_policy = SlotPolicy { window: policy.quorum.window, ..ZonalPolicy::derive_slot_policy(slot_policy) };
         let stream = SlotStream::after_claim(slot_policy, SlotNumber(0));
         let tracker = CommitTracker::new(start, stream.get_next_slot());
         let (adapter, copy) = (QuorumAdapter::new(epoch_id, policy.quorum), RegionalCopy::new(policy.copy_interval));

@@ -8,6 +8,7 @@
 mod counters;
 mod credentials;
 mod federation;
+mod measurement;
 mod options;
 mod providers;
 pub(crate) mod rate_limits;
@@ -34,6 +35,7 @@ use slotdb_format::store::{
 use slotdb_format::time::Timestamp;
 
 pub use counters::RequestCounts;
+pub use measurement::{RequestOutcome, TimedRequest};
 pub use options::{BucketError, BucketOptions, Credentials};
 pub(crate) use providers::parse_bucket_url;
 pub use startup::ClockSample;

@@ -238,7 +238,11 @@ impl Bucket {
 }
 
 fn create_probe_path() -> Path {
-    Path::from(format!("{PROBE_DIRECTORY}/{:032x}", rand::random::<u128>()))
+    get_probe_path(rand::random())
+}
+
+pub(super) fn get_probe_path(id: u128) -> Path {
+    Path::from(format!("{PROBE_DIRECTORY}/{id:032x}"))
 }
 
 /// Excludes the objects of a database under a nested prefix.

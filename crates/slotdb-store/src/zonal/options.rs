@@ -48,6 +48,12 @@ impl ZonalOptions {
         self.create_policy(DatabaseId(0)).map(drop)
     }
 
+    /// Opens the buckets at their prefixes, outside every database's directory.
+    pub fn open_buckets(&self, regional: &Bucket) -> Result<Vec<Bucket>, BucketError> {
+        self.validate(regional)?;
+        self.urls.iter().map(|url| regional.open_zonal(url)).collect()
+    }
+
     /// Where `database_id` keeps its objects in each bucket.
     pub(super) fn create_database_urls(&self, database_id: DatabaseId) -> [String; 3] {
         self.urls.each_ref().map(|url| format!("{}/{database_id}", url.trim_end_matches('/')))
