@@ -1,7 +1,7 @@
 //! What a node reports about itself.
 
 use slotdb_format::time::Now;
-use slotdb_format::wire::{NodeRole, NodeStatus};
+use slotdb_format::wire::{FlowStatus, NodeRole, NodeStatus};
 use slotdb_log::ZonalStatus;
 
 use super::{Node, Role};
@@ -23,6 +23,10 @@ impl Node {
     /// `None` unless this node leads and has a zonal policy.
     pub fn get_zonal_status(&self) -> Option<ZonalStatus> {
         if let Role::Leader(leader) = &self.role { leader.get_zonal_status() } else { None }
+    }
+
+    pub fn get_flow_status(&self) -> FlowStatus {
+        self.ingress.get_flow_status()
     }
 
     /// The store counters are left at 0 for the driver to fill in.

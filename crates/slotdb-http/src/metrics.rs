@@ -8,7 +8,7 @@ use prometheus::{
     Gauge, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, PullingGauge,
     Registry, TextEncoder,
 };
-use slotdb::{NodeRole, NodeStatus, ZonalBucketStatus, ZonalNodeStatus};
+use slotdb::{FlowStatus, NodeRole, NodeStatus, ZonalBucketStatus, ZonalNodeStatus};
 use slotdb_node::{LATENCY_BUCKETS_SECONDS, NodeHandle};
 
 pub struct Metrics {
@@ -68,8 +68,14 @@ impl Metrics {
         }
     }
 
-    pub fn encode_text(&self, status: &NodeStatus, zonal: &ZonalNodeStatus) -> prometheus::Result<String> {
+    pub fn encode_text(
+        &self,
+        status: &NodeStatus,
+        flow: FlowStatus,
+        zonal: &ZonalNodeStatus,
+    ) -> prometheus::Result<String> {
         let mut families = convert_status(status)?.gather();
+        families.extend(convert_flow_status(flow)?.gather());
         families.extend(convert_zonal_status(zonal)?.gather());
         families.extend(self.registry.gather());
         TextEncoder::new().encode_to_string(&families)
@@ -123,6 +129,24 @@ fn convert_status(status: &NodeStatus) -> prometheus::Result<Registry> {
         ("store_errors_total", "Failed requests to the bucket", status.store_error_count),
     ] {
         register_metric(&registry, IntCounter::new(name, help)?)?.inc_by(count);
+    }
+    Ok(registry)
+}
+
+fn convert_flow_status(status: FlowStatus) -> prometheus::Result<Registry> {
+    let registry = Registry::new_custom(Some("slotdb".to_owned()), None)?;
+    let credit_limit = Gauge::new("credit_limit_bytes", "What a connection may have unanswered in one size class")?;
+    register_metric(&registry, credit_limit)?.set(status.credit_limit as f64);
+    let options = Opts::new("unanswered_writes_total", "Writes that the node refused or stopped working on");
+    let counters = register_metric(&registry, IntCounterVec::new(options, &["cause"])?)?;
+    for (cause, count) in [
+        ("pending_count", status.pending_count_refusal_count),
+        ("pending_bytes", status.pending_bytes_refusal_count),
+        ("state_memory", status.state_memory_refusal_count),
+        ("timeout", status.expired_count),
+        ("connection_closed", status.abandoned_count),
+    ] {
+        counters.with_label_values(&[cause]).inc_by(count);
     }
     Ok(registry)
 }

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use slotdb_cluster::OlderFormat;
 use slotdb_format::ids::{ConnectionId, DatabaseId};
-use slotdb_format::wire::NodeStatus;
+use slotdb_format::wire::{FlowStatus, NodeStatus};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -42,6 +42,7 @@ pub struct Context {
     pub log_position: AtomicU64,
     /// See `Node::get_older_format`.
     pub older_format: Mutex<Option<OlderFormat>>,
+    pub flow_status: Mutex<FlowStatus>,
     /// Tasks that deliver outputs. They get a short time to finish after the node's thread has ended.
     pub output_tasks: TaskTracker,
     /// Ends every task.
@@ -70,6 +71,7 @@ impl Context {
             takeover_request_count: AtomicUsize::new(0),
             log_position: AtomicU64::new(0),
             older_format: Mutex::default(),
+            flow_status: Mutex::default(),
             output_tasks: TaskTracker::new(),
             client_cancellation: cancellation.child_token(),
             cancellation,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use slotdb_cluster::{Input, Node, NodeConfig, NodeTuning, OlderFormat};
 use slotdb_format::ids::{DatabaseId, NodeId};
-use slotdb_format::wire::{NodeStatus, ZonalNodeStatus};
+use slotdb_format::wire::{FlowStatus, NodeStatus, ZonalNodeStatus};
 use slotdb_net::NetError;
 use slotdb_store::{BucketError, ObjectClient, read_complete_below};
 use tokio::io::DuplexStream;
@@ -149,6 +149,11 @@ impl NodeHandle {
     /// Fails if the database is sealed, or while a running cluster of another database expects this node's address.
     pub fn check_serving(&self) -> Result<(), NetError> {
         self.owner.0.identity.check_serving()
+    }
+
+    /// As of the node's latest step.
+    pub fn get_flow_status(&self) -> FlowStatus {
+        *self.owner.0.flow_status.lock()
     }
 
     /// Set while the log's last leader has an older format. The node then refuses every read and write.

@@ -24,7 +24,7 @@ pub use slotdb_format::model::{
     TableChange, TableChangeKind, TableChangeSet, TableInfo, TableOptions, Value,
 };
 pub use slotdb_format::time::Timestamp;
-pub use slotdb_format::wire::{NodeRole, NodeStatus, ZonalBucketStatus, ZonalNodeStatus};
+pub use slotdb_format::wire::{FlowStatus, NodeRole, NodeStatus, WriteLimit, ZonalBucketStatus, ZonalNodeStatus};
 pub use slotdb_format::{limits, model};
 #[cfg(feature = "embedded")]
 pub use slotdb_node::{Bucket, BucketOptions, NodeError, NodeHandle, NodeOptions, ZonalOptions};

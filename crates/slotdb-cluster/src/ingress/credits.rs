@@ -194,7 +194,7 @@ impl Credits {
 
     /// No flow gets more than what is left of the node's limits, so the flows together stay below them.
     /// It is at least 1, so that a write which does not fit is sent and gets a refusal.
-    fn compute_limit(&self) -> usize {
+    pub(super) fn compute_limit(&self) -> usize {
         let usage = &self.usage;
         let min_limit = MIN_CLUSTER_COST / (self.node_count * usage.base_flow_count.max(1));
         let free_count = usage.max_pending_count.saturating_sub(usage.pending_count);
@@ -313,3 +313,6 @@ impl Account {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -23,7 +23,7 @@ use slotdb_format::ids::{ConnectionId, IntentId};
 use slotdb_format::log::{Batch, StoredVerdict};
 use slotdb_format::model::Route;
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, EncodedSubmission, SubmissionGroup};
+use slotdb_format::wire::{ClientResponse, EncodedSubmission, FlowStatus, SubmissionGroup};
 use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
 use self::credits::{Charge, Credits};
@@ -70,6 +70,8 @@ pub(super) struct Ingress {
     pub abort_list: AbortListReader,
     pub resolver: Resolver,
     sweep: Sweep,
+    /// Only the fields that count writes are used.
+    counters: FlowStatus,
 }
 
 impl Ingress {
@@ -97,11 +99,16 @@ impl Ingress {
             abort_list,
             resolver: Resolver::default(),
             sweep: Sweep::default(),
+            counters: FlowStatus::default(),
         }
     }
 
     pub fn get_pending_count(&self) -> usize {
         self.pending.len()
+    }
+
+    pub fn get_flow_status(&self) -> FlowStatus {
+        FlowStatus { credit_limit: self.credits.compute_limit() as u64, ..self.counters }
     }
 
     /// `accepts_credit` says that the client knows credit limits. A new write on the log's route takes only the loop.
@@ -128,6 +135,7 @@ impl Ingress {
             }
             if let Some(limit) = usage.find_exceeded_limit(submission.get_byte_count(), state_bytes) {
                 effects.counters.refusal_count += 1;
+                self.counters.record_refusal(limit);
                 let error = account.create_refusal(limit).into();
                 effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
                 continue;

@@ -93,6 +93,7 @@ impl Ingress {
         };
         let pending = self.pending.get_mut(&intent_id).expect("it was just found");
         if pending.is_expired(now) {
+            self.counters.expired_count += 1;
             return drop(self.remove_pending(intent_id));
         }
         pending.other_connections.retain(|connection_id| !self.sweep.closed.contains(connection_id));
@@ -100,7 +101,10 @@ impl Ingress {
         if self.sweep.closed.contains(&pending.connection_id) && !pending.is_stored() {
             match pending.other_connections.pop() {
                 Some(connection_id) => pending.connection_id = connection_id,
-                None => return drop(self.remove_pending(intent_id)),
+                None => {
+                    self.counters.abandoned_count += 1;
+                    return drop(self.remove_pending(intent_id));
+                }
             }
         }
         if pending.is_renewal_due(now) {

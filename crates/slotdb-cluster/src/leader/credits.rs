@@ -1,9 +1,9 @@
 //! The leader's credit limit: the cost that one connection may have unanswered in one size class.
 //!
 //! Every connection of every node has the same limit, so under overload those that use the most wait and the others do
-//! not. Once in each round trip of a write, the limit moves toward the value at which the standing queue is
-//! [`get_target_delay`]. A standing queue is the shortest delay of a round trip, so a stall or a burst is none.
-//! See `journal/credits.md`.
+//! not. A flow's unanswered cost is its rate times its latency. So when the queueing delay has exceeded its target for a
+//! whole PUT, the limit becomes the largest flow's cost times the ratio of the target latency to the present one.
+//! Otherwise it grows, slowly at first. See `journal/credits.md`.
 
 use std::time::Duration;
 
@@ -12,88 +12,150 @@ use slotdb_format::wire::{MAX_CREDIT_LIMIT, WRITE_OVERHEAD_COST};
 
 use super::link_delay::MAX_LINK_DELAY;
 
+/// The n-th increase after a decrease is n times this fraction, up to a doubling.
+const GROWTH_STEP: f64 = 1.0 / 32.0;
+const MIN_DECREASE_RATIO: f64 = 0.5;
+
 /// What the leader has measured at one time.
 #[derive(Clone, Copy)]
 pub(super) struct LoadSample {
-    /// How long the oldest submission has waited for the sequencer.
+    /// How long submissions wait for the sequencer.
     pub sequencer_delay: Duration,
+    /// How long messages queue on the way to the followers and back.
     pub link_delay: Duration,
-    /// How long the oldest uncommitted batch has waited. It includes the queue of this node's link.
-    pub store_wait: Duration,
+    pub put_latency: Duration,
     /// Checkpoints or costly submissions hold three quarters of the memory that they may.
     pub is_memory_low: bool,
 }
 
 pub(super) struct CreditControl {
     limit: usize,
-    /// The latest round lowered `limit`.
-    is_queue_standing: bool,
-    round: Round,
-}
-
-struct Round {
-    started_at: Instant,
-    shortest_delay: Duration,
-    /// The time of a commit without the queue of this node's link.
-    longest_base_latency: Duration,
-    /// The highest that any node has reported. `None` if no node has much load.
+    /// The next change waits until the previous one can show in the samples.
+    next_change_at: Instant,
+    /// Since when every sample has exceeded the target.
+    queueing_since: Option<Instant>,
+    /// Since the last decrease.
+    increase_count: u32,
+    /// The highest that any node has reported since the last change. `None` if no node has much load.
     largest_flow_cost: Option<usize>,
-}
-
-impl Round {
-    fn new(started_at: Instant) -> Self {
-        Self {
-            started_at,
-            shortest_delay: Duration::MAX,
-            longest_base_latency: Duration::ZERO,
-            largest_flow_cost: None,
-        }
-    }
-}
-
-/// It exceeds `MAX_LINK_DELAY`, so that a busy link loses the repeats of its slots before it loses writes.
-fn get_target_delay(base_latency: Duration) -> Duration {
-    MAX_LINK_DELAY + base_latency / 4
 }
 
 impl CreditControl {
     /// `limit` is the previous leader's, so a failover neither starts slowly nor ends the control of an overload.
     pub fn new(now: Instant, limit: usize) -> Self {
-        Self { limit, is_queue_standing: false, round: Round::new(now) }
+        Self { limit, next_change_at: now, queueing_since: None, increase_count: 1, largest_flow_cost: None }
     }
 
     pub fn get_limit(&self) -> usize {
         self.limit
     }
 
+    /// Whether the last change was a decrease.
     pub fn is_queue_standing(&self) -> bool {
-        self.is_queue_standing
+        self.increase_count == 0
     }
 
     pub fn record_usage(&mut self, largest_flow_cost: usize) {
-        self.round.largest_flow_cost = self.round.largest_flow_cost.max(Some(largest_flow_cost));
+        self.largest_flow_cost = self.largest_flow_cost.max(Some(largest_flow_cost));
     }
 
     pub fn record_sample(&mut self, now: Instant, sample: LoadSample) {
-        let round = &mut self.round;
-        round.shortest_delay = round.shortest_delay.min(sample.sequencer_delay + sample.link_delay);
-        round.longest_base_latency =
-            round.longest_base_latency.max(sample.store_wait.saturating_sub(sample.link_delay));
-        let (base_latency, target_delay) = (round.longest_base_latency, get_target_delay(round.longest_base_latency));
-        let delay =
-            if sample.is_memory_low { round.shortest_delay.max(target_delay * 2) } else { round.shortest_delay };
-        if now - round.started_at < base_latency + delay.max(target_delay) {
+        let (put_latency, target_delay) = (sample.put_latency, (sample.put_latency / 2).max(MAX_LINK_DELAY));
+        // Up to `MAX_LINK_DELAY`, a link carries repeats of slots, which it must lose before it loses writes.
+        let delay = sample.sequencer_delay + sample.link_delay.saturating_sub(MAX_LINK_DELAY);
+        let delay = if sample.is_memory_low { delay.max(target_delay * 2) } else { delay };
+        self.queueing_since = (delay > target_delay).then(|| self.queueing_since.unwrap_or(now));
+        if now < self.next_change_at || self.queueing_since.is_some_and(|since| now - since < put_latency) {
             return;
         }
-        let ratio = (base_latency + target_delay).div_duration_f64(base_latency + delay).clamp(0.5, 2.0);
-        let limit = match std::mem::replace(round, Round::new(now)).largest_flow_cost {
-            Some(largest_flow_cost) if ratio < 1.0 => self.limit.min(largest_flow_cost) as f64 * ratio,
-            // The shortest delay of the next round does not show this increase yet, so it is halved.
-            Some(_) => self.limit as f64 * (1.0 + ratio) / 2.0,
-            None => self.limit as f64 * 2.0,
+        let limit = match self.largest_flow_cost.take() {
+            Some(largest_flow_cost) if delay > target_delay => {
+                let ratio = (put_latency + target_delay).div_duration_f64(put_latency + delay);
+                // The writes that are sent now show their delay only when they have committed.
+                (self.increase_count, self.next_change_at) = (0, now + (put_latency + delay) * 2);
+                self.limit.min(largest_flow_cost) as f64 * ratio.max(MIN_DECREASE_RATIO)
+            }
+            _ => {
+                (self.increase_count, self.next_change_at) =
+                    (self.increase_count.saturating_add(1), now + put_latency + target_delay);
+                self.limit as f64 * (1.0 + GROWTH_STEP * f64::from(self.increase_count)).min(2.0)
+            }
         };
-        self.is_queue_standing = limit < self.limit as f64;
-        self.limit = (limit.ceil() as usize).clamp(WRITE_OVERHEAD_COST, MAX_CREDIT_LIMIT);
-        tracing::debug!(self.limit, ?base_latency, ?sample.sequencer_delay, ?sample.link_delay, ?delay, "a round of credit ended");
+        let limit = (limit as usize).clamp(WRITE_OVERHEAD_COST, MAX_CREDIT_LIMIT);
+        if std::mem::replace(&mut self.limit, limit) != limit {
+            tracing::debug!(limit, ?put_latency, ?delay, "the credit limit has changed");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const PUT_LATENCY_MS: usize = 55;
+    /// Of each flow, in each millisecond.
+    const CAPACITY_COST: usize = 4000;
+
+    /// Equal flows offer `offered_cost` in each millisecond for 20 s to a sequencer, which stops during `stall_ms`.
+    /// Returns the share of the capacity that was used, the longest delay of the last 10 s, and the most that a flow
+    /// has kept back.
+    fn run_flows(offered_cost: usize, stall_ms: std::ops::Range<u64>) -> (f64, Duration, usize) {
+        let mut control = CreditControl::new(Instant(0), MAX_CREDIT_LIMIT);
+        let (mut held_cost, mut queued_cost, mut committing) = (0, 0, VecDeque::from([0; PUT_LATENCY_MS]));
+        let (mut answered_cost, mut longest_delay, mut most_held_cost) = (0, Duration::ZERO, 0);
+        for time_ms in 0..20_000 {
+            answered_cost += committing.pop_front().unwrap();
+            let unanswered_cost = queued_cost + committing.iter().sum::<usize>();
+            let sent_cost = (held_cost + offered_cost).min(control.get_limit().saturating_sub(unanswered_cost));
+            (held_cost, queued_cost) = (held_cost + offered_cost - sent_cost, queued_cost + sent_cost);
+            most_held_cost = most_held_cost.max(held_cost);
+            let sequenced_cost = if stall_ms.contains(&time_ms) { 0 } else { queued_cost.min(CAPACITY_COST) };
+            queued_cost -= sequenced_cost;
+            committing.push_back(sequenced_cost);
+            if sequenced_cost > 0 {
+                let sequencer_delay = Duration::from_millis((queued_cost / CAPACITY_COST) as u64);
+                let put_latency = Duration::from_millis(PUT_LATENCY_MS as u64);
+                control.record_usage(unanswered_cost + sent_cost);
+                control.record_sample(
+                    Instant(time_ms * 1000),
+                    LoadSample { sequencer_delay, link_delay: Duration::ZERO, put_latency, is_memory_low: false },
+                );
+                longest_delay = if time_ms < 10_000 { Duration::ZERO } else { longest_delay.max(sequencer_delay) };
+            }
+        }
+        (answered_cost as f64 / (CAPACITY_COST * 20_000) as f64, longest_delay, most_held_cost)
+    }
+
+    #[test]
+    fn overload_uses_the_capacity_with_a_short_queue() {
+        for factor in [2, 10] {
+            let (utilization, longest_delay, _) = run_flows(CAPACITY_COST * factor, 0..0);
+            assert!(utilization > 0.98 && longest_delay.as_millis() < 60, "{utilization} at {longest_delay:?}");
+        }
+    }
+
+    #[test]
+    fn stall_at_half_load_holds_back_less_than_the_stall_itself_did() {
+        let (utilization, longest_delay, most_held_cost) = run_flows(CAPACITY_COST / 2, 5000..5200);
+        assert!(utilization > 0.49 && longest_delay.is_zero(), "{utilization} at {longest_delay:?}");
+        assert!(most_held_cost < CAPACITY_COST / 2 * 200, "most_held_cost is {most_held_cost}");
+    }
+
+    #[test]
+    fn delay_lowers_the_limit_only_while_a_node_reports_load() {
+        let sample = LoadSample {
+            sequencer_delay: Duration::ZERO,
+            link_delay: Duration::ZERO,
+            put_latency: Duration::ZERO,
+            is_memory_low: true,
+        };
+        let mut control = CreditControl::new(Instant(0), MAX_CREDIT_LIMIT);
+        control.record_sample(Instant(0), sample);
+        assert_eq!(control.get_limit(), MAX_CREDIT_LIMIT);
+        control.record_usage(8000);
+        control.record_sample(Instant(1_000_000), sample);
+        assert_eq!(control.get_limit(), 4000);
     }
 }

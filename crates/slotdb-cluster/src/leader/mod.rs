@@ -257,7 +257,7 @@ impl Leader {
                 let sample = LoadSample {
                     sequencer_delay: self.scheduler.get_queueing_delay(now),
                     link_delay: self.followers.get_link_delay(now),
-                    store_wait: self.get_store_wait(now),
+                    put_latency: effects.store_latency.put.get_typical(),
                     is_memory_low: backlog.is_nearly_full
                         || replica.is_memory_above(self.config.tuning.max_memory_state_bytes / 4 * 3),
                 };

@@ -54,6 +54,32 @@ pub enum WriteLimit {
     StateMemory(u64),
 }
 
+/// A node's flow control. Counts are totals of writes since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowStatus {
+    /// The limit that the node gives its connections now.
+    pub credit_limit: u64,
+    /// Refused for each [`WriteLimit`] of a node.
+    pub pending_count_refusal_count: u64,
+    pub pending_bytes_refusal_count: u64,
+    pub state_memory_refusal_count: u64,
+    /// Unanswered at the end of their timeout.
+    pub expired_count: u64,
+    /// Unanswered when their connection closed.
+    pub abandoned_count: u64,
+}
+
+impl FlowStatus {
+    pub fn record_refusal(&mut self, limit: WriteLimit) {
+        match limit {
+            WriteLimit::Credit => {}
+            WriteLimit::PendingCount(_) => self.pending_count_refusal_count += 1,
+            WriteLimit::PendingBytes(_) => self.pending_bytes_refusal_count += 1,
+            WriteLimit::StateMemory(_) => self.state_memory_refusal_count += 1,
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

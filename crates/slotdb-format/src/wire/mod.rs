@@ -14,7 +14,9 @@ pub use client::{
     Advice, ClientRequest, ClientResponse, NodeRole, NodeStatus, Placement, Refusal, RequestError, RequestFrame,
     ZonalBucketStatus, ZonalNodeStatus, decode_request_frame,
 };
-pub use credit::{INITIAL_CREDIT_LIMIT, MAX_CREDIT_LIMIT, SizeClass, WRITE_OVERHEAD_COST, WriteLimit, get_write_cost};
+pub use credit::{
+    FlowStatus, INITIAL_CREDIT_LIMIT, MAX_CREDIT_LIMIT, SizeClass, WRITE_OVERHEAD_COST, WriteLimit, get_write_cost,
+};
 pub use page::EncodedPage;
 pub use page::{EncodedResponse, decode_client_response};
 pub use submission::{EncodedSubmission, SubmissionGroup, get_timeout_ms};

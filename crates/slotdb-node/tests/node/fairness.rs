@@ -68,6 +68,11 @@ async fn refusal_names_its_limit_and_work_ends_at_its_timeout_or_with_its_connec
     wait_for_pending_count(&nodes[0], 5).await;
     drop(connection);
     wait_for_pending_count(&nodes[0], 0).await;
+    wait_until("the node has counted each cause", async || {
+        let status = nodes[0].get_flow_status();
+        (status.pending_count_refusal_count, status.expired_count, status.abandoned_count) == (1, 15, 5)
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,112 @@
+use slotdb_format::ids::{Sequence, WriterId};
+use slotdb_format::model::{Insert, Intent, Operation, Submission};
+
+use super::*;
+
+const FLOODING: ConnectionId = ConnectionId(1);
+const OTHER: ConnectionId = ConnectionId(2);
+const SMALL_BYTES: usize = 700;
+const LARGE_BYTES: usize = 100_000;
+/// So many nodes that `MIN_CLUSTER_COST` raises no limit.
+const NODE_COUNT: usize = MIN_CLUSTER_COST;
+
+struct Scenario {
+    credits: Credits,
+    /// By sequence number.
+    charges: Vec<Charge>,
+}
+
+impl Scenario {
+    fn new(leader_limit: usize) -> Self {
+        let mut credits = Credits::new(&NodeTuning::default());
+        credits.set_leader_limit(Some(leader_limit), NODE_COUNT);
+        Self { credits, charges: Vec::new() }
+    }
+
+    /// Returns how many of the submissions have credit.
+    fn submit_writes(&mut self, connection_id: ConnectionId, count: usize, value_bytes: usize) -> usize {
+        let (account, usage) = self.credits.open_account(connection_id);
+        account.accepts_credit = connection_id == OTHER;
+        for _ in 0..count {
+            let id = IntentId { writer_id: WriterId(1), sequence: Sequence(self.charges.len() as u64) };
+            let operation = Operation::Insert(Insert::new("orders", 1, vec![0; value_bytes]));
+            let intent = Intent { id, settled_below: Sequence(0), operation };
+            let submission = EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent });
+            self.charges.push(account.add_submission(connection_id, &submission, usage));
+        }
+        self.charges.iter().rev().take(count).filter(|charge| charge.has_credit()).count()
+    }
+
+    /// Returns the sequence numbers that get credit, and a description of each output.
+    fn run_step(&mut self) -> (Vec<u64>, Vec<String>) {
+        let (mut effects, mut released) = (Effects::default(), Vec::new());
+        while let Some(intent_id) = self.credits.poll_released(&mut effects) {
+            self.credits.force_credit(&mut self.charges[intent_id.sequence.0 as usize]);
+            released.push(intent_id.sequence.0);
+        }
+        let describe_output = |output| match output {
+            Output::Respond { connection_id, response } => format!("{connection_id} {response:?}"),
+            Output::SetClientPaused { connection_id, is_paused } => format!("{connection_id} paused {is_paused}"),
+            _ => panic!("unexpected output"),
+        };
+        (released, effects.outputs.into_iter().map(describe_output).collect())
+    }
+}
+
+#[test]
+fn write_waits_only_for_answers_to_its_own_connection_and_size_class() {
+    let mut scenario = Scenario::new(9000);
+    assert_eq!(scenario.submit_writes(FLOODING, 2, LARGE_BYTES), 1);
+    assert_eq!(scenario.submit_writes(FLOODING, 20, SMALL_BYTES), 10);
+    assert_eq!(scenario.submit_writes(OTHER, 1, LARGE_BYTES), 1);
+    assert_eq!(scenario.run_step(), (vec![], vec!["2 CreditLimit(9000)".to_owned()]));
+    scenario.credits.return_charges(&scenario.charges[2..5]);
+    assert_eq!(scenario.run_step(), (vec![12, 13, 14], vec![]));
+    scenario.credits.return_charges(&scenario.charges[..1]);
+    assert_eq!(scenario.run_step(), (vec![1], vec![]));
+}
+
+#[test]
+fn connection_is_paused_while_it_is_far_beyond_its_credit() {
+    let mut scenario = Scenario::new(9000);
+    scenario.submit_writes(FLOODING, 4, LARGE_BYTES);
+    assert_eq!(scenario.run_step(), (vec![], vec!["1 paused true".to_owned()]));
+    scenario.credits.return_charges(&scenario.charges[..1]);
+    assert_eq!(scenario.run_step(), (vec![1], vec!["1 paused false".to_owned()]));
+}
+
+#[test]
+fn small_load_has_credit_whatever_the_leader_grants_and_a_lost_leader_changes_nothing() {
+    let mut scenario = Scenario::new(1);
+    scenario.credits.set_leader_limit(None, 2);
+    assert_eq!(scenario.credits.compute_limit(), MIN_CLUSTER_COST / 2);
+    assert_eq!([FLOODING, OTHER].map(|id| scenario.submit_writes(id, 100, SMALL_BYTES)), [100; 2]);
+    assert_eq!(scenario.credits.compute_limit(), MIN_CLUSTER_COST / 4);
+    assert_eq!(scenario.credits.poll_report(Instant(1_000_000)), None);
+}
+
+#[test]
+fn account_of_a_closed_connection_ends_with_its_last_submission() {
+    let mut scenario = Scenario::new(9000);
+    scenario.submit_writes(OTHER, 2, SMALL_BYTES);
+    assert!(scenario.credits.handle_closed(OTHER));
+    assert_eq!(scenario.run_step(), (vec![], vec![]));
+    scenario.credits.return_charges(&scenario.charges);
+    scenario.run_step();
+    assert!(scenario.credits.accounts.is_empty());
+    assert_eq!((scenario.credits.usage.pending_bytes, scenario.credits.usage.base_flow_count), (0, 0));
+}
+
+#[test]
+fn end_of_each_limit_on_bytes_is_left_to_smaller_writes() {
+    let mut usage = Scenario::new(1).credits.usage;
+    let (max_state_bytes, max_bytes) = (usage.max_state_bytes, usage.max_pending_bytes);
+    let find_limits = |usage: &NodeUsage, state_bytes| {
+        [SMALL_BYTES, LARGE_BYTES].map(|byte_count| usage.find_exceeded_limit(byte_count, state_bytes))
+    };
+    let lower_limit = Some(WriteLimit::StateMemory(max_state_bytes as u64 / 4 * 3));
+    assert_eq!(find_limits(&usage, max_state_bytes), [None, lower_limit]);
+    assert_eq!(find_limits(&usage, max_state_bytes + 1)[0], Some(WriteLimit::StateMemory(max_state_bytes as u64)));
+    usage.pending_bytes = max_bytes - LARGE_BYTES;
+    assert_eq!(find_limits(&usage, 0), [None, Some(WriteLimit::PendingBytes(max_bytes as u64))]);
+}
