@@ -101,6 +101,7 @@ impl Arrivals {
     /// `time` is the log time of the batch that the new stages are expected to enter.
     pub fn start_stages(
         &mut self,
+        now: Instant,
         sequencer: &Sequencer,
         time: Timestamp,
         clock: &CostClock,
@@ -125,7 +126,7 @@ impl Arrivals {
             }
             let (finished, base_class_cost) = (std::mem::take(&mut self.finished), self.limits.base_class_cost);
             if byte_count < self.limits.min_prepared_bytes {
-                let group = PreparedGroup::new(&prober, arrivals, base_class_cost, None);
+                let group = PreparedGroup::new(now, &prober, arrivals, base_class_cost, None);
                 self.stages.push_back((basis, Stage::Prepared(group)));
                 continue;
             }
@@ -137,7 +138,7 @@ impl Arrivals {
             self.stages.push_back((StageBasis { time: is_evaluated.then_some(time), ..basis }, Stage::Preparing));
             outputs.push_back(SchedulerOutput::Compute(Job::new(move || {
                 drop(finished);
-                let group = PreparedGroup::new(&prober, arrivals, base_class_cost, evaluator);
+                let group = PreparedGroup::new(now, &prober, arrivals, base_class_cost, evaluator);
                 JobResult::Completion(Completion(Completed::Prepared { stage_number, group }))
             })));
         }

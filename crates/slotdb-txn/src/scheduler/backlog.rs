@@ -1,9 +1,10 @@
-//! The forwarded submissions that wait for their turn, a load or the inbox: their memory, and their copies.
+//! The forwarded submissions that wait for their turn, a load or the inbox: their memory, deadlines and copies.
 //!
-//! A node resends an unanswered submission. A copy only shows that the caller still waits. A submission that
-//! does not fit is reported and stays at its node, and only a class above its equal share can be full.
+//! A copy of a waiting submission only extends its deadline. A later transaction with its idempotency key waits for it
+//! outside the queues, and gets its turn if it expires. A submission that does not fit is reported and stays at its
+//! node, and only a class above its equal share can be full.
 
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::IntentId;
@@ -14,20 +15,24 @@ use super::cost::CLASS_COUNT;
 use super::io::BacklogStatus;
 use super::queued::QueuedSubmission;
 
-/// A node sends an unanswered submission again at least every 8 s while its caller is connected.
-const ABANDONED_AFTER: Duration = Duration::from_secs(10);
-
 pub(super) struct Backlog {
     max_bytes: usize,
     class_bytes: [usize; CLASS_COUNT],
-    /// When the latest copy of each submission arrived.
-    received_at: HashMap<IntentId, Instant>,
+    deadlines: HashMap<IntentId, Instant>,
+    /// For each idempotency key, the attempt that is queued and the later ones.
+    keys: HashMap<String, (IntentId, VecDeque<Box<QueuedSubmission>>)>,
     has_overflowed: bool,
 }
 
 impl Backlog {
     pub fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, class_bytes: [0; CLASS_COUNT], received_at: HashMap::default(), has_overflowed: false }
+        Self {
+            max_bytes,
+            class_bytes: [0; CLASS_COUNT],
+            deadlines: HashMap::default(),
+            keys: HashMap::default(),
+            has_overflowed: false,
+        }
     }
 
     pub fn take_status(&mut self) -> BacklogStatus {
@@ -37,7 +42,7 @@ impl Backlog {
 
     /// Counts `queued` against its current class. Returns `false` if it is new here and does not fit.
     pub fn add_submission(&mut self, queued: &mut QueuedSubmission) -> bool {
-        let Some(received_at) = get_resend_time(queued) else { return true };
+        let Some(deadline) = get_deadline(queued) else { return true };
         let (index, byte_count) = (queued.class.get_index(), queued.get_memory_bytes());
         match queued.backlog_class {
             Some(previous) => self.class_bytes[previous.get_index()] -= byte_count,
@@ -45,10 +50,13 @@ impl Backlog {
                 self.has_overflowed = true;
                 return false;
             }
-            None => _ = self.received_at.insert(queued.submission.intent.id, received_at),
+            None => _ = self.deadlines.insert(queued.submission.intent.id, deadline),
         }
         self.class_bytes[index] += byte_count;
         queued.backlog_class = Some(queued.class);
+        if let Some(key) = get_idempotency_key(queued).filter(|key| !self.keys.contains_key(*key)) {
+            self.keys.insert(key.clone(), (queued.submission.intent.id, VecDeque::new()));
+        }
         true
     }
 
@@ -58,29 +66,50 @@ impl Backlog {
             && self.class_bytes[class_index] * class_count >= self.max_bytes
     }
 
-    /// Returns whether `queued` is a copy of a waiting submission, and records its arrival if so.
+    /// Returns whether `queued` is a copy of a waiting submission, and extends that one's deadline if so.
     pub fn merge_duplicate(&mut self, queued: &QueuedSubmission) -> bool {
-        let received_at = get_resend_time(queued).filter(|_| queued.backlog_class.is_none());
-        let times = received_at.zip(self.received_at.get_mut(&queued.submission.intent.id));
-        times.map(|(received_at, latest)| *latest = received_at.max(*latest)).is_some()
+        let deadline = get_deadline(queued).filter(|_| queued.backlog_class.is_none());
+        let deadlines = deadline.zip(self.deadlines.get_mut(&queued.submission.intent.id));
+        deadlines.map(|(deadline, latest)| *latest = deadline.max(*latest)).is_some()
     }
 
-    /// Whether no node waits for the verdict of `queued` any more.
-    pub fn is_abandoned(&self, now: Instant, queued: &QueuedSubmission) -> bool {
-        queued.backlog_class.is_some() && now - self.received_at[&queued.submission.intent.id] >= ABANDONED_AFTER
+    /// Whether another attempt with the idempotency key of `queued` is queued.
+    pub fn has_earlier_attempt(&self, queued: &QueuedSubmission) -> bool {
+        let first = get_idempotency_key(queued).filter(|_| !self.keys.is_empty()).and_then(|key| self.keys.get(key));
+        get_deadline(queued).is_some() && first.is_some_and(|(intent_id, _)| *intent_id != queued.submission.intent.id)
     }
 
-    pub fn remove_submission(&mut self, queued: &QueuedSubmission) {
-        if let Some(class) = queued.backlog_class {
-            self.class_bytes[class.get_index()] -= queued.get_memory_bytes();
-            self.received_at.remove(&queued.submission.intent.id);
-        }
+    /// `queued` has been added and has an earlier attempt, whose removal returns it.
+    pub fn hold_attempt(&mut self, queued: Box<QueuedSubmission>) {
+        let attempts = get_idempotency_key(&queued).and_then(|key| self.keys.get_mut(key));
+        attempts.expect("the key has an earlier attempt").1.push_back(queued);
+    }
+
+    /// Whether nobody waits for the verdict of `queued` any more.
+    pub fn is_expired(&self, now: Instant, queued: &QueuedSubmission) -> bool {
+        queued.backlog_class.is_some() && now >= self.deadlines[&queued.submission.intent.id]
+    }
+
+    /// Returns the attempts that have waited for `queued`, oldest first. They are still counted.
+    pub fn remove_submission(&mut self, queued: &QueuedSubmission) -> VecDeque<Box<QueuedSubmission>> {
+        let Some(class) = queued.backlog_class else { return VecDeque::new() };
+        self.class_bytes[class.get_index()] -= queued.get_memory_bytes();
+        self.deadlines.remove(&queued.submission.intent.id);
+        let own_key = get_idempotency_key(queued).filter(|_| !self.has_earlier_attempt(queued));
+        own_key.and_then(|key| self.keys.remove(key)).map(|(_, attempts)| attempts).unwrap_or_default()
     }
 }
 
 /// `None` for a submission of an inbox object, which no node need resend, and for an abort, which has the id of
 /// another submission.
-fn get_resend_time(queued: &QueuedSubmission) -> Option<Instant> {
+fn get_deadline(queued: &QueuedSubmission) -> Option<Instant> {
     let is_abort = matches!(queued.submission.intent.operation, Operation::Abort);
-    queued.received_at.filter(|_| queued.inbox_name.is_none() && !is_abort)
+    (queued.inbox_name.is_none() && !is_abort).then_some(queued.deadline)
+}
+
+fn get_idempotency_key(queued: &QueuedSubmission) -> Option<&String> {
+    match &queued.submission.intent.operation {
+        Operation::Transaction(transaction) => transaction.idempotency_key.as_ref(),
+        _ => None,
+    }
 }

@@ -1,6 +1,6 @@
 //! Decodes arrived submissions, probes their rows and prepares the entries of the base class, on any thread.
 
-use slotdb_format::model::{Mutation, Operation};
+use slotdb_format::model::{Mutation, Operation, Submission};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
@@ -52,8 +52,8 @@ pub(super) enum Source {
     Encoded(EncodedSubmission),
     /// `None` once it has been taken.
     Decoded(Option<Box<QueuedSubmission>>),
-    /// No node has validated these bytes. They are ignored.
-    Malformed { inbox_name: Option<InboxName> },
+    /// The attempt has expired, or no node has validated its bytes.
+    Ignored { inbox_name: Option<InboxName> },
 }
 
 /// Evaluates the submissions of one group, unless they take longer than the base class allows.
@@ -91,6 +91,7 @@ impl GroupEvaluator {
 impl PreparedGroup {
     /// Without `evaluator`, only new inserts get an entry.
     pub fn new(
+        now: Instant,
         prober: &Prober,
         arrivals: Vec<Arrival>,
         base_class_cost: usize,
@@ -98,7 +99,7 @@ impl PreparedGroup {
     ) -> Self {
         let byte_count = arrivals.iter().map(Arrival::count_bytes).sum::<usize>().min(JOB_BYTES);
         let submissions = flatten_arrivals(arrivals);
-        let decoded: Vec<_> = submissions.iter().map(|(submission, ..)| submission.decode().ok()).collect();
+        let decoded: Vec<_> = submissions.iter().map(|received| decode_unless_expired(now, received)).collect();
         let mut probes = prober.probe_rows(decoded.iter().flatten()).into_iter();
         let received_at = submissions.iter().filter_map(|(_, _, received_at)| *received_at).max();
         let mut preparer = EntryPreparer::new(prober, submissions.len(), byte_count + byte_count / 4);
@@ -106,14 +107,14 @@ impl PreparedGroup {
             let byte_count = submission.get_byte_count();
             let create_item = |index: Option<usize>| Item { byte_count, entry_index: index.map(|index| index as u32) };
             let Some(decoded) = decoded else {
-                return (create_item(None), (Source::Malformed { inbox_name }, Probe::default()));
+                return (create_item(None), (Source::Ignored { inbox_name }, Probe::default()));
             };
             let probe = probes.next().expect("each decoded submission has a probe");
             let is_preparable = inbox_name.is_none() && byte_count + KEY_COST <= base_class_cost;
             if is_preparable && let Some(entry_index) = preparer.prepare_new_insert(&decoded, probe) {
                 return (create_item(Some(entry_index)), (Source::Encoded(submission), probe));
             }
-            let queued = Box::new(QueuedSubmission::new(decoded, byte_count, inbox_name, received_at));
+            let queued = Box::new(QueuedSubmission::new(decoded, &submission, inbox_name, received_at));
             let evaluator = evaluator.as_mut().filter(|_| is_preparable);
             let entry_index =
                 evaluator.and_then(|evaluator| evaluator.prepare_entry(&mut preparer, &queued, probe, base_class_cost));
@@ -169,6 +170,11 @@ impl Arrival {
 
 /// A submission with its inbox object and the time of its receipt.
 type Received = (EncodedSubmission, Option<InboxName>, Option<Instant>);
+
+fn decode_unless_expired(now: Instant, (submission, inbox_name, received_at): &Received) -> Option<Submission> {
+    let is_expired = inbox_name.is_none() && received_at.is_some_and(|time| now >= submission.get_deadline(time));
+    if is_expired { None } else { submission.decode().ok() }
+}
 
 fn flatten_arrivals(arrivals: Vec<Arrival>) -> Vec<Received> {
     let mut received = Vec::new();

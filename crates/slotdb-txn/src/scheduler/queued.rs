@@ -4,6 +4,7 @@ use slotdb_format::ids::WriterId;
 use slotdb_format::model::{Check, Operation, Submission};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::Instant;
+use slotdb_format::wire::EncodedSubmission;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cost::{CostClass, CostHistory, KEY_COST, find_level};
@@ -20,6 +21,8 @@ pub(super) struct QueuedSubmission {
     pub inbox_name: Option<InboxName>,
     /// `None` if a search of the inbox found it.
     pub received_at: Option<Instant>,
+    /// When its first copy expires.
+    pub deadline: Instant,
     /// A lower bound from the submission's size, raised when an attempt or a load exceeds it.
     pub known_cost: usize,
     /// The same, raised only when an attempt would log more.
@@ -47,10 +50,11 @@ pub(super) struct LoadPermit {
 impl QueuedSubmission {
     pub fn new(
         submission: Submission,
-        byte_count: usize,
+        encoded: &EncodedSubmission,
         inbox_name: Option<InboxName>,
         received_at: Option<Instant>,
     ) -> Self {
+        let byte_count = encoded.get_byte_count();
         let known_cost = byte_count + KEY_COST * count_keys(&submission);
         Self {
             shape_hash: hash_shape(&submission),
@@ -58,6 +62,7 @@ impl QueuedSubmission {
             byte_count,
             inbox_name,
             received_at,
+            deadline: received_at.map_or(Instant::NEVER, |received_at| encoded.get_deadline(received_at)),
             known_cost,
             write_cost: known_cost,
             measured_cost: 0,
@@ -68,6 +73,18 @@ impl QueuedSubmission {
             has_reserved_key: false,
             backlog_class: None,
         }
+    }
+
+    /// `self` takes the turn of `expired`, an earlier attempt with its idempotency key.
+    pub fn inherit_cost(&mut self, expired: &Self) {
+        (self.known_cost, self.write_cost) =
+            (self.known_cost.max(expired.known_cost), self.write_cost.max(expired.write_cost));
+        (self.expected_cost, self.class) = (expired.expected_cost, expired.class);
+    }
+
+    /// Its idempotency key has a verdict, so it costs less than other submissions of its shape.
+    pub fn mark_as_repeat(&mut self) {
+        self.shape_hash = !hash_shape(&self.submission);
     }
 
     /// Call it before the first attempt, and whenever `known_cost` has risen.

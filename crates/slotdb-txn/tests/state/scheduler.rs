@@ -21,6 +21,8 @@ struct Scenario {
     state: State,
     scheduler: Scheduler,
     now: Instant,
+    /// Of the next submissions.
+    timeout_ms: u32,
     loads: Vec<Load>,
     jobs: Vec<Job>,
     batches: Vec<Arc<Batch>>,
@@ -38,8 +40,15 @@ impl Scenario {
     fn start_with_limits(database: TestDatabase, limits: SchedulerLimits) -> Self {
         let limits = SchedulerLimits { min_prepared_bytes: usize::MAX, min_compressed_bytes: usize::MAX, ..limits };
         let (loads, jobs, batches) = Default::default();
-        let mut scenario =
-            Self { state: database.state, scheduler: Scheduler::new(limits), now: Instant(1), loads, jobs, batches };
+        let mut scenario = Self {
+            state: database.state,
+            scheduler: Scheduler::new(limits),
+            now: Instant(1),
+            timeout_ms: u32::MAX,
+            loads,
+            jobs,
+            batches,
+        };
         scenario.send_command(Command::AdvanceTime { time: database.time, awaited_time: Timestamp(0) });
         scenario.send_command(Command::FinishSearch { covered_until: Instant::NEVER });
         scenario.send_command(Command::Start {
@@ -78,7 +87,7 @@ impl Scenario {
     fn submit(&mut self, inbox_name: Option<InboxName>, operations: impl IntoIterator<Item = (u128, u64, Operation)>) {
         let encode = |(writer, sequence, operation)| {
             let intent = create_intent(writer, sequence, 0, operation);
-            EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent })
+            EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent }).with_timeout_ms(self.timeout_ms)
         };
         let submissions = operations.into_iter().map(encode).collect();
         self.send_command(Command::Submit { submissions, inbox_name, received_at: self.now });
@@ -235,6 +244,32 @@ fn full_class_keeps_no_other_class_out() {
 }
 
 #[test]
+fn submission_that_expires_among_the_arrivals_is_not_evaluated_unless_it_is_in_the_inbox() {
+    let mut scenario = Scenario::start(TestDatabase::new());
+    scenario.timeout_ms = 0;
+    scenario.submit(None, [(1, 0, put_small_row(1))]);
+    scenario.submit(Some(InboxName { node_id: NodeId(1), number: 1 }), [(2, 0, put_small_row(2))]);
+    assert_eq!(scenario.close_batch(), [2]);
+}
+
+#[test]
+fn retry_with_an_idempotency_key_takes_the_turn_of_its_expired_attempt() {
+    let Operation::Transaction(transaction) = put_large_row(2) else { unreachable!() };
+    let attempt = Operation::Transaction(Transaction { idempotency_key: Some("key".into()), ..transaction });
+    let mut scenario = Scenario::start(TestDatabase::new());
+    scenario.submit(None, (10..14).map(|writer| (writer, 0, put_large_row(1))));
+    scenario.timeout_ms = 5;
+    scenario.submit(None, [(1, 0, attempt.clone()), (2, 0, attempt.clone())]);
+    scenario.timeout_ms = 1000;
+    scenario.submit(None, (14..17).map(|writer| (writer, 0, put_large_row(1))));
+    scenario.submit(None, [(3, 0, attempt.clone()), (4, 0, attempt)]);
+    assert_eq!(scenario.close_batches(500), [10, 11, 12, 13, 3, 14, 15, 16, 4]);
+    let mut effect_counts =
+        scenario.batches.iter().map(|batch| batch.entries.iter().flat_map(|entry| entry.iter_effects()).count());
+    assert_eq!(effect_counts.next_back(), Some(0), "the repeat has effects");
+}
+
+#[test]
 fn loads_of_one_class_leave_a_share_to_another() {
     let mut database = TestDatabase::new();
     database.commit(put_small_row(0));
@@ -348,6 +383,7 @@ fn committed_batches_are_released_between_evaluations_on_workers() {
 #[test]
 fn waiting_submission_is_dropped_unless_its_node_sends_it_again() {
     let mut scenario = Scenario::start(TestDatabase::new());
+    scenario.timeout_ms = 10_000;
     // The class's rate admits five within the first 8 s. The others still wait when they are 16 s old.
     scenario.submit(None, (1..=9).map(|writer| (writer, 0, put_large_row(1))));
     scenario.now = scenario.now + Duration::from_secs(8);

@@ -3,6 +3,8 @@
 //! An attempt has the budget of the submission's known cost. If it needs more, it stops before the work and the
 //! submission moves to a higher class. So a class's turn is short, whatever its submissions turn out to read.
 
+use std::collections::VecDeque;
+
 use slotdb_format::time::Instant;
 
 use super::Queues;
@@ -24,6 +26,12 @@ impl Queues {
             return KEY_COST;
         }
         queued.update_class(&self.history, &self.limits);
+        if self.backlog.has_earlier_attempt(&queued) {
+            if self.add_to_backlog(&mut queued) {
+                self.backlog.hold_attempt(queued);
+            }
+            return KEY_COST;
+        }
         match self.admit_submission(queued, sequencer) {
             Some(queued) if queued.class == CostClass::BASE => return self.run_attempt(queued, probe, None, sequencer),
             Some(queued) => self.enqueue_submission(queued),
@@ -32,21 +40,51 @@ impl Queues {
         KEY_COST
     }
 
+    /// `queued` has waited outside the queues. Returns the cost.
+    pub(super) fn start_released(
+        &mut self,
+        now: Instant,
+        mut queued: Box<QueuedSubmission>,
+        sequencer: &mut Sequencer,
+    ) -> usize {
+        if !self.backlog.is_expired(now, &queued) {
+            return self.start_submission(queued, Probe::default(), sequencer);
+        }
+        let attempts = self.finish_submission(&mut queued);
+        self.released.extend(attempts);
+        KEY_COST
+    }
+
     /// `queued` has waited for the turn of its class. Returns the cost.
     pub(super) fn run_queued(
         &mut self,
         now: Instant,
         mut queued: Box<QueuedSubmission>,
-        memo: Option<JsonMemo>,
+        mut memo: Option<JsonMemo>,
         sequencer: &mut Sequencer,
     ) -> usize {
         self.counters.queued_turn_count += 1;
-        if self.backlog.is_abandoned(now, &queued) {
-            self.finish_submission(&mut queued);
-        } else if let Some(queued) = self.admit_submission(queued, sequencer) {
-            return self.run_attempt(queued, Probe::default(), memo, sequencer);
+        if self.backlog.is_expired(now, &queued) {
+            let Some(successor) = self.replace_expired(now, queued) else { return KEY_COST };
+            (queued, memo) = (successor, None);
         }
-        KEY_COST
+        match self.admit_submission(queued, sequencer) {
+            Some(queued) => self.run_attempt(queued, Probe::default(), memo, sequencer),
+            None => KEY_COST,
+        }
+    }
+
+    /// Drops `expired`. Returns the next attempt with its idempotency key that has not expired.
+    fn replace_expired(&mut self, now: Instant, mut expired: Box<QueuedSubmission>) -> Option<Box<QueuedSubmission>> {
+        let mut attempts = self.finish_submission(&mut expired);
+        while let Some(mut attempt) = attempts.pop_front_if(|attempt| self.backlog.is_expired(now, attempt)) {
+            self.finish_submission(&mut attempt);
+        }
+        let mut successor = attempts.pop_front()?;
+        successor.inherit_cost(&expired);
+        self.backlog.add_submission(&mut successor);
+        attempts.into_iter().for_each(|attempt| self.backlog.hold_attempt(attempt));
+        Some(successor)
     }
 
     /// Returns `queued` unless it must wait for an insert in the inbox.
@@ -74,7 +112,7 @@ impl Queues {
         }
     }
 
-    /// Returns `false` if `queued` is left to the next resend of its node.
+    /// Returns `false` if `queued` is left to its node, which the leader tells to send it again.
     fn add_to_backlog(&mut self, queued: &mut QueuedSubmission) -> bool {
         let is_added = self.backlog.add_submission(queued);
         if !is_added {
@@ -120,7 +158,10 @@ impl Queues {
             Ok(()) => {
                 self.history.record_cost(queued.get_kind_hash(&self.limits), queued.known_cost, queued.measured_cost);
                 let is_small = is_base_class && queued.load_permit.is_none();
-                self.finish_submission(&mut queued);
+                for mut attempt in self.finish_submission(&mut queued) {
+                    attempt.mark_as_repeat();
+                    self.released.push_back(attempt);
+                }
                 if is_small {
                     self.arrivals.free_later(queued);
                 }
@@ -209,9 +250,9 @@ impl Queues {
         }
     }
 
-    fn finish_submission(&mut self, queued: &mut QueuedSubmission) {
+    /// Returns the later attempts with the idempotency key of `queued`.
+    fn finish_submission(&mut self, queued: &mut QueuedSubmission) -> VecDeque<Box<QueuedSubmission>> {
         self.load_pools.release_permit(queued);
-        self.backlog.remove_submission(queued);
         if queued.has_reserved_key {
             self.direct_order
                 .release_key(queued)
@@ -220,5 +261,6 @@ impl Queues {
                 .for_each(|waiting| self.released.push_front(waiting));
         }
         self.progress.record_finished(queued.byte_count, queued.inbox_name);
+        self.backlog.remove_submission(queued)
     }
 }

@@ -16,11 +16,11 @@ use crate::scheduler::io::{Job, JobResult, Report, SchedulerOutput};
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
 impl Queues {
-    pub(super) fn start_stages(&mut self, sequencer: &Sequencer) {
+    pub(super) fn start_stages(&mut self, now: Instant, sequencer: &Sequencer) {
         let next_time = self.get_next_batch_time(sequencer).max(sequencer.get_last_time());
         let is_ending = self.is_batch_awaited(sequencer) || !self.has_batch_capacity(sequencer);
         let time = if is_ending { next_time } else { sequencer.get_batch_time(next_time) };
-        self.arrivals.start_stages(sequencer, time, &self.clock, &mut self.outputs);
+        self.arrivals.start_stages(now, sequencer, time, &self.clock, &mut self.outputs);
     }
 
     /// The log time for an entry that starts a batch: the one that stages assume for it, or else the current one.

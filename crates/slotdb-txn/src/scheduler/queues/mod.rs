@@ -23,8 +23,8 @@ use super::log_share::LogShare;
 use super::preparation::{Arrival, Item, Source};
 use super::progress::ProgressTracker;
 use super::queued::QueuedSubmission;
+use crate::Sequencer;
 use crate::sequencer::JsonMemo;
-use crate::{Probe, Sequencer};
 
 /// The work between two looks at the inputs: about a quarter of a millisecond, since most of the cost is bytes.
 const STEP_COST: usize = 384 << 10;
@@ -143,7 +143,7 @@ impl Queues {
         while let Some((_, queued)) = self.failed_loads.pop_front_if(|(retry_at, _)| *retry_at <= now) {
             self.classes.push_submission(queued);
         }
-        self.start_stages(sequencer);
+        self.start_stages(now, sequencer);
         let (mut step_cost, mut is_closing) = (0, false);
         while step_cost < STEP_COST
             && self.has_batch_capacity(sequencer)
@@ -229,7 +229,7 @@ impl Queues {
         let mut cost = 0;
         while cost < BASE_TURN_COST {
             cost += if let Some(queued) = self.released.pop_front() {
-                self.start_submission(queued, Probe::default(), sequencer)
+                self.start_released(now, queued, sequencer)
             } else if let Some(queued) = self.classes.pop_submission(CostClass::BASE) {
                 self.run_queued(now, queued, None, sequencer)
             } else {
@@ -247,7 +247,7 @@ impl Queues {
                     }
                     Some(Stage::Preparing) => break,
                     None => {
-                        self.start_stages(sequencer);
+                        self.start_stages(now, sequencer);
                         if self.arrivals.has_ready_stage() { continue } else { break }
                     }
                 }
@@ -282,10 +282,10 @@ impl Queues {
         let (queued, probe) = match group.sources[item_index] {
             (Source::Encoded(ref submission), probe) => {
                 let decoded = submission.decode().expect("a prepared submission decodes");
-                (Box::new(QueuedSubmission::new(decoded, byte_count, None, group.received_at)), probe)
+                (Box::new(QueuedSubmission::new(decoded, submission, None, group.received_at)), probe)
             }
             (Source::Decoded(ref mut queued), probe) => (queued.take().expect("an item runs once"), probe),
-            (Source::Malformed { inbox_name }, _) => {
+            (Source::Ignored { inbox_name }, _) => {
                 self.progress.record_arrival(byte_count, inbox_name);
                 self.progress.record_finished(byte_count, inbox_name);
                 return 0;
