@@ -14,6 +14,7 @@ mod model;
 mod pages;
 mod replay;
 mod shards;
+mod stadium;
 #[cfg(test)]
 mod tests;
 mod visibility;

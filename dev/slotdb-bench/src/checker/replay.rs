@@ -5,17 +5,20 @@
 use foldhash::HashMap;
 use slotdb_format::ids::Position;
 use slotdb_format::log::StoredOutcome;
+use slotdb_format::model::Key;
 
 use super::clients::check_sales;
 use super::model::{Model, Rejection, RowChange};
 use super::pages::{ExpectedPage, ExpectedPages};
 use super::shards::{Author, ShardEntry, ShardRecord};
+use super::stadium::Stadiums;
 use super::{ViolationKind, Violations};
-use crate::history::{RowsDigest, TableNames, WriteResult};
+use crate::history::{RowsDigest, TableNames, Write, WriteResult};
 
 pub struct Replay<'a> {
     names: &'a TableNames,
     model: Model,
+    stadiums: Stadiums,
     /// The first verdict of each idempotency key.
     keyed_results: HashMap<u64, WriteResult>,
     pub violations: Violations,
@@ -64,6 +67,7 @@ impl<'a> Replay<'a> {
         Self {
             names,
             model: Model::new(names.clone()),
+            stadiums: Stadiums::default(),
             keyed_results: HashMap::default(),
             violations: Violations::default(),
         }
@@ -71,6 +75,7 @@ impl<'a> Replay<'a> {
 
     fn apply_entry(&mut self, mut entry: ShardEntry) {
         self.check_entry(&mut entry);
+        entry.changes.iter().for_each(|change| self.stadiums.apply_change(change));
         entry.changes.into_iter().for_each(|change| self.model.apply_change(change, entry.position));
     }
 
@@ -93,7 +98,7 @@ impl<'a> Replay<'a> {
             self.keyed_results.insert(key, logged);
         }
         let sort_changes = |changes: &mut [RowChange]| changes.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-        let mut expected = self.model.evaluate_operation(write.to_operation(self.names), entry.time);
+        let mut expected = self.evaluate_write(*write, outcome, entry);
         expected.iter_mut().chain([&mut entry.changes]).for_each(|changes| sort_changes(changes));
         let is_right = match (&expected, outcome) {
             (Ok(expected_changes), outcome) if outcome.is_committed() => *expected_changes == entry.changes,
@@ -108,6 +113,30 @@ impl<'a> Replay<'a> {
         }
     }
 
+    /// Also compares the seats of an allocation with those that `outcome` has, and that the client was told.
+    fn evaluate_write(
+        &mut self,
+        mut write: Write,
+        outcome: &StoredOutcome,
+        entry: &ShardEntry,
+    ) -> Result<Vec<RowChange>, Rejection> {
+        if let Write::BestAvailable(request) = write {
+            let expected = self.stadiums.find_seats(&request, entry.time);
+            let logged = if let StoredOutcome::CommittedWithResults(results) = outcome {
+                request.parse_results(results)
+            } else {
+                None
+            };
+            if logged != expected || request.granted.is_some_and(|granted| Some(granted) != expected) {
+                self.violations
+                    .add(ViolationKind::WrongDecision, format_args!("{entry:?} should get the seats at {expected:?}"));
+            }
+            let hold = request.to_hold(expected.ok_or(Rejection { key: Key::default(), version: None })?);
+            write = Write::Hold { hold, ttl_ms: Some(request.get_ttl_ms()), has_idempotency_key: false };
+        }
+        self.model.evaluate_operation(write.to_operation(self.names), entry.time)
+    }
+
     fn check_reclamation(&mut self, entry: &ShardEntry) {
         let is_reclaimed = |change: &RowChange| {
             change.content.is_none() && !self.model.has_live_row(change.table, &change.key, entry.time)
@@ -115,5 +144,42 @@ impl<'a> Replay<'a> {
         if !entry.changes.iter().all(is_reclaimed) {
             self.violations.add(ViolationKind::UnexpectedWrite, format_args!("no client sent {entry:?}"));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::model::MutationResult;
+    use slotdb_format::time::Timestamp;
+
+    use super::*;
+    use crate::history::BestAvailable;
+
+    #[test]
+    fn an_allocation_must_log_and_report_the_first_available_seats() {
+        let names = TableNames::new("test");
+        let mut replay = Replay::new(&names);
+        let mut count_violations = |time_ms, logged, told| {
+            // This cart's holds expire after 2 s.
+            let request = BestAvailable {
+                cart_id: 1,
+                event_id: 0,
+                seat_count: 2,
+                has_idempotency_key: false,
+                granted: Some(told),
+            };
+            let (hold, time) = (request.to_hold(logged), Timestamp(time_ms));
+            let plain_hold = Write::Hold { hold, ttl_ms: Some(request.get_ttl_ms()), has_idempotency_key: false };
+            let changes = Model::new(names.clone()).evaluate_operation(plain_hold.to_operation(&names), time).unwrap();
+            let outcome = StoredOutcome::CommittedWithResults(vec![MutationResult::Keys(hold.iter_keys().collect())]);
+            let author = Author::Client { write: Write::BestAvailable(request), outcome, first_position: None };
+            replay.apply_entry(ShardEntry { position: Position(1), time, author, changes });
+            std::mem::take(&mut replay.violations).get_total_count()
+        };
+        assert_eq!(count_violations(0, [0, 0], [0, 0]), 0);
+        assert_eq!(count_violations(1000, [0, 2], [0, 2]), 0);
+        assert_eq!(count_violations(1999, [0, 4], [0, 0]), 1, "the client was told seats that are held");
+        assert_eq!(count_violations(2000, [0, 6], [0, 6]), 2, "the first hold has expired");
+        assert_eq!(count_violations(2000, [0, 0], [0, 0]), 0);
     }
 }

@@ -68,6 +68,7 @@ impl Shards {
             Write::Hold { hold, .. } | Write::Renew { hold, .. } | Write::Release(hold) => {
                 self.locate_event(hold.seats.event_id)
             }
+            Write::BestAvailable(request) => self.locate_event(request.event_id),
             _ => 0,
         }
     }

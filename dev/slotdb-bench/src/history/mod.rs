@@ -3,6 +3,7 @@
 //! A request's `started_at` is read before it is sent and its `completed_at` after the answer
 //! arrives, so the recorded interval always contains the real one.
 
+mod best_available;
 mod clock;
 mod file;
 mod frontier;
@@ -18,6 +19,7 @@ use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use best_available::{BestAvailable, STADIUM_ROW_COUNT};
 pub use clock::{Clock, UnixMicros};
 pub use file::{FrameFileReader, FrameFileWriter};
 pub use frontier::{Frontier, FrontierBuilder};

@@ -6,6 +6,7 @@ use slotdb_format::model::{
     Check, Comparison, Condition, Insert, Key, Mutation, MutationKind, Name, Operation, Transaction, Value,
 };
 
+use super::BestAvailable;
 use crate::workload::{Hold, Order};
 
 pub const ACCOUNT_COUNT: u32 = 200;
@@ -26,15 +27,20 @@ impl Table {
 }
 
 #[derive(Clone, Debug)]
-pub struct TableNames([Name; 4]);
+pub struct TableNames([Name; 5]);
 
 impl TableNames {
     pub fn new(prefix: &str) -> Self {
-        Self(["orders", "seats", "counters", "accounts"].map(|name| format!("{prefix}_{name}").into()))
+        Self(["orders", "seats", "counters", "accounts", "stadium"].map(|name| format!("{prefix}_{name}").into()))
     }
 
     pub fn get_name(&self, table: Table) -> Name {
         self.0[table as usize].clone()
+    }
+
+    /// The pool of `Seats`. It does not change during the load, so it is not one of the checked tables.
+    pub fn get_pool_name(&self) -> Name {
+        self.0[Table::ALL.len()].clone()
     }
 
     pub fn find_table(&self, name: &str) -> Option<Table> {
@@ -75,6 +81,7 @@ pub enum Write {
         versions: [Position; 2],
         balances: [i32; 2],
     },
+    BestAvailable(BestAvailable),
 }
 
 impl Write {
@@ -86,6 +93,7 @@ impl Write {
     pub fn get_idempotency_key(&self) -> Option<u64> {
         match self {
             Self::Hold { hold, has_idempotency_key: true, .. } => Some(hold.cart_id),
+            Self::BestAvailable(request) if request.has_idempotency_key => Some(request.cart_id),
             _ => None,
         }
     }
@@ -107,11 +115,15 @@ impl Write {
                 return Operation::Insert(Insert { table: tables.get_name(Table::Orders), table_id: None, key, value });
             }
             Self::Hold { hold, ttl_ms, .. } => {
-                let value = Value::Json(format!(r#"{{"cart":"{:x}"}}"#, hold.cart_id).into());
+                let value = encode_cart(hold.cart_id);
                 for key in hold.iter_keys() {
                     let kind = MutationKind::Create { value: value.clone(), ttl_ms: ttl_ms.map(u64::from) };
                     add_mutation(Table::Seats, key, None, kind);
                 }
+            }
+            Self::BestAvailable(request) => {
+                let allocation = request.to_allocation(tables.get_pool_name(), encode_cart(request.cart_id));
+                add_mutation(Table::Seats, Key::default(), None, MutationKind::Allocate(Box::new(allocation)));
             }
             Self::Renew { hold, .. } | Self::Release(hold) => {
                 let kind = match self {
@@ -161,6 +173,10 @@ impl Hold {
 
 fn create_increment(delta: i64) -> MutationKind {
     MutationKind::Increment { path: BALANCE_FIELD.to_owned(), delta, floor: Some(0), ceiling: None }
+}
+
+fn encode_cart(cart_id: u64) -> Value {
+    Value::Json(format!(r#"{{"cart":"{cart_id:x}"}}"#).into())
 }
 
 fn encode_balance(balance: i64) -> Value {

@@ -115,6 +115,8 @@ pub enum TransactionKind {
     Hold,
     /// Take seats for 2 s, then confirm, extend, release or abandon them.
     Lifecycle,
+    /// Take the best 1 to 8 adjacent seats of the one event that is on sale, which the leader chooses.
+    BestAvailable,
     /// Change one counter that has a floor.
     Counter,
     /// Move money between 200 accounts.

@@ -10,7 +10,7 @@ use slotdb_timer::PreciseTimer;
 
 use super::session::{Scan, Session, get_balance};
 use super::{LoadArgs, ReadConsistency, TransactionKind};
-use crate::history::{ACCOUNT_COUNT, Schedule, Table, UnixMicros, Write, WriteResult};
+use crate::history::{ACCOUNT_COUNT, BestAvailable, Schedule, Table, UnixMicros, Write, WriteResult};
 use crate::workload::{Action, Hold, Order, Seats, Workload};
 
 /// One write in this many is followed by a read that is only checked.
@@ -83,6 +83,16 @@ impl Load<'_> {
             (Action::Order(order), _) => self.write_order(order, scheduled_at).await,
             (Action::Read(seats), _) => Box::pin(self.read_seat_map(seats, scheduled_at)).await,
             (Action::Hold(hold), TransactionKind::Hold) => self.hold_seats(hold, None, scheduled_at).await.map(drop),
+            (Action::Hold(Hold { cart_id, seats }), TransactionKind::BestAvailable) => {
+                let request = BestAvailable {
+                    cart_id,
+                    event_id: BestAvailable::get_event_id(&self.args.workload, scheduled_at - self.schedule.load_start),
+                    seat_count: seats.seat_count,
+                    has_idempotency_key: self.args.idempotency_keys,
+                    granted: None,
+                };
+                self.session.execute_write(Write::BestAvailable(request), scheduled_at).await.map(drop)
+            }
             (Action::Hold(hold), TransactionKind::Lifecycle) => Box::pin(self.run_lifecycle(hold, scheduled_at)).await,
             (Action::Hold(hold), TransactionKind::Transfer) => Box::pin(self.transfer_money(hold, scheduled_at)).await,
             (Action::Hold(hold), TransactionKind::Counter) => {

@@ -25,7 +25,7 @@ pub use fleet::{Fleet, FleetOptions};
 pub use session::{Scan, Session};
 pub use target::Target;
 
-use crate::history::{ClientInfo, Clock, Schedule, Table, Write};
+use crate::history::{BestAvailable, ClientInfo, Clock, Schedule, Table, Write};
 use crate::workload::{Workload, WorkloadArgs};
 
 const OBSERVER_INTERVAL: Duration = Duration::from_millis(2);
@@ -64,6 +64,10 @@ pub async fn prepare_database(session: &Session, args: &LoadArgs) -> anyhow::Res
     if args.retain_log {
         let history_ms = Some(RETAINED_HISTORY_MS);
         session.execute_setup(Operation::SetRetention { history_ms, idempotency_key_ms: None }).await?;
+    }
+    if args.transactions == TransactionKind::BestAvailable {
+        let length = Duration::from_secs((args.warmup + args.duration).into());
+        session.create_stadium(BestAvailable::get_event_id(&args.workload, length)).await?;
     }
     if args.transactions == TransactionKind::Transfer {
         let result = session.execute_write(Write::OpenAccounts, session.clock.now()).await?;

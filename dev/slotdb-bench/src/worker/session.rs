@@ -4,19 +4,23 @@ use std::cell::{Cell, RefCell};
 use std::path::Path;
 
 use anyhow::{bail, ensure};
+use futures::{StreamExt, TryStreamExt};
 use slotdb::{Acknowledgement, Database, Error};
 use slotdb_format::ids::Position;
+use slotdb_format::limits::MAX_MUTATIONS;
 use slotdb_format::model::{
-    Consistency, KeyRange, Name, Operation, Outcome, Query, QueryResult, Route, Row, TableOptions,
+    Consistency, KeyRange, Mutation, MutationKind, Name, Operation, Outcome, Query, QueryResult, Route, Row,
+    TableOptions, Transaction, Value,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::HoldCheck;
 use crate::history::{
-    BALANCE_FIELD, ClientInfo, Clock, Event, FrameFileWriter, Page, ReadRecord, ReadResult, RowsDigest, Table,
-    TableNames, Timing, UnixMicros, Write, WriteRecord, WriteResult, create_history_file, parse_integer_field,
+    BALANCE_FIELD, ClientInfo, Clock, Event, FrameFileWriter, Page, ReadRecord, ReadResult, RowsDigest,
+    STADIUM_ROW_COUNT, Table, TableNames, Timing, UnixMicros, Write, WriteRecord, WriteResult, create_history_file,
+    parse_integer_field,
 };
-use crate::workload::Order;
+use crate::workload::{Order, SEATS_PER_ROW};
 
 #[derive(Clone, Debug)]
 pub struct Scan {
@@ -88,6 +92,25 @@ impl Session {
         futures::future::try_join_all(creations).await.map(drop)
     }
 
+    /// Creates the pool of seats, for the events up to `last_event_id`.
+    pub async fn create_stadium(&self, last_event_id: u32) -> anyhow::Result<()> {
+        const ROWS_PER_TRANSACTION: u32 = MAX_MUTATIONS as u32 / SEATS_PER_ROW;
+        const CONCURRENT_TRANSACTIONS: usize = 16;
+        let table = self.tables.get_pool_name();
+        self.execute_setup(Operation::CreateTable { name: table.clone(), options: TableOptions::default() }).await?;
+        let put_rows = |first_index: u32| {
+            let rows = (first_index..first_index + ROWS_PER_TRANSACTION)
+                .map(|index| (index / STADIUM_ROW_COUNT, index % STADIUM_ROW_COUNT));
+            let keys =
+                rows.flat_map(|(event_id, row)| (0..SEATS_PER_ROW).map(move |seat| (event_id, row, seat).into()));
+            let kind = MutationKind::Put { value: Value::Json(r#"{"cents":9800}"#.into()), ttl_ms: None };
+            let mutations = keys.map(|key| Mutation { table: table.clone(), key, kind: kind.clone() }).collect();
+            self.execute_setup(Operation::Transaction(Transaction { mutations, ..Transaction::default() }))
+        };
+        let first_indexes = (0..(last_event_id + 1) * STADIUM_ROW_COUNT).step_by(ROWS_PER_TRANSACTION as usize);
+        futures::stream::iter(first_indexes).map(put_rows).buffer_unordered(CONCURRENT_TRANSACTIONS).try_collect().await
+    }
+
     /// Commits an operation that writes no benchmark row, and so needs no record.
     pub async fn execute_setup(&self, operation: Operation) -> anyhow::Result<()> {
         let acknowledgement = self.database.submit(operation.clone()).await.result?;
@@ -98,7 +121,7 @@ impl Session {
     }
 
     /// Fails only if the request was invalid or could not be recorded.
-    pub async fn execute_write(&self, write: Write, scheduled_at: UnixMicros) -> anyhow::Result<WriteResult> {
+    pub async fn execute_write(&self, mut write: Write, scheduled_at: UnixMicros) -> anyhow::Result<WriteResult> {
         let mut operation = write.to_operation(&self.tables);
         if let (Some((hold_check, table)), Write::Hold { hold, .. }, Operation::Transaction(transaction)) =
             (&self.hold_check, write, &mut operation)
@@ -113,7 +136,13 @@ impl Session {
             Ok(Acknowledgement::Stored) if self.database.get_route() == Route::Direct => WriteResult::Stored,
             Ok(Acknowledgement::Stored) => bail!("{write:?} is not on route direct, but got no verdict"),
             Ok(Acknowledgement::Decided(verdict)) => match verdict.outcome {
-                Outcome::Committed => WriteResult::Committed(verdict.position),
+                Outcome::Committed => {
+                    if let Write::BestAvailable(request) = &mut write {
+                        request.granted = request.parse_results(&verdict.results);
+                        ensure!(request.granted.is_some(), "{request:?} was answered with {verdict:?}");
+                    }
+                    WriteResult::Committed(verdict.position)
+                }
                 Outcome::Rejected(_) => WriteResult::Rejected(verdict.position),
                 Outcome::Aborted => WriteResult::Refused,
                 Outcome::Invalid(error) => bail!("{write:?} is invalid: {error}"),
