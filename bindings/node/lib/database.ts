@@ -64,6 +64,28 @@ export class Database {
     }
   }
 
+  /** As `runTransaction`, unless `idempotencyKey` has a verdict. The attempt that commits gives it one. */
+  async runTransactionOnce<T>(
+    idempotencyKey: string,
+    body: (transaction: ReadWriteTransaction) => T | Promise<T>,
+  ): Promise<types.KeyedRun<T>> {
+    let attempt = this.#native.beginTransaction();
+    try {
+      while (true) {
+        const first = await executeCall<wire.WireVerdict | null>(attempt, { use_idempotency_key: idempotencyKey });
+        if (first) return { verdict: wire.decodeKeyVerdict(first), repeated: true, value: undefined };
+        const value = await body(new ReadWriteTransaction(attempt));
+        const nextAttempt = await awaitNative(attempt.commitOrRetry());
+        if (nextAttempt === null) {
+          return { verdict: wire.decodeKeyVerdict(await executeCall(attempt, "get_key_verdict")), repeated: false, value };
+        }
+        attempt = nextAttempt;
+      }
+    } finally {
+      attempt.abort();
+    }
+  }
+
   /** Writes a row with a client-made key. The first row with a key wins. */
   async insert(table: string, key: types.Key, value: unknown): Promise<types.InsertReceipt> {
     const call = { insert: wire.encodeRow(table, key, value) };
@@ -147,6 +169,12 @@ export class Database {
   /** Returns the first verdict of `idempotencyKey`, or aborts the key for good. */
   async resolveKey(idempotencyKey: string): Promise<types.Verdict> {
     return wire.decodeVerdict(await executeCall(this.#native, { resolve_key: idempotencyKey }));
+  }
+
+  /** Returns the verdict of `idempotencyKey`, or `null` if it has none yet. It changes nothing. */
+  async lookupKey(idempotencyKey: string): Promise<types.KeyVerdict | null> {
+    const verdict = await executeCall<wire.WireVerdict | null>(this.#native, { lookup_key: idempotencyKey });
+    return verdict && wire.decodeKeyVerdict(verdict);
   }
 
   /** Waits until all acknowledged inserts are in the log. Returns a position that covers all writes. */

@@ -3,8 +3,10 @@
 import { InvalidInputError } from "./errors.js";
 import { encodeJson } from "./json.js";
 import { callNative, executeCall, executeEncodedCall, type NativeDatabase, type NativeTransaction } from "./native.js";
-import type { Key, Operator, Page, Row, ScanOptions, Verdict, WriteOptions } from "./types.js";
+import type { AllocateOptions, IncrementOptions, Key, Operator, Page, Row, ScanOptions, Verdict, WriteOptions } from "./types.js";
 import * as wire from "./wire.js";
+
+type IncrementArguments = [delta?: number | bigint, options?: IncrementOptions];
 
 const CONDITIONS: Record<Operator, string> = {
   "==": "equal",
@@ -91,17 +93,29 @@ export class TransactionBuilder {
   }
 
   /** Adds `delta`, or 1, to an integer field, which counts as 0 if absent. Rejects a result outside the bounds. */
-  increment(
-    table: string,
-    key: Key,
-    path: string,
-    ...deltaAndOptions: [delta?: number | bigint, options?: { floor?: number | bigint; ceiling?: number | bigint }]
-  ): this {
-    // A default parameter would also turn an `undefined` variable into 1.
-    const [delta, options = {}] = deltaAndOptions.length === 0 ? [1] : deltaAndOptions;
-    if (delta === undefined) throw new InvalidInputError("delta must be an integer, not undefined");
-    const { floor, ceiling } = wire.validateOptions(options, "floor", "ceiling");
-    return this.#addMutation({ op: "increment", table, key: wire.encodeKey(key), path, delta, floor, ceiling });
+  increment(table: string, key: Key, path: string, ...deltaAndOptions: IncrementArguments): this {
+    return this.#addMutation({ op: "increment", ...encodeIncrement(table, key, path, deltaAndOptions) });
+  }
+
+  /**
+   * Creates rows under the first `count` keys that `pool` has and `table` has not. The verdict has the keys.
+   * With too few keys, the rejection is `exhausted`.
+   */
+  allocate(table: string, value: unknown, options: AllocateOptions): this {
+    const names = ["pool", "prefix", "ranges", "count", "adjacent", "ttlMs"] as const;
+    const { pool, prefix, ranges, count, adjacent, ttlMs } = wire.validateOptions(options, ...names);
+    if (count === undefined && "count" in options) throw new InvalidInputError("count must be an integer, not undefined");
+    return this.#addMutation({
+      op: "allocate",
+      ...wire.encodeRow(table, [], value),
+      key: undefined,
+      pool,
+      prefix: prefix === undefined ? undefined : wire.encodeKey(prefix),
+      ranges: Array.isArray(ranges) ? ranges.map(wire.encodeRange) : ranges,
+      count,
+      adjacent,
+      ttl_ms: ttlMs,
+    });
   }
 
   /** Makes the row expire `ttlMs` after the commit, or never. Rejects the transaction if the row is absent. */
@@ -169,6 +183,11 @@ export class ReadWriteTransaction {
     callNative(() => this.#native.addWrite(encodeJson({ update: encodeUpdate(table, key, fields, options) })));
   }
 
+  /** Adds `delta`, or 1, to an integer field without reading the row. The commit throws for a result outside the bounds. */
+  increment(table: string, key: Key, path: string, ...deltaAndOptions: IncrementArguments): void {
+    callNative(() => this.#native.addWrite(encodeJson({ increment: encodeIncrement(table, key, path, deltaAndOptions) })));
+  }
+
   delete(table: string, key: Key): void {
     callNative(() => this.#native.addWrite(encodeJson({ delete: [table, wire.encodeKey(key)] })));
   }
@@ -178,6 +197,14 @@ function encodeUpdate(table: string, key: Key, fields: object, options: { remove
   const { remove } = wire.validateOptions(options, "remove");
   const set = wire.encodeArgument("fields", wire.requireObject("fields", fields));
   return { table, key: wire.encodeKey(key), set, remove };
+}
+
+function encodeIncrement(table: string, key: Key, path: string, deltaAndOptions: IncrementArguments): object {
+  // A default parameter would also turn an `undefined` variable into 1.
+  const [delta, options = {}] = deltaAndOptions.length === 0 ? [1] : deltaAndOptions;
+  if (delta === undefined) throw new InvalidInputError("delta must be an integer, not undefined");
+  const { floor, ceiling } = wire.validateOptions(options, "floor", "ceiling");
+  return { table, key: wire.encodeKey(key), path, delta, floor, ceiling };
 }
 
 function parseTtl(options: WriteOptions): number | undefined {

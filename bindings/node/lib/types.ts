@@ -53,6 +53,31 @@ export interface WriteOptions {
   ttlMs?: number;
 }
 
+/** The keys under `prefix`, from `start` inclusive to `end` exclusive. */
+export interface KeyRange {
+  prefix?: Key;
+  start?: Key;
+  end?: Key;
+}
+
+/** Exactly one of `prefix` and `ranges` is required. */
+export interface AllocateOptions extends WriteOptions {
+  /** The table that has a row for each key. */
+  pool: string;
+  prefix?: Key;
+  /** Searched in this order. */
+  ranges?: readonly KeyRange[];
+  /** The default is 1. */
+  count?: number;
+  /** The keys must differ only in their last part, which counts up by one. */
+  adjacent?: boolean;
+}
+
+export interface IncrementOptions {
+  floor?: number | bigint;
+  ceiling?: number | bigint;
+}
+
 export interface Row<T = unknown> {
   readonly key: KeyPart[];
   readonly value: T;
@@ -80,7 +105,8 @@ export type FailureReason =
   | "below_floor"
   | "above_ceiling"
   | "unique_violation"
-  | "range_changed";
+  | "range_changed"
+  | "exhausted";
 
 export interface FailedCheck {
   readonly table: string;
@@ -92,14 +118,33 @@ export interface FailedCheck {
   readonly index: string | null;
 }
 
+/** The new value of an increment, or the keys of an allocation. */
+export type MutationResult = number | bigint | KeyPart[][];
+
 /** What the log decided. The outcome `invalid` appears only when resolving. */
-export interface Verdict {
+export interface Verdict extends KeyVerdict {
   readonly intentId: string;
+}
+
+/** The verdict that an idempotency key has. */
+export interface KeyVerdict {
   readonly position: number;
   readonly outcome: "committed" | "rejected" | "aborted" | "invalid";
   readonly committed: boolean;
   readonly failedCheck: FailedCheck | null;
+  /** One for each increment and allocation of a commit, or none once it has left the history. */
+  readonly results: MutationResult[];
+  /** The value after the first increment. */
+  readonly counter: number | bigint | null;
+  /** The keys of the first allocation. */
+  readonly allocatedKeys: KeyPart[][] | null;
 }
+
+/** If `repeated`, the key had its verdict already, so the call wrote nothing. */
+export type KeyedRun<T> = { readonly verdict: KeyVerdict } & (
+  | { readonly repeated: false; readonly value: T }
+  | { readonly repeated: true; readonly value: undefined }
+);
 
 export interface InsertReceipt {
   /** Whether the row is durable. `false` means that a different row already has the key. */

@@ -11,6 +11,8 @@ import type {
   FailureReason,
   Key,
   KeyPart,
+  KeyRange,
+  KeyVerdict,
   Page,
   Row,
   ScanBound,
@@ -38,6 +40,7 @@ export interface WireRow extends WireValue {
 
 export interface WireVerdict extends Pick<Verdict, "outcome" | "position"> {
   intent_id: string;
+  results?: (number | bigint | WireKey[])[];
   failed_check?: {
     table: string;
     key: WireKey;
@@ -114,6 +117,12 @@ export function encodeArgument(parameter: string, value: unknown): EncodedJson {
   return new EncodedJson(encodeValue(parameter, value));
 }
 
+/** A bound that is present but `undefined` is an error, because it would widen the range. */
+export function encodeRange(range: KeyRange): object {
+  const bounds = Object.entries(validateOptions(range, "prefix", "start", "end"));
+  return Object.fromEntries(bounds.map(([name, key]) => [name, encodeKey(key)]));
+}
+
 export function encodeScan(scanOptions: ScanOptions): object {
   const { prefix, start, end, ...options } = requireObject("options", scanOptions);
   return { ...options, prefix: encodeBound(prefix), start: encodeBound(start), end: encodeBound(end) };
@@ -186,11 +195,18 @@ export function createPage<T>({ position, range_check }: WirePage, rows: Row<T>[
   return page;
 }
 
-export function decodeVerdict({ outcome, position, intent_id, failed_check: check }: WireVerdict): Verdict {
+export function decodeVerdict(wire: WireVerdict): Verdict {
+  return Object.assign(decodeKeyVerdict(wire), { intentId: wire.intent_id });
+}
+
+export function decodeKeyVerdict({ outcome, position, failed_check: check, results: encoded }: WireVerdict): KeyVerdict {
   const failedCheck = check
     ? { path: null, index: null, ...check, key: decodeKey(check.key), row: check.row && decodeRow(check.row) }
     : null;
-  return { intentId: intent_id, position, outcome, committed: outcome === "committed", failedCheck };
+  const results = encoded?.map((result) => (Array.isArray(result) ? result.map(decodeKey) : result)) ?? [];
+  const counter = results.find((result) => typeof result !== "object") ?? null;
+  const allocatedKeys = results.find((result) => typeof result === "object") ?? null;
+  return { position, outcome, committed: outcome === "committed", failedCheck, results, counter, allocatedKeys };
 }
 
 export function decodeChangeSet<T>({ position, time_ms, changes }: WireChangeSet): ChangeSet<T> {

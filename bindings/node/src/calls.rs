@@ -25,6 +25,7 @@ pub enum DatabaseCall {
     GetMany(Vec<(String, JsonKey)>),
     ResolveIntent(String),
     ResolveKey(String),
+    LookupKey(String),
     WaitUntilFolded,
     CreateTable { table: String, direct: bool },
     CreateIndex { table: String, name: String, paths: Vec<String>, unique: bool },
@@ -66,6 +67,7 @@ impl DatabaseCall {
                 encode_json(JsonVerdict::from(database.resolve_intent(intent_id).await?))
             }
             Self::ResolveKey(key) => encode_json(JsonVerdict::from(database.resolve_key(&key).await?)),
+            Self::LookupKey(key) => encode_json(database.lookup_key(&key).await?.map(JsonVerdict::from)),
             Self::WaitUntilFolded => encode_json(database.wait_until_folded().await?),
             Self::CreateTable { table, direct } => {
                 encode_json(database.create_table(&table, TableOptions { direct }).await?)
@@ -99,6 +101,9 @@ impl DatabaseCall {
 pub enum TransactionRead {
     GetMany(Vec<(String, JsonKey)>),
     Scan(String, Box<ScanOptions>),
+    UseIdempotencyKey(String),
+    /// The verdict that the commit has given the idempotency key.
+    GetKeyVerdict,
 }
 
 impl TransactionRead {
@@ -108,6 +113,10 @@ impl TransactionRead {
             Self::Scan(table, options) => {
                 transaction.scan(options.into_scan(&table)).await?.into_iter().map(Some).collect()
             }
+            Self::UseIdempotencyKey(key) => {
+                return encode_json(transaction.use_idempotency_key(&key).await?.map(JsonVerdict::from));
+            }
+            Self::GetKeyVerdict => return encode_json(transaction.get_verdict().map(JsonVerdict::from)),
         };
         encode_rows(rows)
     }
@@ -120,6 +129,7 @@ pub enum TransactionWrite {
     Replace(RowWrite),
     Update { table: String, key: JsonKey, set: BTreeMap<String, Box<RawValue>>, remove: Option<Vec<String>> },
     Delete(String, JsonKey),
+    Increment { table: String, key: JsonKey, path: String, delta: i64, floor: Option<i64>, ceiling: Option<i64> },
 }
 
 impl TransactionWrite {
@@ -141,6 +151,9 @@ impl TransactionWrite {
                     set.into_iter().map(|(path, json)| FieldUpdate { path, value: Some(json.to_string().into()) });
                 let removals = remove.into_iter().flatten().map(|path| FieldUpdate { path, value: None });
                 transaction.update(&table, key.0, sets.chain(removals).collect())
+            }
+            Self::Increment { table, key, path, delta, floor, ceiling } => {
+                transaction.increment_within(&table, key.0, &path, delta, floor, ceiling)
             }
             Self::Delete(table, key) => transaction.delete(&table, key.0),
         }

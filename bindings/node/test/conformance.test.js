@@ -27,6 +27,26 @@ const executeCall = async (database, table, start, call) => {
       return formatVerdict(await commitSteps(database, table, call));
     case "resolve_key":
       return formatVerdict(await database.resolveKey(call.idempotency_key));
+    case "lookup_key":
+      return database.lookupKey(call.idempotency_key).then((verdict) => verdict && formatVerdict(verdict));
+    case "allocate": {
+      await database.createTable(`${table}_claims`);
+      const options = { ...call.options, pool: table, ttlMs: call.ttl_ms };
+      const builder = database.transaction({ idempotencyKey: call.idempotency_key });
+      return formatVerdict(await builder.allocate(`${table}_claims`, {}, options).commit());
+    }
+    case "watch_claims": {
+      const watch = database.watch(`${table}_claims`, { after: start });
+      while (results.length < call.count) results.push(await watch.readChangeSet());
+      return null;
+    }
+    case "increment_once": {
+      const run = await database.runTransactionOnce(call.idempotency_key, async (transaction) => {
+        transaction.increment(table, call.key, "count", call.delta, { ceiling: call.ceiling });
+        return (await transaction.get(table, call.key))?.value;
+      });
+      return [formatVerdict(run.verdict), run.repeated ? [] : [run.value]];
+    }
     case "insert":
       return (await database.insert(table, call.key, call.value)).accepted;
     case "get":
@@ -93,8 +113,10 @@ const formatChange = (table, change) => {
   return [change.table === table ? "own" : "copy", kind, change.key, change.deleted ? [] : [change.value], previous];
 };
 
-/** @param {import("slotdb").Verdict} verdict */
-function formatVerdict({ outcome, failedCheck: check }) {
+/** @param {import("slotdb").KeyVerdict} verdict */
+function formatVerdict({ outcome, failedCheck: check, results, counter, allocatedKeys }) {
+  assert.equal(results[0] ?? null, counter ?? allocatedKeys);
+  if (results.length > 0) return { results };
   return check ? { reason: check.reason, key: check.key, value: check.row?.value ?? null } : outcome;
 }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString, PyTuple};
-use slotdb::{Comparison, Consistency, Decimal, InvalidInput, Key, KeyPart, Position, Route, Scan, Timestamp, Value};
+use slotdb::{
+    Comparison, Consistency, Decimal, InvalidInput, Key, KeyPart, KeyRange, Position, Route, Scan, Timestamp, Value,
+};
 
 use crate::encoder::{convert_to_text, encode_json};
 use crate::objects::get_decimal_class;
@@ -150,6 +152,27 @@ pub fn parse_comparison(operator: &str) -> PyResult<Comparison> {
         ">" => Ok(Comparison::Greater),
         ">=" => Ok(Comparison::GreaterOrEqual),
         _ => Err(create_input_error(format!("operator must be one of == != < <= > >=, not {operator:?}"))),
+    }
+}
+
+/// The arguments `prefix` and `ranges` of an allocation. Each range is a `KeyRange` dictionary.
+pub fn parse_ranges(prefix: Option<&Bound<'_, PyAny>>, ranges: Option<&Bound<'_, PyAny>>) -> PyResult<Vec<KeyRange>> {
+    let parse_range = |range: PyResult<Bound<'_, PyAny>>| {
+        let (range, mut prefix, mut start, mut end) = (range?, None, None, None);
+        for (name, value) in range.cast::<PyDict>().map_err(|_| create_argument_error("a range", "a dict", &range))? {
+            *match &*name.extract::<PyBackedStr>()? {
+                "prefix" => &mut prefix,
+                "start" => &mut start,
+                "end" => &mut end,
+                name => return Err(create_input_error(format!("{name:?} is not prefix, start or end"))),
+            } = Some(parse_key(&value)?);
+        }
+        Ok(slotdb::create_key_range(prefix, start, end))
+    };
+    match (prefix, ranges) {
+        (Some(prefix), None) => Ok(vec![KeyRange::prefix(parse_key(prefix)?)]),
+        (None, Some(ranges)) => ranges.try_iter()?.map(parse_range).collect(),
+        _ => Err(create_input_error("exactly one of prefix and ranges is required")),
     }
 }
 

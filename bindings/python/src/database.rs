@@ -148,6 +148,10 @@ impl Database {
         self.create_operation(|database| async move { database.resolve_key(&idempotency_key).await })
     }
 
+    fn lookup_key(&self, idempotency_key: String) -> Operation {
+        self.create_operation(|database| async move { database.lookup_key(&idempotency_key).await })
+    }
+
     fn wait_until_folded(&self) -> Operation {
         self.create_operation(|database| async move { database.wait_until_folded().await })
     }

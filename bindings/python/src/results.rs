@@ -7,8 +7,8 @@ use pyo3::types::{PyBytes, PyList, PyTuple};
 use slotdb::json::{JsonFailedCheck, JsonVerdict};
 use slotdb::model::KeyPartRef;
 use slotdb::{
-    Check, Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, NodeStatus, Page, Position, Row,
-    TableChange, TableChangeKind, TableChangeSet, TableInfo, Value, Verdict,
+    Check, Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, KeyVerdict, MutationResult,
+    NodeStatus, Outcome, Page, Position, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo, Value, Verdict,
 };
 
 use crate::objects::{CollectorPause, Dataclass, decode_json};
@@ -99,7 +99,16 @@ implement_to_python! {
     Verdict => |verdict, py| {
         let JsonVerdict { outcome, position, intent_id, .. } = verdict.clone().into();
         let failed_check = verdict.get_failed_check().map(|check| check.to_python(py)).transpose()?;
-        create_instance!(py, "Verdict", (intent_id, position.0, outcome, failed_check))
+        create_instance!(py, "Verdict", (intent_id, position.0, outcome, failed_check, verdict.results.to_python(py)?))
+    };
+    KeyVerdict => |verdict, py| {
+        let JsonVerdict { outcome, position, .. } = verdict.clone().into();
+        let failed_check = if let Outcome::Rejected(check) = &verdict.outcome { Some(check.to_python(py)?) } else { None };
+        create_instance!(py, "KeyVerdict", (position.0, outcome, failed_check, verdict.results.to_python(py)?))
+    };
+    MutationResult => |result, py| match result {
+        MutationResult::Counter(value) => value.into_bound_py_any(py),
+        MutationResult::Keys(keys) => keys.to_python(py),
     };
     InsertReceipt => |InsertReceipt { verdict }, py| {
         create_instance!(py, "InsertReceipt", (verdict.to_python(py)?,))

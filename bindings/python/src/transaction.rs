@@ -6,11 +6,11 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
 use slotdb::model::{FieldUpdate, MutationKind};
-use slotdb::{Check, Condition, Lookup, Position, Row, Value};
+use slotdb::{Allocation, Check, Condition, Lookup, Position, Row, Value};
 
 use crate::arguments::{
-    parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_scan, parse_signed, parse_unsigned,
-    parse_value,
+    parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_ranges, parse_scan, parse_signed,
+    parse_unsigned, parse_value,
 };
 use crate::encoder::encode_json;
 use crate::objects::FractionType;
@@ -18,6 +18,7 @@ use crate::operation::{Operation, lock_mutex};
 use crate::results::{RangeCheck, ToPython, convert_error};
 
 type Any<'py> = Bound<'py, PyAny>;
+type Selection<'py> = (String, Option<Any<'py>>, Option<Any<'py>>, Any<'py>, bool);
 
 /// The `Option` is empty only while a step is applied.
 #[pyclass(frozen, module = "slotdb._native")]
@@ -117,15 +118,25 @@ impl TransactionBuilder {
         floor: Option<&Any<'_>>,
         ceiling: Option<&Any<'_>>,
     ) -> PyResult<()> {
-        let delta = parse_signed("delta", delta)?;
-        let floor = floor.map(|floor| parse_signed("floor", floor)).transpose()?;
-        let ceiling = ceiling.map(|ceiling| parse_signed("ceiling", ceiling)).transpose()?;
+        let (delta, floor, ceiling) = parse_increment(delta, floor, ceiling)?;
         self.apply_step(key, |builder, key| builder.increment_within(table, key, path, delta, floor, ceiling))
     }
 
     fn set_expiry(&self, table: &str, key: &Any<'_>, ttl: Option<&Any<'_>>) -> PyResult<()> {
         let ttl = parse_optional_duration("ttl", ttl)?;
         self.apply_step(key, |builder, key| builder.set_expiry(table, key, ttl))
+    }
+
+    /// `selection` is the pool, the prefix, the ranges, the count and whether the keys must be adjacent.
+    fn allocate(&self, table: &str, value: &Any<'_>, selection: Selection<'_>, ttl: Option<&Any<'_>>) -> PyResult<()> {
+        let (pool, prefix, ranges, count, is_adjacent) = selection;
+        let allocation = Allocation::new(&pool, parse_unsigned("count", &count)?, parse_value(value)?);
+        let allocation =
+            Allocation { ranges: parse_ranges(prefix.as_ref(), ranges.as_ref())?, is_adjacent, ..allocation };
+        let allocation = parse_optional_duration("ttl", ttl)?.into_iter().fold(allocation, Allocation::ttl);
+        let mut builder = lock_mutex(&self.0);
+        *builder = builder.take().map(|builder| builder.allocate(table, allocation));
+        Ok(())
     }
 
     fn commit(&self) -> Operation {
@@ -176,6 +187,30 @@ impl ReadWriteTransaction {
         self.0.delete(table, parse_key(key)?).map_err(|error| convert_error(py, error))
     }
 
+    fn increment(
+        &self,
+        table: &str,
+        key: &Any<'_>,
+        path: &str,
+        delta: &Any<'_>,
+        floor: Option<&Any<'_>>,
+        ceiling: Option<&Any<'_>>,
+    ) -> PyResult<()> {
+        let (delta, floor, ceiling) = parse_increment(delta, floor, ceiling)?;
+        let result = self.0.increment_within(table, parse_key(key)?, path, delta, floor, ceiling);
+        result.map_err(|error| convert_error(key.py(), error))
+    }
+
+    fn use_idempotency_key(&self, idempotency_key: String) -> Operation {
+        let transaction = self.0.clone();
+        Operation::new(async move { transaction.use_idempotency_key(&idempotency_key).await })
+    }
+
+    /// The verdict that the commit has given the idempotency key.
+    fn get_key_verdict<'py>(&self, py: Python<'py>) -> PyResult<Any<'py>> {
+        self.0.get_verdict().map(slotdb::KeyVerdict::from).to_python(py)
+    }
+
     /// Gives `None` if the attempt committed, or else the next attempt.
     fn commit_or_retry(&self) -> Operation {
         let transaction = self.0.clone();
@@ -185,6 +220,15 @@ impl ReadWriteTransaction {
     fn abort(&self) {
         self.0.abort();
     }
+}
+
+fn parse_increment(
+    delta: &Any<'_>,
+    floor: Option<&Any<'_>>,
+    ceiling: Option<&Any<'_>>,
+) -> PyResult<(i64, Option<i64>, Option<i64>)> {
+    let parse_bound = |name, bound: Option<&Any<'_>>| bound.map(|bound| parse_signed(name, bound)).transpose();
+    Ok((parse_signed("delta", delta)?, parse_bound("floor", floor)?, parse_bound("ceiling", ceiling)?))
 }
 
 fn parse_updates(fields: Vec<(String, Any<'_>)>, removed: Vec<String>) -> PyResult<Vec<FieldUpdate>> {

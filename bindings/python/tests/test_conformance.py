@@ -42,14 +42,30 @@ def execute_call(
         transaction.delete(table, row.key)
         return transaction.scan(table)
 
-    options: Any = {
-        name: tuple(value) if isinstance(value, list) else value for name, value in call.get("options", {}).items()
-    }
+    def increment_row(transaction: slotdb.ReadWriteTransaction) -> list[object]:
+        transaction.increment(table, tuple(call["key"]), "count", call["delta"], ceiling=call["ceiling"])
+        return [row.value for row in transaction.get_many([(table, tuple(call["key"]))]) if row]
+
+    options = parse_options(call.get("options", {}))
     match call["call"]:
         case "commit":
             return format_verdict(commit_steps(database, table, call))
         case "resolve_key":
             return format_verdict(database.resolve_key(call["idempotency_key"]))
+        case "lookup_key":
+            verdict = database.lookup_key(call["idempotency_key"])
+            return None if verdict is None else format_verdict(verdict)
+        case "allocate":
+            database.create_table(f"{table}_claims")
+            builder = database.transaction(idempotency_key=call.get("idempotency_key"))
+            ttl = call["ttl_ms"] / 1000 if "ttl_ms" in call else None
+            return format_verdict(builder.allocate(f"{table}_claims", {}, pool=table, ttl=ttl, **options).commit())
+        case "watch_claims":
+            list(itertools.islice(database.watch(f"{table}_claims", after=start), call["count"]))
+            return None
+        case "increment_once":
+            run = database.run_transaction_once(call["idempotency_key"], increment_row)
+            return [format_verdict(run.verdict), [] if run.repeated else run.value]
         case "insert":
             return database.insert(table, tuple(call["key"]), call["value"]).accepted
         case "get":
@@ -84,6 +100,11 @@ def execute_call(
     raise AssertionError(f"unknown call {call}")
 
 
+def parse_options(options: dict[str, Any]) -> Any:
+    parsed = {name: tuple(value) if isinstance(value, list) else value for name, value in options.items()}
+    return parsed | ({"ranges": list(map(parse_options, options["ranges"]))} if "ranges" in options else {})
+
+
 def format_change(table: str, change: slotdb.Change) -> object:
     kind = "expire" if change.expired else "delete" if change.deleted else "put"
     values = [] if change.deleted else [change.value]
@@ -106,7 +127,10 @@ def commit_steps(database: slotdb.Database, table: str, call: dict[str, Any]) ->
     return builder.commit()
 
 
-def format_verdict(verdict: slotdb.Verdict) -> object:
+def format_verdict(verdict: slotdb.Verdict | slotdb.KeyVerdict) -> object:
     if check := verdict.failed_check:
         return {"reason": check.reason, "key": check.key, "value": check.row.value if check.row else None}
+    if verdict.results:
+        assert verdict.results[0] in (verdict.counter, verdict.allocated_keys)
+        return {"results": verdict.results}
     return verdict.outcome

@@ -81,6 +81,7 @@ define_endpoints! {
     POST "/v1/get" => read::get_rows, Some(ReadOnly), SNAPSHOT, &[];
     POST "/v1/transactions" => write::commit_transaction, Some(ReadWrite), TIMEOUT, &[IDEMPOTENCY_KEY];
     POST "/v1/resolve" => write::resolve_outcome, Some(ReadWrite), TIMEOUT, &[];
+    GET "/v1/verdict" => write::lookup_key, Some(ReadOnly), &["timeout_ms", "consistency", "min_position", "idempotency_key"], &[];
     POST "/v1/wait-until-folded" => write::wait_until_folded, Some(ReadWrite), TIMEOUT, &[];
     GET "/v1/conflicts" => read::list_conflicts, Some(ReadOnly), CONFLICTS, &[];
 }

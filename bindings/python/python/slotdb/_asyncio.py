@@ -14,6 +14,8 @@ from ._types import (
     CursorPage,
     InsertReceipt,
     Key,
+    KeyedRun,
+    KeyVerdict,
     Page,
     Row,
     ScanOptions,
@@ -67,6 +69,20 @@ class AsyncDatabase(BaseDatabase):
         finally:
             attempt.abort()
 
+    async def run_transaction_once(
+        self, idempotency_key: str, body: Callable[[AsyncReadWriteTransaction], Awaitable[T]]
+    ) -> KeyedRun[T]:
+        attempt: _native.ReadWriteTransaction = self._native.begin_transaction()
+        try:
+            while (verdict := await attempt.use_idempotency_key(idempotency_key)) is None:
+                value = await body(AsyncReadWriteTransaction(attempt))
+                if (next_attempt := await attempt.commit_or_retry()) is None:
+                    return KeyedRun(attempt.get_key_verdict(), False, value)
+                attempt = next_attempt
+            return KeyedRun(verdict, True, None)
+        finally:
+            attempt.abort()
+
     async def insert(self, table: str, key: Key, value: object) -> InsertReceipt:
         return await self._native.insert(table, key, value)
 
@@ -97,6 +113,9 @@ class AsyncDatabase(BaseDatabase):
 
     async def resolve_key(self, idempotency_key: str) -> Verdict:
         return await self._native.resolve_key(idempotency_key)
+
+    async def lookup_key(self, idempotency_key: str) -> KeyVerdict | None:
+        return await self._native.lookup_key(idempotency_key)
 
     async def wait_until_folded(self) -> int:
         return await self._native.wait_until_folded()

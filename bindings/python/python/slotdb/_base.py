@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Self, Unpack
 
 from . import _native
-from ._types import Key, Operator, Options, Page, Row, WatchedTables
+from ._types import Key, KeyRange, Operator, Options, Page, Row, WatchedTables
 
 
 class BaseDatabase:
@@ -115,8 +115,30 @@ class BaseTransactionBuilder:
     def increment(
         self, table: str, key: Key, path: str, delta: int = 1, *, floor: int | None = None, ceiling: int | None = None
     ) -> Self:
-        """Adds to an integer field, which counts as 0 if absent. Rejects a result outside the bounds."""
+        """Adds to an integer field, which counts as 0 if absent. Rejects a result outside the bounds.
+
+        The verdict has the new value.
+        """
         self._native.increment(table, key, path, delta, floor, ceiling)
+        return self
+
+    def allocate(
+        self,
+        table: str,
+        value: object,
+        *,
+        pool: str,
+        prefix: Key | None = None,
+        ranges: Sequence[KeyRange] | None = None,
+        count: int = 1,
+        adjacent: bool = False,
+        ttl: float | None = None,
+    ) -> Self:
+        """Creates rows under the first `count` keys that `pool` has and `table` has not. The verdict has the keys.
+
+        It searches `prefix`, or else each of `ranges` in turn. With too few keys, the rejection is `exhausted`.
+        """
+        self._native.allocate(table, value, (pool, prefix, ranges, count, adjacent), ttl)
         return self
 
     def set_expiry(self, table: str, key: Key, ttl: float | None) -> Self:
@@ -144,6 +166,12 @@ class BaseReadWriteTransaction:
     ) -> None:
         """Sets and removes fields by path, and keeps the expiry. The commit raises if the row is absent."""
         self._native.update(table, key, list(fields.items()) if fields else [], remove)
+
+    def increment(
+        self, table: str, key: Key, path: str, delta: int = 1, *, floor: int | None = None, ceiling: int | None = None
+    ) -> None:
+        """Adds to an integer field without reading the row. The commit raises for a result outside the bounds."""
+        self._native.increment(table, key, path, delta, floor, ceiling)
 
     def delete(self, table: str, key: Key) -> None:
         self._native.delete(table, key)

@@ -11,6 +11,8 @@ from ._types import (
     CursorPage,
     InsertReceipt,
     Key,
+    KeyedRun,
+    KeyVerdict,
     Page,
     Row,
     ScanOptions,
@@ -68,6 +70,19 @@ class Database(BaseDatabase):
         finally:
             attempt.abort()
 
+    def run_transaction_once(self, idempotency_key: str, body: Callable[[ReadWriteTransaction], T]) -> KeyedRun[T]:
+        """As `run_transaction`, unless `idempotency_key` has a verdict. The attempt that commits gives it one."""
+        attempt: _native.ReadWriteTransaction = self._native.begin_transaction()
+        try:
+            while (verdict := attempt.use_idempotency_key(idempotency_key).wait()) is None:
+                value = body(ReadWriteTransaction(attempt))
+                if (next_attempt := attempt.commit_or_retry().wait()) is None:
+                    return KeyedRun(attempt.get_key_verdict(), False, value)
+                attempt = next_attempt
+            return KeyedRun(verdict, True, None)
+        finally:
+            attempt.abort()
+
     def insert(self, table: str, key: Key, value: object) -> InsertReceipt:
         """Writes a row with a client-made key. The first row with a key wins."""
         return self._native.insert(table, key, value).wait()
@@ -107,6 +122,10 @@ class Database(BaseDatabase):
     def resolve_key(self, idempotency_key: str) -> Verdict:
         """Returns the first verdict of `idempotency_key`, or aborts the key for good."""
         return self._native.resolve_key(idempotency_key).wait()
+
+    def lookup_key(self, idempotency_key: str) -> KeyVerdict | None:
+        """Returns the verdict of `idempotency_key`, or `None` if it has none yet. It changes nothing."""
+        return self._native.lookup_key(idempotency_key).wait()
 
     def wait_until_folded(self) -> int:
         """Waits until all acknowledged inserts are in the log. Returns a position that covers all writes."""

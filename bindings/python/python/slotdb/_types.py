@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import date
 from decimal import Decimal
-from typing import Any, Literal, TypedDict
+from typing import Any, Generic, Literal, TypedDict, TypeVar
 from uuid import UUID
 
 from ._native import RangeCheck
@@ -29,7 +29,12 @@ FailureReason = Literal[
     "above_ceiling",
     "unique_violation",
     "range_changed",
+    "exhausted",
 ]
+Outcome = Literal["committed", "rejected", "aborted", "invalid"]
+MutationResult = int | list[tuple[KeyPart, ...]]
+"""The new value of an increment, or the keys of an allocation."""
+_T = TypeVar("_T")
 
 
 class Options(TypedDict, total=False):
@@ -53,6 +58,14 @@ class ScanOptions(TypedDict, total=False):
     index: str | None
     reverse: bool
     limit: int | None
+
+
+class KeyRange(TypedDict, total=False):
+    """The keys under `prefix`, from `start` inclusive to `end` exclusive."""
+
+    prefix: Key
+    start: Key
+    end: Key
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,21 +107,60 @@ class FailedCheck:
     index: str | None
 
 
-@dataclass(frozen=True, slots=True)
-class Verdict:
-    """What the log decided. The outcome `invalid` appears only when resolving."""
-
-    intent_id: str
-    position: int
-    outcome: Literal["committed", "rejected", "aborted", "invalid"]
-    failed_check: FailedCheck | None
+class _Decision:
+    __slots__ = ()
+    outcome: Outcome
+    results: list[MutationResult]
 
     @property
     def committed(self) -> bool:
         return self.outcome == "committed"
 
+    @property
+    def counter(self) -> int | None:
+        """The value after the first increment."""
+        return next((result for result in self.results if isinstance(result, int)), None)
+
+    @property
+    def allocated_keys(self) -> list[tuple[KeyPart, ...]] | None:
+        """The keys of the first allocation."""
+        return next((result for result in self.results if isinstance(result, list)), None)
+
     def __bool__(self) -> bool:
         return self.committed
+
+
+@dataclass(frozen=True, slots=True)
+class Verdict(_Decision):
+    """What the log decided. The outcome `invalid` appears only when resolving.
+
+    `results` has one element for each increment and allocation of a commit, or none once it has left the history.
+    """
+
+    intent_id: str
+    position: int
+    outcome: Outcome
+    failed_check: FailedCheck | None
+    results: list[MutationResult] = field(default_factory=list, hash=False)
+
+
+@dataclass(frozen=True, slots=True)
+class KeyVerdict(_Decision):
+    """The verdict that an idempotency key has, with the position of its first use."""
+
+    position: int
+    outcome: Outcome
+    failed_check: FailedCheck | None
+    results: list[MutationResult] = field(hash=False)
+
+
+@dataclass(frozen=True, slots=True)
+class KeyedRun(Generic[_T]):
+    """If `repeated`, the key had its verdict already, so the call wrote nothing and `value` is `None`."""
+
+    verdict: KeyVerdict
+    repeated: bool
+    value: _T | None
 
 
 @dataclass(frozen=True, slots=True)

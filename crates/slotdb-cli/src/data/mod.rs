@@ -46,6 +46,8 @@ pub enum DataCommand {
     Transaction(Invocation<write::TransactionArgs>),
     /// Get the final verdict of a write whose outcome is unknown.
     Resolve(Invocation<write::ResolveArgs>),
+    /// Get the verdict of an idempotency key, leaving an unused key unused.
+    LookupKey(Invocation<write::LookupKeyArgs>),
     /// Load a JSON Lines or CSV file. Run it again to continue after an interruption.
     Import(Invocation<transfer::ImportArgs>),
     /// Write one snapshot of a table as JSON Lines or CSV.
@@ -97,6 +99,7 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::Delete(invocation) => invocation.run(write::delete_row).await,
         DataCommand::Transaction(invocation) => invocation.run(write::commit_transaction).await,
         DataCommand::Resolve(invocation) => invocation.run(write::resolve_outcome).await,
+        DataCommand::LookupKey(invocation) => invocation.run(write::lookup_key).await,
         DataCommand::Import(invocation) => invocation.run(transfer::import_rows).await,
         DataCommand::Export(invocation) => invocation.run(transfer::export_rows).await,
         DataCommand::Status(Invocation { args, json, connection }) => {

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use slotdb::json::{JsonTransaction, JsonVerdict};
+use slotdb::json::{JsonMutationResult, JsonTransaction, JsonVerdict};
 use slotdb::limits::{MAX_FRAME_BYTES, MAX_VALUE_BYTES};
 use slotdb::model::MutationKind;
-use slotdb::{Database, IntentId, Position, TransactionBuilder, Value, Verdict};
+use slotdb::{Database, IntentId, Position, TransactionBuilder, Value};
 
 use super::output::{EXIT_NEGATIVE, Printer, escape_controls, format_key, format_row};
 use super::read::RowArgs;
@@ -84,6 +84,11 @@ pub struct ResolveArgs {
     idempotency_key: Option<String>,
 }
 
+#[derive(clap::Args)]
+pub struct LookupKeyArgs {
+    idempotency_key: String,
+}
+
 pub async fn put_row(args: PutArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     let bytes = if args.value == "-" { read_input(Path::new("-"), MAX_VALUE_BYTES)? } else { args.value.into_bytes() };
     let value = if args.bytes { Value::Bytes(bytes.into()) } else { Value::Json(bytes.into()) };
@@ -119,6 +124,14 @@ pub async fn resolve_outcome(
     print_verdict(verdict, printer)
 }
 
+pub async fn lookup_key(args: LookupKeyArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    let Some(verdict) = database.lookup_key(&args.idempotency_key).await? else {
+        printer.print_item(&serde_json::json!({ "outcome": "unused" }), |_| "unused".to_owned())?;
+        return Ok(ExitCode::from(EXIT_NEGATIVE));
+    };
+    print_verdict(verdict, printer)
+}
+
 /// Reads a file, or standard input for `-`.
 fn read_input(path: &Path, limit_bytes: usize) -> anyhow::Result<Vec<u8>> {
     let describe_failure = || format!("cannot read {}", path.display());
@@ -133,9 +146,10 @@ fn read_input(path: &Path, limit_bytes: usize) -> anyhow::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn print_verdict(verdict: Verdict, printer: &mut Printer) -> anyhow::Result<ExitCode> {
-    let exit_code = if verdict.is_committed() { ExitCode::SUCCESS } else { ExitCode::from(EXIT_NEGATIVE) };
-    printer.print_item(&JsonVerdict::from(verdict), format_verdict)?;
+fn print_verdict(verdict: impl Into<JsonVerdict>, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    let verdict = verdict.into();
+    let exit_code = if verdict.outcome == "committed" { ExitCode::SUCCESS } else { ExitCode::from(EXIT_NEGATIVE) };
+    printer.print_item(&verdict, format_verdict)?;
     Ok(exit_code)
 }
 
@@ -143,6 +157,14 @@ fn format_verdict(verdict: &JsonVerdict) -> String {
     let mut text = format!("{} at position {}", verdict.outcome, verdict.position);
     if let Some(message) = &verdict.message {
         let _ = write!(text, ": {}", escape_controls(message));
+    }
+    for result in &verdict.results {
+        let _ = match result {
+            JsonMutationResult::Counter(value) => write!(text, "\n{value}"),
+            JsonMutationResult::Keys(keys) => {
+                write!(text, "\n{}", Vec::from_iter(keys.iter().map(format_key)).join("\t"))
+            }
+        };
     }
     if let Some(check) = &verdict.failed_check {
         let detail = check.path.as_deref().or(check.index.as_deref()).map(|name| format!(" ({name})"));

@@ -214,3 +214,17 @@ fn a_dropped_table_ends_its_watch_and_stays_in_earlier_snapshots() {
     assert_eq!(run_json(&server, &["scan", "seats", "--at-position", &position], 0).len(), 2);
     server.run_client(&["watch", "seats", "--after", &position]).expect_error("was dropped after position");
 }
+
+#[test]
+fn a_transaction_and_the_lookup_of_its_key_print_its_results() {
+    let (server, _directory) = start_database();
+    server.run_client(&["create-table", "holds"]).expect_exit_code(0);
+    assert_eq!(run_json(&server, &["lookup-key", "k"], 3), [json!({"outcome": "unused"})]);
+    let increment = |key: i64| json!({"op": "increment", "table": "seats", "key": key, "path": "n", "delta": key});
+    let allocation = json!({"op": "allocate", "table": "holds", "pool": "seats", "prefix": [], "count": 2, "value": 1});
+    let transaction = json!({"mutations": [increment(8), increment(7), allocation], "idempotency_key": "k"});
+    let verdict = run_transaction(&server, &transaction).expect_exit_code(0).parse_lines().remove(0);
+    assert_eq!(verdict["results"], json!([8, 7, [[7], [8]]]));
+    let expected = format!("committed at position {}\n8\n7\n[7]\t[8]\n", verdict["position"]);
+    assert_eq!(server.run_client(&["lookup-key", "k"]).expect_exit_code(0).stdout, expected);
+}

@@ -102,6 +102,13 @@ pub async fn resolve_outcome(call: Call) -> CallResult {
     create_verdict_response(&call, verdict, StatusCode::OK).await
 }
 
+pub async fn lookup_key(call: Call) -> CallResult {
+    match call.get_database()?.lookup_key(&call.require_parameter::<String>("idempotency_key")?).await? {
+        Some(verdict) => call.create_read_response(&JsonVerdict::from(verdict)),
+        None => call.create_read_response(&json!({ "outcome": "unused" })),
+    }
+}
+
 pub async fn wait_until_folded(call: Call) -> CallResult {
     let position = call.get_direct_database()?.wait_until_folded().await?.max(call.caller.database.get_last_position());
     Ok(Json(json!({ "position": position })).into_response())

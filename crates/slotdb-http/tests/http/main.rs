@@ -1,5 +1,6 @@
 //! Runs the HTTP API over loopback, on nodes that share an emulated bucket.
 
+mod allocation;
 mod cluster;
 mod limits;
 mod polling;

@@ -3,12 +3,14 @@
 //! A JSON value passes through as text, so its numbers and field order are never changed. Byte
 //! strings are standard base64.
 
+mod allocation;
 mod key;
 mod results;
 mod transaction;
 mod watch;
 mod writer;
 
+pub use allocation::JsonMutationResult;
 pub use key::{JsonBound, JsonKey};
 pub use results::{JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict, estimate_row_bytes};
 pub use transaction::{JsonTransaction, deserialize_present, parse_value_fields};

@@ -7,9 +7,9 @@ use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 
 use super::writer::serialize_object;
-use super::{JsonKey, JsonObject, ObjectWriter, encode_base64};
+use super::{JsonKey, JsonMutationResult, JsonObject, ObjectWriter, encode_base64};
 use crate::model::Name;
-use crate::{Conflict, FailedCheck, FailureReason, Outcome, Position, Row, Value, Verdict};
+use crate::{Conflict, FailedCheck, FailureReason, KeyVerdict, Outcome, Position, Row, Value, Verdict};
 
 /// The names, punctuation, version and expiry of a row.
 const ROW_OVERHEAD_BYTES: usize = 64;
@@ -91,7 +91,11 @@ pub struct JsonVerdict {
     /// `committed`, `rejected`, `invalid` or `aborted`.
     pub outcome: &'static str,
     pub position: Position,
+    /// Empty for the verdict of an idempotency key.
+    #[serde(skip_serializing_if = "String::is_empty")]
     pub intent_id: String,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub results: Vec<JsonMutationResult>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub failed_check: Option<JsonFailedCheck>,
     /// Why the intent was invalid.
@@ -101,13 +105,20 @@ pub struct JsonVerdict {
 
 impl From<Verdict> for JsonVerdict {
     fn from(verdict: Verdict) -> Self {
+        Self { intent_id: verdict.intent_id.to_string(), ..KeyVerdict::from(verdict).into() }
+    }
+}
+
+impl From<KeyVerdict> for JsonVerdict {
+    fn from(verdict: KeyVerdict) -> Self {
         let (outcome, failed_check, message) = match verdict.outcome {
             Outcome::Committed => ("committed", None, None),
             Outcome::Rejected(failed_check) => ("rejected", Some((*failed_check).into()), None),
             Outcome::Invalid(error) => ("invalid", None, Some(error.0)),
             Outcome::Aborted => ("aborted", None, None),
         };
-        Self { outcome, position: verdict.position, intent_id: verdict.intent_id.to_string(), failed_check, message }
+        let results = verdict.results.into_iter().map(Into::into).collect();
+        Self { outcome, position: verdict.position, intent_id: String::new(), results, failed_check, message }
     }
 }
 
@@ -127,6 +138,7 @@ impl From<FailedCheck> for JsonFailedCheck {
     fn from(check: FailedCheck) -> Self {
         let (reason, path, index) = match check.reason {
             FailureReason::RowExists => ("row_exists", None, None),
+            FailureReason::RowAbsent if check.is_exhausted() => ("exhausted", None, None),
             FailureReason::RowAbsent => ("row_absent", None, None),
             FailureReason::VersionMismatch => ("version_mismatch", None, None),
             FailureReason::FieldMismatch { path } => ("field_mismatch", Some(path), None),

@@ -9,9 +9,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
+use super::allocation::{JsonRange, parse_ranges};
 use super::{JsonKey, decode_base64, decode_range_token};
 use crate::model::{FieldUpdate, MutationKind, Name};
-use crate::{Check, Comparison, Condition, Database, InvalidInput, Position, TransactionBuilder, Value};
+use crate::{
+    Allocation, Check, Comparison, Condition, Database, InvalidInput, Key, Position, TransactionBuilder, Value,
+};
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,8 +41,8 @@ impl JsonTransaction {
             builder = builder.add_check(check);
         }
         for (index, mut mutation) in self.mutations.into_iter().enumerate() {
-            let kind = mutation.take_kind().map_err(|error| prefix_error("mutations", index, &error))?;
-            builder = builder.add_mutation(&mutation.table, mutation.key.0, kind);
+            let (key, kind) = mutation.take_fields().map_err(|error| prefix_error("mutations", index, &error))?;
+            builder = builder.add_mutation(&mutation.table, key, kind);
         }
         Ok(match self.idempotency_key {
             Some(idempotency_key) => builder.idempotency_key(idempotency_key),
@@ -103,7 +106,7 @@ impl JsonCheck {
 struct JsonMutation {
     op: MutationName,
     table: Name,
-    key: JsonKey,
+    key: Option<JsonKey>,
     #[serde(default, deserialize_with = "deserialize_present")]
     value: Option<Box<RawValue>>,
     value_base64: Option<String>,
@@ -114,6 +117,11 @@ struct JsonMutation {
     delta: Option<i64>,
     floor: Option<i64>,
     ceiling: Option<i64>,
+    pool: Option<Name>,
+    prefix: Option<JsonKey>,
+    ranges: Option<Vec<JsonRange>>,
+    count: Option<u32>,
+    adjacent: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -125,10 +133,15 @@ enum MutationName {
     Update,
     Increment,
     SetExpiry,
+    Allocate,
 }
 
 impl JsonMutation {
-    fn take_kind(&mut self) -> Result<MutationKind, InvalidInput> {
+    fn take_fields(&mut self) -> Result<(Key, MutationKind), InvalidInput> {
+        let key = match self.op {
+            MutationName::Allocate => Key::default(),
+            _ => take_field(&mut self.key, "key")?.0,
+        };
         let mut take_value = || parse_value_fields(self.value.take(), self.value_base64.take());
         let kind = match self.op {
             MutationName::Create => MutationKind::Create { value: take_value()?, ttl_ms: self.ttl_ms.take() },
@@ -148,8 +161,17 @@ impl JsonMutation {
                 ceiling: self.ceiling.take(),
             },
             MutationName::SetExpiry => MutationKind::SetExpiry { ttl_ms: self.ttl_ms.take() },
+            MutationName::Allocate => MutationKind::Allocate(Box::new(Allocation {
+                value: take_value()?,
+                pool: take_field(&mut self.pool, "pool")?,
+                ranges: parse_ranges(self.prefix.take(), self.ranges.take())?,
+                count: self.count.take().unwrap_or(1),
+                is_adjacent: self.adjacent.take().unwrap_or(false),
+                ttl_ms: self.ttl_ms.take(),
+            })),
         };
         reject_remaining_fields(&[
+            ("key", self.key.is_some()),
             ("value", self.value.is_some()),
             ("value_base64", self.value_base64.is_some()),
             ("ttl_ms", self.ttl_ms.is_some()),
@@ -159,8 +181,13 @@ impl JsonMutation {
             ("delta", self.delta.is_some()),
             ("floor", self.floor.is_some()),
             ("ceiling", self.ceiling.is_some()),
+            ("pool", self.pool.is_some()),
+            ("prefix", self.prefix.is_some()),
+            ("ranges", self.ranges.is_some()),
+            ("count", self.count.is_some()),
+            ("adjacent", self.adjacent.is_some()),
         ])?;
-        Ok(kind)
+        Ok((key, kind))
     }
 }
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 use serde_json::{Value as Json, json};
 use slotdb::json::{JsonBound, JsonKey, JsonValue, JsonVerdict, parse_value_fields};
 use slotdb::{
-    ChangeKind, Comparison, Database, Error, IndexDefinition, Key, KeyRange, Position, ReadWriteTransaction, Result,
-    Route, Row, Scan, TableChangeKind, TableOptions, Value, Verdict, WatchOptions, create_key_range,
+    Allocation, ChangeKind, Comparison, Database, Error, IndexDefinition, Key, KeyRange, Position,
+    ReadWriteTransaction, Result, Route, Row, Scan, TableChangeKind, TableOptions, Value, Verdict, WatchOptions,
+    create_key_range,
 };
 
 use crate::cluster::Cluster;
@@ -39,6 +40,29 @@ async fn execute_call(
     Ok(match get_text(&call["call"]) {
         "commit" => format_verdict(commit_steps(database, table, call).await?),
         "resolve_key" => format_verdict(database.resolve_key(get_text(&call["idempotency_key"])).await?),
+        "lookup_key" => {
+            database.lookup_key(get_text(&call["idempotency_key"])).await?.map_or(Json::Null, format_verdict)
+        }
+        "allocate" => format_verdict(allocate_keys(database, table, call).await?),
+        "watch_claims" => {
+            let mut watch = database.watch(&format!("{table}_claims"), KeyRange::all(), start);
+            for _ in 0..call["count"].as_u64().unwrap() {
+                watch.next_change_set().await?;
+            }
+            Json::Null
+        }
+        "increment_once" => {
+            let (key, delta) = (parse_key(&call["key"])?, call["delta"].as_i64().unwrap());
+            let increment = async |transaction: ReadWriteTransaction| {
+                transaction.increment_within(table, &key, "count", delta, None, call["ceiling"].as_i64())?;
+                transaction.get(table, &key).await
+            };
+            let run = database.run_transaction_once(get_text(&call["idempotency_key"]), increment).await?;
+            json!([
+                format_verdict(run.verdict),
+                Vec::from_iter(run.value.flatten().map(|row| format_value(&row.value)))
+            ])
+        }
         "insert" => {
             database.insert(table, parse_key(&call["key"])?, parse_value(&call["value"])).await?.is_accepted().into()
         }
@@ -120,9 +144,33 @@ async fn watch_tables(database: &Database, table: &str, start: Position, call: &
     Ok(changes.into())
 }
 
-fn parse_scan(table: &str, options: &Json) -> Scan {
+async fn allocate_keys(database: &Database, table: &str, call: &Json) -> Result<Verdict> {
+    let (claims, options) = (format!("{table}_claims"), &call["options"]);
+    database.create_table(&claims, TableOptions::default()).await?;
+    let allocation = Allocation {
+        ranges: options["ranges"]
+            .as_array()
+            .map_or(vec![parse_range(options)], |ranges| ranges.iter().map(parse_range).collect()),
+        is_adjacent: options["adjacent"] == true,
+        ttl_ms: call["ttl_ms"].as_u64(),
+        ..Allocation::new(table, options["count"].as_u64().unwrap_or(1) as u32, json!({}))
+    };
+    let builder = database.transaction().allocate(&claims, allocation);
+    call["idempotency_key"]
+        .as_str()
+        .into_iter()
+        .fold(builder, |builder, key| builder.idempotency_key(key))
+        .commit()
+        .await
+}
+
+fn parse_range(options: &Json) -> KeyRange {
     let [prefix, start, end] = ["prefix", "start", "end"].map(|name| options.get(name).map(parse_bound));
-    let mut scan = Scan::new(table, create_key_range(prefix, start, end));
+    create_key_range(prefix, start, end)
+}
+
+fn parse_scan(table: &str, options: &Json) -> Scan {
+    let mut scan = Scan::new(table, parse_range(options));
     scan = scan.limit(options["limit"].as_u64().map_or(usize::MAX, |limit| limit as usize));
     scan = options["index"].as_str().into_iter().fold(scan, Scan::index);
     if options["reverse"] == true { scan.reverse() } else { scan }
@@ -190,11 +238,12 @@ fn format_keys(rows: Vec<Row>) -> Json {
     rows.into_iter().map(|row| json!(JsonKey(row.key))).collect()
 }
 
-fn format_verdict(verdict: Verdict) -> Json {
-    match JsonVerdict::from(verdict) {
+fn format_verdict(verdict: impl Into<JsonVerdict>) -> Json {
+    match verdict.into() {
         JsonVerdict { failed_check: Some(check), .. } => {
             json!({"reason": check.reason, "key": check.key, "value": check.row.map(|row| format_value(&row.value.0))})
         }
+        JsonVerdict { results, .. } if !results.is_empty() => json!({"results": results}),
         verdict => verdict.outcome.into(),
     }
 }

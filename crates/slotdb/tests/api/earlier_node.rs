@@ -39,7 +39,13 @@ async fn new_requests_are_refused_with_the_upgrade_step_before_they_are_sent() {
         }
     });
     let replacement = database.run_transaction(|transaction| async move { transaction.replace("seats", 1, json!({})) });
-    for result in [replacement.await, database.get_table_creation_position("seats").await.map(drop)] {
+    let allocation = database.transaction().allocate("seats", slotdb::Allocation::new("venue", 1, json!({}))).commit();
+    for result in [
+        replacement.await,
+        allocation.await.map(drop),
+        database.lookup_key("key").await.map(drop),
+        database.get_table_creation_position("seats").await.map(drop),
+    ] {
         let Err(Error::Refused(RefusalReason::Unavailable(message))) = result else { panic!("unexpected {result:?}") };
         assert!(message.ends_with("upgrade them first"), "{message}");
     }

@@ -1,5 +1,6 @@
 //! The public API against real nodes on the emulator.
 
+mod allocation;
 mod closures;
 mod cluster;
 mod conformance;
