@@ -57,6 +57,7 @@ CASES: dict[str, tuple[str, str]] = {
     "kill-after-direct-ack": ("--fault kill-after-direct-ack", "visibility"),
     "rate-500": ("--rate 500", ""),
     "single": ("--idle 4 --workers 1 --rate 4", "idle count"),
+    "best-available": ("--transactions best-available", "granted rejected cpu"),
     "lifecycle": ("--transactions lifecycle", "follow_up"),
     "large-orders": ("--order-bytes 1500", ""),
     "mostly-checked": ("--hold-share 0.9", ""),
