@@ -77,7 +77,11 @@ export class Database {
         const value = await body(new ReadWriteTransaction(attempt));
         const nextAttempt = await awaitNative(attempt.commitOrRetry());
         if (nextAttempt === null) {
-          return { verdict: wire.decodeKeyVerdict(await executeCall(attempt, "get_key_verdict")), repeated: false, value };
+          return {
+            verdict: wire.decodeKeyVerdict(await executeCall(attempt, "get_key_verdict")),
+            repeated: false,
+            value,
+          };
         }
         attempt = nextAttempt;
       }

@@ -3,7 +3,17 @@
 import { InvalidInputError } from "./errors.js";
 import { encodeJson } from "./json.js";
 import { callNative, executeCall, executeEncodedCall, type NativeDatabase, type NativeTransaction } from "./native.js";
-import type { AllocateOptions, IncrementOptions, Key, Operator, Page, Row, ScanOptions, Verdict, WriteOptions } from "./types.js";
+import type {
+  AllocateOptions,
+  IncrementOptions,
+  Key,
+  Operator,
+  Page,
+  Row,
+  ScanOptions,
+  Verdict,
+  WriteOptions,
+} from "./types.js";
 import * as wire from "./wire.js";
 
 type IncrementArguments = [delta?: number | bigint, options?: IncrementOptions];
@@ -104,7 +114,8 @@ export class TransactionBuilder {
   allocate(table: string, value: unknown, options: AllocateOptions): this {
     const names = ["pool", "prefix", "ranges", "count", "adjacent", "ttlMs"] as const;
     const { pool, prefix, ranges, count, adjacent, ttlMs } = wire.validateOptions(options, ...names);
-    if (count === undefined && "count" in options) throw new InvalidInputError("count must be an integer, not undefined");
+    if (count === undefined && "count" in options)
+      throw new InvalidInputError("count must be an integer, not undefined");
     return this.#addMutation({
       op: "allocate",
       ...wire.encodeRow(table, [], value),
@@ -185,7 +196,9 @@ export class ReadWriteTransaction {
 
   /** Adds `delta`, or 1, to an integer field without reading the row. The commit throws for a result outside the bounds. */
   increment(table: string, key: Key, path: string, ...deltaAndOptions: IncrementArguments): void {
-    callNative(() => this.#native.addWrite(encodeJson({ increment: encodeIncrement(table, key, path, deltaAndOptions) })));
+    callNative(() =>
+      this.#native.addWrite(encodeJson({ increment: encodeIncrement(table, key, path, deltaAndOptions) })),
+    );
   }
 
   delete(table: string, key: Key): void {

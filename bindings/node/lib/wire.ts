@@ -199,7 +199,12 @@ export function decodeVerdict(wire: WireVerdict): Verdict {
   return Object.assign(decodeKeyVerdict(wire), { intentId: wire.intent_id });
 }
 
-export function decodeKeyVerdict({ outcome, position, failed_check: check, results: encoded }: WireVerdict): KeyVerdict {
+export function decodeKeyVerdict({
+  outcome,
+  position,
+  failed_check: check,
+  results: encoded,
+}: WireVerdict): KeyVerdict {
   const failedCheck = check
     ? { path: null, index: null, ...check, key: decodeKey(check.key), row: check.row && decodeRow(check.row) }
     : null;

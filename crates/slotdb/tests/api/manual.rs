@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde_json::json;
 use slotdb::{
-    Comparison, Consistency, Database, Error, IndexDefinition, KeyRange, ReadWriteTransaction, Scan, TableOptions,
-    WatchOptions,
+    Allocation, Comparison, Consistency, Database, Error, IndexDefinition, KeyRange, ReadWriteTransaction, Scan,
+    TableOptions, WatchOptions,
 };
 
 use crate::cluster::Cluster;
@@ -104,6 +104,26 @@ async fn run_client_examples() -> Result<(), Error> {
         result => result?,
     };
     assert!(verdict.is_committed());
+
+    db.create_table("venue", TableOptions::default()).await?;
+    let layout = (1..=20).fold(db.transaction(), |layout, seat| layout.put("venue", (43, "A", seat), json!({})));
+    assert!(layout.commit().await?.is_committed());
+
+    let sections = [KeyRange::prefix((43, "VIP")), KeyRange::prefix((43, "A"))];
+    let best_two = Allocation::new("venue", 2, json!({"cart": 9})).ranges(sections).adjacent().ttl(ttl);
+    let hold = db.transaction().allocate("seats", best_two).increment("orders", "totals", "holds", 1).commit().await?;
+    assert_eq!(hold.get_allocated_keys().unwrap(), [(43, "A", 1).into(), (43, "A", 2).into()]);
+    assert_eq!(hold.get_counter(), Some(1));
+
+    let record_payment = async |transaction: ReadWriteTransaction| {
+        transaction.put("orders", "order-3", json!({"cart": 9}))?;
+        transaction.increment("orders", "totals", "cents", 19600)
+    };
+    assert_eq!(db.lookup_key("payment-3").await?, None);
+    let first = db.run_transaction_once("payment-3", record_payment).await?;
+    let second = db.run_transaction_once("payment-3", record_payment).await?;
+    assert_eq!((first.value, second.value), (Some(()), None));
+    assert_eq!(db.lookup_key("payment-3").await?, Some(second.verdict));
     Ok(())
 }
 
