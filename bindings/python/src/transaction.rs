@@ -204,6 +204,7 @@ impl ReadWriteTransaction {
     fn use_idempotency_key(&self, idempotency_key: String) -> Operation {
         let transaction = self.0.clone();
         Operation::new(async move { transaction.use_idempotency_key(&idempotency_key).await })
+            .with_fraction_type(self.1)
     }
 
     /// The verdict that the commit has given the idempotency key.

@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p slotdb-txn --example allocation_benchmark [ROW_COUNT]`
 
+#![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
