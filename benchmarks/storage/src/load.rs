@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use futures::StreamExt;
-use slotdb_checkpoint::{CheckpointRecord, Engine, collect_garbage, publish_record, read_newest};
+use slotdb_checkpoint::{CheckpointRecord, Collector, Engine, RetainedHistory, publish_record, read_newest};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageConfig, create_table_cache, start_engine};
 use slotdb_txn::keyspace::FIRST_USER_KEYSPACE;
@@ -67,12 +67,13 @@ impl Loader {
         let (parent, changes) = (&newest.record, vec![Box::new(changes) as _]);
         let engine = self.engine.write_changes(parent, changes, parent.cursor.head, &parent.catalog).await?;
         let number = newest.record.number.next();
-        let record = CheckpointRecord { number, oldest_number: number, engine, ..newest.record };
-        let publication = publish_record(&self.client, record.clone(), record, newest.floor_condition).await?;
+        let history = RetainedHistory { floor_cursor: parent.history.floor_cursor, ..RetainedHistory::default() };
+        let record = CheckpointRecord { number, engine, history, ..newest.record };
+        let publication = publish_record(&self.client, record, newest.floor_condition).await?;
         let (client, publication) = (self.client.clone(), publication.context("a node is running")?);
         self.engine.start_compactions(&publication.record)?;
         if number.0.is_multiple_of(8) {
-            collect_garbage(&client, &publication).await?;
+            Collector::default().collect_garbage(&client, &publication).await?;
         }
         Ok(())
     }

@@ -1,180 +1,143 @@
-//! Deleting the slots, checkpoints and tables that a published floor has made unreachable.
-//!
-//! A slot is deleted only if it is known to belong to a valid epoch. Any other may be one of the foreign slots that
-//! stop an old leader, whose PUT or probe would succeed once it is gone. Such a slot is replaced by a fence.
+//! Deleting the slots, checkpoints, tables and archive objects that a published floor has made unreachable.
 
-use std::ops::Range;
-use std::pin::pin;
-
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use slotdb_format::collections::HashSet;
-use slotdb_format::ids::SlotNumber;
-use slotdb_format::log::{EpochHeader, FENCE_OBJECT, LogCursor, Slot};
-use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::store::{LOG_DIRECTORY, ObjectName, PutCondition};
+use slotdb_format::ids::{CheckpointNumber, Position, SlotNumber};
+use slotdb_format::store::INBOX_DIRECTORY;
+use slotdb_lsm::table::{TABLE_DIRECTORY, TableName};
 
-use super::{CHECKPOINT_DIRECTORY, CheckpointBucket, ListedObject, Publication, StorageError, TABLE_DIRECTORY};
+use crate::archive::ARCHIVE_DIRECTORY;
+use crate::collect_listed::{delete_numbered_objects, delete_paths};
+use crate::collect_slots::{collect_slots, fence_later_void_slots};
+use crate::ports::{CheckpointBucket, ListedObject, StorageError};
+use crate::publish::Publication;
+use crate::record::CheckpointRecord;
+use crate::retained::{CHECKPOINT_DIRECTORY, PurgeStage};
+use crate::retained_tables::RetainedTables;
 
-/// Bounds memory. The bucket spreads each deletion over time, so it should get all that there is to delete.
-pub(crate) const MAX_PATHS_PER_DELETE: usize = 100_000;
-/// A listing counts as ordered, and is cut short, after this many ascending names past the bound.
-/// A wrong guess only postpones a deletion.
-const ORDERED_NAME_COUNT: usize = 32;
-/// One checkpoint in this many lists the log from slot 0, past all fences, to find stray slots.
+/// One checkpoint in this many lists every directory from its start, to find the late PUTs of stale processes.
 /// So does every checkpoint of an idle database, which takes days to write as many.
 const FULL_LISTING_INTERVAL: u64 = 1024;
-/// Every collected name starts with a decimal number of this width.
-const NUMBER_WIDTH: usize = 20;
-const MAX_CONCURRENT_FENCES: usize = 16;
-/// A rival's slots lie within a few windows of the claim that defeated it. This many later slots are searched for them.
-const MAX_VOID_SLOT_DISTANCE: u64 = 1024;
 
-/// Returns the number below which the log now holds only fences.
-pub async fn collect_garbage(
-    bucket: &impl CheckpointBucket,
-    publication: &Publication,
-) -> Result<SlotNumber, StorageError> {
-    let Publication { record, oldest } = publication;
-    let floor_slot = record.to_floor().slot;
-    let first_slot = if is_full_listing_due(publication) { 0 } else { record.collected_below.0 };
-
-    // Every slot from the live epoch's claim to the resume slot is its own. Before format 3 no claim was void.
-    let live_slots = record.oldest_cursor.epoch.map_or(0, |epoch| epoch.id.claim_slot.0)..floor_slot.0;
-    let live_tables: HashSet<String> = oldest.engine.tables.iter().map(ToString::to_string).collect();
-    let is_dead_table = |_, object: &ListedObject| !live_tables.contains(&object.path);
-
-    let (slots, later_slots, checkpoints, tables) = futures::join!(
-        collect_slots(bucket, first_slot..floor_slot.0, live_slots),
-        fence_later_void_slots(bucket, &record.cursor),
-        delete_numbered_objects(bucket, CHECKPOINT_DIRECTORY, 1..oldest.number.0, |_, _| true),
-        delete_numbered_objects(bucket, TABLE_DIRECTORY, 1..oldest.engine.settled_below.0, is_dead_table),
-    );
-    slots.and(later_slots).and(checkpoints).and(tables).map(|()| floor_slot)
+/// What a collection has achieved. A checkpoint records it, so that later collections have less to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CollectionProgress {
+    /// The log holds only fences below this number.
+    pub slot: SlotNumber,
+    /// The collected checkpoint.
+    pub number: CheckpointNumber,
+    /// The regional bucket holds no value that the purge at this position has erased.
+    pub purge_position: Position,
 }
 
-/// Whether the collection after `publication` should look for stray slots.
-pub fn is_full_listing_due(Publication { record, oldest }: &Publication) -> bool {
-    let is_idle = oldest.engine.tables == record.engine.tables;
-    is_idle || record.number.0.is_multiple_of(FULL_LISTING_INTERVAL)
+/// Collects the regional bucket. What it remembers only saves requests.
+#[derive(Debug, Default)]
+pub struct Collector {
+    tables: RetainedTables,
+    /// Every table below this generation has been deleted, except for `undeleted_tables`.
+    settled_below: CheckpointNumber,
+    undeleted_tables: Vec<TableName>,
+    /// The archive objects before this position have been deleted.
+    archive_start: Position,
+    /// For the purge at a position, the inbox objects that have existed since its first collection.
+    purged_inbox: Option<(Position, HashSet<String>)>,
 }
 
-/// Leaves only fences among `numbers`. The slots in `valid_slots` are known to belong to a valid epoch.
-async fn collect_slots(
-    bucket: &impl CheckpointBucket,
-    numbers: Range<u64>,
-    mut valid_slots: Range<u64>,
-) -> Result<(), StorageError> {
-    // A fence is smaller than any other slot, so the listing identifies it. If a valid epoch's slot is
-    // replaced by a fence before its late deletion, that fence fences nothing.
-    let mut earlier_slots = Vec::new();
+/// Whether the collection after `publication` should look for strays.
+pub fn is_full_listing_due(Publication { record }: &Publication) -> bool {
+    record.history.is_idle
+        || record.history.purge.stage == PurgeStage::Collecting
+        || record.number.0.is_multiple_of(FULL_LISTING_INTERVAL)
+}
+
+impl Collector {
+    pub async fn collect_garbage(
+        &mut self,
+        bucket: &impl CheckpointBucket,
+        publication: &Publication,
+    ) -> Result<CollectionProgress, StorageError> {
+        let (record, floor_slot) = (&publication.record, publication.record.to_floor().slot);
+        let mut first_slot = record.collected_below;
+        if is_full_listing_due(publication) {
+            (first_slot, self.settled_below, self.archive_start) = Default::default();
+        }
+        // Every slot from the live epoch's claim to the resume slot is its own. Before format 3 no claim was void.
+        let live_slots = record.history.floor_cursor.epoch.map_or(0, |epoch| epoch.id.claim_slot.0)..floor_slot.0;
+        let archive_start = self.archive_start;
+        let (slots, later_slots, checkpoints, archive, tables) = futures::join!(
+            collect_slots(bucket, first_slot.0..floor_slot.0, live_slots),
+            fence_later_void_slots(bucket, &record.cursor),
+            collect_checkpoints(bucket, record),
+            collect_archive(bucket, record, archive_start),
+            self.collect_tables(bucket, record),
+        );
+        self.archive_start = *archive.as_ref().unwrap_or(&archive_start);
+        slots.and(later_slots).and(checkpoints).and(archive).and(tables)?;
+        let purge_position = self.check_purge(bucket, record).await?;
+        Ok(CollectionProgress { slot: floor_slot, number: record.number, purge_position })
+    }
+
+    /// A table of a settled generation that no retained checkpoint has is in no later one.
+    async fn collect_tables(
+        &mut self,
+        bucket: &impl CheckpointBucket,
+        record: &CheckpointRecord,
+    ) -> Result<(), StorageError> {
+        let (live_tables, settled_below) =
+            (self.tables.list_tables(bucket, record).await?, record.engine.settled_below);
+        if settled_below < self.settled_below {
+            return Ok(());
+        }
+        let is_dead = |name: &&TableName| name.generation < self.settled_below && !live_tables.contains_key(name);
+        let dead_paths = self.undeleted_tables.iter().filter(is_dead).map(ToString::to_string).collect();
+        let live_paths: HashSet<String> = live_tables.keys().map(ToString::to_string).collect();
+        let is_unlisted = |_, object: &ListedObject| !live_paths.contains(&object.path);
+        let generations = self.settled_below.0.max(1)..settled_below.0;
+        let result = delete_paths(bucket, dead_paths).await;
+        result.and(delete_numbered_objects(bucket, TABLE_DIRECTORY, generations, is_unlisted).await)?;
+        (self.settled_below, self.undeleted_tables) = (settled_below, live_tables.into_keys().collect());
+        Ok(())
+    }
+
+    /// After a complete collection for `record`, the position of the last purge whose values the bucket has lost.
+    /// The inbox objects from before a purge are the leader's to delete.
+    async fn check_purge(
+        &mut self,
+        bucket: &impl CheckpointBucket,
+        record: &CheckpointRecord,
+    ) -> Result<Position, StorageError> {
+        let purge = record.history.purge;
+        if purge.stage != PurgeStage::Collecting {
+            return Ok(purge.finished_position);
+        }
+        let objects = bucket.list_objects(INBOX_DIRECTORY, None).map_ok(|object| object.path);
+        let mut paths: HashSet<String> = objects.try_collect().await?;
+        if let Some((_, earlier_paths)) = self.purged_inbox.take().filter(|(position, _)| *position == purge.position) {
+            paths.retain(|path| earlier_paths.contains(path));
+        }
+        let position = if paths.is_empty() { purge.position } else { purge.finished_position };
+        self.purged_inbox = Some((purge.position, paths));
+        Ok(position)
+    }
+}
+
+/// The base of a running purge is in no checkpoint yet, and its generation is not settled.
+async fn collect_checkpoints(bucket: &impl CheckpointBucket, record: &CheckpointRecord) -> Result<(), StorageError> {
+    let retained_paths: HashSet<String> = record.iter_retained().map(|checkpoint| checkpoint.to_path()).collect();
     let is_dead = |number, object: &ListedObject| {
-        if object.byte_count <= FENCE_OBJECT.len() as u64 {
-            return is_planted(PlantedBug::DeleteFences);
-        }
-        let is_valid = valid_slots.contains(&number) || is_planted(PlantedBug::DeleteVoidSlots);
-        earlier_slots.extend((!is_valid).then_some(number));
-        is_valid
+        !retained_paths.contains(&object.path) && (number < record.engine.settled_below.0 || !object.path.contains('-'))
     };
-    let mut result = delete_numbered_objects(bucket, LOG_DIRECTORY, numbers, is_dead).await;
-
-    // From the highest slot down, so that one header covers most of its epoch.
-    earlier_slots.sort_unstable();
-    let (mut dead_paths, mut fenced_paths) = (Vec::new(), Vec::new());
-    let mut proving_slot = 0;
-    for number in earlier_slots.into_iter().rev() {
-        let path = ObjectName::Slot(SlotNumber(number)).to_string();
-        if valid_slots.contains(&number) {
-            dead_paths.push(path);
-            continue;
-        }
-        if !(valid_slots.end..proving_slot).contains(&number) {
-            let Some(object) = bucket.get_object(&path).await? else { continue };
-            let header =
-                Slot::decode(SlotNumber(number), &object.bytes).ok().and_then(|slot| slot.get_header().copied());
-            if let Some(header) = header.filter(|header| header.is_epoch_proven()) {
-                (valid_slots, proving_slot) = (header.epoch_id.claim_slot.0..header.complete_below.0, number);
-            }
-        }
-        fenced_paths.push(path);
-    }
-    for paths in dead_paths.chunks(MAX_PATHS_PER_DELETE) {
-        result = result.and(bucket.delete_objects(paths.to_vec()).await);
-    }
-    result.and(put_fences(bucket, fenced_paths).await)
+    delete_numbered_objects(bucket, CHECKPOINT_DIRECTORY, 1..record.number.0, is_dead).await
 }
 
-/// Replaces the void slots past `cursor` with fences. They hold values, and the floor of an idle log could take
-/// hours to pass them. Both are foreign to every valid epoch, so no reader's result changes.
-async fn fence_later_void_slots(bucket: &impl CheckpointBucket, cursor: &LogCursor) -> Result<(), StorageError> {
-    let Some(live_id) = cursor.epoch.map(|epoch| epoch.id) else { return Ok(()) };
-    let mut numbers = Vec::new();
-    let record_slot = |number, object: &ListedObject| {
-        numbers.extend((object.byte_count > FENCE_OBJECT.len() as u64).then_some(number));
-        false
-    };
-    let searched = cursor.resume_slot.0..live_id.claim_slot.0 + MAX_VOID_SLOT_DISTANCE;
-    delete_numbered_objects(bucket, LOG_DIRECTORY, searched, record_slot).await?;
-    numbers.sort_unstable();
-    let (mut void_ids, mut paths) = (HashSet::default(), Vec::new());
-    for slot_number in numbers.into_iter().map(SlotNumber) {
-        let path = ObjectName::Slot(slot_number).to_string();
-        let Some(object) = bucket.get_object(&path).await? else { continue };
-        // Only the cursor may show that an epoch is void: other slots may have been collected since.
-        let is_void = match Slot::decode(slot_number, &object.bytes) {
-            Ok(Slot::Claim { header, predecessor: Some(predecessor), .. }) => {
-                predecessor.claim_slot < live_id.claim_slot && void_ids.insert(header.epoch_id)
-            }
-            Ok(Slot::Data { header: EpochHeader { epoch_id, .. }, .. }) => {
-                (epoch_id.claim_slot < cursor.resume_slot && epoch_id != live_id) || void_ids.contains(&epoch_id)
-            }
-            _ => false,
-        };
-        paths.extend(is_void.then_some(path));
-    }
-    put_fences(bucket, paths).await
-}
-
-async fn put_fences(bucket: &impl CheckpointBucket, paths: Vec<String>) -> Result<(), StorageError> {
-    let put_fence =
-        async |path: String| bucket.put_object(&path, Bytes::from_static(FENCE_OBJECT), PutCondition::Overwrite).await;
-    let results = stream::iter(paths).map(put_fence).buffer_unordered(MAX_CONCURRENT_FENCES);
-    results.fold(Ok(()), async |result, fence_result| result.and(fence_result)).await
-}
-
-/// Deletes the objects of `directory` whose names start with one of `numbers` and that satisfy `is_dead`.
-/// It continues after a failed deletion, or one locked object would keep all later ones.
-async fn delete_numbered_objects(
+/// Returns the position before which no object remains. None is known to remain before `start`.
+async fn collect_archive(
     bucket: &impl CheckpointBucket,
-    directory: &str,
-    numbers: Range<u64>,
-    mut is_dead: impl FnMut(u64, &ListedObject) -> bool,
-) -> Result<(), StorageError> {
-    if numbers.is_empty() {
-        return Ok(());
-    }
-    let start_after = numbers.start.checked_sub(1).map(|number| format!("{directory}/{number:0NUMBER_WIDTH$}"));
-    let mut objects = pin!(bucket.list_objects(directory, start_after));
-    let (mut dead_paths, mut result) = (Vec::new(), Ok(()));
-    let (mut previous_number, mut is_ordered, mut past_bound_count) = (0, true, 0);
-    while !(is_ordered && past_bound_count >= ORDERED_NAME_COUNT)
-        && let Some(object) = objects.try_next().await?
-    {
-        let Some(number) = parse_number(directory, &object.path) else { continue };
-        is_ordered &= std::mem::replace(&mut previous_number, number) <= number;
-        past_bound_count += usize::from(number >= numbers.end);
-        if numbers.contains(&number) && is_dead(number, &object) {
-            dead_paths.push(object.path);
-        }
-        if dead_paths.len() == MAX_PATHS_PER_DELETE {
-            result = result.and(bucket.delete_objects(std::mem::take(&mut dead_paths)).await);
-        }
-    }
-    if dead_paths.is_empty() { result } else { result.and(bucket.delete_objects(dead_paths).await) }
-}
-
-/// `None` for an object that this database did not write, such as one of a database under a nested prefix.
-fn parse_number(directory: &str, path: &str) -> Option<u64> {
-    let name = path.strip_prefix(directory)?.strip_prefix('/').filter(|name| !name.contains('/'))?;
-    name.get(..NUMBER_WIDTH)?.parse().ok()
+    record: &CheckpointRecord,
+    start: Position,
+) -> Result<Position, StorageError> {
+    let end = record.get_oldest_head().position;
+    let replaced_paths = record.history.replaced_objects.iter().map(|(_, name)| name.to_string()).collect();
+    let result = delete_paths(bucket, replaced_paths).await;
+    result.and(delete_numbered_objects(bucket, ARCHIVE_DIRECTORY, start.0..end.0, |_, _| true).await).map(|()| end)
 }

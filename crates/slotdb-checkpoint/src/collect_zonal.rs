@@ -11,7 +11,8 @@ use slotdb_format::log::{FENCE_OBJECT, LogCursor, ZonalBucketId};
 use slotdb_format::store::{ObjectName, ZONAL_DIRECTORY, parse_zonal_path};
 use slotdb_log::ZonalGarbage;
 
-use crate::collect::{MAX_PATHS_PER_DELETE, is_full_listing_due};
+use crate::collect::is_full_listing_due;
+use crate::collect_listed::MAX_PATHS_PER_DELETE;
 use crate::ports::{CheckpointBucket, StorageError};
 use crate::publish::Publication;
 
@@ -34,7 +35,7 @@ impl ZonalCollector {
         bucket: &impl CheckpointBucket,
         publication: &Publication,
     ) -> Result<(), StorageError> {
-        let floor_cursor = publication.record.oldest_cursor;
+        let floor_cursor = publication.record.history.floor_cursor;
         match (self.collected.take().and_then(|cursor| cursor.epoch), floor_cursor.epoch) {
             (Some(collected), Some(live)) if collected.id == live.id && !is_full_listing_due(publication) => {
                 if live.zonal.is_some_and(|quorum| quorum.bucket_ids.contains(&self.bucket_id)) {

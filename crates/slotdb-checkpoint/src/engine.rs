@@ -3,15 +3,28 @@
 use std::sync::Arc;
 
 use slotdb_format::ids::CheckpointNumber;
-use slotdb_format::log::LogHead;
-use slotdb_lsm::compaction::{RowSource, TreeHead, TreeWriter, WrittenTree};
-use slotdb_txn::{Catalog, SealedLayer, collect_changes};
+use slotdb_format::log::{CommittedBatch, LogCursor, LogHead};
+use slotdb_format::time::Timestamp;
+use slotdb_lsm::compaction::{RowSource, Spawner, TreeHead, TreeWriter, WrittenTree};
+use slotdb_lsm::table::Manifest;
+use slotdb_txn::{Catalog, Checkpoint, SealedLayer, State, collect_changes, collect_sweep_changes};
 
-use super::{CheckpointRecord, EngineState, StorageError};
+use crate::ports::StorageError;
+use crate::record::{CheckpointRecord, EngineState};
+
+/// A long replay calls [`Engine::apply_batches`] with about this many bytes of entries, which bounds its memory.
+pub const REPLAY_STEP_BYTES: usize = 128 << 20;
 
 /// Dropping it cancels its compactions.
 pub struct Engine {
     writer: TreeWriter,
+}
+
+pub(crate) struct WrittenState {
+    pub state: EngineState,
+    pub is_sweep_pending: bool,
+    /// A table may hold garbage from up to the erased time.
+    pub has_due_garbage: bool,
 }
 
 impl Engine {
@@ -19,23 +32,8 @@ impl Engine {
         Self { writer }
     }
 
-    /// The state of checkpoint `parent.number + 1`: `parent` with the entries that `layers` have after it.
-    /// All its tables are durable on return.
-    pub async fn write_layers(
-        &mut self,
-        parent: &CheckpointRecord,
-        layers: &[Arc<SealedLayer>],
-    ) -> Result<EngineState, StorageError> {
-        let base = parent.to_checkpoint(parent.open_reader(self.writer.get_cache())?);
-        let changes = collect_changes(&base, layers).await?;
-        let (head, catalog) =
-            layers.last().map_or((base.cursor.head, base.catalog), |last| (last.get_cursor().head, last.get_catalog()));
-        let mut state = self.write_changes(parent, changes.sources, head, &catalog).await?;
-        state.next_due_at = changes.is_sweep_pending.then_some(head.time).or(state.next_due_at);
-        Ok(state)
-    }
-
-    /// The same for `changes`, which lead to `head` and `catalog`. A later change overrides an earlier one.
+    /// The state of checkpoint `parent.number + 1`: `parent` with `changes`, which lead to `head` and `catalog`.
+    /// A later change overrides an earlier one. All its tables are durable on return.
     pub async fn write_changes(
         &mut self,
         parent: &CheckpointRecord,
@@ -43,25 +41,112 @@ impl Engine {
         head: LogHead,
         catalog: &Catalog,
     ) -> Result<EngineState, StorageError> {
-        let head = create_tree_head(parent.number.next(), head, catalog);
-        let WrittenTree { manifest, settled_below, compaction_due_at } =
-            self.writer.write_tree(parent.decode_manifest()?, parent.engine.settled_below, changes, head).await?;
-        let tables = manifest.runs.iter().flatten().map(|(name, _)| *name).collect();
-        Ok(EngineState { tables, settled_below, metadata: manifest.encode(), next_due_at: compaction_due_at })
+        let head = create_tree_head(parent.number.next(), head, catalog, None);
+        Ok(self.write_tree(parent, changes, head).await?.state)
     }
 
-    /// Starts the compactions that the published `record` needs. A later checkpoint of this engine
+    /// The unpublished successor of `parent` that has the entries of `batches`, which follow it. Its history is unchanged.
+    pub async fn apply_batches(
+        &mut self,
+        parent: CheckpointRecord,
+        batches: Vec<CommittedBatch>,
+    ) -> Result<CheckpointRecord, StorageError> {
+        let Some(head) = batches.last().map(CommittedBatch::get_head) else { return Ok(parent) };
+        self.start_compactions(&parent)?;
+        let (mut state, cursor) = (State::new(self.open_checkpoint(&parent)?), LogCursor { head, ..parent.cursor });
+        batches.into_iter().for_each(|batch| state.apply_batch(&batch.batch));
+        state.seal_layer(cursor);
+        let engine = self.write_layers(&parent, &state.get_sealed_layers(), None).await?.state;
+        let (number, catalog) = (parent.number.next(), state.get_catalog().clone());
+        Ok(CheckpointRecord { number, cursor, catalog, engine, ..parent })
+    }
+
+    /// Starts the compactions that `record` needs. A later checkpoint of this engine
     /// includes their results. An error is that of an earlier compaction, which has been started again.
     pub fn start_compactions(&mut self, record: &CheckpointRecord) -> Result<(), StorageError> {
-        let head = create_tree_head(record.number, record.cursor.head, &record.catalog);
+        let erased_time = record.history.purge.get_erased_time();
+        let head = create_tree_head(record.number, record.cursor.head, &record.catalog, erased_time);
         Ok(self.writer.start_compactions(&record.decode_manifest()?, record.engine.settled_below, head)?)
     }
 
     pub async fn wait_for_compactions(&mut self) {
         self.writer.wait_for_compactions().await;
     }
+
+    /// The spawners of checkpoints and of compactions.
+    pub fn get_spawners(&self) -> [Spawner; 2] {
+        self.writer.get_spawners()
+    }
+
+    /// An engine for another chain of checkpoints. All its work yields to this one's checkpoints.
+    pub(crate) fn fork(&self) -> Self {
+        Self { writer: self.writer.fork() }
+    }
+
+    /// As [`Self::write_changes`], for the entries that `layers` have after `parent`.
+    pub(crate) async fn write_layers(
+        &mut self,
+        parent: &CheckpointRecord,
+        layers: &[Arc<SealedLayer>],
+        erased_time: Option<Timestamp>,
+    ) -> Result<WrittenState, StorageError> {
+        let base = self.open_checkpoint(parent)?;
+        let changes = collect_changes(&base, layers).await?;
+        let (head, catalog) =
+            layers.last().map_or((base.cursor.head, base.catalog), |last| (last.get_cursor().head, last.get_catalog()));
+        let tree_head = create_tree_head(parent.number.next(), head, &catalog, erased_time);
+        let mut written = self.write_tree(parent, changes.sources, tree_head).await?;
+        written.state.next_due_at = changes.is_sweep_pending.then_some(head.time).or(written.state.next_due_at);
+        Ok(WrittenState { is_sweep_pending: changes.is_sweep_pending, ..written })
+    }
+
+    /// The unpublished state of `record` after a whole sweep, in one run without garbage.
+    pub(crate) async fn erase_garbage(
+        mut self,
+        mut record: CheckpointRecord,
+    ) -> Result<CheckpointRecord, StorageError> {
+        let (head, catalog) = (record.cursor.head, record.catalog.clone());
+        loop {
+            let changes = collect_sweep_changes(&self.open_checkpoint(&record)?).await?;
+            record.engine = self.write_changes(&record, changes.sources, head, &catalog).await?;
+            record.number = record.number.next();
+            if !changes.is_sweep_pending {
+                break;
+            }
+        }
+        let head = create_tree_head(record.number, head, &catalog, None);
+        let manifest = self.writer.merge_all_runs(record.decode_manifest()?, head).await?;
+        Ok(CheckpointRecord { engine: create_state(&manifest, record.engine.settled_below, None), ..record })
+    }
+
+    fn open_checkpoint(&self, record: &CheckpointRecord) -> Result<Checkpoint, StorageError> {
+        Ok(record.to_checkpoint(record.open_reader(self.writer.get_cache())?))
+    }
+
+    async fn write_tree(
+        &mut self,
+        parent: &CheckpointRecord,
+        changes: Vec<Box<dyn RowSource>>,
+        head: TreeHead,
+    ) -> Result<WrittenState, StorageError> {
+        let WrittenTree { manifest, settled_below, compaction_due_at, has_due_garbage } =
+            self.writer.write_tree(parent.decode_manifest()?, parent.engine.settled_below, changes, head).await?;
+        let state = create_state(&manifest, settled_below, compaction_due_at);
+        Ok(WrittenState { state, is_sweep_pending: false, has_due_garbage })
+    }
 }
 
-fn create_tree_head(number: CheckpointNumber, head: LogHead, catalog: &Catalog) -> TreeHead {
-    TreeHead { number, position: head.position, time: head.time, tombstones: catalog.get_range_tombstones().clone() }
+fn create_state(manifest: &Manifest, settled_below: CheckpointNumber, next_due_at: Option<Timestamp>) -> EngineState {
+    let tables = manifest.runs.iter().flatten().map(|(name, _)| *name).collect();
+    EngineState { tables, settled_below, metadata: manifest.encode(), next_due_at }
+}
+
+fn create_tree_head(
+    number: CheckpointNumber,
+    head: LogHead,
+    catalog: &Catalog,
+    erased_time: Option<Timestamp>,
+) -> TreeHead {
+    let tombstones = catalog.get_range_tombstones().clone();
+    TreeHead { number, position: head.position, time: head.time, tombstones, erased_time }
 }

@@ -1,4 +1,4 @@
-//! Publishing checkpoints, raising the floor and collecting garbage.
+//! Publishing checkpoints, archiving the log, raising the floor and collecting garbage.
 //!
 //! Checkpoints form one chain: number `n + 1` is derived from number `n`, is written create-only,
 //! and takes effect when `If-Match` moves the floor from `n` to it. Any number of processes may run
@@ -7,24 +7,43 @@
 //! Invariants:
 //! - Nothing is deleted until a floor that makes it unreachable has landed.
 //! - A deletion is justified by a fact that stays true forever, so a late one is harmless.
-//! - A checkpoint object below the oldest retained one may be a stray from a stale process. A stray
-//!   holds a committed state, so a reader may use it; a collector never does.
+//! - The floor passes a slot only in a checkpoint whose archive has that slot's batches, or has given them up.
+//! - A checkpoint object that is not retained may be a stray from a stale process. Nothing uses a stray.
 //!
 //! The functions are asynchronous but need no runtime.
 
+mod archive;
+mod checkpointer;
 mod collect;
+mod collect_listed;
+mod collect_slots;
 mod collect_zonal;
 mod engine;
 mod ports;
 mod publish;
+mod purge;
 mod read;
 mod record;
+mod retained;
+mod retained_tables;
+mod retention;
 
-pub use collect::{collect_garbage, is_full_listing_due};
+pub use archive::{
+    ARCHIVE_DIRECTORY, Archive, ArchiveConfig, ArchiveName, ArchiveReader, ArchiveScan, ArchiveWriter, BatchFilter,
+    Span, decode_block,
+};
+pub use checkpointer::{Checkpointer, SlotStep};
+pub use collect::{CollectionProgress, Collector, is_full_listing_due};
 pub use collect_zonal::ZonalCollector;
-pub use engine::Engine;
-pub use ports::{CheckpointBucket, ListedObject, StorageError};
-pub use publish::{Publication, Retention, publish_record, write_checkpoint};
-pub use read::{Newest, find_checkpoint, read_floor, read_newest, read_record};
-pub use record::{CHECKPOINT_DIRECTORY, CheckpointRecord, EngineState, INCOMPLETE_COPY, get_checkpoint_path};
+pub use engine::{Engine, REPLAY_STEP_BYTES};
+pub use ports::{ArchiveStore, CheckpointBucket, ListedObject, StorageError};
+pub use publish::{Publication, publish_record};
+pub use read::{Newest, read_checkpoint_before, read_floor, read_newest, read_retained};
+pub use record::{CheckpointRecord, EngineState, INCOMPLETE_COPY};
+pub use retained::{
+    CHECKPOINT_DIRECTORY, PurgeProgress, PurgeStage, RetainedCheckpoint, RetainedHistory, UnarchivedLog,
+    get_checkpoint_path,
+};
+pub use retained_tables::RetainedTables;
+pub use retention::Retention;
 pub use slotdb_lsm::table::{TABLE_DIRECTORY, TableName};

@@ -1,8 +1,11 @@
 //! What the checkpoint protocol needs from an object store.
 #![allow(async_fn_in_trait, reason = "callers name concrete types, and the simulation's futures are not Send")]
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use futures::Stream;
+use futures::future::BoxFuture;
 use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::Position;
 use slotdb_format::store::{PutCondition, StoredObject};
@@ -26,6 +29,15 @@ pub trait CheckpointBucket {
 
     /// Absent objects are not an error.
     async fn delete_objects(&self, paths: Vec<String>) -> Result<(), StorageError>;
+}
+
+/// The same bucket, for work on other threads. A future may stay unpolled for any time, and dropping it cancels it.
+pub trait ArchiveStore: Send + Sync {
+    /// The result is shorter than `range` if the object ends within it. An absent object is [`StorageError::Missing`].
+    fn read_range(&self, path: String, range: Range<u64>) -> BoxFuture<'static, Result<Bytes, StorageError>>;
+
+    /// The object is the concatenation of `chunks`. A path is never written with other contents.
+    fn write_object(&self, path: String, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), StorageError>>;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,10 +1,12 @@
 //! Finding published checkpoints. No function here lists or writes.
 
 use slotdb_format::ids::CheckpointNumber;
-use slotdb_format::log::{Floor, LogHead};
+use slotdb_format::log::{Floor, LogPoint};
 use slotdb_format::store::{ObjectName, PutCondition};
 
-use super::{CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, StorageError, get_checkpoint_path};
+use crate::ports::{CheckpointBucket, StorageError};
+use crate::record::{CheckpointRecord, INCOMPLETE_COPY};
+use crate::retained::{RetainedCheckpoint, get_checkpoint_path};
 
 /// Each further attempt means that a checkpoint was collected between two consecutive requests.
 const MAX_READ_ATTEMPTS: usize = 8;
@@ -45,43 +47,47 @@ pub async fn read_floor(bucket: &impl CheckpointBucket) -> Result<(Floor, PutCon
     Ok((floor, PutCondition::IfMatch(object.version)))
 }
 
-pub async fn read_record(
+pub(crate) async fn read_record(
     bucket: &impl CheckpointBucket,
     number: CheckpointNumber,
+) -> Result<CheckpointRecord, StorageError> {
+    read_record_at(bucket, number, get_checkpoint_path(number)).await
+}
+
+/// A stray that has replaced `checkpoint` since it was collected counts as missing.
+pub async fn read_retained(
+    bucket: &impl CheckpointBucket,
+    checkpoint: &RetainedCheckpoint,
+) -> Result<CheckpointRecord, StorageError> {
+    let record = read_record_at(bucket, checkpoint.number, checkpoint.to_path()).await?;
+    let found = record.to_retained();
+    match found.cursor == checkpoint.cursor && checkpoint.checksum.is_none_or(|_| found.checksum == checkpoint.checksum)
+    {
+        true => Ok(record),
+        false => Err(StorageError::Missing { path: checkpoint.to_path() }),
+    }
+}
+
+/// The last checkpoint of the history of `newest` from which the log reaches `point`.
+pub async fn read_checkpoint_before(
+    bucket: &impl CheckpointBucket,
+    newest: &CheckpointRecord,
+    point: LogPoint,
+) -> Result<CheckpointRecord, StorageError> {
+    match point.is_at_or_after(&newest.cursor.head) {
+        true => Ok(newest.clone()),
+        false => read_retained(bucket, &newest.find_checkpoint(point)?).await,
+    }
+}
+
+async fn read_record_at(
+    bucket: &impl CheckpointBucket,
+    number: CheckpointNumber,
+    path: String,
 ) -> Result<CheckpointRecord, StorageError> {
     if number == CheckpointNumber(0) {
         return Ok(CheckpointRecord::default());
     }
-    let path = get_checkpoint_path(number);
     let Some(object) = bucket.get_object(&path).await? else { return Err(StorageError::Missing { path }) };
     CheckpointRecord::decode(number, &object.bytes).map_err(|source| StorageError::Damaged { path, source })
-}
-
-/// The last retained checkpoint whose head satisfies `is_early_enough`, or the oldest if none does.
-/// `is_early_enough` must hold for a prefix of the log.
-pub async fn find_checkpoint(
-    bucket: &impl CheckpointBucket,
-    newest: &CheckpointRecord,
-    is_early_enough: impl Fn(&LogHead) -> bool,
-) -> Result<CheckpointRecord, StorageError> {
-    if is_early_enough(&newest.cursor.head) {
-        return Ok(newest.clone());
-    }
-    // The answer is in `low..high`. It is usually near `low`, so the search starts with short steps.
-    let (mut low, mut high) = (newest.oldest_number.0, newest.number.0);
-    let (mut found, mut step) = (None, 1);
-    while high - low > 1 && is_early_enough(&newest.oldest_cursor.head) {
-        let probe = low + step.min((high - low) / 2);
-        let record = read_record(bucket, CheckpointNumber(probe)).await?;
-        if is_early_enough(&record.cursor.head) {
-            step = if found.is_some() { step * 2 } else { step };
-            (low, found) = (probe, Some(record));
-        } else {
-            high = probe;
-        }
-    }
-    match found {
-        Some(record) => Ok(record),
-        None => read_record(bucket, CheckpointNumber(low)).await,
-    }
 }

@@ -6,35 +6,29 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use slotdb_format::codec::{DecodeError, ObjectKind, decode_object, encode_object, get_format_version};
 use slotdb_format::ids::{CheckpointNumber, SlotNumber};
-use slotdb_format::log::{Floor, Format2Cursor, LogCursor};
+use slotdb_format::log::{Floor, Format2Cursor, LogCursor, LogHead, LogPoint};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::SharedBase;
 use slotdb_lsm::table::{Manifest, TableCache, TableName, TableReader};
-use slotdb_txn::{Catalog, Checkpoint, Format1Catalog};
+use slotdb_txn::{Catalog, Checkpoint, Format1Catalog, Format2Catalog};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::StorageError;
-
-pub const CHECKPOINT_DIRECTORY: &str = "checkpoints";
+use crate::ports::StorageError;
+use crate::retained::{RetainedCheckpoint, RetainedHistory, UnarchivedLog, get_checkpoint_path};
 
 /// The floor of a backup or restore names this checkpoint until the copy is complete.
 pub const INCOMPLETE_COPY: CheckpointNumber = CheckpointNumber(u64::MAX);
 
-pub fn get_checkpoint_path(number: CheckpointNumber) -> String {
-    format!("{CHECKPOINT_DIRECTORY}/{:020}", number.0)
-}
-
 /// The default is checkpoint 0, the empty database.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckpointRecord<StoredCatalog = Arc<Catalog>, StoredCursor = LogCursor> {
+pub struct CheckpointRecord {
     pub number: CheckpointNumber,
-    pub cursor: StoredCursor,
-    /// The oldest checkpoint that is retained once this one is published, and its cursor.
-    pub oldest_number: CheckpointNumber,
-    pub oldest_cursor: StoredCursor,
+    pub cursor: LogCursor,
     /// A collector has deleted the slots below this number. It only shortens the next listing.
     pub collected_below: SlotNumber,
-    pub catalog: StoredCatalog,
+    pub catalog: Arc<Catalog>,
     pub engine: EngineState,
+    pub history: RetainedHistory,
 }
 
 impl CheckpointRecord {
@@ -51,7 +45,7 @@ impl CheckpointRecord {
             }
             // The sweep is due to erase its copies of row content, also if the database is idle.
             2 => {
-                let (record, _): (Format2Record<Catalog>, Option<Timestamp>) =
+                let (record, _): (Format2Record<Format2Catalog>, Option<Timestamp>) =
                     decode_object(ObjectKind::Checkpoint, bytes)?;
                 (record.convert(), Some(Timestamp(0)))
             }
@@ -67,10 +61,32 @@ impl CheckpointRecord {
     /// The floor that publishes this checkpoint.
     pub fn to_floor(&self) -> Floor {
         Floor {
-            slot: self.oldest_cursor.resume_slot,
+            slot: self.history.floor_cursor.resume_slot,
             checkpoint_position: self.cursor.head.position,
             checkpoint_number: self.number,
         }
+    }
+
+    /// The start of the history that is retained once this checkpoint is published.
+    pub fn get_oldest_head(&self) -> LogHead {
+        self.history.checkpoints.first().map_or(self.cursor, |oldest| oldest.cursor).head
+    }
+
+    /// The retained checkpoints, oldest first. The last is this one.
+    pub fn iter_retained(&self) -> impl DoubleEndedIterator<Item = RetainedCheckpoint> {
+        self.history.checkpoints.iter().copied().chain([self.to_retained()])
+    }
+
+    /// The last retained checkpoint from which the log reaches `point`.
+    pub fn find_checkpoint(&self, point: LogPoint) -> Result<RetainedCheckpoint, StorageError> {
+        let found = self.iter_retained().rfind(|checkpoint| point.is_at_or_after(&checkpoint.cursor.head));
+        found.ok_or(StorageError::NotRetained { oldest_position: self.get_oldest_head().position })
+    }
+
+    /// This checkpoint, as a later one refers to it.
+    pub fn to_retained(&self) -> RetainedCheckpoint {
+        let (log_bytes, checksum) = (self.history.log_bytes, Some(xxh3_64(&self.engine.metadata)));
+        RetainedCheckpoint { number: self.number, base_id: None, cursor: self.cursor, log_bytes, checksum }
     }
 
     pub fn to_checkpoint(&self, reader: SharedBase) -> Checkpoint {
@@ -89,21 +105,35 @@ impl CheckpointRecord {
     }
 }
 
-/// A record of format 1 or 2.
-type Format2Record<StoredCatalog> = CheckpointRecord<StoredCatalog, Format2Cursor>;
+/// A record of format 1 or 2. It retains every checkpoint from `oldest_number` on, and the slots after that one.
+#[derive(Deserialize)]
+struct Format2Record<StoredCatalog> {
+    number: CheckpointNumber,
+    cursor: Format2Cursor,
+    oldest_number: CheckpointNumber,
+    oldest_cursor: Format2Cursor,
+    collected_below: SlotNumber,
+    catalog: StoredCatalog,
+    engine: EngineState,
+}
 
 impl<StoredCatalog: Into<Catalog>> Format2Record<StoredCatalog> {
     fn convert(self) -> CheckpointRecord {
-        let Self { number, cursor, oldest_number, oldest_cursor, collected_below, catalog, engine } = self;
-        CheckpointRecord {
-            number,
-            cursor: cursor.into(),
-            oldest_number,
-            oldest_cursor: oldest_cursor.into(),
-            collected_below,
-            catalog: Arc::new(catalog.into()),
-            engine,
+        let Self { number, oldest_number, collected_below, catalog, engine, .. } = self;
+        let (cursor, start): (LogCursor, LogCursor) = (self.cursor.into(), self.oldest_cursor.into());
+        let mut history = RetainedHistory { floor_cursor: start, ..RetainedHistory::default() };
+        if start.head.position < cursor.head.position {
+            let oldest = RetainedCheckpoint {
+                number: oldest_number,
+                base_id: None,
+                cursor: start,
+                log_bytes: 0,
+                checksum: None,
+            };
+            history.checkpoints.push(oldest);
+            history.unarchived = Some(UnarchivedLog { start, end: cursor.head.position });
         }
+        CheckpointRecord { number, cursor, collected_below, catalog: Arc::new(catalog.into()), engine, history }
     }
 }
 

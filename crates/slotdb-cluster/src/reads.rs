@@ -126,7 +126,7 @@ impl Reads {
             }
             Plan::Execute(snapshot) => {
                 let batches = match read.request.query.get_watch_position() {
-                    Some(after) => replica.iter_backlog(after).map(|sealed| sealed.batch.clone()).collect(),
+                    Some(after) => replica.iter_batches_after(after).into_iter().flatten().cloned().collect(),
                     None => Vec::new(),
                 };
                 effects.push(Output::ExecuteRead(Box::new(ReadJob { read, snapshot, batches, may_wait })));
@@ -282,18 +282,16 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
         let position = state.get_position();
         let lacks_previous_rows = matches!(&request.query, Query::Watch(watch) if watch.include_previous)
             && after < state.get_checkpoint().cursor.head.position;
-        return match replica.iter_backlog(after).next() {
+        return match replica.iter_batches_after(after) {
             _ if position < request.min_position || (position < after && read.needs_barrier) => Plan::Wait(BEHIND),
             _ if position < after => Plan::Reject(InvalidInput(format!(
                 "position {after} is past the end of the log, position {position}; it may be from another database"
             ))),
-            Some(first) if first.batch.first_position <= after.next() && !lacks_previous_rows => {
-                Plan::Execute(state.get_snapshot())
-            }
+            Some(_) if !lacks_previous_rows => Plan::Execute(state.get_snapshot()),
             _ if after < position => {
                 let mut tables = request.query.iter_watched_ranges().map(|(table, _)| table);
                 let error = tables.find_map(|table| state.get_catalog().get_watched_keyspace(table, after).err());
-                error.map_or(Plan::ReadHistory, Plan::Reject)
+                error.filter(|_| !is_planted(PlantedBug::HistoryPassesDrop)).map_or(Plan::ReadHistory, Plan::Reject)
             }
             _ if may_wait || !is_fresh => Plan::Wait(STALE),
             _ => Plan::Execute(state.get_snapshot()),

@@ -168,7 +168,7 @@ impl Replica {
 
     fn apply_batch(&mut self, batch: SealedBatch) {
         assert_eq!(batch.batch.first_position, self.state.get_position().next(), "batches are applied without gaps");
-        self.state.apply_batch(&batch.batch);
+        self.state.apply_committed((&batch).into());
         if batch.encoded.header.zonal_slot.is_some() {
             self.zonal_position = batch.get_head().position;
         }
@@ -188,7 +188,18 @@ impl Replica {
 
     /// The results in the entry at `position`, if it is in memory.
     pub fn find_results(&self, position: Position) -> Option<Vec<MutationResult>> {
-        self.iter_backlog(Position(position.0.checked_sub(1)?)).next()?.batch.find_results(position)
+        self.iter_batches_after(Position(position.0.checked_sub(1)?))?.next()?.find_results(position)
+    }
+
+    /// The batches from the one that holds the position after `position` on, if they are all in memory.
+    pub fn iter_batches_after(&self, position: Position) -> Option<Box<dyn Iterator<Item = &Arc<Batch>> + '_>> {
+        let first = self.iter_backlog(position).next();
+        if first.is_some_and(|first| first.batch.first_position <= position.next()) {
+            return Some(Box::new(self.iter_backlog(position).map(|sealed| &sealed.batch)));
+        }
+        let is_in_layers =
+            (self.state.get_checkpoint().cursor.head.position..self.state.get_position()).contains(&position);
+        is_in_layers.then(|| Box::new(self.state.iter_batches_after(position).map(|committed| &committed.batch)) as _)
     }
 
     /// The zonal batches in memory, applied or not, that the regional log is not known to have.
@@ -262,6 +273,11 @@ impl Replica {
             self.reader.tail.adopt_resume_slot(&cursor);
         }
         if cursor.head.position > self.state.get_checkpoint().cursor.head.position {
+            // No node needs the batches of a published checkpoint, and these hold purged values.
+            let purge_position = checkpoint.catalog.get_purge_position();
+            while self.backlog.batches.front().is_some_and(|first| first.batch.first_position <= purge_position) {
+                self.backlog.pop();
+            }
             effects.push(Output::Release(self.state.install_checkpoint(checkpoint)));
         }
         false

@@ -30,6 +30,7 @@ pub enum ObjectKind {
     Floor = 5,
     Checkpoint = 6,
     AbortList = 7,
+    Archive = 8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]

@@ -94,6 +94,8 @@ pub enum PlantedBug {
     IgnoreRejectedFloorPut,
     /// No checkpoint follows one that makes all known garbage collectable, although its collection may fail.
     StopCollectingWhenIdle,
+    /// A checkpoint raises the floor although the PUT of its archive object has failed.
+    CollectBeforeArchiving,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

@@ -4,14 +4,18 @@
 
 mod cache;
 mod changes;
-mod log_point;
+mod key_filter;
 mod log_scan;
 mod ports;
 mod reads;
-mod results;
+mod replays;
+mod retry;
+mod scanner;
+mod source;
 
 pub use changes::DEFAULT_STEP_BYTES;
-pub use log_point::{LogPoint, find_checkpoint_before, retry_if_collected};
-pub use log_scan::{LogScanner, UncopiedBatches, read_complete_below};
+pub use log_scan::{LogScanner, UncopiedBatches, read_complete_below, read_slot_step};
 pub use ports::HistoryBucket;
-pub use reads::History;
+pub use reads::{History, HistorySize};
+pub use retry::retry_if_collected;
+pub use scanner::HistoryScanner;

@@ -1,12 +1,12 @@
-//! Reads committed batches from the bucket without joining the cluster. It writes nothing.
+//! Reads committed batches from the slots in the bucket without joining the cluster. It writes nothing.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest};
+use slotdb_checkpoint::{CheckpointBucket, SlotStep, StorageError, UnarchivedLog, read_newest};
 use slotdb_cluster::decode_complete_below;
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::latency::LatencyEstimator;
@@ -15,13 +15,17 @@ use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 use slotdb_log::{LogError, LogReader, LogTail, ReaderEvent, ReaderTag};
 
-use crate::HistoryBucket;
+use crate::ports::HistoryBucket;
 
-type Response = (ReaderTag, ObjectName, Result<StoreResponse, StorageError>);
+type Response = (ReaderTag, Result<StoreResponse, StorageError>);
 
 /// A leader copies zonal commits to the regional log ten times a second, and a successor takes over within a second.
 /// A scan that finds no new batch for this long has no leader, or reaches too few zonal buckets.
 const ZONAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One step of [`read_slot_step`] ends at either limit, so that it delays its checkpoint by about a second.
+const MAX_STEP_BATCHES: usize = 4096;
+const MAX_STEP_BYTES: usize = 32 << 20;
 
 /// What a scan does with batches that are only in zonal buckets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,14 +45,27 @@ pub async fn read_complete_below(client: &impl CheckpointBucket) -> Result<SlotN
     decode_complete_below(&lease.bytes).map_err(|source| StorageError::Damaged { path, source })
 }
 
+/// The first batches of `unarchived`.
+pub async fn read_slot_step(client: &impl HistoryBucket, unarchived: UnarchivedLog) -> Result<SlotStep, StorageError> {
+    let mut scanner = LogScanner::new(client.clone(), unarchived.start, UncopiedBatches::Ignore);
+    let (mut batches, mut byte_count) = (Vec::new(), 0);
+    while batches.len() < MAX_STEP_BATCHES
+        && byte_count < MAX_STEP_BYTES
+        && scanner.get_cursor().head.position < unarchived.end
+        && let Some(sealed) = scanner.read_batch().await?
+    {
+        byte_count += sealed.batch.entries.get_byte_count();
+        batches.push((&sealed).into());
+    }
+    Ok(SlotStep { start: unarchived.start, batches, end: scanner.get_cursor() })
+}
+
 /// Reads the committed batches after a cursor. Damage is reported after every batch that precedes
 /// it, so that a restore reaches any position before it.
 pub struct LogScanner<B> {
     client: B,
     reader: LogReader,
     requests: FuturesUnordered<BoxFuture<'static, Response>>,
-    /// The size of each slot that was read, from the cursor on.
-    slot_bytes: BTreeMap<SlotNumber, usize>,
     /// A round has ended, and the caller has not yet been told.
     is_current: bool,
     has_read_lease: bool,
@@ -64,10 +81,6 @@ pub struct LogScanner<B> {
 }
 
 impl<B: HistoryBucket> LogScanner<B> {
-    pub fn with_client(client: B, cursor: LogCursor) -> Self {
-        Self::new(client, cursor, UncopiedBatches::Await)
-    }
-
     pub fn new(client: B, cursor: LogCursor, uncopied_batches: UncopiedBatches) -> Self {
         Self {
             client,
@@ -79,7 +92,6 @@ impl<B: HistoryBucket> LogScanner<B> {
             is_awaiting_copy: false,
             zonal_run: None,
             requests: FuturesUnordered::new(),
-            slot_bytes: BTreeMap::new(),
             is_current: false,
             has_read_lease: false,
             lease_damage: None,
@@ -97,26 +109,8 @@ impl<B: HistoryBucket> LogScanner<B> {
         self.reader.tail.get_cursor()
     }
 
-    /// The number after the highest slot of a valid epoch that was read. A copy must include no later slot: it
-    /// could be a seal, or a claim that is void only because of a slot that the copy lacks.
-    pub fn get_end_slot(&self) -> SlotNumber {
-        self.reader.tail.get_valid_end_slot()
-    }
-
-    /// The size of the slots that were read ahead of the cursor.
-    pub fn get_buffered_bytes(&self) -> usize {
-        self.slot_bytes.range(self.get_cursor().resume_slot..).map(|(_, byte_count)| byte_count).sum()
-    }
-
     pub fn into_tail(self) -> LogTail {
         self.reader.tail
-    }
-
-    /// Makes the next `None` reflect a read of the bucket that starts after this call.
-    pub(crate) fn forget_end(&mut self) {
-        self.is_current = false;
-        self.reader.cancel_round();
-        self.requests.clear();
     }
 
     /// Returns `None` at the end of the log; a later call continues from there. So does a call
@@ -164,7 +158,7 @@ impl<B: HistoryBucket> LogScanner<B> {
                     ReaderEvent::AwaitingCopy => self.is_awaiting_copy = true,
                     ReaderEvent::BelowFloor => {
                         self.damage = None;
-                        let oldest_position = read_newest(&self.client).await?.record.oldest_cursor.head.position;
+                        let oldest_position = read_newest(&self.client).await?.record.get_oldest_head().position;
                         return Err(StorageError::NotRetained { oldest_position });
                     }
                     _ => {}
@@ -199,7 +193,7 @@ impl<B: HistoryBucket> LogScanner<B> {
                 }
                 _ => self.client.start_get(name.to_string()).map_ok(to_response).boxed(),
             };
-            self.requests.push(response.map(move |result| (tag, name, result)).boxed());
+            self.requests.push(response.map(move |result| (tag, result)).boxed());
         }
         has_zonal_request
     }
@@ -208,14 +202,7 @@ impl<B: HistoryBucket> LogScanner<B> {
         let retry_delay = (self.reader.get_deadline() - self.get_now()).min(Duration::from_secs(1));
         tokio::select! {
             biased;
-            Some((tag, name, result)) = self.requests.next() => {
-                let response = result?;
-                if let (ObjectName::Slot(slot_number), StoreResponse::Found(object)) = (name, &response) {
-                    self.slot_bytes = self.slot_bytes.split_off(&self.get_cursor().resume_slot);
-                    self.slot_bytes.insert(slot_number, object.bytes.len());
-                }
-                self.handle_response(tag, response)?;
-            }
+            Some((tag, result)) = self.requests.next() => self.handle_response(tag, result?)?,
             () = self.client.start_timer(retry_delay) => {}
         }
         Ok(())

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use slotdb_checkpoint::{CheckpointBucket, StorageError};
+use slotdb_checkpoint::{ArchiveStore, CheckpointBucket, StorageError};
 use slotdb_format::store::{ObjectName, StoreResponse, StoredObject};
 use slotdb_format::time::Instant;
 
 /// A bucket, and the clock that times its requests.
-pub trait HistoryBucket: CheckpointBucket + Clone {
+pub trait HistoryBucket: CheckpointBucket + ArchiveStore + Clone + 'static {
     /// [`CheckpointBucket::get_object`] as a future that can outlive the read that started it.
     fn start_get(&self, path: String) -> BoxFuture<'static, Result<Option<StoredObject>, StorageError>>;
 

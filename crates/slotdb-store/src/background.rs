@@ -4,7 +4,7 @@ use std::future::Future;
 use std::sync::Arc;
 
 use futures::task::{FutureObj, Spawn, SpawnError};
-use slotdb_checkpoint::{Engine, StorageError};
+use slotdb_checkpoint::{ArchiveConfig, ArchiveStore, ArchiveWriter, Checkpointer, Engine, Retention, StorageError};
 use slotdb_lsm::compaction::{Spawner, TreeConfig, TreeWriter};
 use slotdb_lsm::table::TableCache;
 use tokio::runtime::{Builder, Runtime};
@@ -15,10 +15,25 @@ const MAX_ENGINE_THREADS: usize = 8;
 
 /// An engine with threads of its own, which end when it is dropped.
 pub fn start_engine(cache: Arc<TableCache>, config: TreeConfig) -> Result<Engine, StorageError> {
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).clamp(2, MAX_ENGINE_THREADS);
-    let start_threads = |name| BackgroundRuntime::new(name, thread_count).map(|runtime| Arc::new(runtime) as Spawner);
     let spawners = [start_threads("flush")?, start_threads("compaction")?];
     Ok(Engine::new(TreeWriter::new(config, cache, spawners, rand::random())))
+}
+
+/// A checkpointer that archives to `store` on the threads of `engine`.
+pub fn start_checkpointer(
+    engine: Engine,
+    store: Arc<dyn ArchiveStore>,
+    config: ArchiveConfig,
+    retention: Retention,
+) -> Checkpointer {
+    let [spawner, _] = engine.get_spawners();
+    Checkpointer::new(engine, ArchiveWriter::new(config, store, spawner, rand::random()), retention)
+}
+
+/// The threads end when the last clone of the result is dropped.
+pub(crate) fn start_threads(thread_name: &str) -> Result<Spawner, StorageError> {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).clamp(2, MAX_ENGINE_THREADS);
+    Ok(Arc::new(BackgroundRuntime::new(thread_name, thread_count)?))
 }
 
 /// A Tokio runtime whose threads have a low scheduling priority. Dropping it cancels its tasks

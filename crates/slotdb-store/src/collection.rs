@@ -3,14 +3,13 @@
 //! Each bucket has its own task, so a zonal bucket that does not answer delays only its own collection.
 
 use std::collections::HashSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use slotdb_checkpoint::{
-    CheckpointBucket, ListedObject, Publication, StorageError, ZonalCollector, collect_garbage, is_full_listing_due,
+    CheckpointBucket, CollectionProgress, Collector, ListedObject, Publication, PurgeStage, StorageError,
+    ZonalCollector, is_full_listing_due,
 };
 use slotdb_format::log::ZonalBucketId;
 use slotdb_format::store::{PutCondition, StoredObject};
@@ -57,13 +56,27 @@ impl Schedule {
     }
 }
 
-/// Collects the regional bucket, and stores the slot below which its log holds only fences in `collected_below`.
-pub(crate) async fn run_collector(client: ObjectClient, publications: Publications, collected_below: Arc<AtomicU64>) {
-    let mut schedule = Schedule::new(publications);
+/// Collects the regional bucket. The progress of a purge also covers the zonal buckets.
+pub(crate) async fn run_collector(
+    client: ObjectClient,
+    publications: Publications,
+    collected: watch::Sender<CollectionProgress>,
+) {
+    let (mut schedule, mut collector) = (Schedule::new(publications), Collector::default());
     while let Some(publication) = schedule.wait_for_publication().await {
-        match collect_garbage(&client, &publication).await {
-            Ok(slot_number) => collected_below.store(slot_number.0, Ordering::Relaxed),
-            Err(error) => schedule.record_failure(&error),
+        let collect = async {
+            let progress = collector.collect_garbage(&client, &publication).await?;
+            if let Some(buckets) = client.get_zonal_buckets()
+                && publication.record.history.purge.stage == PurgeStage::Collecting
+            {
+                for bucket_id in client.list_zonal_bucket_ids().await? {
+                    collect_zone(buckets, &mut ZonalCollector::new(bucket_id), bucket_id, &publication).await?;
+                }
+            }
+            Ok(collected.send_replace(progress))
+        };
+        if let Err(error) = collect.await {
+            schedule.record_failure(&error);
         }
     }
 }
@@ -94,14 +107,20 @@ pub(crate) async fn run_zonal_collectors(client: ObjectClient, publications: Pub
 async fn run_zonal_collector(buckets: ZonalBuckets, bucket_id: ZonalBucketId, publications: Publications) {
     let (mut schedule, mut collector) = (Schedule::new(publications), ZonalCollector::new(bucket_id));
     while let Some(publication) = schedule.wait_for_publication().await {
-        let collect = async {
-            let bucket = buckets.resolve_bucket(bucket_id).await.map_err(to_storage_error)?;
-            collector.collect_slots(&ZoneClient(ObjectClient::from_bucket(&bucket), bucket), &publication).await
-        };
-        if let Err(error) = collect.await {
+        if let Err(error) = collect_zone(&buckets, &mut collector, bucket_id, &publication).await {
             schedule.record_failure(&error);
         }
     }
+}
+
+async fn collect_zone(
+    buckets: &ZonalBuckets,
+    collector: &mut ZonalCollector,
+    bucket_id: ZonalBucketId,
+    publication: &Publication,
+) -> Result<(), StorageError> {
+    let bucket = buckets.resolve_bucket(bucket_id).await.map_err(to_storage_error)?;
+    collector.collect_slots(&ZoneClient(ObjectClient::from_bucket(&bucket), bucket), publication).await
 }
 
 /// As its [`ObjectClient`], but a listing is not retried. A retry would need memory for every retained slot's name.

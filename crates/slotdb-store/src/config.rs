@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use slotdb_checkpoint::Retention;
+
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
     /// Memory for cached rows. Filters and indexes take about 3 bytes a row in addition.
@@ -22,7 +24,7 @@ impl Default for StorageConfig {
             cache_bytes: 1 << 30,
             cache_directory: None,
             disk_cache_bytes: 8 << 30,
-            history_retention: Duration::from_secs(60),
+            history_retention: Duration::from_millis(Retention::default().default_ms),
         }
     }
 }

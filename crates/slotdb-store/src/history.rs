@@ -1,19 +1,24 @@
 //! Reads of history on the real store and clock.
 
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
-use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest};
-use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse, StoredObject};
+use slotdb_checkpoint::{ArchiveStore, CheckpointBucket, StorageError, read_newest};
+use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse, StoredObject};
 use slotdb_format::time::Instant;
-use slotdb_history::HistoryBucket;
+use slotdb_history::{HistoryBucket, UncopiedBatches};
 use slotdb_txn::State;
 
+use crate::bucket::rate_limits::RequestClass;
+use crate::object_client::to_storage_error;
 use crate::{ObjectClient, StorageConfig, create_table_cache};
 
+pub type HistoryScanner = slotdb_history::HistoryScanner<ObjectClient>;
 pub type LogScanner = slotdb_history::LogScanner<ObjectClient>;
 
 /// The committed state at the end of the log, from the bucket alone.
@@ -22,11 +27,25 @@ pub async fn recover_state(store: Arc<dyn ObjectStore>) -> Result<State, Storage
     let record = read_newest(&client).await?.record;
     let reader = record.open_reader(&create_table_cache(client.clone(), &StorageConfig::default()))?;
     let mut state = State::new(record.to_checkpoint(reader));
-    let mut scanner = LogScanner::with_client(client, record.cursor);
+    let mut scanner = HistoryScanner::new(client, Arc::new(record.clone()), record.cursor.head, UncopiedBatches::Await);
     while let Some(batch) = scanner.read_batch().await? {
-        state.apply_batch(&batch.batch);
+        state.apply_committed(batch);
     }
     Ok(state)
+}
+
+impl ArchiveStore for ObjectClient {
+    fn read_range(&self, path: String, range: Range<u64>) -> BoxFuture<'static, Result<Bytes, StorageError>> {
+        let client = self.clone();
+        let request =
+            self.spawn_request(async move { client.get_object_range(&path, range, RequestClass::Foreground).await });
+        request.map(|result| result.map_err(to_storage_error)?).boxed()
+    }
+
+    fn write_object(&self, path: String, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), StorageError>> {
+        let client = self.clone();
+        async move { client.put_payload(&path, chunks.into_iter().collect(), PutCondition::Overwrite).await }.boxed()
+    }
 }
 
 impl HistoryBucket for ObjectClient {

@@ -15,12 +15,12 @@ mod service;
 mod tables;
 mod zonal;
 
-pub use background::{lower_thread_priority, start_engine};
+pub use background::{lower_thread_priority, start_checkpointer, start_engine};
 pub use bucket::{
     Bucket, BucketError, BucketOptions, ClockSample, Credentials, RequestCounts, RequestOutcome, TimedRequest,
 };
 pub use config::StorageConfig;
-pub use history::{LogScanner, recover_state};
+pub use history::{HistoryScanner, LogScanner, recover_state};
 pub use object_client::ObjectClient;
 pub use seal::seal_database;
 pub use service::CheckpointService;

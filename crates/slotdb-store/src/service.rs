@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
-    CheckpointRecord, Publication, Retention, StorageError, read_floor, read_newest, write_checkpoint,
+    ArchiveConfig, CheckpointRecord, CollectionProgress, Publication, Retention, StorageError, read_floor, read_newest,
 };
-use slotdb_format::ids::{Position, SlotNumber};
+use slotdb_format::ids::Position;
 use slotdb_format::model::{ReadRequest, ReadResponse};
 use slotdb_format::wire::RequestError;
-use slotdb_history::{DEFAULT_STEP_BYTES, History};
+use slotdb_history::{DEFAULT_STEP_BYTES, History, read_slot_step};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{TableCache, TableReader};
 use slotdb_txn::{Checkpoint, SealedLayer};
@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::background::BackgroundRuntime;
 use crate::collection::{run_collector, run_zonal_collectors};
-use crate::{ObjectClient, StorageConfig, create_table_cache, start_engine};
+use crate::{ObjectClient, StorageConfig, create_table_cache, start_checkpointer, start_engine};
 
 /// A node holds its memory layers until it sees their checkpoint, so it polls this often in each
 /// interval between checkpoints, within `MIN_POLL_INTERVAL..=MAX_POLL_INTERVAL`.
@@ -34,7 +34,6 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that has applied nothing since the newest checkpoint waits for none, and makes one poll in this many.
 const IDLE_POLL_DIVISOR: u64 = 10;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-const MIN_RETENTION_MS: u64 = 5000;
 /// How long a checkpoint is warmed before the node gets it. What is still cold is loaded on demand.
 const WARM_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same when the node cannot serve without the checkpoint.
@@ -58,7 +57,7 @@ struct Shared {
     applied_position: AtomicU64,
     pending_layers: Mutex<Vec<Arc<SealedLayer>>>,
     write_requested: Notify,
-    collected_below: Arc<AtomicU64>,
+    collected: watch::Sender<CollectionProgress>,
 }
 
 impl CheckpointService {
@@ -80,21 +79,22 @@ impl CheckpointService {
             history: History::new(client.clone(), cache.clone(), DEFAULT_STEP_BYTES),
             client,
             cache,
-            retention: Retention { default_ms, min_ms: MIN_RETENTION_MS },
+            retention: Retention { default_ms, ..Retention::default() },
             newest: watch::Sender::new(Arc::new(record)),
             poll_requested: Notify::new(),
             is_reload_requested: AtomicBool::new(false),
             applied_position: AtomicU64::new(u64::MAX),
             pending_layers: Mutex::default(),
             write_requested: Notify::new(),
-            collected_below: Arc::default(),
+            collected: watch::Sender::default(),
         });
+        shared.history.observe_checkpoint(shared.newest.borrow().clone());
         let (publication_sender, publications) = watch::channel(None);
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_checkpoints(shared.clone(), reader, on_checkpoint));
         tasks.spawn(run_writer(shared.clone(), publication_sender));
         tasks.spawn(run_zonal_collectors(shared.client.clone(), publications.clone()));
-        tasks.spawn(run_collector(shared.client.clone(), publications, shared.collected_below.clone()));
+        tasks.spawn(run_collector(shared.client.clone(), publications, shared.collected.clone()));
         Ok((Self { shared, _tasks: Arc::new(tasks) }, checkpoint))
     }
 
@@ -159,9 +159,10 @@ async fn open_newer_checkpoint(shared: &Shared) -> Result<Option<Arc<TableReader
     if floor.checkpoint_number <= shared.newest.borrow().number {
         return Ok(None);
     }
-    let record = read_newest(&shared.client).await?.record;
+    let record = Arc::new(read_newest(&shared.client).await?.record);
     let reader = record.open_reader(&shared.cache)?;
-    shared.newest.send_replace(Arc::new(record));
+    shared.history.observe_checkpoint(record.clone());
+    shared.newest.send_replace(record);
     Ok(Some(reader))
 }
 
@@ -188,12 +189,18 @@ async fn write_checkpoints(
     publications: watch::Sender<Option<Publication>>,
 ) -> Result<(), StorageError> {
     let mut newest = shared.newest.subscribe();
-    let mut engine = start_engine(shared.cache.clone(), TreeConfig::default())?;
-    let mut own_number = newest.borrow().number;
+    let engine = start_engine(shared.cache.clone(), TreeConfig::default())?;
+    let mut checkpointer =
+        start_checkpointer(engine, Arc::new(shared.client.clone()), ArchiveConfig::default(), shared.retention);
+    let (mut own_number, mut unarchived) = (newest.borrow().number, newest.borrow().history.unarchived);
     loop {
+        if let Some(unarchived) = unarchived {
+            let step = read_slot_step(&shared.client, unarchived).await;
+            checkpointer.slot_step = step.inspect_err(|error| tracing::warn!(%error, "cannot archive old slots")).ok();
+        }
         let layers = std::mem::take(&mut *shared.pending_layers.lock());
-        let collected_below = SlotNumber(shared.collected_below.load(Ordering::Relaxed));
-        let result = write_checkpoint(&shared.client, &mut engine, &layers, shared.retention, collected_below).await;
+        checkpointer.collected = *shared.collected.borrow();
+        let result = checkpointer.write_checkpoint(&shared.client, &layers).await;
         drop(layers);
         shared.poll_requested.notify_one();
         match result {
@@ -205,9 +212,9 @@ async fn write_checkpoints(
                     position = record.cursor.head.position.0,
                     "published a checkpoint"
                 );
-                own_number = record.number;
-                if let Err(error) = engine.start_compactions(record) {
-                    tracing::warn!(%error, "a compaction failed and is retried");
+                (own_number, unarchived) = (record.number, record.history.unarchived);
+                if let Err(error) = checkpointer.start_background_work(&shared.client, record).await {
+                    tracing::warn!(%error, "a compaction or a purge failed and is retried");
                 }
                 publications.send_replace(Some(publication));
             }

@@ -19,8 +19,9 @@ use slotdb_lsm::RangeTombstones;
 use super::index::{Index, IndexStatus};
 use super::keyspace::{CATALOG, RANGE_TOMBSTONES, create_effect, decode_stored_value, get_creation_position};
 
-/// No name is this, because it is not UTF-8.
+/// No name is one of these, because they are not UTF-8.
 pub(super) const DROP_KEY: &[u8] = &[0xFF];
+pub(super) const PURGE_KEY: &[u8] = &[0xFE];
 
 /// The part of the state that is always in memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,11 +36,15 @@ pub struct Catalog {
     pub(super) retention: Retention,
     drops: DropHistory,
     range_tombstones: RangeTombstones,
+    purge_position: Position,
 }
 
-/// The layout of a catalog in a checkpoint.
+/// The layout of a catalog in a checkpoint. The position is the last purge's.
+type StoredCatalog = (Format2Catalog, Position);
+
+/// A catalog as a checkpoint of format 2 stores it.
 #[derive(Default, Serialize, Deserialize)]
-struct StoredCatalog {
+pub struct Format2Catalog {
     tables: BTreeMap<Name, Arc<Table>>,
     table_names: BTreeMap<KeyspaceId, Name>,
     retention: Retention,
@@ -95,6 +100,19 @@ impl Catalog {
         self.retention.history_ms
     }
 
+    pub fn get_idempotency_key_retention_ms(&self) -> Option<u64> {
+        self.retention.idempotency_key_ms
+    }
+
+    /// The history before this position is given up, with the conflicts and the row keys of verdicts up to it.
+    pub fn get_purge_position(&self) -> Position {
+        self.purge_position
+    }
+
+    pub fn raise_purge_position(&mut self, position: Position) {
+        self.purge_position = self.purge_position.max(position);
+    }
+
     pub fn get_range_tombstones(&self) -> &RangeTombstones {
         &self.range_tombstones
     }
@@ -135,6 +153,7 @@ impl Catalog {
         match (effect.key.keyspace, &effect.key.key[..], &effect.value) {
             (RANGE_TOMBSTONES, _, Some(value)) => self.range_tombstones.insert(decode_stored_value(value)),
             (CATALOG, [], Some(value)) => self.retention = decode_stored_value(value),
+            (CATALOG, PURGE_KEY, Some(value)) => self.raise_purge_position(decode_stored_value(value)),
             (CATALOG, DROP_KEY, Some(value)) => {
                 let (name, position): (Name, _) = decode_stored_value(value);
                 if let Some(table) = self.remove_table(&name) {
@@ -174,9 +193,9 @@ impl Catalog {
         position < get_creation_position(table.keyspace).min(drop_position)
     }
 
-    /// Whether the table of `conflict` exists. A conflict belongs to the table that had its name at its position.
-    pub(super) fn has_table_of(&self, conflict: &Conflict) -> bool {
-        let table = self.tables.get(&conflict.insert.table);
+    /// Whether no purge has passed `conflict`, and its table exists. That is the table that had its name at its position.
+    pub(super) fn retains_conflict(&self, conflict: &Conflict) -> bool {
+        let table = self.tables.get(&conflict.insert.table).filter(|_| conflict.position > self.purge_position);
         table.is_some_and(|table| get_creation_position(table.keyspace) < conflict.position)
     }
 
@@ -260,8 +279,14 @@ impl DropHistory {
 }
 
 impl From<StoredCatalog> for Catalog {
-    fn from(stored: StoredCatalog) -> Self {
-        let StoredCatalog { retention, forgotten_position, range_tombstones, .. } = stored;
+    fn from((stored, purge_position): StoredCatalog) -> Self {
+        Self { purge_position, ..stored.into() }
+    }
+}
+
+impl From<Format2Catalog> for Catalog {
+    fn from(stored: Format2Catalog) -> Self {
+        let Format2Catalog { retention, forgotten_position, range_tombstones, .. } = stored;
         let drops = DropHistory { forgotten_position, ..DropHistory::default() };
         let mut catalog = Self { retention, drops, range_tombstones, ..Self::default() };
         stored.tables.into_values().for_each(|table| catalog.insert_table(table));
@@ -275,20 +300,21 @@ impl From<Catalog> for StoredCatalog {
         fn copy_map<K: Ord + Clone, V: Clone>(map: &RedBlackTreeMapSync<K, V>) -> BTreeMap<K, V> {
             map.iter().map(|(key, value)| (key.clone(), value.clone())).collect()
         }
-        Self {
+        let stored = Format2Catalog {
             tables: copy_map(&catalog.tables),
             table_names: copy_map(&catalog.table_names),
             retention: catalog.retention,
             last_drops: copy_map(&catalog.drops.last_drops),
             forgotten_position: catalog.drops.forgotten_position,
             range_tombstones: catalog.range_tombstones,
-        }
+        };
+        (stored, catalog.purge_position)
     }
 }
 
 impl From<Format1Catalog> for Catalog {
     fn from(Format1Catalog { tables, table_names, retention }: Format1Catalog) -> Self {
-        StoredCatalog { tables, table_names, retention, ..StoredCatalog::default() }.into()
+        Format2Catalog { tables, table_names, retention, ..Format2Catalog::default() }.into()
     }
 }
 

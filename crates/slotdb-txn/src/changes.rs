@@ -51,8 +51,8 @@ struct Collector<'a> {
 }
 
 impl Snapshot {
-    /// Answers a watch from consecutive committed batches, the first of which holds or directly follows its
-    /// position. Uses only the snapshot's catalog. May stop early to bound the response.
+    /// Answers a watch from the committed batches after its position, of which those may be missing that write no
+    /// watched table. Uses only the snapshot's catalog. May stop early to bound the response.
     pub fn collect_changes(&self, query: &Query, batches: &[Arc<Batch>]) -> Result<ChangePage, RequestError> {
         self.collect_changes_except(query, batches, |_| false)
     }
@@ -87,7 +87,7 @@ impl Snapshot {
         };
         for batch in batches {
             for (position, entry) in batch.iter_entry_refs().skip_while(|(position, _)| *position <= after) {
-                assert_eq!(position, collector.page.position.next(), "the batches of a change feed have no gap");
+                assert!(position > collector.page.position, "the batches of a change feed are in log order");
                 collector.add_entry(position, entry, batch);
                 if collector.change_count >= MAX_PAGE_ROWS || collector.byte_count > MAX_PAGE_BYTES {
                     return Ok(collector.page);

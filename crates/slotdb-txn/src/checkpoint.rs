@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use slotdb_format::block::{BlockSlice, Record};
 use slotdb_format::ids::{Position, WriterId};
-use slotdb_format::log::{LogCursor, StateKey};
+use slotdb_format::log::{CommittedBatch, LogCursor, StateKey};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::compaction::{Change, RowSource};
 use slotdb_lsm::{BaseReader, Layer, LayerBatch, LoadError, ScanRequest, SharedBase};
@@ -52,6 +52,10 @@ pub struct SealedLayer {
     pub(super) catalog: Arc<Catalog>,
     /// Possibly incomplete records of the writers with an entry in this layer.
     pub(super) writers: Vec<(WriterId, Position, Arc<WriterRecord>)>,
+    /// They share their buffers with `layer`.
+    pub(super) batches: Vec<CommittedBatch>,
+    /// The rest of their memory.
+    pub(super) batch_index_bytes: usize,
 }
 
 impl SealedLayer {
@@ -64,7 +68,12 @@ impl SealedLayer {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.layer.get_memory_bytes()
+        self.layer.get_memory_bytes() + self.batch_index_bytes
+    }
+
+    /// Those that [`super::State::apply_committed`] has applied.
+    pub fn get_batches(&self) -> &[CommittedBatch] {
+        &self.batches
     }
 
     pub fn get_catalog(&self) -> Arc<Catalog> {
@@ -90,7 +99,7 @@ pub async fn collect_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> 
         covered_position = covered_position.max(layer.cursor.head.position);
     }
     let Some(last_layer) = layers.last() else { return Ok(CheckpointChanges::default()) };
-    let writer_changes = collect_writer_changes(base, layers).await?;
+    let writer_changes = collect_writer_changes(base, layers, last_layer.catalog.get_purge_position()).await?;
     let (head, catalog) = (last_layer.cursor.head, &*last_layer.catalog);
     let sweep = sweep_records(&*base.reader, head, catalog, !writer_changes.is_empty()).await?;
     let batches: Vec<_> = layers.iter().flat_map(|sealed| sealed.layer.list_batches(base.get_position())).collect();
@@ -102,13 +111,19 @@ pub async fn collect_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> 
     Ok(CheckpointChanges { sources, is_sweep_pending: sweep.is_pending })
 }
 
+/// One step of the sweep over `base`, without any entry.
+pub async fn collect_sweep_changes(base: &Checkpoint) -> Result<CheckpointChanges, LoadError> {
+    let sweep = sweep_records(&*base.reader, base.cursor.head, &base.catalog, true).await?;
+    Ok(CheckpointChanges { sources: vec![Box::new(sweep.changes)], is_sweep_pending: sweep.is_pending })
+}
+
 /// The results of [`erase_copies`] for the records that `batches` leave in the state, which the sweep does not read.
 fn erase_logged_copies(batches: &[LayerBatch], catalog: &Catalog) -> Vec<Change> {
     let mut records = BTreeMap::new();
     for batch in batches {
         for index in (0..batch.get_row_count()).filter(|index| ERASED_KEYSPACES.contains(&batch.get_keyspace(*index))) {
             let (key, (version, effect)) = (batch.get_key(index), batch.get_effect(index));
-            match effect.to_value(None).and_then(|stored| erase_copies(catalog, key, &stored)) {
+            match effect.to_value(None).and_then(|stored| erase_copies(catalog, key, version, &stored)) {
                 Some(value) => records.insert(key, value.map(|value| Record { version, value })),
                 None => records.remove(&key),
             };
@@ -118,7 +133,11 @@ fn erase_logged_copies(batches: &[LayerBatch], catalog: &Catalog) -> Vec<Change>
     records.into_iter().map(to_change).collect()
 }
 
-async fn collect_writer_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> Result<Vec<Change>, LoadError> {
+async fn collect_writer_changes(
+    base: &Checkpoint,
+    layers: &[Arc<SealedLayer>],
+    purge_position: Position,
+) -> Result<Vec<Change>, LoadError> {
     let mut writers: BTreeMap<WriterId, (Position, WriterRecord)> = BTreeMap::new();
     for (writer_id, position, record) in layers.iter().flat_map(|layer| &layer.writers) {
         if *position > base.get_position() {
@@ -132,6 +151,7 @@ async fn collect_writer_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) 
     let records = writers.into_values().zip(stored_records).map(|((version, recent), stored)| {
         let mut record = stored.map(|stored| WriterRecord::decode(&stored.value)).unwrap_or_default();
         record.merge(&recent);
+        record.erase_row_keys(purge_position);
         Some(Record { version, value: record.encode() })
     });
     Ok(keys.into_iter().zip(records).collect())

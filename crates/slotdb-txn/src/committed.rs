@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use slotdb_format::ids::{IntentId, KeyspaceId, Position};
-use slotdb_format::log::{Batch, LogCursor};
+use slotdb_format::log::{Batch, CommittedBatch, LogCursor};
 use slotdb_format::model::{Insert, InvalidInput};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::Layer;
@@ -30,6 +30,7 @@ pub struct State {
     /// Each catalog with its first position, from the checkpoint's on.
     catalogs: VecDeque<(Position, Arc<Catalog>)>,
     sealed_bytes: usize,
+    unsealed_batches: Vec<CommittedBatch>,
     writers: WriterRecords,
     conflict_count: u64,
 }
@@ -59,6 +60,7 @@ impl State {
                 key_watches: KeyWatches::default(),
             },
             sealed_bytes: 0,
+            unsealed_batches: Vec::new(),
             writers: WriterRecords::default(),
             conflict_count: 0,
         }
@@ -92,6 +94,18 @@ impl State {
         self.conflict_count
     }
 
+    /// As [`Self::apply_batch`]. The layer keeps `batch`, so that its checkpoint can archive it.
+    pub fn apply_committed(&mut self, batch: CommittedBatch) {
+        self.apply_batch(&batch.batch);
+        self.unsealed_batches.push(batch);
+    }
+
+    /// The batches of [`Self::apply_committed`] that no checkpoint covers and that hold a position after `position`.
+    pub fn iter_batches_after(&self, position: Position) -> impl Iterator<Item = &CommittedBatch> {
+        let lists = self.view.sealed_layers.iter().map(|sealed| &sealed.batches).chain([&self.unsealed_batches]);
+        lists.flat_map(move |list| &list[list.partition_point(|batch| batch.get_head().position <= position)..])
+    }
+
     /// Applies the next committed batch. Never needs I/O.
     pub fn apply_batch(&mut self, batch: &Arc<Batch>) {
         assert_eq!(batch.first_position, self.view.head.position.next(), "batches are applied without gaps");
@@ -123,7 +137,12 @@ impl State {
         let next_layer = Arc::new(Layer::new(self.view.head.position, layer.get_key_count()));
         let writers = self.writers.collect_changed(layer.start_position);
         let catalog = self.view.head.catalog.clone();
-        self.view.sealed_layers.push_back(Arc::new(SealedLayer { layer, cursor, catalog, writers }));
+        let batches = std::mem::take(&mut self.unsealed_batches);
+        let all_entries = batches.iter().map(|batch| &batch.batch.entries);
+        let batch_index_bytes =
+            all_entries.map(|entries| entries.get_memory_bytes() - entries.get_buffer().len()).sum();
+        let sealed = SealedLayer { layer, cursor, catalog, writers, batches, batch_index_bytes };
+        self.view.sealed_layers.push_back(Arc::new(sealed));
         self.replace_stack(self.get_checkpoint().clone(), next_layer);
     }
 

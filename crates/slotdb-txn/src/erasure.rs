@@ -1,16 +1,17 @@
 //! Which stored records hold row content that belongs to no table, and what replaces them.
 //!
-//! A dropped table leaves its conflicts and its expiry entries. Earlier formats also copied rows or indexed
+//! A dropped table leaves its conflicts and its expiry entries, and a purge gives up conflicts and the row keys in
+//! verdicts. Earlier formats also copied rows or indexed
 //! values into idempotency records, expiry entries and the errors of failed index builds.
 //! No request or evaluation depends on any of this, so it is erased without a log entry.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotdb_format::codec::get_encoded_size;
-use slotdb_format::ids::KeyspaceId;
+use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::StoredValue;
 
-use crate::catalog::{Catalog, DROP_KEY, Table};
+use crate::catalog::{Catalog, DROP_KEY, PURGE_KEY, Table};
 use crate::keyspace::{
     CATALOG, CONFLICTS, EXPIRIES, IDEMPOTENCY_KEYS, KeyRecord, decode_stored_value, encode_stored_value,
     get_expiring_keyspace,
@@ -25,12 +26,18 @@ pub(super) const FIRST_DROP_KEYSPACE: KeyspaceId = CONFLICTS;
 pub(super) fn erase_copies(
     catalog: &Catalog,
     (keyspace, key): (KeyspaceId, &[u8]),
+    version: Position,
     stored: &StoredValue,
 ) -> Option<Option<StoredValue>> {
     match keyspace {
-        CATALOG if !key.is_empty() && key != DROP_KEY => encode_again::<Table>(stored).map(Some),
+        CATALOG if !matches!(key, [] | DROP_KEY | PURGE_KEY) => encode_again::<Table>(stored).map(Some),
+        IDEMPOTENCY_KEYS if version <= catalog.get_purge_position() => {
+            let mut record: KeyRecord = decode_stored_value(stored);
+            record.outcome.erase_row_keys();
+            Some(encode_stored_value(&record)).filter(|erased| erased != stored).map(Some)
+        }
         IDEMPOTENCY_KEYS => encode_again::<KeyRecord>(stored).map(Some),
-        CONFLICTS if !catalog.has_table_of(&decode_stored_value(stored)) => Some(None),
+        CONFLICTS if !catalog.retains_conflict(&decode_stored_value(stored)) => Some(None),
         EXPIRIES if catalog.get_table_name(get_expiring_keyspace(key)).is_none() => Some(None),
         EXPIRIES if stored.get_value_bytes() > 0 => Some(Some(encode_stored_value(&()))),
         _ => None,

@@ -1,7 +1,7 @@
 //! Rewrites stored records that no entry changes any more, a bounded number in each checkpoint.
 //!
 //! A periodic pass over the writer records discards the verdicts of writers that have ended. An erasure pass
-//! follows the upgrade from an earlier format, and each drop of a table; see [`crate::erasure`]. Neither
+//! follows the upgrade from an earlier format, and each drop of a table and each purge; see [`crate::erasure`]. Neither
 //! changes what the sequencer decides, so neither is logged, and each record keeps its version.
 
 use bytes::Bytes;
@@ -47,14 +47,15 @@ enum ErasurePass {
     #[default]
     Format2Running,
     Format2Finished,
-    /// The pass covers the drops up to `drop_position`.
-    Running {
-        drop_position: Position,
-        keyspace: KeyspaceId,
-    },
-    Finished {
-        drop_position: Position,
-    },
+    Running(Coverage, KeyspaceId),
+    Finished(Coverage),
+}
+
+/// A pass covers the drops and the purges up to these positions.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Coverage {
+    drop_position: Position,
+    purge_position: Position,
 }
 
 pub(super) struct SweepStep {
@@ -75,29 +76,32 @@ pub(super) async fn sweep_records(
     let stored = reader.get(&PROGRESS_KEY).await?;
     let previous: Progress = stored.map(|record| decode_stored_value(&record.value)).unwrap_or_default();
     let (mut progress, mut changes) = (previous.clone(), Vec::new());
-    progress.start_erasure(catalog.get_last_drop_position());
+    let required =
+        Coverage { drop_position: catalog.get_last_drop_position(), purge_position: catalog.get_purge_position() };
+    progress.start_erasure(required);
     if head.time >= progress.writer_pass_due_at {
-        let expire_verdicts = |_: &[u8], stored: &StoredValue| {
+        let expire_verdicts = |_: &[u8], _, stored: &StoredValue| {
             let mut record = WriterRecord::decode(stored);
             record.expire_verdicts(head.time);
+            record.erase_row_keys(required.purge_position);
             Some(record.encode()).filter(|encoded| encoded != stored).map(Some)
         };
         if rewrite_records(reader, WRITERS, &mut progress.last_writer_key, expire_verdicts, &mut changes).await? {
             progress.writer_pass_due_at = Timestamp(head.time.0.saturating_add(WRITER_PASS_INTERVAL_MS));
         }
     }
-    while let ErasurePass::Running { drop_position, keyspace } = progress.erasure {
-        let erase_record = |key: &[u8], stored: &StoredValue| erase_copies(catalog, (keyspace, key), stored);
+    while let ErasurePass::Running(coverage, keyspace) = progress.erasure {
+        let erase_record =
+            |key: &[u8], version, stored: &StoredValue| erase_copies(catalog, (keyspace, key), version, stored);
         if !rewrite_records(reader, keyspace, &mut progress.last_erased_key, erase_record, &mut changes).await? {
             break;
         }
         progress.erasure = match ERASED_KEYSPACES.into_iter().find(|next| *next > keyspace) {
-            Some(keyspace) => ErasurePass::Running { drop_position, keyspace },
-            None => ErasurePass::Finished { drop_position },
+            Some(keyspace) => ErasurePass::Running(coverage, keyspace),
+            None => ErasurePass::Finished(coverage),
         };
     }
-    let is_pending = !progress.last_writer_key.is_empty()
-        || progress.erasure != ErasurePass::Finished { drop_position: catalog.get_last_drop_position() };
+    let is_pending = !progress.last_writer_key.is_empty() || progress.erasure != ErasurePass::Finished(required);
     let is_due_time_alone =
         progress == Progress { writer_pass_due_at: progress.writer_pass_due_at, ..previous.clone() };
     if progress != previous && (has_intents || !changes.is_empty() || !is_due_time_alone) {
@@ -107,17 +111,16 @@ pub(super) async fn sweep_records(
 }
 
 impl Progress {
-    /// Starts a pass unless one is running, or the last one has covered the drop at `drop_position`.
-    fn start_erasure(&mut self, drop_position: Position) {
+    /// Starts a pass unless the last one has the `required` coverage. A drop waits for a running pass.
+    fn start_erasure(&mut self, required: Coverage) {
         match self.erasure {
-            ErasurePass::Format2Running | ErasurePass::Format2Finished => {
-                let erasure = ErasurePass::Running { drop_position, keyspace: ERASED_KEYSPACES[0] };
-                *self = Self { erasure, ..Self::default() };
+            ErasurePass::Finished(covered) if covered.purge_position == required.purge_position => {
+                if covered.drop_position < required.drop_position {
+                    self.erasure = ErasurePass::Running(required, FIRST_DROP_KEYSPACE);
+                }
             }
-            ErasurePass::Finished { drop_position: covered_position } if covered_position < drop_position => {
-                self.erasure = ErasurePass::Running { drop_position, keyspace: FIRST_DROP_KEYSPACE };
-            }
-            ErasurePass::Running { .. } | ErasurePass::Finished { .. } => {}
+            ErasurePass::Running(covered, _) if covered.purge_position == required.purge_position => {}
+            _ => *self = Self { erasure: ErasurePass::Running(required, ERASED_KEYSPACES[0]), ..Self::default() },
         }
     }
 }
@@ -128,7 +131,7 @@ async fn rewrite_records(
     reader: &dyn BaseReader,
     keyspace: KeyspaceId,
     last_key: &mut Bytes,
-    rewrite: impl Fn(&[u8], &StoredValue) -> Option<Option<StoredValue>>,
+    rewrite: impl Fn(&[u8], Position, &StoredValue) -> Option<Option<StoredValue>>,
     changes: &mut Vec<Change>,
 ) -> Result<bool, LoadError> {
     let overhead_bytes = if keyspace == EXPIRIES { EXPIRY_OVERHEAD_BYTES } else { RECORD_OVERHEAD_BYTES };
@@ -143,7 +146,7 @@ async fn rewrite_records(
             step_bytes += key.len() + value.get_value_bytes() + overhead_bytes;
             // The key may be a slice of the block that holds the value.
             *last_key = Bytes::copy_from_slice(&key);
-            if let Some(value) = rewrite(&key, &value) {
+            if let Some(value) = rewrite(&key, version, &value) {
                 changes
                     .push((StateKey { keyspace, key: last_key.clone() }, value.map(|value| Record { version, value })));
             }

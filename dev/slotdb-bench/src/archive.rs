@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use slotdb_format::block::RecordRef;
 use slotdb_format::codec::{BorrowedBytes, DecodeError, append_value, take_value};
 use slotdb_format::ids::{IntentId, KeyspaceId, Position};
-use slotdb_format::log::{BatchHeader, Effect, EffectRef, LogCursor, LogHead, SealedBatch, StoredOutcome};
+use slotdb_format::log::{BatchHeader, CommittedBatch, Effect, EffectRef, LogHead, StoredOutcome};
 use slotdb_format::time::Timestamp;
-use slotdb_store::{Bucket, LogScanner, ObjectClient, UncopiedBatches};
+use slotdb_store::{Bucket, HistoryScanner, ObjectClient, UncopiedBatches};
 use slotdb_txn::keyspace::{CATALOG, FIRST_USER_KEYSPACE};
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
@@ -67,9 +67,9 @@ pub struct ArchivedBatch {
 }
 
 impl ArchivedBatch {
-    pub fn new(sealed: &SealedBatch) -> Self {
+    pub fn new(committed: &CommittedBatch) -> Self {
         let (mut catalog_effects, mut entries, mut body) = (Vec::new(), Vec::new(), Vec::new());
-        for (position, entry) in sealed.batch.iter_entry_refs() {
+        for (position, entry) in committed.batch.iter_entry_refs() {
             let (origin, mut effects) = (entry.get_origin(), Vec::new());
             for effect in entry.iter_effects() {
                 if effect.keyspace == CATALOG {
@@ -84,7 +84,7 @@ impl ArchivedBatch {
             body = append_value(&ArchivedEntry { verdict, effects }, body);
             entries = append_value(&(intent_id, BorrowedBytes(&body)), entries);
         }
-        Self { header: sealed.encoded.header, catalog_effects, entries: entries.into() }
+        Self { header: committed.header, catalog_effects, entries: entries.into() }
     }
 
     /// Calls `visit` with each entry's position, intent id and encoded [`ArchivedEntry`].
@@ -121,7 +121,7 @@ fn reduce_effect<'a>(effect: &EffectRef<'a>, position: Position) -> ArchivedEffe
 pub enum ArchiveRecord {
     Batch(ArchivedBatch),
     /// Where the log continues in the bucket.
-    End(LogCursor),
+    End(LogHead),
 }
 
 /// Files that together hold the log from its first entry, in order.
@@ -130,7 +130,7 @@ pub struct Archive(pub Vec<PathBuf>);
 impl Archive {
     /// The file at `path`, if any, followed by a new file in `directory` with the rest of the log.
     pub async fn complete(path: Option<PathBuf>, bucket: &Bucket, directory: &Path) -> anyhow::Result<Self> {
-        let mut cursor = LogCursor::default();
+        let mut cursor = LogHead::default();
         if let Some(path) = &path {
             let (mut file, mut head) = (FrameFileReader::open(path)?, LogHead::default());
             while let Some(record) = file.read_next()? {
@@ -139,7 +139,7 @@ impl Archive {
                     ArchiveRecord::End(end) => cursor = end,
                 }
             }
-            ensure!(cursor.head == head, "{} is incomplete; stop its writer first", path.display());
+            ensure!(cursor == head, "{} is incomplete; stop its writer first", path.display());
         }
         let (tail_path, stop) = (directory.join("log-tail.archive"), CancellationToken::new());
         stop.cancel();
@@ -160,25 +160,25 @@ impl Archive {
 
 /// Copies committed batches from the bucket to `path`. After `stop` it reads to the end of the regional log and returns.
 pub async fn archive_log(bucket: Bucket, path: &Path, stop: CancellationToken) -> anyhow::Result<()> {
-    copy_log(&bucket, LogCursor::default(), UncopiedBatches::Ignore, path, stop).await
+    copy_log(&bucket, LogHead::default(), UncopiedBatches::Ignore, path, stop).await
 }
 
 async fn copy_log(
     bucket: &Bucket,
-    start: LogCursor,
+    start: LogHead,
     uncopied_batches: UncopiedBatches,
     path: &Path,
     stop: CancellationToken,
 ) -> anyhow::Result<()> {
     let mut file = FrameFileWriter::create(path)?;
-    let mut scanner = LogScanner::new(ObjectClient::from_bucket(bucket), start, uncopied_batches);
+    let mut scanner = HistoryScanner::open(ObjectClient::from_bucket(bucket), start, uncopied_batches).await?;
     loop {
         let is_last_pass = stop.is_cancelled();
         while let Some(batch) = scanner.read_batch().await.context("cannot read the log from the bucket")? {
             file.append(&ArchiveRecord::Batch(ArchivedBatch::new(&batch)))?;
         }
         if is_last_pass {
-            file.append(&ArchiveRecord::End(scanner.get_cursor()))?;
+            file.append(&ArchiveRecord::End(scanner.get_head()))?;
             return file.finish();
         }
         stop.run_until_cancelled(tokio::time::sleep(POLL_INTERVAL)).await;

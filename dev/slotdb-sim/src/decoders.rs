@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use slotdb_checkpoint::CheckpointRecord;
+use slotdb_checkpoint::{CheckpointRecord, Span, decode_block};
 use slotdb_client::Request;
 use slotdb_cluster::wire::PeerMessage;
 use slotdb_format::codec::{ObjectKind, decode_object, decode_value, encode_value, take_value};
@@ -60,6 +60,8 @@ pub fn check_decoders(input: &[u8]) -> usize {
         check_slot(&object),
         Floor::decode(&object).is_ok(),
         check_checkpoint(&object),
+        decode_block(&object).is_ok(),
+        decode_object::<Vec<Span>>(ObjectKind::Archive, &object).is_ok(),
         decode_object::<Vec<Submission>>(ObjectKind::Inbox, &object).is_ok(),
     ];
     accepted.into_iter().filter(|is_accepted| *is_accepted).count()

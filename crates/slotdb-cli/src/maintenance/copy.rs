@@ -132,13 +132,11 @@ async fn create_database(
     }
     let database_id = bucket.create_database_id().await?.to_string();
 
-    let last_position = report.log_positions.map_or(summary.last_position, |positions| *positions.end());
     let summary = JsonSummary {
         database_id,
         first_position: summary.first_position,
-        last_position,
-        // The slots of a backup can commit more than the scan that selected them found.
-        source_position: summary.source_position + (last_position.0 - summary.last_position.0),
+        last_position: summary.last_position,
+        source_position: summary.source_position,
         copied_bytes: summary.copied_bytes,
         unconfirmed_after: summary.unconfirmed_after,
     };

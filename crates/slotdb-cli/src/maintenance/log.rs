@@ -55,7 +55,7 @@ pub async fn print_log(args: LogArgs, source: &Source, printer: &mut Printer) ->
     Ok(ExitCode::SUCCESS)
 }
 
-fn describe_entry(LogEntry { position, entry, sealed, catalog }: LogEntry<'_>) -> JsonEntry {
+fn describe_entry(LogEntry { position, entry, batch, catalog }: LogEntry<'_>) -> JsonEntry {
     let verdict = entry.origin.as_ref().map(|origin| {
         let slotdb_format::model::Verdict { position, outcome, results } = origin.to_verdict(position);
         Verdict { position, outcome, results, intent_id: origin.intent_id }.into()
@@ -63,8 +63,8 @@ fn describe_entry(LogEntry { position, entry, sealed, catalog }: LogEntry<'_>) -
     let rows: Vec<_> = entry.effects.iter().filter_map(|effect| describe_row_write(catalog, effect)).collect();
     JsonEntry {
         position,
-        time_ms: sealed.batch.time.0,
-        epoch: sealed.encoded.header.epoch_id.claim_slot.0,
+        time_ms: batch.batch.time.0,
+        epoch: batch.header.epoch_id.claim_slot.0,
         verdict,
         internal_write_count: entry.effects.len() - rows.len(),
         rows,

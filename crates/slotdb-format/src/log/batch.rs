@@ -45,6 +45,17 @@ impl Batch {
         Some(entry.get_origin().map(|origin| origin.to_verdict(position).results).unwrap_or_default())
     }
 
+    /// `bytes` are the encoded entries of the batch with `header`.
+    pub(super) fn decode(header: &BatchHeader, bytes: Bytes) -> Result<Self, DecodeError> {
+        let entries = Entries::decode(bytes)?;
+        if entries.is_empty()
+            || header.previous_position.0.checked_add(entries.len() as u64) != Some(header.head.position.0)
+        {
+            return Err(DecodeError::Malformed("a batch's entry count does not match its positions".to_owned()));
+        }
+        Ok(Self { first_position: header.previous_position.next(), time: header.head.time, entries })
+    }
+
     pub fn get_last_position(&self) -> Position {
         Position(self.first_position.0 + self.entries.len() as u64 - 1)
     }
@@ -109,13 +120,7 @@ impl EncodedBatch {
         }
         let bytes = lz4_flex::block::decompress(&self.payload, header.uncompressed_bytes as usize)
             .map_err(|error| DecodeError::Malformed(error.to_string()))?;
-        let entries = Entries::decode(bytes.into())?;
-        if entries.is_empty()
-            || header.previous_position.0.checked_add(entries.len() as u64) != Some(header.head.position.0)
-        {
-            return Err(DecodeError::Malformed("a batch's entry count does not match its positions".to_owned()));
-        }
-        let batch = Batch { first_position: header.previous_position.next(), time: header.head.time, entries };
+        let batch = Batch::decode(&header, bytes.into())?;
         Ok(SealedBatch { encoded: self, batch: Arc::new(batch) })
     }
 }

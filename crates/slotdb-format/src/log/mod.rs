@@ -1,6 +1,7 @@
 //! What the log stores: entries, batches, slots and the floor.
 
 mod batch;
+mod committed;
 mod cursor;
 mod effect_ref;
 mod entries;
@@ -11,6 +12,7 @@ mod slot_codec;
 mod zonal;
 
 pub use batch::{Batch, BatchHeader, CompressedEntries, EncodedBatch, LogHead, RunningHash, SealedBatch};
+pub use committed::{CommittedBatch, LogPoint};
 pub use cursor::{Floor, Format2Cursor, LiveEpoch, LogCursor};
 pub use effect_ref::{EffectRef, KeyHash};
 pub use entries::{EffectLocation, Entries, EntriesBuilder, EntryBuffer, EntryRef};

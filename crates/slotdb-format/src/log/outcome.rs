@@ -95,6 +95,15 @@ impl StoredOutcome {
         }
     }
 
+    /// Removes the row keys that a rejection or an error names.
+    pub fn erase_row_keys(&mut self) {
+        match self {
+            Self::Rejected(rejection) => (rejection.key, rejection.row_version) = (Key::default(), None),
+            Self::Invalid(message) => *message = "the request was invalid; a purge has erased the reason".to_owned(),
+            _ => {}
+        }
+    }
+
     /// Encoded size of an outcome other than `Committed`, for which it is 0.
     pub fn get_failure_bytes(&self) -> usize {
         if matches!(self, Self::Committed) { 0 } else { get_encoded_size(self) }

@@ -64,4 +64,6 @@ pub struct TreeHead {
     pub position: Position,
     pub time: Timestamp,
     pub tombstones: RangeTombstones,
+    /// The garbage of the checkpoints up to this time is due at once.
+    pub erased_time: Option<Timestamp>,
 }

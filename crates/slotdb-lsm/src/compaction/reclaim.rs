@@ -8,7 +8,7 @@ use slotdb_format::log::StateKey;
 use slotdb_format::time::Timestamp;
 
 use super::summary::{get_weight, has_pending_tombstone};
-use super::{ALL_KEYS, KeySpan, TableRun, TreeConfig, get_next_key, get_span, sum_table_bytes, to_key_ref};
+use super::{ALL_KEYS, KeySpan, TableRun, TreeConfig, TreeHead, get_next_key, get_span, sum_table_bytes, to_key_ref};
 use crate::table::{TableFormat, TableInfo};
 use crate::{KeyRef, RangeTombstones};
 
@@ -63,21 +63,16 @@ pub(super) fn find_dense_span(
     Some(start..keys.get(indexes.end).map_or(ALL_KEYS.end, |next| get_next_key(next.key)))
 }
 
-/// The span of the tables of `runs` that are due for a compaction at `time`. `runs` end with the oldest run.
-pub(super) fn find_aged_span(
-    runs: &[TableRun],
-    tombstones: &RangeTombstones,
-    config: &TreeConfig,
-    time: Timestamp,
-) -> Option<KeySpan> {
-    let tables = iter_due_times(runs, tombstones, config).filter(|(due_at, _)| *due_at <= time);
+/// The span of the tables of `runs` that are due for a compaction at `head`. `runs` end with the oldest run.
+pub(super) fn find_aged_span(runs: &[TableRun], head: &TreeHead, config: &TreeConfig) -> Option<KeySpan> {
+    let tables = iter_due_times(runs, head, config).filter(|(due_at, _)| *due_at <= head.time);
     get_span(tables.map(|(_, info)| info))
 }
 
 /// The tables that may hold or hide garbage or are of format 1, each with the time at which it is due for a compaction.
 pub(super) fn iter_due_times<'a>(
     runs: &'a [TableRun],
-    tombstones: &'a RangeTombstones,
+    head: &'a TreeHead,
     config: &TreeConfig,
 ) -> impl Iterator<Item = (Timestamp, &'a TableInfo)> + use<'a> {
     let rewrite_ms = sum_table_bytes(runs.iter().flatten()) * 1000 / config.rewrite_bytes_per_second;
@@ -88,7 +83,9 @@ pub(super) fn iter_due_times<'a>(
             return Some((Timestamp(0), info));
         }
         let is_clean =
-            run_index + 1 == runs.len() && info.removal_count == 0 && !has_pending_tombstone(info, tombstones);
-        (!is_clean).then(|| (Timestamp(info.summary.written_at.0.saturating_add(max_age_ms)), info))
+            run_index + 1 == runs.len() && info.removal_count == 0 && !has_pending_tombstone(info, &head.tombstones);
+        let written_at = info.summary.written_at;
+        let due_at = if Some(written_at) <= head.erased_time { 0 } else { written_at.0.saturating_add(max_age_ms) };
+        (!is_clean).then_some((Timestamp(due_at), info))
     })
 }

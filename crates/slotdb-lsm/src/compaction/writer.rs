@@ -20,7 +20,7 @@ use super::output::{JobContext, TableIds};
 use super::reclaim::{find_aged_span, find_dense_span, iter_due_times};
 use super::summary::get_weight;
 use super::tiers::select_tier;
-use super::{RowSource, Spawner, TableRun, TreeConfig, TreeHead, get_span};
+use super::{ALL_KEYS, RowSource, Spawner, TableRun, TreeConfig, TreeHead, get_span};
 use crate::table::{Manifest, TableCache, TableError, TableName};
 use crate::{BaseReader, RangeTombstones};
 
@@ -33,6 +33,8 @@ pub struct WrittenTree {
     pub settled_below: CheckpointNumber,
     /// When compaction needs another checkpoint, even if that has no change. Possibly in the past.
     pub compaction_due_at: Option<Timestamp>,
+    /// A table may have garbage from up to [`TreeHead::erased_time`], or is of format 1.
+    pub has_due_garbage: bool,
 }
 
 /// Dropping it cancels its compactions.
@@ -112,7 +114,8 @@ impl TreeWriter {
         let runs: Vec<_> = (!new_run.is_empty()).then_some(new_run).into_iter().chain(parent.runs).collect();
         let compaction_due_at =
             if has_pending_job { Some(Timestamp(0)) } else { self.get_due_time(&runs, &context.head) };
-        Ok(WrittenTree { manifest: Manifest { runs }, settled_below, compaction_due_at })
+        let has_due_garbage = iter_due_times(&runs, &context.head, &self.config).any(|(due_at, _)| due_at.0 == 0);
+        Ok(WrittenTree { manifest: Manifest { runs }, settled_below, compaction_due_at, has_due_garbage })
     }
 
     /// Starts the compactions that the published `manifest` needs. An error is that of an earlier one, which is thus retried.
@@ -162,6 +165,29 @@ impl TreeWriter {
         errors.pop().map_or(Ok(()), Err)
     }
 
+    /// The records of `manifest` as one run without garbage, in a single step. The running compactions are cancelled.
+    pub async fn merge_all_runs(mut self, manifest: Manifest, head: TreeHead) -> Result<Manifest, TableError> {
+        if manifest.runs.is_empty() {
+            return Ok(manifest);
+        }
+        (self.jobs, self.config.step_bytes) = (Vec::new(), u64::MAX);
+        let context = self.create_context(&self.compaction_spawner, head.number.next(), head);
+        let compaction =
+            Compaction { runs: manifest.runs, span: ALL_KEYS, includes_oldest_run: true, is_tier_merge: false };
+        Ok(Manifest { runs: compaction.execute(context).await? })
+    }
+
+    /// A writer for another tree, which does all its work on the spawner of compactions.
+    pub fn fork(&self) -> Self {
+        let spawners = [self.compaction_spawner.clone(), self.compaction_spawner.clone()];
+        Self { table_ids: self.table_ids.clone(), ..Self::new(self.config, self.cache.clone(), spawners, 0) }
+    }
+
+    /// As given to [`Self::new`].
+    pub fn get_spawners(&self) -> [Spawner; 2] {
+        [self.flush_spawner.clone(), self.compaction_spawner.clone()]
+    }
+
     pub fn get_cache(&self) -> &Arc<TableCache> {
         &self.cache
     }
@@ -191,7 +217,7 @@ impl TreeWriter {
 
     /// When `runs`, which end with the oldest, are next searched for garbage.
     fn get_reclaim_time(&self, runs: &[TableRun], head: &TreeHead) -> Option<Timestamp> {
-        let aged_at = iter_due_times(runs, &head.tombstones, &self.config).map(|(due_at, _)| due_at).min()?;
+        let aged_at = iter_due_times(runs, head, &self.config).map(|(due_at, _)| due_at).min()?;
         let tables = runs.iter().flatten();
         let is_searched =
             tables.clone().map(|(name, _)| name).eq(&self.searched.0) && head.tombstones == self.searched.1;
@@ -244,7 +270,7 @@ async fn reclaim_garbage(
     reader.load_metadata().await?;
     let dense_span =
         find_dense_span(&runs, &head.tombstones, config, |run_index, keys| open_newer_runs(run_index).probe_keys(keys));
-    let aged_span = find_aged_span(&runs, &head.tombstones, config, head.time);
+    let aged_span = find_aged_span(&runs, head, config);
     let Some(span) = (if prefers_aged { aged_span.or(dense_span) } else { dense_span.or(aged_span) }) else {
         return Ok(None);
     };

@@ -73,6 +73,7 @@ impl TestTree {
         Self {
             writer: create_writer(config, &store, &queues, 0),
             published: WrittenTree {
+                has_due_garbage: false,
                 manifest: Manifest::default(),
                 settled_below: CheckpointNumber(0),
                 compaction_due_at: None,

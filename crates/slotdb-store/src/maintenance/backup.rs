@@ -1,21 +1,23 @@
-//! A backup is a database: one checkpoint, the log after it, and the inbox.
+//! A backup is a database: one checkpoint, an archive of the log after it, and the inbox. It has no slots.
 //!
 //! It has a marker object, on which nodes refuse to start: its log would continue with positions that the source has
 //! given to other entries.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use slotdb_checkpoint::{CheckpointBucket, CheckpointRecord, StorageError, read_newest};
-use slotdb_format::codec::FORMAT_VERSION;
-use slotdb_format::ids::{EpochId, NodeId, Position, SlotNumber};
-use slotdb_format::log::{EncodedBatch, EpochHeader, LiveEpoch, LogCursor, Slot};
-use slotdb_format::store::{LOG_DIRECTORY, ObjectName, PutCondition};
-use slotdb_log::LogTail;
+use slotdb_checkpoint::{
+    ARCHIVE_DIRECTORY, Archive, ArchiveConfig, ArchiveWriter, CheckpointBucket, REPLAY_STEP_BYTES, RetainedHistory,
+    StorageError, read_checkpoint_before, read_newest,
+};
+use slotdb_format::log::LogPoint;
+use slotdb_format::store::PutCondition;
+use slotdb_history::{UncopiedBatches, retry_if_collected};
 
 use super::copy::{CopySummary, DatabaseCopy};
-use super::scan::{create_scanner, get_unconfirmed_after};
-use super::{LogPoint, find_checkpoint_before, retry_if_collected};
-use crate::fencing::fence_log;
-use crate::{ObjectClient, UncopiedBatches};
+use super::scan::create_scanner;
+use crate::background::start_threads;
+use crate::{HistoryScanner, ObjectClient};
 
 /// The object is empty.
 const MARKER_PATH: &str = "backup";
@@ -32,89 +34,49 @@ pub async fn back_up_database(
     history_start: Option<LogPoint>,
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<CopySummary, StorageError> {
-    let find_start = async |newest| match history_start {
-        Some(point) => find_checkpoint_before(source, point).await,
-        None => Ok(newest),
-    };
     // Bad arguments are refused before anything is written.
-    find_start(read_newest(source).await?.record).await?;
-    let copy = DatabaseCopy::start(source, destination, on_progress).await?;
+    let newest = read_newest(source).await?.record;
+    history_start.map(|point| newest.find_checkpoint(point)).transpose()?;
+    let copy = &DatabaseCopy::start(source, destination, on_progress).await?;
     destination.put_object(MARKER_PATH, Bytes::new(), PutCondition::Overwrite).await?;
     copy.copy_inbox().await?;
 
-    // Another attempt starts from a newer checkpoint and copies only the tables that have changed.
-    let (record, (end, unconfirmed_after)) = retry_if_collected(source, |newest| async {
-        let record = find_start(newest).await?;
-        copy.retain_objects(|path| !path.starts_with(LOG_DIRECTORY)).await?;
-        let end = copy_log(source, destination, &copy, &record).await?;
+    let store = Arc::new(destination.clone());
+    let writer = &ArchiveWriter::new(ArchiveConfig::default(), store, start_threads("archive")?, rand::random());
+    // Another attempt starts from another checkpoint and copies only the tables that have changed.
+    let (record, unconfirmed_after) = retry_if_collected(source, |newest| async move {
+        let mut record = match history_start {
+            Some(point) => read_checkpoint_before(source, &newest, point).await?,
+            None => newest.clone(),
+        };
+        copy.retain_objects(|path| !path.starts_with(ARCHIVE_DIRECTORY)).await?;
+        let mut scanner = create_scanner(source, newest, record.cursor.head, UncopiedBatches::Include);
+        let archive = copy_log(&mut scanner, writer, copy).await?;
         copy.copy_tables(&record).await?;
-        Ok((record, end))
+        record.history = RetainedHistory { archive, purge: record.history.purge, ..RetainedHistory::default() };
+        Ok((record, scanner.get_unconfirmed_after()))
     })
     .await?;
     copy.retain_tables(&record).await?;
-    Ok(CopySummary { unconfirmed_after, ..copy.finish(record, end).await? })
+    Ok(CopySummary { unconfirmed_after, ..copy.finish(record).await? })
 }
 
-/// The copied slots are a subset of those that landed, so the copy is in a state that a crash could
-/// have left. Returns a cursor that it certainly reaches, and [`CopySummary::unconfirmed_after`].
+/// Archives the log up to its end.
 async fn copy_log(
-    source: &ObjectClient,
-    destination: &ObjectClient,
+    scanner: &mut HistoryScanner,
+    writer: &ArchiveWriter,
     copy: &DatabaseCopy<'_>,
-    record: &CheckpointRecord,
-) -> Result<(LogCursor, Option<Position>), StorageError> {
-    let mut scanner = create_scanner(source, record.cursor, UncopiedBatches::Include);
-    while scanner.read_batch().await?.is_some() {}
-    let slot_numbers = record.cursor.resume_slot.0..scanner.get_end_slot().0;
-    copy.copy_existing(slot_numbers.map(create_slot_path)).await?;
-    // Below the floor, a copied slot may be a stray and a skipped one may have been deleted.
-    let newest = read_newest(source).await?.record;
-    if newest.to_floor().slot > record.cursor.resume_slot {
-        return Err(StorageError::NotRetained { oldest_position: newest.oldest_cursor.head.position });
+) -> Result<Archive, StorageError> {
+    let mut archive = Archive::default();
+    loop {
+        let (start, batches) = (scanner.get_head(), scanner.read_step(REPLAY_STEP_BYTES).await?);
+        let spans = writer.write_batches(start, &batches).await?;
+        spans.iter().for_each(|span| copy.record_object(span.name.to_string(), span.stored_bytes));
+        archive.insert_spans(spans);
+        let replaced_names = writer.combine_roots(&mut archive, scanner.get_head().position, &[]).await?;
+        copy.retain_objects(|path| replaced_names.iter().all(|name| name.to_string() != path)).await?;
+        if batches.iter().map(|batch| batch.get_byte_count()).sum::<usize>() < REPLAY_STEP_BYTES {
+            return Ok(archive);
+        }
     }
-    let (unconfirmed_after, zonal_run) = (get_unconfirmed_after(&scanner), scanner.get_zonal_run().to_vec());
-    let tail = scanner.into_tail();
-    // An undecided claim among the copied slots may name zonal buckets too.
-    if tail.get_seal().is_none() && !source.list_zonal_bucket_ids().await?.is_empty() {
-        // The source's tail may hold fences and claims past the copied slots.
-        let mut tail = LogTail::new(tail.get_cursor());
-        let end = end_zonal_epoch(destination, &mut tail, zonal_run).await;
-        copy.record_paths((record.cursor.resume_slot.0..=tail.get_end_slot().0).map(create_slot_path));
-        return Ok((end?, unconfirmed_after));
-    }
-    Ok((tail.get_cursor(), unconfirmed_after))
-}
-
-/// Makes the copy independent of zonal buckets. It fences the copied log from the cursor of `tail`, and
-/// ends a zonal epoch with a claim that carries `zonal_run`. Returns the end of the copy's log.
-async fn end_zonal_epoch(
-    destination: &ObjectClient,
-    tail: &mut LogTail,
-    mut zonal_run: Vec<EncodedBatch>,
-) -> Result<LogCursor, StorageError> {
-    let interference = || StorageError::Unavailable("another process changed the destination's log".to_owned());
-    let claim_slot = fence_log(destination, tail).await?.ok_or_else(interference)?;
-    let Some(live) = tail.get_live_epoch().filter(|live| live.zonal.is_some()) else { return Ok(tail.get_cursor()) };
-    // Slots that were copied after the scan may hold some of the run, or have ended its epoch.
-    zonal_run
-        .retain(|batch| batch.header.epoch_id == live.id && batch.header.head.position > live.resume_head.position);
-    let epoch_id = EpochId { claim_slot, node_id: NodeId(rand::random()) };
-    let start = zonal_run.last().map_or(live.resume_head, |batch| batch.header.head);
-    let claim = Slot::Claim {
-        header: EpochHeader { slot_number: claim_slot, epoch_id, window: 1, complete_below: SlotNumber(0) },
-        start,
-        leader_address: String::new(),
-        format_version: FORMAT_VERSION,
-        predecessor: Some(live.id),
-        zonal: None,
-        batches: zonal_run,
-    };
-    destination
-        .put_payload(&create_slot_path(claim_slot.0), claim.encode().into_iter().collect(), PutCondition::Overwrite)
-        .await?;
-    Ok(LogCursor { head: start, resume_slot: claim_slot.next(), window: 1, epoch: LiveEpoch::from_claim(&claim) })
-}
-
-fn create_slot_path(slot_number: u64) -> String {
-    ObjectName::Slot(SlotNumber(slot_number)).to_string()
 }

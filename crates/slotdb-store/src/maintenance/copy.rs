@@ -9,10 +9,11 @@ use std::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
-    CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, StorageError, TABLE_DIRECTORY, publish_record, read_floor,
+    CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, RetainedHistory, StorageError, TABLE_DIRECTORY,
+    publish_record, read_floor,
 };
 use slotdb_cluster::encode_vacant_lease;
-use slotdb_format::ids::{CheckpointNumber, Position};
+use slotdb_format::ids::{CheckpointNumber, Position, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor};
 use slotdb_format::store::{INBOX_DIRECTORY, ObjectName, PutCondition};
 
@@ -96,14 +97,17 @@ impl<'a> DatabaseCopy<'a> {
     }
 
     /// Skips the objects that do not exist.
-    pub async fn copy_existing(&self, paths: impl Iterator<Item = String>) -> Result<(), StorageError> {
+    async fn copy_existing(&self, paths: impl Iterator<Item = String>) -> Result<(), StorageError> {
         let copy_object = async |path: String| self.copy_object(&path).await.map(drop);
         stream::iter(paths).map(Ok).try_for_each_concurrent(CONCURRENT_SMALL_COPIES, copy_object).await
     }
 
-    /// Makes objects that the caller has written count as copied ones.
-    pub fn record_paths(&self, paths: impl Iterator<Item = String>) {
-        self.copied_paths.lock().extend(paths);
+    /// Makes an object that the caller has written count as a copied one.
+    pub fn record_object(&self, path: String, byte_count: u64) {
+        self.copied_paths.lock().insert(path);
+        let mut copied_bytes = self.copied_bytes.lock();
+        *copied_bytes += byte_count;
+        (self.on_progress)(*copied_bytes);
     }
 
     /// Deletes the copied tables that `record` does not need.
@@ -118,28 +122,30 @@ impl<'a> DatabaseCopy<'a> {
         self.destination.delete_objects(paths).await
     }
 
-    /// Publishes `record` as the copy's only checkpoint. The copy's log reaches `end`.
-    pub async fn finish(self, record: CheckpointRecord, end: LogCursor) -> Result<CopySummary, StorageError> {
-        // The lease lets every reader detect the loss of the last slots, and keeps log time from jumping to real time.
+    /// Publishes `record` as the copy's only checkpoint. The copy's log is the archive of `record`.
+    pub async fn finish(&self, record: CheckpointRecord) -> Result<CopySummary, StorageError> {
+        // The lease keeps log time from jumping to real time.
         let lease_path = ObjectName::Lease.to_string();
         let source_lease = self.source.get_object(&lease_path).await?;
-        let lease = encode_vacant_lease(end.resume_slot, source_lease.as_ref().map(|object| &object.bytes[..]));
+        let lease = encode_vacant_lease(SlotNumber(0), source_lease.as_ref().map(|object| &object.bytes[..]));
         self.destination.put_object(&lease_path, lease, PutCondition::Overwrite).await?;
+        let cursor = LogCursor { head: record.cursor.head, ..LogCursor::default() };
         let record = CheckpointRecord {
             // An empty database has no checkpoint object, but the floor must name one to replace the marker.
             number: record.number.max(CheckpointNumber(1)),
-            oldest_number: record.number.max(CheckpointNumber(1)),
-            oldest_cursor: record.cursor,
-            collected_below: record.cursor.resume_slot,
+            cursor,
+            collected_below: SlotNumber(0),
+            history: RetainedHistory { floor_cursor: cursor, ..record.history },
             ..record
         };
         let (_, floor_condition) = read_floor(self.destination).await?;
-        let publication = publish_record(self.destination, record.clone(), record.clone(), floor_condition).await?;
+        let publication = publish_record(self.destination, record.clone(), floor_condition).await?;
         if publication.is_none_or(|publication| publication.record.to_floor() != record.to_floor()) {
             return Err(StorageError::Unavailable("another process changed the destination's floor".to_owned()));
         }
-        let copied_bytes = self.copied_bytes.into_inner();
-        let (first_position, last_position) = (record.cursor.head.position, end.head.position);
+        let copied_bytes = *self.copied_bytes.lock();
+        let (first_position, last_position) =
+            (cursor.head.position, record.history.archive.get_end().unwrap_or(cursor.head).position);
         Ok(CopySummary {
             first_position,
             last_position,
@@ -154,10 +160,7 @@ impl<'a> DatabaseCopy<'a> {
         let Some(object) = self.source.get_object(path).await? else { return Ok(false) };
         let byte_count = object.bytes.len() as u64;
         self.destination.put_object(path, object.bytes, PutCondition::Overwrite).await?;
-        self.copied_paths.lock().insert(path.to_owned());
-        let mut copied_bytes = self.copied_bytes.lock();
-        *copied_bytes += byte_count;
-        (self.on_progress)(*copied_bytes);
+        self.record_object(path.to_owned(), byte_count);
         Ok(true)
     }
 }

@@ -1,63 +1,58 @@
 //! Reads the retained log entry by entry.
 
-use parking_lot::Mutex;
-use slotdb_checkpoint::{CheckpointRecord, StorageError};
+use slotdb_checkpoint::{BatchFilter, StorageError, read_checkpoint_before};
 use slotdb_format::ids::Position;
-use slotdb_format::log::{Entry, SealedBatch};
+use slotdb_format::log::{CommittedBatch, Entry, LogPoint};
+use slotdb_history::{UncopiedBatches, retry_if_collected};
 use slotdb_txn::Catalog;
+use slotdb_txn::keyspace::CATALOG;
 
 use super::scan::create_scanner;
-use super::{LogPoint, find_checkpoint_before, retry_if_collected};
-use crate::{ObjectClient, UncopiedBatches};
+use crate::ObjectClient;
 
 pub struct LogEntry<'a> {
     pub position: Position,
     pub entry: &'a Entry,
-    pub sealed: &'a SealedBatch,
+    pub batch: &'a CommittedBatch,
     /// Includes the effects of `entry`.
     pub catalog: &'a Catalog,
 }
 
 /// Calls `on_entry` for at most `limit` consecutive entries after `after`, or after the oldest
-/// retained position. If garbage collection overtakes the scan, it continues from a newer checkpoint,
-/// or fails with [`StorageError::NotRetained`] where that would leave a gap.
+/// retained position. Fails with [`StorageError::NotRetained`] if the next entry leaves the history.
 pub async fn scan_log<E: From<StorageError>>(
     client: &ObjectClient,
     after: Option<Position>,
     limit: u64,
-    on_entry: impl FnMut(LogEntry<'_>) -> Result<(), E>,
+    mut on_entry: impl FnMut(LogEntry<'_>) -> Result<(), E>,
 ) -> Result<(), E> {
-    let progress = Mutex::new(Progress { after, remaining_count: limit, on_entry });
-    let attempt = async |newest: CheckpointRecord| {
-        let after = progress.lock().after.unwrap_or(newest.oldest_cursor.head.position);
-        let record = find_checkpoint_before(client, LogPoint::Position(after)).await?;
+    let (mut catalog, mut scanner, mut next_batch) = retry_if_collected(client, |newest| async move {
+        let point = LogPoint::Position(after.unwrap_or(newest.get_oldest_head().position));
+        let record = read_checkpoint_before(client, &newest, point).await?;
+        let filter = BatchFilter { keyspaces: Some(vec![CATALOG]), end: Some(point), ..BatchFilter::default() };
+        let mut scanner =
+            create_scanner(client, newest.clone(), record.cursor.head, UncopiedBatches::Await).with_filter(filter);
         let mut catalog = Catalog::clone(&record.catalog);
-        let mut scanner = create_scanner(client, record.cursor, UncopiedBatches::Await);
-        while progress.lock().remaining_count > 0
-            && let Some(sealed) = scanner.read_batch().await?
-        {
-            let mut progress = progress.lock();
-            for (position, entry) in sealed.batch.iter_entries() {
-                entry.effects.iter().for_each(|effect| catalog.apply_effect(effect));
-                if position > after && progress.remaining_count > 0 {
-                    if let Err(error) =
-                        (progress.on_entry)(LogEntry { position, entry: &entry, sealed: &sealed, catalog: &catalog })
-                    {
-                        return Ok(Err(error));
-                    }
-                    progress.after = Some(position);
-                    progress.remaining_count -= 1;
-                }
-            }
+        while let Some(batch) = scanner.read_batch().await? {
+            batch
+                .batch
+                .iter_entries()
+                .flat_map(|(_, entry)| entry.effects)
+                .for_each(|effect| catalog.apply_effect(&effect));
         }
-        Ok(Ok(()))
-    };
-    retry_if_collected(client, attempt).await?
-}
-
-/// What one attempt of [`scan_log`] leaves to the next.
-struct Progress<F> {
-    after: Option<Position>,
-    remaining_count: u64,
-    on_entry: F,
+        let mut rest = create_scanner(client, newest, scanner.get_head(), UncopiedBatches::Await);
+        let first_batch = if scanner.has_reached_end() { rest.read_batch().await? } else { None };
+        Ok((catalog, rest, first_batch))
+    })
+    .await?;
+    let mut remaining_count = limit;
+    while let Some(batch) = next_batch {
+        for (position, entry) in batch.batch.iter_entries().take(remaining_count.try_into().unwrap_or(usize::MAX)) {
+            entry.effects.iter().for_each(|effect| catalog.apply_effect(effect));
+            on_entry(LogEntry { position, entry: &entry, batch: &batch, catalog: &catalog })?;
+            remaining_count -= 1;
+        }
+        next_batch = if remaining_count > 0 { scanner.read_batch().await? } else { None };
+    }
+    Ok(())
 }

@@ -11,7 +11,5 @@ pub use backup::{back_up_database, is_backup};
 pub use copy::CopySummary;
 pub use log::{LogEntry, scan_log};
 pub use restore::restore_database;
-pub use slotdb_history::{LogPoint, find_checkpoint_before};
+pub use slotdb_format::log::LogPoint;
 pub use verify::{VerifyReport, verify_database};
-
-use slotdb_history::retry_if_collected;

@@ -4,22 +4,19 @@
 //! entries, and consumers may have stored them. The new database refuses them like any history that it does not retain,
 //! and none of its rows gets one as a version.
 
-use std::sync::Arc;
-
-use slotdb_checkpoint::{CheckpointRecord, StorageError, read_newest};
+use slotdb_checkpoint::{
+    BatchFilter, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError,
+    read_checkpoint_before, read_newest,
+};
 use slotdb_format::ids::Position;
-use slotdb_format::log::{Batch, LogCursor, LogHead};
+use slotdb_format::log::LogPoint;
+use slotdb_history::{UncopiedBatches, retry_if_collected};
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_txn::State;
 use tokio::sync::OnceCell;
 
 use super::copy::{CopySummary, DatabaseCopy};
-use super::scan::{create_scanner, get_unconfirmed_after};
-use super::{LogPoint, find_checkpoint_before, retry_if_collected};
-use crate::{LogScanner, ObjectClient, StorageConfig, UncopiedBatches, create_table_cache, start_engine};
-
-/// The log is replayed in steps of this size, which bounds memory.
-const STEP_BYTES: usize = 512 << 20;
+use super::scan::create_scanner;
+use crate::{ObjectClient, StorageConfig, create_table_cache, start_engine};
 
 /// Positions stay below this, so that JavaScript and JSON tools read them exactly.
 const POSITION_LIMIT: u64 = 1 << 53;
@@ -39,7 +36,7 @@ pub async fn restore_database(
         read_newest(source).await?;
         start_copy().await?.copy_inbox().await?;
     }
-    // Another attempt starts from a newer checkpoint before `point`, if one is retained.
+    // Another attempt starts from another checkpoint before `point`, if one is retained.
     let (mut record, unconfirmed_after) =
         retry_if_collected(source, |newest| write_state(source, destination, newest, point, start_copy())).await?;
     let copy = copy.into_inner().expect("a successful attempt has started the copy");
@@ -48,8 +45,7 @@ pub async fn restore_database(
     record.cursor.head.position = draw_start_position(source_position);
     // The source's erasure may be unfinished, and must continue even if the new database gets no write.
     record.engine.next_due_at = Some(record.cursor.head.time);
-    let end = record.cursor;
-    Ok(CopySummary { source_position, unconfirmed_after, ..copy.finish(record, end).await? })
+    Ok(CopySummary { source_position, unconfirmed_after, ..copy.finish(record).await? })
 }
 
 /// The gap is random, so that two restores of one source do not share positions either. It is 2^40 to 2^44 after a small
@@ -69,74 +65,29 @@ async fn write_state<'a, 'b: 'a>(
     start_copy: impl Future<Output = Result<&'a DatabaseCopy<'b>, StorageError>>,
 ) -> Result<(CheckpointRecord, Option<Position>), StorageError> {
     let mut record = match point {
-        Some(point) => find_checkpoint_before(source, point).await?,
-        None => newest,
+        Some(point) => read_checkpoint_before(source, &newest, point).await?,
+        None => newest.clone(),
     };
-    let cache = create_table_cache(destination.clone(), &StorageConfig::default());
-    let mut state = State::new(record.to_checkpoint(record.open_reader(&cache)?));
-    let scanner = create_scanner(source, record.cursor, UncopiedBatches::Include);
-    let mut replay = Replay { scanner, point, head: record.cursor.head, is_finished: false };
-    // The log is read before the tables, because garbage collection reaches it first.
-    replay.apply_step(&mut state).await?;
+    // A purge that the checkpoint has not finished starts again in the new database.
+    let position = record.history.purge.finished_position;
+    let purge = PurgeProgress { position, finished_position: position, ..PurgeProgress::default() };
+    record.history = RetainedHistory { purge, ..RetainedHistory::default() };
+    let scanner = create_scanner(source, newest, record.cursor.head, UncopiedBatches::Include);
+    let mut scanner = scanner.with_filter(BatchFilter { end: point, ..BatchFilter::default() });
+    // Returns the batches, and whether they are the last.
+    let mut read_step = async || {
+        let batches = scanner.read_step(REPLAY_STEP_BYTES).await?;
+        let is_last = batches.iter().map(|batch| batch.get_byte_count()).sum::<usize>() < REPLAY_STEP_BYTES;
+        if is_last { scanner.require_end() } else { Ok(()) }.map(|()| (batches, is_last))
+    };
+    let (mut batches, mut is_last) = read_step().await?;
     start_copy.await?.copy_tables(&record).await?;
 
-    let mut engine = start_engine(cache.clone(), TreeConfig::default())?;
-    loop {
-        let cursor = LogCursor { head: replay.head, ..LogCursor::default() };
-        state.seal_layer(cursor);
-        let engine_state = engine.write_layers(&record, &state.get_sealed_layers()).await?;
-        let catalog = state.get_catalog().clone();
-        record = CheckpointRecord { number: record.number.next(), cursor, catalog, engine: engine_state, ..record };
-        if replay.is_finished {
-            return Ok((record, get_unconfirmed_after(&replay.scanner).filter(|after| *after < replay.head.position)));
-        }
-        state = State::new(record.to_checkpoint(record.open_reader(&cache)?));
-        replay.apply_step(&mut state).await?;
+    let cache = create_table_cache(destination.clone(), &StorageConfig::default());
+    let mut engine = start_engine(cache, TreeConfig::default())?;
+    while !is_last {
+        let (applied, step) = futures::join!(engine.apply_batches(record, batches), read_step());
+        (record, (batches, is_last)) = (applied?, step?);
     }
-}
-
-struct Replay {
-    scanner: LogScanner,
-    /// `None` is the end of the log.
-    point: Option<LogPoint>,
-    head: LogHead,
-    is_finished: bool,
-}
-
-impl Replay {
-    async fn apply_step(&mut self, state: &mut State) -> Result<(), StorageError> {
-        while !self.is_finished && state.get_memory_bytes() < STEP_BYTES {
-            let sealed = match self.point {
-                Some(LogPoint::Position(position)) if position == self.head.position => None,
-                _ => self.scanner.read_batch().await?,
-            };
-            match (sealed, self.point) {
-                (Some(sealed), point) if point.is_none_or(|point| point.is_at_or_after(&sealed.get_head())) => {
-                    state.apply_batch(&sealed.batch);
-                    self.head = sealed.get_head();
-                }
-                (Some(sealed), Some(LogPoint::Position(position))) => {
-                    let entries = sealed.batch.entries.copy_range(0..(position.0 - self.head.position.0) as usize);
-                    state.apply_batch(&Arc::new(Batch { entries, ..*sealed.batch }));
-                    self.head = LogHead { position, ..sealed.get_head() };
-                }
-                (None, Some(LogPoint::Position(position))) if position > self.head.position => {
-                    return Err(StorageError::InvalidArgument(format!(
-                        "position {position} is past the end of the log, position {}",
-                        self.head.position
-                    )));
-                }
-                (None, Some(LogPoint::Time(time))) => {
-                    let LogHead { position, time: end_time, .. } = self.head;
-                    return Err(StorageError::InvalidArgument(format!(
-                        "the log has not passed time {} ms, so its state at that time is not final; \
-                         it ends at time {} ms with position {position}, which can be restored instead",
-                        time.0, end_time.0
-                    )));
-                }
-                _ => self.is_finished = true,
-            }
-        }
-        Ok(())
-    }
+    Ok((engine.apply_batches(record, batches).await?, scanner.get_unconfirmed_after()))
 }

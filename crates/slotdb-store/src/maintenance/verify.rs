@@ -5,19 +5,18 @@ use std::ops::RangeInclusive;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use slotdb_checkpoint::{
-    CheckpointBucket, CheckpointRecord, StorageError, TableName, get_checkpoint_path, read_newest, read_record,
+    CheckpointBucket, CheckpointRecord, RetainedCheckpoint, StorageError, TableName, read_newest, read_retained,
 };
 use slotdb_format::codec::{DecodeError, ObjectKind, decode_object};
-use slotdb_format::ids::{CheckpointNumber, Position};
-use slotdb_format::log::LogHead;
+use slotdb_format::ids::Position;
 use slotdb_format::model::Submission;
 use slotdb_format::store::INBOX_DIRECTORY;
+use slotdb_history::retry_if_collected;
 use slotdb_lsm::table::verify_table;
 use std::sync::Arc;
 use tokio::sync::Mutex;
 
-use super::retry_if_collected;
-use super::scan::{create_scanner, get_unconfirmed_after};
+use super::scan::create_scanner;
 use crate::{ObjectClient, UncopiedBatches};
 
 const CONCURRENT_READS: usize = 16;
@@ -67,18 +66,18 @@ impl VerifyReport {
         Ok(None)
     }
 
-    /// For a result of reading checkpoint `number` or one of its tables. Fails with
+    /// For a result of reading `checkpoint` or one of its tables. Fails with
     /// [`StorageError::NotRetained`] if garbage collection has deleted the object.
     async fn record_unless_collected<T>(
         &mut self,
         client: &ObjectClient,
-        number: CheckpointNumber,
+        checkpoint: &RetainedCheckpoint,
         result: Result<T, StorageError>,
     ) -> Result<Option<T>, StorageError> {
         if matches!(result, Err(StorageError::Missing { .. })) {
             let newest = read_newest(client).await?.record;
-            if newest.oldest_number > number {
-                return Err(StorageError::NotRetained { oldest_position: newest.oldest_cursor.head.position });
+            if newest.iter_retained().all(|retained| retained != *checkpoint) {
+                return Err(StorageError::NotRetained { oldest_position: newest.get_oldest_head().position });
             }
         }
         self.record_result(result)
@@ -91,30 +90,19 @@ async fn verify_log(
     client: &ObjectClient,
     newest: CheckpointRecord,
 ) -> Result<(RangeInclusive<Position>, Option<Position>), StorageError> {
-    let mut expected_heads: VecDeque<(CheckpointNumber, LogHead)> = VecDeque::new();
-    let mut records = Box::pin(read_records(client, &newest));
-    while let Some((number, record)) = records.next().await {
-        match record {
-            Ok(record) => expected_heads.push_front((number, record.cursor.head)),
-            Err(error @ StorageError::Unavailable(_)) => return Err(error),
-            // `verify_checkpoints` reports a record that is missing or damaged.
-            Err(_) => {}
-        }
-    }
-    let mut scanner = create_scanner(client, newest.oldest_cursor, UncopiedBatches::Include);
-    let mut head = newest.oldest_cursor.head;
+    let (mut expected, start): (VecDeque<_>, _) = (newest.iter_retained().collect(), newest.get_oldest_head());
+    let mut scanner = create_scanner(client, newest, start, UncopiedBatches::Include);
+    let mut head = start;
     loop {
-        while expected_heads.pop_front_if(|(_, expected)| *expected == head).is_some() {}
+        while expected.pop_front_if(|checkpoint| checkpoint.cursor.head == head).is_some() {}
         let Some(batch) = scanner.read_batch().await? else { break };
         head = batch.get_head();
     }
-    expected_heads.front().map_or(
-        Ok((newest.oldest_cursor.head.position..=head.position, get_unconfirmed_after(&scanner))),
-        |(number, head)| {
-            let message = format!("the log has no batch that ends at its position {} with its hash", head.position);
-            Err(StorageError::Damaged { path: get_checkpoint_path(*number), source: DecodeError::Malformed(message) })
-        },
-    )
+    expected.front().map_or(Ok((start.position..=head.position, scanner.get_unconfirmed_after())), |checkpoint| {
+        let position = checkpoint.cursor.head.position;
+        let message = format!("the log has no batch that ends at its position {position} with its hash");
+        Err(StorageError::Damaged { path: checkpoint.to_path(), source: DecodeError::Malformed(message) })
+    })
 }
 
 /// Checks the checkpoints from `newest` back, and those of their tables that are not in
@@ -126,10 +114,11 @@ async fn verify_checkpoints(
     verified_tables: &mut HashSet<TableName>,
 ) -> Result<(), StorageError> {
     let mut records = Box::pin(read_records(client, &newest));
-    while let Some((number, record)) = records.next().await {
+    while let Some((checkpoint, record)) = records.next().await {
+        let number = checkpoint.number;
         let verify_checkpoint = async {
             let manifest = record.and_then(|record| record.decode_manifest());
-            let Some(manifest) = report.record_unless_collected(client, number, manifest).await? else {
+            let Some(manifest) = report.record_unless_collected(client, &checkpoint, manifest).await? else {
                 return Ok(());
             };
             let new_tables: Vec<_> =
@@ -142,7 +131,7 @@ async fn verify_checkpoints(
             let mut outcome = Ok(());
             for ((name, _), result) in new_tables.into_iter().zip(results) {
                 let result = result.map_err(|error| StorageError::Engine(error.to_string()))?.map_err(Into::into);
-                match report.record_unless_collected(client, number, result).await {
+                match report.record_unless_collected(client, &checkpoint, result).await {
                     Ok(entry_count) => {
                         verified_tables.insert(name);
                         report.table_count += u64::from(entry_count.is_some());
@@ -154,7 +143,7 @@ async fn verify_checkpoints(
             outcome.map(|()| report.checkpoint_count += u64::from(number.0 > 0))
         };
         match verify_checkpoint.await {
-            Err(StorageError::NotRetained { .. }) if number < newest.number => break,
+            Err(StorageError::NotRetained { .. }) if number < newest.number => {}
             result => result?,
         }
     }
@@ -178,9 +167,8 @@ async fn verify_inbox(client: &ObjectClient, report: &mut VerifyReport) -> Resul
 fn read_records<'a>(
     client: &'a ObjectClient,
     newest: &CheckpointRecord,
-) -> impl futures::Stream<Item = (CheckpointNumber, Result<CheckpointRecord, StorageError>)> + use<'a> {
-    let numbers = (newest.oldest_number.0..=newest.number.0).rev().map(CheckpointNumber);
-    stream::iter(numbers)
-        .map(move |number| async move { (number, read_record(client, number).await) })
+) -> impl futures::Stream<Item = (RetainedCheckpoint, Result<CheckpointRecord, StorageError>)> + use<'a> {
+    stream::iter(Vec::from_iter(newest.iter_retained().rev()))
+        .map(move |checkpoint| async move { (checkpoint, read_retained(client, &checkpoint).await) })
         .buffered(CONCURRENT_READS)
 }

@@ -8,10 +8,10 @@ use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use slotdb_checkpoint::{
-    CheckpointBucket, Engine, Publication, Retention, StorageError, collect_garbage, write_checkpoint,
+    ArchiveConfig, CheckpointBucket, Checkpointer, Collector, Publication, Retention, StorageError,
 };
 use slotdb_format::codec::FORMAT_VERSION;
-use slotdb_format::ids::{EpochId, IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
+use slotdb_format::ids::{EpochId, IntentId, NodeId, Position, Sequence, WriterId};
 use slotdb_format::log::{EpochHeader, LogCursor, SealedBatch, Slot};
 use slotdb_format::model::{
     Intent, Key, KeyRange, Mutation, MutationKind, Operation, Query, QueryResult, ReadResponse, Submission,
@@ -21,13 +21,15 @@ use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_store::maintenance::CopySummary;
-use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, recover_state, start_engine};
+use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, recover_state, start_checkpointer, start_engine};
 use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
 
 pub const TABLE: &str = "rows";
 pub const WRITER_ID: WriterId = WriterId(7);
 /// Each batch is one second after the one before it.
-pub const RETENTION: Retention = Retention { default_ms: 5000, min_ms: 0 };
+pub const RETENTION: Retention = Retention { default_ms: 5000, min_ms: 0, recent_ms: 5000, replay_bytes: 0 };
+/// A block has two batches.
+pub const ARCHIVE: ArchiveConfig = ArchiveConfig { block_bytes: 300, object_bytes: 1 << 15, group_width: 4 };
 
 pub type Rows = BTreeMap<Key, Value>;
 
@@ -39,12 +41,14 @@ pub struct TestDatabase {
     /// The table's rows at each position, from 0.
     pub history: Vec<Rows>,
     pub fence_paths: Vec<String>,
-    pub engine: Engine,
+    pub checkpointer: Checkpointer,
+    collector: Collector,
     epoch_id: Option<EpochId>,
 }
 
-pub fn create_engine(client: &ObjectClient) -> Engine {
-    start_engine(create_table_cache(client.clone(), &StorageConfig::default()), TreeConfig::default()).unwrap()
+pub fn create_checkpointer(client: &ObjectClient, config: TreeConfig, retention: Retention) -> Checkpointer {
+    let engine = start_engine(create_table_cache(client.clone(), &StorageConfig::default()), config).unwrap();
+    start_checkpointer(engine, Arc::new(client.clone()), ARCHIVE, retention)
 }
 
 pub fn create_scan() -> Query {
@@ -81,7 +85,8 @@ impl TestDatabase {
     pub async fn create_in(store: Arc<dyn ObjectStore>) -> Self {
         let client = ObjectClient::new(store.clone());
         let mut database = Self {
-            engine: create_engine(&client),
+            checkpointer: create_checkpointer(&client, TreeConfig::default(), RETENTION),
+            collector: Collector::default(),
             store,
             client,
             state: State::new(Checkpoint::empty()),
@@ -117,20 +122,24 @@ impl TestDatabase {
         bucket: &impl CheckpointBucket,
     ) -> Result<Option<Publication>, StorageError> {
         self.state.seal_layer(self.cursor);
-        write_checkpoint(bucket, &mut self.engine, &self.state.get_sealed_layers(), RETENTION, SlotNumber(0)).await
+        self.checkpointer.write_checkpoint(bucket, &self.state.get_sealed_layers()).await
     }
 
     /// Commits three batches, publishes a checkpoint of them and collects garbage, `round_count` times.
     pub async fn run_rounds(&mut self, round_count: usize) {
-        let client = self.client.clone();
         for _ in 0..round_count {
             self.write_batches(3).await;
-            // An attempt may publish a checkpoint that another writer left unpublished.
-            while let Some(publication) = self.publish_through(&client).await.unwrap() {
-                collect_garbage(&client, &publication).await.unwrap();
-                self.engine.start_compactions(&publication.record).unwrap();
-                self.engine.wait_for_compactions().await;
-            }
+            self.publish_and_collect().await;
+        }
+    }
+
+    pub async fn publish_and_collect(&mut self) {
+        let client = self.client.clone();
+        // An attempt may publish a checkpoint that another writer left unpublished.
+        while let Some(publication) = self.publish_through(&client).await.unwrap() {
+            self.checkpointer.collected = self.collector.collect_garbage(&client, &publication).await.unwrap();
+            self.checkpointer.start_background_work(&client, &publication.record).await.unwrap();
+            self.checkpointer.engine.wait_for_compactions().await;
         }
     }
 
@@ -195,7 +204,7 @@ impl TestDatabase {
             false => Slot::Data { header, batches },
         })
         .await;
-        self.state.apply_batch(&sealed.batch);
+        self.state.apply_committed((&sealed).into());
         (self.cursor.head, self.cursor.window) = (sealed.get_head(), 1);
     }
 

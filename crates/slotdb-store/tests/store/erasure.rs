@@ -8,18 +8,19 @@ use std::sync::Arc;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::json;
-use slotdb_checkpoint::{CheckpointRecord, Engine, Retention, collect_garbage, read_newest, write_checkpoint};
-use slotdb_format::ids::{IntentId, Position, Sequence, SlotNumber, WriterId};
-use slotdb_format::log::{Batch, LogCursor};
+use slotdb_checkpoint::{CheckpointRecord, Checkpointer, Collector, Retention, read_newest};
+use slotdb_format::ids::{EpochId, IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
+use slotdb_format::log::{LogCursor, SealedBatch};
 use slotdb_format::model::*;
 use slotdb_format::time::Timestamp;
+use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{TableCursor, TableStore};
 use slotdb_store::{ObjectClient, recover_state};
 use slotdb_txn::{LoadedRecords, Probe, Sequencer, State};
 
-use crate::database::{create_engine, list_paths};
+use crate::database::{create_checkpointer, list_paths};
 
-const RETENTION: Retention = Retention { default_ms: 5000, min_ms: 0 };
+const RETENTION: Retention = Retention { default_ms: 5000, min_ms: 0, recent_ms: 5000, replay_bytes: 0 };
 /// The age limit of garbage, the retention, and the delay on an idle database.
 const ERASURE_LIMIT_MS: u64 = 120_000 + RETENTION.default_ms + 240_000;
 const HALVES: [&str; 2] = ["checkpointed", "logged"];
@@ -29,7 +30,8 @@ struct Database {
     store: Arc<dyn ObjectStore>,
     client: ObjectClient,
     state: State,
-    engine: Engine,
+    cursor: LogCursor,
+    checkpointer: Checkpointer,
 }
 
 #[tokio::test]
@@ -120,7 +122,15 @@ fn create_operations(half: &str) -> (Vec<Operation>, Vec<Operation>) {
 impl Database {
     async fn open(store: Arc<dyn ObjectStore>) -> Self {
         let (client, state) = (ObjectClient::new(store.clone()), recover_state(store.clone()).await.unwrap());
-        Self { engine: create_engine(&client), store, client, state }
+        let mut cursor = LogCursor { resume_slot: SlotNumber(1000), ..state.get_checkpoint().cursor };
+        cursor.head = state.iter_batches_after(Position(0)).last().map_or(cursor.head, |batch| batch.get_head());
+        Self {
+            checkpointer: create_checkpointer(&client, TreeConfig::default(), RETENTION),
+            store,
+            client,
+            state,
+            cursor,
+        }
     }
 
     /// Commits only the empty entries that checkpoints ask for.
@@ -154,20 +164,20 @@ impl Database {
 
     fn commit_batch(&mut self, mut sequencer: Sequencer) {
         let (time, entries) = sequencer.take_batch().unwrap();
-        self.state.apply_batch(&Arc::new(Batch { first_position: self.state.get_position().next(), time, entries }));
+        let epoch_id = EpochId { claim_slot: SlotNumber(0), node_id: NodeId(1) };
+        let sealed = SealedBatch::seal(epoch_id, self.cursor.head, time, entries);
+        self.cursor.head = sealed.get_head();
+        self.state.apply_committed((&sealed).into());
     }
 
     /// The checkpoint resumes the log past every slot of the fixture.
     async fn publish_checkpoint(&mut self) -> CheckpointRecord {
-        let mut cursor = LogCursor { resume_slot: SlotNumber(1000), ..LogCursor::default() };
-        (cursor.head.position, cursor.head.time) = (self.state.get_position(), self.state.get_snapshot().get_time());
-        self.state.seal_layer(cursor);
-        let layers = self.state.get_sealed_layers();
-        let publication = write_checkpoint(&self.client, &mut self.engine, &layers, RETENTION, SlotNumber(0)).await;
+        self.state.seal_layer(self.cursor);
+        let publication = self.checkpointer.write_checkpoint(&self.client, &self.state.get_sealed_layers()).await;
         let publication = publication.unwrap().unwrap();
-        collect_garbage(&self.client, &publication).await.unwrap();
-        self.engine.start_compactions(&publication.record).unwrap();
-        self.engine.wait_for_compactions().await;
+        self.checkpointer.collected = Collector::default().collect_garbage(&self.client, &publication).await.unwrap();
+        self.checkpointer.start_background_work(&self.client, &publication.record).await.unwrap();
+        self.checkpointer.engine.wait_for_compactions().await;
         publication.record
     }
 

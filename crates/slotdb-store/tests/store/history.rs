@@ -13,12 +13,12 @@ use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::History;
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_store::maintenance::back_up_database;
-use slotdb_store::{
-    Bucket, BucketOptions, CheckpointService, ObjectClient, StorageConfig, create_table_cache, start_engine,
-};
+use slotdb_store::{Bucket, BucketOptions, CheckpointService, ObjectClient, StorageConfig, create_table_cache};
 use slotdb_txn::State;
 
-use crate::database::{TABLE, TestDatabase, create_scan, list_paths, recover_rows, to_rows};
+use crate::database::{
+    RETENTION, TABLE, TestDatabase, create_checkpointer, create_scan, list_paths, recover_rows, to_rows,
+};
 
 async fn open_service(database: &TestDatabase) -> CheckpointService {
     CheckpointService::open(database.client.clone(), StorageConfig::default(), drop).await.unwrap().0
@@ -62,7 +62,7 @@ async fn every_retained_position_and_time_can_be_read_and_no_earlier_one() {
     database.run_rounds(6).await;
     database.write_batches(2).await;
     let service = open_service(&database).await;
-    let oldest = read_newest(&database.client).await.unwrap().record.oldest_cursor.head;
+    let oldest = read_newest(&database.client).await.unwrap().record.get_oldest_head();
     let not_retained = Err(RequestError::Refused(Refusal::NotRetained { oldest_position: oldest.position }));
     let scan = async |consistency| service.read_history(create_request(create_scan(), consistency)).await;
     assert!(oldest.position > Position(1));
@@ -97,9 +97,13 @@ async fn changes_from_the_start_of_the_log_rebuild_the_table() {
     };
     for start in [0, 5, 10, 12] {
         let mut rows = database.history[start].clone();
-        let response = read_changes(TABLE, Position(start as u64)).await.unwrap();
-        assert_eq!(response.position, database.cursor.head.position);
-        let QueryResult::Changes(change_sets) = response.result else { panic!("expected changes") };
+        let (mut position, mut change_sets) = (Position(start as u64), Vec::new());
+        while position < database.cursor.head.position {
+            let response = read_changes(TABLE, position).await.unwrap();
+            let QueryResult::Changes(page) = response.result else { panic!("expected changes") };
+            assert!(std::mem::replace(&mut position, response.position) < position);
+            change_sets.extend(page);
+        }
         for change_set in change_sets {
             for change in change_set.changes {
                 match change.kind {
@@ -120,7 +124,8 @@ async fn a_retained_position_stays_readable_after_collection_has_overtaken_its_c
     let client = database.client.clone();
     let create_cache = || create_table_cache(client.clone(), &StorageConfig::default());
     // The checkpoint after the second round replaces the tables of both.
-    database.engine = start_engine(create_cache(), TreeConfig { merge_width: 2, ..TreeConfig::default() }).unwrap();
+    database.checkpointer =
+        create_checkpointer(&client, TreeConfig { merge_width: 2, ..TreeConfig::default() }, RETENTION);
     database.run_rounds(2).await;
     database.write_batches(3).await;
     let (history, position) = (History::new(client.clone(), create_cache(), 1), database.cursor.head.position);
@@ -134,7 +139,7 @@ async fn a_retained_position_stays_readable_after_collection_has_overtaken_its_c
 
     database.publish_through(&client).await.unwrap();
     database.run_rounds(2).await;
-    assert_eq!(read_newest(&client).await.unwrap().record.oldest_cursor.head.position, position);
+    assert_eq!(read_newest(&client).await.unwrap().record.get_oldest_head().position, position);
     assert!(!list_paths(&database.store, "tables").await.contains(&replayed_table));
 
     let scan = create_request(create_scan(), Consistency::AtPosition(position));

@@ -3,15 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 use slotdb_checkpoint::{get_checkpoint_path, read_newest};
+use slotdb_cluster::encode_vacant_lease;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind};
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{CheckpointNumber, IntentId, Position, Sequence};
-use slotdb_format::log::{DatabaseSeal, Slot};
 use slotdb_format::model::Submission;
 use slotdb_format::store::ObjectName;
 use slotdb_format::time::Timestamp;
@@ -47,7 +46,7 @@ async fn a_backup_restores_to_every_position_that_it_covers() {
         database.write_batches(2).await;
         let inbox_object = encode_object(ObjectKind::Inbox, &Vec::<Submission>::new());
         database.store.put(&"inbox/1-1".into(), inbox_object.into()).await.unwrap();
-        let oldest_position = read_newest(&database.client).await.unwrap().record.oldest_cursor.head.position;
+        let oldest_position = read_newest(&database.client).await.unwrap().record.get_oldest_head().position;
 
         let (backup_store, backup) = create_destination();
         let history_start = Some(LogPoint::Position(oldest_position));
@@ -117,33 +116,11 @@ async fn a_backup_starts_over_when_collection_deletes_its_source() {
         () = has_copied.notified() => {}
     }
     assert_eq!(recover_state(store.clone()).await.err(), Some(StorageError::IncompleteCopy));
-    database.run_rounds(5).await;
+    database.run_rounds(12).await;
 
     assert!(backup.await.unwrap().first_position > first_position);
     assert_eq!(recover_rows(&store).await, recover_rows(&database.store).await);
     assert_eq!(list_paths(&store, "log").await, [""; 0]);
-}
-
-#[tokio::test]
-async fn a_backup_omits_a_seal_that_fills_a_hole_during_the_copy() {
-    let mut database = TestDatabase::create().await;
-    database.write_batches(100).await;
-    let seal_number = database.cursor.resume_slot;
-    let put_slot = async |slot_number, slot: Slot| {
-        let path = ObjectName::Slot(slot_number).to_string();
-        database.store.put(&path.into(), slot.encode().into_iter().collect()).await.unwrap();
-    };
-    put_slot(seal_number.next(), Slot::Fence).await;
-    let (store, destination) = create_destination();
-    // The first slot is copied after the scan and before the hole is read again.
-    let seal = Slot::Seal(DatabaseSeal { successor: None });
-    let on_progress = |_| put_slot(seal_number, seal.clone()).now_or_never().unwrap();
-    back_up_database(&database.client, &destination, None, &on_progress).await.unwrap();
-
-    let paths = list_paths(&store, "log").await;
-    assert!(list_paths(&database.store, "log").await.contains(&ObjectName::Slot(seal_number).to_string()));
-    assert_eq!(paths.last(), Some(&ObjectName::Slot(slotdb_format::ids::SlotNumber(seal_number.0 - 1)).to_string()));
-    assert_eq!(recover_rows(&store).await, recover_rows(&database.store).await);
 }
 
 #[tokio::test]
@@ -170,9 +147,11 @@ async fn a_bad_position_or_destination_is_refused_before_any_write() {
 async fn verification_names_each_damaged_or_missing_object() {
     let mut database = TestDatabase::create().await;
     database.run_rounds(4).await;
+    database.write_batches(2).await;
     let newest = read_newest(&database.client).await.unwrap().record;
     let paths = [
-        ObjectName::Slot(newest.oldest_cursor.resume_slot.next()).to_string(),
+        ObjectName::Slot(newest.cursor.resume_slot).to_string(),
+        newest.history.archive.iter_roots().next().unwrap().name.to_string(),
         get_checkpoint_path(CheckpointNumber(newest.number.0 - 1)),
         newest.engine.tables[0].to_string(),
     ];
@@ -234,19 +213,24 @@ async fn a_restore_reaches_every_position_before_a_damaged_or_missing_slot() {
 }
 
 #[tokio::test]
-async fn the_lease_shows_verification_and_backup_that_the_end_of_the_log_is_missing() {
+async fn verification_and_backup_notice_that_the_end_of_the_log_is_missing() {
     let mut database = TestDatabase::create().await;
     database.write_batches(3).await;
-    let (store, backup) = create_destination();
+    let (backup_store, backup) = create_destination();
     back_up_database(&database.client, &backup, None, &drop).await.unwrap();
-    assert_eq!(verify_database(&backup).await.unwrap().problems, []);
+    let lease = encode_vacant_lease(database.cursor.resume_slot, None);
+    database.store.put(&"lease".into(), lease.into()).await.unwrap();
 
-    let path = list_paths(&store, "log").await.pop().unwrap();
-    store.delete(&path.as_str().into()).await.unwrap();
-    let problems = verify_database(&backup).await.unwrap().problems;
-    assert!(problems.len() == 1 && problems[0].to_string().contains(&path), "{problems:?}");
-    let error = back_up_database(&backup, &create_destination().1, None, &drop).await.unwrap_err();
-    assert!(error.to_string().contains(&path), "{error}");
+    for (store, client, directory) in [(&database.store, &database.client, "log"), (&backup_store, &backup, "archive")]
+    {
+        assert_eq!(verify_database(client).await.unwrap().problems, []);
+        let path = list_paths(store, directory).await.pop().unwrap();
+        store.delete(&path.as_str().into()).await.unwrap();
+        let problems = verify_database(client).await.unwrap().problems;
+        assert!(problems.len() == 1 && problems[0].to_string().contains(&path), "{problems:?}");
+        let error = back_up_database(client, &create_destination().1, None, &drop).await.unwrap_err();
+        assert!(error.to_string().contains(&path), "{error}");
+    }
 }
 
 #[tokio::test]

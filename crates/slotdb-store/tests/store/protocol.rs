@@ -4,14 +4,15 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError, collect_garbage, read_newest, write_checkpoint};
+use slotdb_checkpoint::{CheckpointBucket, Collector, ListedObject, StorageError, read_newest};
 use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
 use slotdb_format::log::{EpochHeader, LiveEpoch, LogCursor, Slot};
 use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
-use slotdb_store::{LogScanner, ObjectClient};
+use slotdb_lsm::compaction::TreeConfig;
+use slotdb_store::{LogScanner, ObjectClient, UncopiedBatches};
 use tokio::sync::Notify;
 
-use crate::database::{RETENTION, TestDatabase, create_engine, list_paths};
+use crate::database::{RETENTION, TestDatabase, create_checkpointer, list_paths};
 
 /// Stops before one request until it is resumed. A process that is never resumed has crashed.
 /// Listings are in reverse order.
@@ -87,11 +88,12 @@ async fn a_checkpointer_and_collector_may_crash_or_resume_at_every_request() {
         database.state.seal_layer(database.cursor);
 
         let bucket = PausingBucket::new(&database.client, request_index);
-        let (mut engine, layers) = (create_engine(&database.client), database.state.get_sealed_layers());
+        let mut checkpointer = create_checkpointer(&database.client, TreeConfig::default(), RETENTION);
+        let layers = database.state.get_sealed_layers();
         let mut stale_process = Box::pin(async {
-            let publication = write_checkpoint(&bucket, &mut engine, &layers, RETENTION, SlotNumber(0)).await?;
+            let publication = checkpointer.write_checkpoint(&bucket, &layers).await?;
             let Some(publication) = publication else { return Ok(()) };
-            collect_garbage(&bucket, &publication).await.map(drop)
+            Collector::default().collect_garbage(&bucket, &publication).await.map(drop)
         });
         let is_paused = tokio::select! {
             result = &mut stale_process => result.map(|()| false).unwrap(),
@@ -113,7 +115,7 @@ async fn a_checkpointer_and_collector_may_crash_or_resume_at_every_request() {
         database.run_rounds(4).await;
         database.assert_recoverable().await;
         let newest = read_newest(&database.client).await.unwrap().record;
-        let checkpoint_count = newest.number.0 - newest.oldest_number.0 + 1;
+        let checkpoint_count = newest.iter_retained().count() as u64;
         assert_eq!(list_paths(&database.store, "checkpoints").await.len() as u64, checkpoint_count);
     }
 }
@@ -129,7 +131,7 @@ async fn collection_bounds_the_bucket_and_keeps_every_fence() {
     database.assert_recoverable().await;
 
     let newest = read_newest(&database.client).await.unwrap().record;
-    assert_eq!(newest.cursor.head.time.0 - newest.oldest_cursor.head.time.0, 6000, "two checkpoints cover 5 s");
+    assert_eq!(newest.cursor.head.time.0 - newest.get_oldest_head().time.0, 6000, "two checkpoints cover 5 s");
     let retained_slots = (newest.to_floor().slot.0..database.cursor.resume_slot.0).map(SlotNumber);
     let mut expected: Vec<String> = retained_slots.map(|number| ObjectName::Slot(number).to_string()).collect();
     expected.extend(database.fence_paths.iter().cloned());
@@ -140,8 +142,8 @@ async fn collection_bounds_the_bucket_and_keeps_every_fence() {
     let table_count = list_paths(&database.store, "tables").await.len();
     assert!(table_count < 10, "{table_count} tables remain after 60 checkpoints");
 
-    let oldest_position = newest.oldest_cursor.head.position;
-    let mut scanner = LogScanner::with_client(database.client.clone(), LogCursor::default());
+    let oldest_position = newest.get_oldest_head().position;
+    let mut scanner = LogScanner::new(database.client.clone(), LogCursor::default(), UncopiedBatches::Await);
     assert_eq!(scanner.read_batch().await, Err(StorageError::NotRetained { oldest_position }));
 }
 
@@ -152,7 +154,7 @@ async fn an_unordered_listing_is_read_to_its_end() {
     database.write_batches(100).await;
     let bucket = PausingBucket::new(&database.client, i64::MAX);
     let publication = database.publish_through(&bucket).await.unwrap().unwrap();
-    assert_eq!(collect_garbage(&bucket, &publication).await, Ok(SlotNumber(4)));
+    assert_eq!(Collector::default().collect_garbage(&bucket, &publication).await.unwrap().slot, SlotNumber(4));
     assert_eq!(list_paths(&database.store, "log").await[0], ObjectName::Slot(SlotNumber(4)).to_string());
 }
 
@@ -167,7 +169,7 @@ async fn an_object_that_cannot_be_deleted_keeps_no_other() {
     // The listing is in reverse order, so this slot is in the first of two bulk deletes.
     let locked_path = ObjectName::Slot(SlotNumber(1000)).to_string();
     let bucket = PausingBucket { locked_path: Some(locked_path.clone()), ..PausingBucket::new(&client, -1) };
-    collect_garbage(&bucket, &publication).await.unwrap_err();
+    Collector::default().collect_garbage(&bucket, &publication).await.unwrap_err();
     let floor_path = ObjectName::Slot(publication.record.to_floor().slot).to_string();
     assert_eq!(list_paths(&database.store, "log").await[..2], [locked_path, floor_path]);
 }
@@ -208,7 +210,7 @@ async fn void_slots_past_the_end_of_an_idle_log_are_replaced_by_fences() {
         let bytes = create_slot(number, epoch_id, predecessor).encode().concat().into();
         client.put_object(&get_path(number), bytes, PutCondition::CreateOnly).await.unwrap();
     }
-    collect_garbage(&client, &publication).await.unwrap();
+    Collector::default().collect_garbage(&client, &publication).await.unwrap();
     for (number, epoch_id, predecessor, is_void) in cases {
         let bytes = client.get_object(&get_path(number)).await.unwrap().unwrap().bytes;
         let expected = if is_void { Slot::Fence } else { create_slot(number, epoch_id, predecessor) };

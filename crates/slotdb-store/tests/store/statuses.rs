@@ -6,7 +6,7 @@ use slotdb_format::ids::SlotNumber;
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_store::maintenance::{back_up_database, verify_database};
 
-use crate::database::{TestDatabase, create_engine};
+use crate::database::{RETENTION, TestDatabase, create_checkpointer};
 use crate::proxy::{Failure, Proxy, Request, open_bucket};
 use crate::retries::{create_client, create_source, start_emulator};
 
@@ -56,7 +56,8 @@ async fn a_deletion_that_reports_success_has_deleted() {
 async fn a_checkpoint_is_reported_as_published_exactly_if_it_is_complete_and_the_floor_names_it() {
     let emulator = start_emulator();
     let failures = STATUSES.map(Failure::Status).into_iter().chain([Failure::LostReply]);
-    let cases = failures.flat_map(|failure| ["/tables/", "/checkpoints/", "/floor"].map(|path| (path, failure)));
+    let cases =
+        failures.flat_map(|failure| ["/tables/", "/archive/", "/checkpoints/", "/floor"].map(|path| (path, failure)));
     let run_case = async |(case_index, (path_part, failure))| {
         let prefix = format!("case-{case_index}");
         let mut database =
@@ -64,7 +65,7 @@ async fn a_checkpoint_is_reported_as_published_exactly_if_it_is_complete_and_the
         database.write_batches(2).await;
         let proxy = Proxy::start(&emulator, fail_first_put(path_part, failure)).await;
         let client = create_client(&proxy.open_bucket(&prefix));
-        database.engine = create_engine(&client);
+        database.checkpointer = create_checkpointer(&client, Default::default(), RETENTION);
 
         let is_reported = matches!(database.publish_through(&client).await, Ok(Some(_)));
         let is_published = read_newest(&database.client).await.unwrap().record.cursor == database.cursor;
@@ -79,7 +80,7 @@ async fn a_checkpoint_is_reported_as_published_exactly_if_it_is_complete_and_the
 #[tokio::test]
 async fn a_backup_with_a_rejected_put_fails() {
     let (emulator, database) = create_source().await;
-    for (index, path_part) in ["/floor", "/log/", "/tables/", "/lease", "/checkpoints/"].into_iter().enumerate() {
+    for (index, path_part) in ["/floor", "/archive/", "/tables/", "/lease", "/checkpoints/"].into_iter().enumerate() {
         let proxy = Proxy::start(&emulator, fail_first_put(path_part, Failure::Status(412))).await;
         let destination = create_client(&proxy.open_bucket(&format!("copy-{index}")));
         let error = back_up_database(&database.client, &destination, None, &drop).await.expect_err(path_part);

@@ -1,4 +1,4 @@
-//! The list of conflicts. It omits those of dropped tables, which the sweep removes later.
+//! The list of conflicts. It omits those of dropped tables and purged ones, which the sweep removes later.
 
 use std::ops::ControlFlow;
 
@@ -26,7 +26,7 @@ impl Snapshot {
         let (mut conflicts, mut page_bytes, mut is_reserved) = (Vec::new(), 0, true);
         let visit = |block: &RowBlock, index| {
             let conflict = block.get_record(index).map(|record| decode_stored_value(&record.value));
-            let Some(conflict) = conflict.filter(|conflict| self.catalog.has_table_of(conflict)) else {
+            let Some(conflict) = conflict.filter(|conflict| self.catalog.retains_conflict(conflict)) else {
                 return ControlFlow::Continue(());
             };
             conflicts.push(conflict);

@@ -133,6 +133,18 @@ impl WriterRecord {
         }
     }
 
+    /// Removes the row keys from the verdicts up to `position`.
+    pub fn erase_row_keys(&mut self, position: Position) {
+        if position > Position(0) && self.verdicts.get_failure_bytes() > 0 {
+            for (sequence, mut verdict) in std::mem::take(&mut self.verdicts).iter() {
+                if verdict.position <= position {
+                    verdict.outcome.erase_row_keys();
+                }
+                self.verdicts.insert(sequence, &verdict);
+            }
+        }
+    }
+
     /// Frees a quarter of the limit at once, so that the pass over all verdicts is rare.
     fn limit_failures(&mut self) {
         if self.verdicts.get_failure_bytes() > MAX_RETAINED_FAILURE_BYTES {

@@ -201,7 +201,7 @@ impl Fixture {
         }
         let archive = Archive(vec![directory.join("log")]);
         let mut file = FrameFileWriter::create(&archive.0[0]).unwrap();
-        batches.iter().for_each(|batch| file.append(&ArchiveRecord::Batch(ArchivedBatch::new(batch))).unwrap());
+        batches.iter().for_each(|batch| file.append(&ArchiveRecord::Batch(ArchivedBatch::new(&batch.into()))).unwrap());
         file.finish().unwrap();
         check_history(&History::load(&[directory.to_owned()]).unwrap(), &archive, self.args, directory).unwrap()
     }

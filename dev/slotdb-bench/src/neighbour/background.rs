@@ -20,6 +20,8 @@ const DELETED_ROW_BYTES: usize = 1000;
 const EXPIRY_DELAY: Duration = Duration::from_secs(7);
 /// One row in this many is not deleted.
 const ROWS_PER_SURVIVOR: u64 = 10;
+/// The deleted rows must leave the history within the run.
+const RECLAMATION_HISTORY_MS: u64 = 60_000;
 const SIZE_SAMPLE_COUNT: u32 = 12;
 const QUEUE_LENGTH: u64 = 24_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -101,6 +103,7 @@ pub async fn expire_rows(client: &Client, row_count: u64) -> anyhow::Result<()> 
 
 /// Samples the size of all tables in the bucket, as a multiple of the surviving rows' values.
 pub async fn follow_reclamation(client: &Client, row_count: u64, endpoint: &str) -> anyhow::Result<()> {
+    client.send_until_answered(Method::PATCH, "retention", &json!({"history_ms": RECLAMATION_HISTORY_MS})).await?;
     let create_row = |key| create_put(key, client.get_text(key, DELETED_ROW_BYTES).into());
     client.mutate_rows(0..row_count, DELETED_ROW_BYTES, create_row).await?;
     let survivors = (0..row_count).step_by(ROWS_PER_SURVIVOR as usize);

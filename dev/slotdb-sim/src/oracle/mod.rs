@@ -4,6 +4,7 @@
 //! the slots it derives the committed log, which it evaluates again on a naive model. Each response
 //! is checked at the instant at which it leaves a node, and again when the client reports it.
 
+mod archive;
 mod drops;
 mod evaluator;
 mod log;

@@ -3,21 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use slotdb_checkpoint::{CHECKPOINT_DIRECTORY, CheckpointRecord, ListedObject, TABLE_DIRECTORY, get_checkpoint_path};
+use slotdb_checkpoint::{
+    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, CheckpointRecord, ListedObject, TABLE_DIRECTORY, get_checkpoint_path,
+};
 use slotdb_format::codec::{ObjectKind, decode_object};
-use slotdb_format::ids::{CheckpointNumber, EpochId, IntentId, Position, SlotNumber};
+use slotdb_format::ids::{EpochId, IntentId, Position, SlotNumber};
 use slotdb_format::log::{FENCE_OBJECT, Floor, Slot, StateKey, ZonalBucketId};
 use slotdb_format::model::{Operation, Submission};
 use slotdb_format::store::{INBOX_DIRECTORY, LOG_DIRECTORY, ObjectName, parse_zonal_path};
 
+use super::archive::ArchiveIndex;
 use super::{CheckResult, Oracle, fail, require};
 use crate::environment::{Bucket, BucketChange, ZONES_DIRECTORY, split_zone_path};
 
 #[derive(Debug, Default)]
 pub(super) struct ObjectIndex {
     floor: Floor,
-    /// The published checkpoints from the oldest retained one on.
-    retained_checkpoints: BTreeMap<CheckpointNumber, CheckpointRecord>,
+    /// The retained checkpoints by path, oldest first.
+    retained_checkpoints: Vec<(String, CheckpointRecord)>,
+    archive: ArchiveIndex,
     /// The intents in each existing inbox object, by path. An abort does not make its id durable.
     inbox_objects: BTreeMap<String, Vec<IntentId>>,
 }
@@ -44,14 +48,13 @@ impl Oracle {
 
     /// The position of the oldest retained checkpoint.
     pub(super) fn get_oldest_position(&self) -> Position {
-        let newest = self.objects.retained_checkpoints.values().next_back();
-        newest.map_or(Position(0), |record| record.oldest_cursor.head.position)
+        self.objects.retained_checkpoints.last().map_or(Position(0), |(_, record)| record.get_oldest_head().position)
     }
 
     /// The lowest key outside the oldest run of the newest checkpoint. `None` if that checkpoint has a single run,
     /// or if its tables have at most `step_bytes`, so that every compaction is one step.
     pub fn find_first_unmerged_key(&self, step_bytes: u64) -> Option<StateKey> {
-        let record = self.objects.retained_checkpoints.values().next_back()?;
+        let (_, record) = self.objects.retained_checkpoints.last()?;
         let runs = record.decode_manifest().expect("the engine encoded the manifest").runs;
         let byte_count: u64 = runs.iter().flatten().map(|(_, info)| info.byte_count).sum();
         let (_, newer_runs) = runs.split_last().filter(|_| byte_count > step_bytes)?;
@@ -61,14 +64,13 @@ impl Oracle {
     /// The path of an object that may hold a value which was deleted at or before `position`.
     pub fn find_unerased_object(&self, position: Position, bucket: &Bucket) -> Option<String> {
         let mut retained_paths = BTreeSet::new();
-        for (number, record) in &self.objects.retained_checkpoints {
+        for (path, record) in &self.objects.retained_checkpoints {
             // A removal hides a value in an older run.
             let runs = record.decode_manifest().expect("the engine encoded the manifest").runs;
             if runs.iter().flatten().any(|(_, info)| info.removal_count > 0) {
-                return Some(get_checkpoint_path(*number));
+                return Some(path.clone());
             }
-            retained_paths
-                .extend(record.engine.tables.iter().map(ToString::to_string).chain([get_checkpoint_path(*number)]));
+            retained_paths.extend(record.engine.tables.iter().map(ToString::to_string).chain([path.clone()]));
         }
         if self.get_oldest_position() < position {
             return Some(ObjectName::Slot(self.objects.floor.slot).to_string());
@@ -79,9 +81,11 @@ impl Oracle {
                     && self.full_log.is_garbage(name, self.objects.floor.slot, &self.log)
             }
             Some(slot_number) => slot_number < self.objects.floor.slot && object.byte_count > FENCE_OBJECT.len() as u64,
+            None if object.path.starts_with(ARCHIVE_DIRECTORY) => ArchiveIndex::get_position(&object.path) < position,
             None => !retained_paths.contains(&object.path),
         };
-        let directories = [LOG_DIRECTORY, INBOX_DIRECTORY, TABLE_DIRECTORY, CHECKPOINT_DIRECTORY, ZONES_DIRECTORY];
+        let directories =
+            [LOG_DIRECTORY, INBOX_DIRECTORY, TABLE_DIRECTORY, CHECKPOINT_DIRECTORY, ARCHIVE_DIRECTORY, ZONES_DIRECTORY];
         let mut objects = directories.into_iter().flat_map(|directory| bucket.list_objects(directory, None));
         objects.find(is_garbage).map(|object| object.path)
     }
@@ -115,6 +119,7 @@ impl Oracle {
             (None, bytes) if path.starts_with(INBOX_DIRECTORY) => self.check_inbox_change(path, bytes),
             (None, Some(bytes)) if path == ObjectName::Floor.to_string() => self.check_floor(&bytes, bucket),
             (None, Some(_)) => Ok(()),
+            (None, None) if path.starts_with(ARCHIVE_DIRECTORY) => self.objects.archive.check_deletion(&path),
             (None, None) => self.check_retained_checkpoints(bucket),
         }
     }
@@ -174,18 +179,32 @@ impl Oracle {
         self.log.check_cursor(&cursor)?;
         require!(floor.slot <= cursor.resume_slot, Durability, "{floor:?} is past its checkpoint's {cursor:?}");
         self.statistics.checkpoint_count += 1;
-        self.objects.retained_checkpoints.retain(|number, _| *number >= record.oldest_number);
-        self.objects.retained_checkpoints.insert(number, record);
+        self.objects.archive.check_checkpoint(&record, bucket, &self.log)?;
+        let replaced_objects = record.history.replaced_objects.iter();
+        self.statistics.merged_archive_object_count +=
+            replaced_objects.filter(|(merged_in, _)| *merged_in == number).count() as u64;
+        let mut earlier = BTreeMap::from_iter(std::mem::take(&mut self.objects.retained_checkpoints));
+        for checkpoint in record.iter_retained().filter(|checkpoint| checkpoint.number.0 > 0) {
+            let path = checkpoint.to_path();
+            let read_record = || CheckpointRecord::decode(checkpoint.number, bucket.get_bytes(&path)?).ok();
+            let is_new = checkpoint.number == number || checkpoint.base_id.is_some();
+            let Some(retained) = earlier.remove(&path).or_else(|| read_record().filter(|_| is_new)) else {
+                fail!(Durability, "checkpoint {number} retains {path}, which is missing or was given up");
+            };
+            self.objects.retained_checkpoints.push((path, retained));
+        }
+        let is_thinned = |dropped: &&CheckpointRecord| dropped.cursor.head.position > record.get_oldest_head().position;
+        self.statistics.thinned_checkpoint_count += earlier.values().filter(is_thinned).count() as u64;
         self.check_retained_checkpoints(bucket)
     }
 
     fn check_retained_checkpoints(&self, bucket: &Bucket) -> CheckResult {
-        for (number, record) in &self.objects.retained_checkpoints {
-            for path in record.engine.tables.iter().map(ToString::to_string).chain([get_checkpoint_path(*number)]) {
+        for (record_path, record) in &self.objects.retained_checkpoints {
+            for path in record.engine.tables.iter().map(ToString::to_string).chain([record_path.clone()]) {
                 require!(
                     bucket.get_bytes(&path).is_some(),
                     Durability,
-                    "{path} of retained checkpoint {number} is missing"
+                    "{path} of the retained {record_path} is missing"
                 );
             }
         }

@@ -61,6 +61,9 @@ define_statistics! {
     slot_read_count,
     inbox_write_count,
     checkpoint_count,
+    /// Checkpoints that were deleted while an older one stayed, and archive objects that a merge replaced.
+    thinned_checkpoint_count,
+    merged_archive_object_count,
     deleted_slot_count,
     /// Slots written again after garbage collection.
     stray_slot_count,

@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use futures::task::{FutureObj, Spawn, SpawnError};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError};
+use slotdb_checkpoint::{ArchiveConfig, ArchiveStore, CheckpointBucket, ListedObject, StorageError};
 use slotdb_format::codec::DecodeError;
 use slotdb_format::log::ZonalBucketId;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
@@ -25,6 +25,7 @@ use crate::environment::{Command, CommandResult, join_zone_path, split_zone_path
 #[derive(Clone, Copy, Debug)]
 pub struct EngineSettings {
     pub tree: TreeConfig,
+    pub archive: ArchiveConfig,
     pub cache_bytes: u64,
     /// Whether a checkpoint's filters and hot blocks are loaded before the node gets it.
     pub is_warming: bool,
@@ -150,6 +151,22 @@ impl CheckpointBucket for ZoneClient {
 
     async fn delete_objects(&self, paths: Vec<String>) -> Result<(), StorageError> {
         self.0.delete_objects(paths.iter().map(|path| join_zone_path(self.1, path)).collect()).await
+    }
+}
+
+impl ArchiveStore for BucketClient {
+    fn read_range(&self, path: String, range: Range<u64>) -> BoxFuture<'static, Result<Bytes, StorageError>> {
+        let client = self.clone();
+        async move {
+            let bytes = client.get_object(&path).await?.ok_or(StorageError::Missing { path })?.bytes;
+            Ok(bytes.slice(bytes.len().min(range.start as usize)..bytes.len().min(range.end as usize)))
+        }
+        .boxed()
+    }
+
+    fn write_object(&self, path: String, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), StorageError>> {
+        let client = self.clone();
+        async move { client.put_object(&path, chunks.concat().into(), PutCondition::Overwrite).await }.boxed()
     }
 }
 

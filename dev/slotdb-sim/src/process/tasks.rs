@@ -13,11 +13,11 @@ use futures::executor::LocalPool;
 use futures::future::{Either, select};
 use futures::task::LocalSpawnExt;
 use slotdb_checkpoint::{
-    CheckpointRecord, Engine, Publication, Retention, StorageError, ZonalCollector, collect_garbage, read_newest,
-    write_checkpoint,
+    ArchiveWriter, CheckpointRecord, Checkpointer, CollectionProgress, Collector, Engine, Publication, Retention,
+    StorageError, ZonalCollector, read_newest,
 };
 use slotdb_cluster::{Input, ReadOutcome, VerdictJob};
-use slotdb_format::ids::{ConnectionId, RequestId, SlotNumber};
+use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::model::ReadRequest;
 use slotdb_format::wire::{ClientResponse, Refusal};
 use slotdb_history::{History, HistoryBucket};
@@ -44,9 +44,10 @@ pub enum TaskResult {
 enum Completion {
     Result(TaskResult),
     Opened(Result<Input, StorageError>),
-    Written(Box<Engine>, Result<Option<Box<Publication>>, StorageError>),
+    /// The last result is that of starting the background work.
+    Written(Box<Checkpointer>, Result<Option<Box<Publication>>, StorageError>, Result<(), StorageError>),
     Published(Result<Input, StorageError>),
-    Collected(Result<SlotNumber, StorageError>),
+    Collected(Box<Collector>, Result<CollectionProgress, StorageError>),
     ZoneCollected(usize, Box<ZonalCollector>, Result<(), StorageError>),
 }
 
@@ -57,11 +58,12 @@ pub struct Tasks {
     cache: Arc<TableCache>,
     history: Rc<History<BucketClient>>,
     /// `None` while a checkpoint is being written.
-    engine: Option<Box<Engine>>,
+    checkpointer: Option<Box<Checkpointer>>,
     engine_tasks: Arc<TaskQueue>,
     is_warming: bool,
-    retention: Retention,
-    collected_below: SlotNumber,
+    /// `None` while it runs. A new one then runs beside it, as that of another node would.
+    collector: Option<Box<Collector>>,
+    collected: CollectionProgress,
     /// For each of `ZONAL_BUCKET_IDS`; `None` while it runs. Empty in a database that never has zonal buckets.
     zonal_collectors: Vec<Option<ZonalCollector>>,
     is_opening: bool,
@@ -74,17 +76,19 @@ impl Tasks {
             TableCache::with_load_page_limit(Arc::new(bucket.clone()), settings.cache_bytes, settings.load_page_limit);
         let spawners = [engine_tasks.clone() as _, engine_tasks.clone() as _];
         let writer = TreeWriter::new(settings.tree, cache.clone(), spawners, first_table_id);
+        let archive_writer =
+            ArchiveWriter::new(settings.archive, Arc::new(bucket.clone()), engine_tasks.clone(), first_table_id);
         Self {
             pool: LocalPool::new(),
             completions: Rc::default(),
             history: Rc::new(History::new(bucket.clone(), cache.clone(), settings.history_step_bytes)),
             bucket,
             cache,
-            engine: Some(Box::new(Engine::new(writer))),
+            checkpointer: Some(Box::new(Checkpointer::new(Engine::new(writer), archive_writer, retention))),
             engine_tasks,
             is_warming: settings.is_warming,
-            retention,
-            collected_below: SlotNumber(0),
+            collector: None,
+            collected: CollectionProgress::default(),
             zonal_collectors: (ZONAL_BUCKET_IDS.into_iter().filter(|_| has_zones))
                 .map(|bucket_id| Some(ZonalCollector::new(bucket_id)))
                 .collect(),
@@ -123,17 +127,27 @@ impl Tasks {
         }
         self.history.evict_unused();
         let (bucket, cache, is_warming) = (self.bucket.clone(), self.cache.clone(), self.is_warming);
-        let task = async move { open_record(&read_newest(&bucket).await?.record, &cache, is_warming).await };
+        let history = self.history.clone();
+        let task = async move {
+            let record = Arc::new(read_newest(&bucket).await?.record);
+            history.observe_checkpoint(record.clone());
+            open_record(&record, &cache, is_warming).await
+        };
         self.spawn_future(task.map(Completion::Opened));
     }
 
     /// Does nothing while an earlier checkpoint is being written.
     pub fn write_checkpoint(&mut self, layers: Vec<Arc<SealedLayer>>) {
-        let Some(mut engine) = self.engine.take() else { return };
-        let (bucket, retention, collected_below) = (self.bucket.clone(), self.retention, self.collected_below);
+        let Some(mut checkpointer) = self.checkpointer.take() else { return };
+        let bucket = self.bucket.clone();
+        checkpointer.collected = self.collected;
         self.spawn_future(async move {
-            let result = write_checkpoint(&bucket, &mut engine, &layers, retention, collected_below).await;
-            Completion::Written(engine, result.map(|publication| publication.map(Box::new)))
+            let result = checkpointer.write_checkpoint(&bucket, &layers).await;
+            let background_result = match &result {
+                Ok(Some(publication)) => checkpointer.start_background_work(&bucket, &publication.record).await,
+                _ => Ok(()),
+            };
+            Completion::Written(checkpointer, result.map(|publication| publication.map(Box::new)), background_result)
         });
     }
 
@@ -166,24 +180,28 @@ impl Tasks {
                 self.is_opening = false;
                 Ok(Some(TaskResult::Input(result?)))
             }
-            Completion::Written(engine, result) => {
-                let engine = self.engine.insert(engine);
+            Completion::Written(checkpointer, result, background_result) => {
+                self.checkpointer = Some(checkpointer);
                 let Some(publication) = result? else {
                     self.open_checkpoint();
                     return Ok(None);
                 };
                 let (record, bucket, cache) = (publication.record.clone(), self.bucket.clone(), self.cache.clone());
-                let compaction_result = engine.start_compactions(&record);
                 assert_no_row_in_verdicts(&record, &bucket.written_tables);
                 self.collect_zones(&publication);
-                self.spawn_future(async move { Completion::Collected(collect_garbage(&bucket, &publication).await) });
+                let mut collector = self.collector.take().unwrap_or_default();
+                self.spawn_future(async move {
+                    let result = collector.collect_garbage(&bucket, &publication).await;
+                    Completion::Collected(collector, result)
+                });
                 let is_warming = self.is_warming;
                 self.spawn_future(async move { Completion::Published(open_record(&record, &cache, is_warming).await) });
-                compaction_result.map(|()| None)
+                background_result.map(|()| None)
             }
             Completion::Published(result) => Ok(Some(TaskResult::Input(result?))),
-            Completion::Collected(result) => {
-                self.collected_below = self.collected_below.max(result?);
+            Completion::Collected(collector, result) => {
+                self.collector = Some(collector);
+                self.collected = std::cmp::max_by_key(self.collected, result?, |progress| progress.number);
                 Ok(None)
             }
             Completion::ZoneCollected(index, collector, result) => {

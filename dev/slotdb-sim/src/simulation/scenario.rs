@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use slotdb_checkpoint::Retention;
+use slotdb_checkpoint::{ArchiveConfig, Retention};
 use slotdb_client::ClientLimits;
 use slotdb_cluster::NodeTuning;
 use slotdb_log::SlotPolicy;
@@ -165,11 +165,12 @@ impl Scenario {
     pub fn new_healthy(seed: u64, node_count: usize) -> Self {
         let node = NodeSettings {
             tuning: NodeTuning::default(),
-            retention: Retention { default_ms: 60_000, min_ms: 0 },
+            retention: Retention { default_ms: 60_000, min_ms: 0, ..Retention::default() },
             checkpoint_poll_interval: Duration::from_secs(1),
             has_zones: false,
             engine: EngineSettings {
                 tree: TreeConfig::default(),
+                archive: ArchiveConfig::default(),
                 cache_bytes: 16 << 20,
                 is_warming: true,
                 load_page_limit: 4096,
@@ -216,9 +217,14 @@ fn draw_node_settings(random: &mut Random) -> NodeSettings {
         ..defaults
     };
     NodeSettings {
-        tuning,
-        retention: Retention { default_ms: random.choose(&[0, 0, 100, 1000]), min_ms: 0 },
+        retention: Retention {
+            default_ms: random.choose(&[0, 100, 1000, 30_000]),
+            min_ms: 0,
+            recent_ms: tuning.layer_age.as_millis() as u64,
+            replay_bytes: tuning.backlog_bytes as u64,
+        },
         checkpoint_poll_interval: Duration::from_millis(random.choose(&[200, 1000])),
+        tuning,
         engine: draw_engine_settings(random),
         has_zones: false,
     }
@@ -254,6 +260,11 @@ fn draw_engine_settings(random: &mut Random) -> EngineSettings {
         ..TreeConfig::default()
     };
     EngineSettings {
+        archive: ArchiveConfig {
+            block_bytes: tree.block_bytes as u64,
+            object_bytes: 4 * table_bytes,
+            group_width: tree.merge_width,
+        },
         tree,
         cache_bytes: random.choose(&[0, 8000, 1 << 20, 1 << 20]),
         is_warming: random.draw_bool(0.7),

@@ -34,7 +34,16 @@ fn run_watches_of_a_dropped_table(seed: u64) -> CheckResult<RunReport> {
     let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
     simulation.inject_fault(Fault::Node(Target::Followers, partition));
     (0..9).for_each(|index| simulation.add_client(ClientSettings::new_pinned(index % 3), Workload::new_dropping()));
-    simulation.run_for(5 * SECOND)?;
+    for _ in 0..5 {
+        simulation.run_for(SECOND)?;
+        // A node's memory has every entry after its checkpoint, so only these watches read the bucket.
+        let end = simulation.get_oracle().get_checkpoint_position().0;
+        for after in (end.saturating_sub(60)..end).step_by(3).map(Position) {
+            let query = Query::Changes { table: BASKETS.into(), range: KeyRange::all(), after };
+            let workload = Workload::new_single(create_read(query, Consistency::Local));
+            simulation.add_client(ClientSettings::new_pinned(after.0 as usize / 3 % 3), workload);
+        }
+    }
     simulation.run_to_end()
 }
 
@@ -96,6 +105,12 @@ fn no_watch_passes_a_drop() {
 #[test]
 fn a_watch_that_passes_a_drop_in_the_bucket_is_caught() {
     assert_caught(PlantedBug::HistoryPassesDrop, run_watches_of_a_dropped_table, Property::DroppedTable);
+}
+
+#[test]
+fn collecting_slots_before_they_are_archived_is_caught() {
+    let run_seed = |seed| run_scenario(Scenario::from_seed(seed));
+    assert_caught(PlantedBug::CollectBeforeArchiving, run_seed, Property::Durability);
 }
 
 #[test]

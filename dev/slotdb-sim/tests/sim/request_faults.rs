@@ -15,7 +15,7 @@ use crate::planted_bugs::assert_caught;
 use crate::zonal::create_policy;
 
 /// Every request that a node sends. Tables are written with one PUT, so there is no multipart upload.
-const REQUEST_KINDS: [&str; 24] = [
+const REQUEST_KINDS: [&str; 28] = [
     "PUT log",
     "PUT fence",
     "PUT claim",
@@ -25,6 +25,7 @@ const REQUEST_KINDS: [&str; 24] = [
     "PUT aborts",
     "PUT tables",
     "PUT checkpoints",
+    "PUT archive",
     "GET log",
     "GET floor",
     "GET lease",
@@ -32,14 +33,17 @@ const REQUEST_KINDS: [&str; 24] = [
     "GET aborts",
     "GET tables",
     "GET checkpoints",
+    "GET archive",
     "LIST log",
     "LIST inbox",
     "LIST tables",
     "LIST checkpoints",
+    "LIST archive",
     "DELETE log",
     "DELETE inbox",
     "DELETE tables",
     "DELETE checkpoints",
+    "DELETE archive",
 ];
 
 const ZONAL_REQUEST_KINDS: [&str; 5] = ["PUT zones", "PUT zonal-fence", "GET zones", "LIST zones", "DELETE zones"];

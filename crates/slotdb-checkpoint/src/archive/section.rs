@@ -1,0 +1,70 @@
+//! The sections of archive objects. Each is an envelope, so it has its own checksum and is read by one request.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use slotdb_format::codec::{
+    BorrowedBytes, DecodeError, ObjectKind, append_value, decode_envelope, decode_object, encode_object, take_value,
+};
+use slotdb_format::log::{BatchHeader, CommittedBatch, LogHead};
+
+use super::span::{Span, SpanKind};
+
+/// Bounds the allocation for a block, which ends with the batch that takes it past its size.
+const MAX_BLOCK_BYTES: u32 = 256 << 20;
+
+#[derive(Clone)]
+pub(super) enum Section {
+    Batches(Arc<[CommittedBatch]>),
+    Spans(Arc<[Span]>),
+}
+
+/// The batches are compressed together, which finds the repetition between small ones.
+pub(super) fn encode_block(batches: &[CommittedBatch]) -> Bytes {
+    let append_batch = |buffer, batch: &CommittedBatch| {
+        append_value(&(batch.header, BorrowedBytes(batch.batch.entries.as_encoded())), buffer)
+    };
+    let byte_count: usize = batches.iter().map(|batch| batch.get_byte_count() + size_of::<BatchHeader>()).sum();
+    let bytes = batches.iter().fold(Vec::with_capacity(byte_count), append_batch);
+    encode_object(ObjectKind::Archive, &(bytes.len() as u32, BorrowedBytes(&lz4_flex::block::compress(&bytes))))
+}
+
+pub(super) fn encode_spans(spans: &[Span]) -> Bytes {
+    encode_object(ObjectKind::Archive, &spans)
+}
+
+/// Fails unless the contents lead from the start of `span` to its end without a gap.
+pub(super) fn decode_section(span: &Span, bytes: &[u8]) -> Result<Section, DecodeError> {
+    let (section, end) = if span.kind == SpanKind::Block {
+        let batches = decode_block(bytes)?;
+        let advance = |head: LogHead, batch: &CommittedBatch| batch.header.extends(&head).then(|| batch.get_head());
+        let end = batches.iter().try_fold(span.start, advance);
+        (Section::Batches(batches.into()), end)
+    } else {
+        let spans: Vec<Span> = decode_object(ObjectKind::Archive, bytes)?;
+        let end = spans.iter().try_fold(span.start, |head, child| (child.start == head).then_some(child.end));
+        (Section::Spans(spans.into()), end)
+    };
+    let (start, expected) = (span.start.position, span.end.position);
+    match end == Some(span.end) {
+        true => Ok(section),
+        false => Err(DecodeError::Malformed(format!("it does not hold the log from position {start} to {expected}"))),
+    }
+}
+
+/// Decodes the block at the start of `bytes`.
+pub fn decode_block(bytes: &[u8]) -> Result<Vec<CommittedBatch>, DecodeError> {
+    let ((byte_count, payload), _) = decode_envelope::<(u32, Bytes)>(ObjectKind::Archive, bytes)?;
+    if byte_count > MAX_BLOCK_BYTES {
+        return Err(DecodeError::Malformed(format!("a block claims {byte_count} bytes")));
+    }
+    let bytes = lz4_flex::block::decompress(&payload, byte_count as usize);
+    let bytes = Bytes::from(bytes.map_err(|error| DecodeError::Malformed(error.to_string()))?);
+    let (mut batches, mut remaining) = (Vec::new(), &bytes[..]);
+    while !remaining.is_empty() {
+        let (header, entries);
+        ((header, entries), remaining) = take_value::<(BatchHeader, &[u8])>(remaining)?;
+        batches.push(CommittedBatch::decode(header, bytes.slice_ref(entries))?);
+    }
+    Ok(batches)
+}

@@ -1,0 +1,209 @@
+//! Derives the next checkpoint from the newest: its tables, the archive up to it, and the history that it retains.
+
+use std::sync::Arc;
+
+use slotdb_format::collections::HashSet;
+use slotdb_format::ids::Position;
+use slotdb_format::log::{CommittedBatch, LogCursor, LogHead};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::time::Timestamp;
+use slotdb_txn::SealedLayer;
+
+use crate::archive::ArchiveWriter;
+use crate::collect::CollectionProgress;
+use crate::engine::Engine;
+use crate::ports::{CheckpointBucket, StorageError};
+use crate::publish::{Publication, publish_record};
+use crate::purge::BaseJob;
+use crate::read::{Newest, read_newest};
+use crate::record::{CheckpointRecord, EngineState};
+use crate::retained::{PurgeStage, RetainedHistory};
+use crate::retention::Retention;
+
+/// An idle database collects known garbage after the minimum. Without any it still does so after the maximum: a
+/// collector may have crashed, and the PUT of a stale process may land after any collection.
+const MIN_COLLECTION_DELAY_MS: u64 = 60_000;
+const MAX_COLLECTION_DELAY_MS: u64 = 240_000;
+/// Checkpoints that only wait for background work are this far apart, which leaves reads time to finish on each.
+const MIN_IDLE_INTERVAL_MS: u64 = 5000;
+/// Bounds a checkpoint's size while collection fails. An object that is forgotten is deleted when it expires.
+const MAX_REPLACED_OBJECTS: usize = 4096;
+
+/// Dropping it cancels its compactions and its part of a purge.
+pub struct Checkpointer {
+    pub engine: Engine,
+    /// The last result of a collection in this process.
+    pub collected: CollectionProgress,
+    /// The next checkpoint archives it, unless another has done so.
+    pub slot_step: Option<SlotStep>,
+    archive_writer: ArchiveWriter,
+    retention: Retention,
+    base_job: Option<BaseJob>,
+}
+
+/// The first batches of [`RetainedHistory::unarchived`], read from slots.
+pub struct SlotStep {
+    pub start: LogCursor,
+    pub batches: Vec<CommittedBatch>,
+    pub end: LogCursor,
+}
+
+impl Checkpointer {
+    pub fn new(engine: Engine, archive_writer: ArchiveWriter, retention: Retention) -> Self {
+        Self { engine, collected: Default::default(), slot_step: None, archive_writer, retention, base_job: None }
+    }
+
+    /// Publishes a checkpoint of those `layers` that the newest checkpoint lacks. Returns `None` if it
+    /// lacks none, or if another process moved the floor past it. Overwrites the floor at most once.
+    ///
+    /// The caller then passes the published record to [`Self::start_background_work`].
+    pub async fn write_checkpoint(
+        &mut self,
+        bucket: &impl CheckpointBucket,
+        layers: &[Arc<SealedLayer>],
+    ) -> Result<Option<Publication>, StorageError> {
+        let Newest { record: parent, floor_condition } = read_newest(bucket).await?;
+        let parent_head = parent.cursor.head;
+        let layers =
+            &layers[layers.partition_point(|layer| layer.get_cursor().head.position <= parent_head.position)..];
+        let Some(last_layer) = layers.last() else { return Ok(None) };
+        let (cursor, catalog) = (advance_cursor(parent.cursor, last_layer.get_cursor()), last_layer.get_catalog());
+        let batches = collect_batches(layers, parent_head, cursor.head)?;
+
+        let mut history = parent.history.clone();
+        history.checkpoints.push(parent.to_retained());
+        history.log_bytes += batches.iter().map(|batch| batch.get_byte_count() as u64).sum::<u64>();
+        history.purge.observe_collection(self.collected.purge_position);
+        history.purge.start_purge(catalog.get_purge_position());
+        let history_ms = self.retention.get_history_ms(&catalog);
+        let recent = self.retention.select_checkpoints(&mut history, cursor.head, history_ms);
+
+        let (writer, slot_step, erased_time) =
+            (&self.archive_writer, self.slot_step.take(), history.purge.get_erased_time());
+        let (new_spans, maintenance, written) = futures::join!(
+            writer.write_batches(parent_head, &batches),
+            maintain_archive(writer, &mut history, slot_step, &parent, recent.cursor.head.position),
+            self.engine.write_layers(&parent, layers, erased_time),
+        );
+        let (mut written, ()) = (written?, maintenance?);
+        match new_spans {
+            Err(_) if is_planted(PlantedBug::CollectBeforeArchiving) => {}
+            new_spans => history.archive.insert_spans(new_spans?),
+        }
+        history.replaced_objects.retain(|(number, _)| *number > self.collected.number);
+        history.replaced_objects.truncate(MAX_REPLACED_OBJECTS);
+        history.purge.observe_tables(cursor.head, written.is_sweep_pending, written.has_due_garbage);
+        let in_use = self.retention.raise_floor(&mut history, cursor.head);
+        self.base_job.take_if(|job| job.is_obsolete(&parent));
+        if let Some(job) = &mut self.base_job {
+            written.state.settled_below = written.state.settled_below.min(job.generation);
+            job.poll_result().into_iter().flatten().for_each(|base| base.install(&mut history, &in_use));
+        }
+
+        check_generations(&parent, &written.state)?;
+        if written.state.tables != parent.engine.tables {
+            history.tables_changed_at = cursor.head.position;
+        }
+        history.is_idle = history.tables_changed_at <= recent.cursor.head.position;
+        let next_due_at = Some(get_due_time(&history, written.state.next_due_at, cursor.head.time));
+        let record = CheckpointRecord {
+            number: parent.number.next(),
+            cursor,
+            collected_below: self.collected.slot.max(parent.collected_below),
+            catalog,
+            engine: EngineState { next_due_at, ..written.state },
+            history,
+        };
+        publish_record(bucket, record, floor_condition).await
+    }
+
+    /// Starts the compactions that the published `record` needs, and the base of its purge. A later checkpoint of
+    /// this writer includes their results. An error may be that of earlier work, which has been started again.
+    pub async fn start_background_work(
+        &mut self,
+        bucket: &impl CheckpointBucket,
+        record: &CheckpointRecord,
+    ) -> Result<(), StorageError> {
+        let compaction_result = self.engine.start_compactions(record);
+        let base_result = self.base_job.as_mut().and_then(BaseJob::poll_result).transpose().map(drop);
+        self.base_job.take_if(|job| job.is_obsolete(record) || base_result.is_err());
+        if self.base_job.is_none() {
+            self.base_job = BaseJob::start(bucket, record, &self.engine, &self.archive_writer).await?;
+        }
+        compaction_result.and(base_result)
+    }
+}
+
+/// Archives `slot_step`, and combines the roots up to `end`.
+async fn maintain_archive(
+    writer: &ArchiveWriter,
+    history: &mut RetainedHistory,
+    slot_step: Option<SlotStep>,
+    parent: &CheckpointRecord,
+    end: Position,
+) -> Result<(), StorageError> {
+    if let (Some(unarchived), Some(step)) = (&mut history.unarchived, slot_step)
+        && unarchived.start == step.start
+    {
+        history.archive.insert_spans(writer.write_batches(step.start.head, &step.batches).await?);
+        unarchived.start = step.end;
+        history.unarchived.take_if(|unarchived| unarchived.start.head.position >= unarchived.end);
+    }
+    // The base of a purge replaces one data object, which must stay as it is.
+    if !history.purge.needs_source() {
+        let boundaries: Vec<_> = history.checkpoints.iter().map(|checkpoint| checkpoint.cursor.head.position).collect();
+        let names = writer.combine_roots(&mut history.archive, end, &boundaries).await?;
+        history.replaced_objects.extend(names.into_iter().map(|name| (parent.number.next(), name)));
+    }
+    Ok(())
+}
+
+/// The batches of `layers` from `start` to `end`.
+fn collect_batches(
+    layers: &[Arc<SealedLayer>],
+    start: LogHead,
+    end: LogHead,
+) -> Result<Vec<CommittedBatch>, StorageError> {
+    let batches = layers.iter().flat_map(|layer| layer.get_batches());
+    let batches: Vec<_> = batches.filter(|batch| batch.get_head().position > start.position).cloned().collect();
+    match batches.iter().try_fold(start, |head, batch| batch.header.extends(&head).then(|| batch.get_head())) {
+        Some(head) if head == end => Ok(batches),
+        _ => Err(StorageError::InvalidArgument(format!(
+            "the layers do not continue the log from the newest checkpoint at position {} to position {}",
+            start.position, end.position
+        ))),
+    }
+}
+
+/// When the checkpoint at `time` needs a successor, even if that has no change.
+fn get_due_time(history: &RetainedHistory, engine_due_at: Option<Timestamp>, time: Timestamp) -> Timestamp {
+    let get_time_after = |delay_ms| Timestamp(time.0.saturating_add(delay_ms));
+    let collect_at = get_time_after(match history.is_idle {
+        _ if history.unarchived.is_some() || history.purge.stage != PurgeStage::Finished => MIN_IDLE_INTERVAL_MS,
+        true if is_planted(PlantedBug::StopCollectingWhenIdle) => u64::MAX,
+        true => MAX_COLLECTION_DELAY_MS,
+        false => MIN_COLLECTION_DELAY_MS,
+    });
+    engine_due_at.map_or(collect_at, |due_at| due_at.clamp(get_time_after(MIN_IDLE_INTERVAL_MS), collect_at))
+}
+
+/// The writer of `parent` may have known of more landed slots. Its resume slot is valid for every
+/// later head, and keeping it means that the floor never passes a retained checkpoint.
+fn advance_cursor(parent: LogCursor, cursor: LogCursor) -> LogCursor {
+    if parent.resume_slot > cursor.resume_slot { LogCursor { head: cursor.head, ..parent } } else { cursor }
+}
+
+/// Enforces the promise of [`EngineState::settled_below`], on which the deletion of tables rests.
+fn check_generations(parent: &CheckpointRecord, state: &EngineState) -> Result<(), StorageError> {
+    let parent_tables: HashSet<_> = parent.engine.tables.iter().collect();
+    let settled_below = parent.engine.settled_below;
+    let mut new_tables = state.tables.iter().filter(|table| !parent_tables.contains(table));
+    if let Some(table) = new_tables.find(|table| table.generation < settled_below) {
+        return Err(StorageError::Engine(format!("new table {table} is below settled generation {settled_below}")));
+    }
+    let allowed = settled_below..=parent.number + 2;
+    if !allowed.contains(&state.settled_below) {
+        return Err(StorageError::Engine(format!("settled generation {} is not in {allowed:?}", state.settled_below)));
+    }
+    Ok(())
+}

@@ -1,0 +1,153 @@
+//! Takes a purge through its stages, one checkpoint at a time. Any writer continues from the published stage.
+//!
+//! The checkpoints before the purge hold purged values in their older runs, and the history after its position needs a
+//! checkpoint to start from. So a job writes a *base*: the state at that position, compacted into one run. It replaces
+//! every checkpoint before the first one that compaction has cleaned. See `journal/erasure.md`.
+
+use futures::FutureExt;
+use futures::future::{MaybeDone, RemoteHandle, maybe_done};
+use futures::task::SpawnExt;
+use slotdb_format::ids::{CheckpointNumber, Position};
+use slotdb_format::log::{LogHead, LogPoint};
+use slotdb_format::time::Timestamp;
+
+use crate::archive::{Archive, ArchiveScan, ArchiveWriter, BatchFilter, Span};
+use crate::engine::{Engine, REPLAY_STEP_BYTES};
+use crate::ports::{CheckpointBucket, StorageError};
+use crate::read::read_retained;
+use crate::record::CheckpointRecord;
+use crate::retained::{PurgeProgress, PurgeStage, RetainedCheckpoint, RetainedHistory};
+
+/// Dropping it cancels the job.
+pub(crate) struct BaseJob {
+    purge_position: Position,
+    /// No checkpoint may settle this generation before it includes the base.
+    pub generation: CheckpointNumber,
+    task: MaybeDone<RemoteHandle<Result<Base, StorageError>>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Base {
+    checkpoint: RetainedCheckpoint,
+    /// Replaces the archive object that the base lies in.
+    first_span: Option<Span>,
+}
+
+impl PurgeProgress {
+    /// Starts the purge at `position`, unless that is the current one.
+    pub(crate) fn start_purge(&mut self, position: Position) {
+        if position > self.position {
+            (self.position, self.stage) = (position, PurgeStage::Sweeping);
+        }
+    }
+
+    /// The time up to which all garbage is due for compaction.
+    pub(crate) fn get_erased_time(&self) -> Option<Timestamp> {
+        if let PurgeStage::Compacting(time) = self.stage { Some(time) } else { None }
+    }
+
+    /// Advances by what the tables of the checkpoint at `head` show.
+    pub(crate) fn observe_tables(&mut self, head: LogHead, is_sweep_pending: bool, has_due_garbage: bool) {
+        match self.stage {
+            PurgeStage::Sweeping if !is_sweep_pending => self.stage = PurgeStage::Compacting(head.time),
+            PurgeStage::Compacting(_) if !has_due_garbage => self.stage = PurgeStage::Rebasing(head.position),
+            _ => {}
+        }
+    }
+
+    /// Advances after a complete collection for the purge at `position`.
+    pub(crate) fn observe_collection(&mut self, position: Position) {
+        if self.stage == PurgeStage::Collecting && position == self.position {
+            (self.stage, self.finished_position) = (PurgeStage::Finished, position);
+        }
+    }
+}
+
+impl BaseJob {
+    /// `None` unless the purge of the published `parent` needs a base, and the archive has the log for it.
+    pub async fn start(
+        bucket: &impl CheckpointBucket,
+        parent: &CheckpointRecord,
+        engine: &Engine,
+        writer: &ArchiveWriter,
+    ) -> Result<Option<Self>, StorageError> {
+        let RetainedHistory { purge, unarchived: None, archive, .. } = &parent.history else { return Ok(None) };
+        if !purge.needs_source() {
+            return Ok(None);
+        }
+        let point = LogPoint::Position(purge.position.max(parent.get_oldest_head().position));
+        let source = parent.find_checkpoint(point)?;
+        let mut record = read_retained(bucket, &source).await?;
+        (record.number, record.history) = (parent.number, RetainedHistory::default());
+        record.history.log_bytes = source.log_bytes;
+        let task = write_base(engine.fork(), writer.clone(), record, archive.clone(), point, purge.position);
+        let task = engine.get_spawners()[1].spawn_with_handle(task).expect("a spawner accepts tasks while it exists");
+        Ok(Some(Self { purge_position: purge.position, generation: parent.number.next(), task: maybe_done(task) }))
+    }
+
+    /// Another writer's checkpoint may have finished the purge, or allowed the deletion of the job's output.
+    pub fn is_obsolete(&self, parent: &CheckpointRecord) -> bool {
+        let purge = &parent.history.purge;
+        !purge.needs_source() || purge.position != self.purge_position || parent.engine.settled_below > self.generation
+    }
+
+    /// `None` while the job is running.
+    pub fn poll_result(&mut self) -> Option<Result<Base, StorageError>> {
+        (&mut self.task).now_or_never()?;
+        std::pin::Pin::new(&mut self.task).output_mut().cloned()
+    }
+}
+
+impl Base {
+    /// Starts `history` at the base, once no node needs an earlier checkpoint than `in_use`, or a slot with purged values.
+    pub fn install(self, history: &mut RetainedHistory, in_use: &RetainedCheckpoint) {
+        let PurgeStage::Rebasing(clean_position) = history.purge.stage else { return };
+        // A slot repeats the batches that were uncommitted at its start, so the floor must pass a later batch.
+        let floor = history.floor_cursor;
+        let floor_position = floor.epoch.map_or(floor.head, |epoch| epoch.resume_head).position;
+        if in_use.cursor.head.position < clean_position || floor_position <= clean_position {
+            return;
+        }
+        history.checkpoints.retain(|checkpoint| checkpoint.cursor.head.position >= clean_position);
+        history.checkpoints.insert(0, self.checkpoint);
+        history.archive.trim_roots(self.checkpoint.cursor.head.position);
+        self.first_span.into_iter().for_each(|span| history.archive.replace_start(span));
+        history.purge.stage = PurgeStage::Collecting;
+    }
+}
+
+/// Replays `archive` over `record` up to `point`. Its new tables have generations above `record.number`.
+async fn write_base(
+    mut engine: Engine,
+    writer: ArchiveWriter,
+    mut record: CheckpointRecord,
+    archive: Archive,
+    point: LogPoint,
+    purge_position: Position,
+) -> Result<Base, StorageError> {
+    let number = record.number.next();
+    let filter = BatchFilter { end: Some(point), ..BatchFilter::default() };
+    let mut scan = ArchiveScan::new(writer.create_reader(), archive.iter_roots(), record.cursor.head.position, filter);
+    loop {
+        let (mut batches, mut step_bytes) = (Vec::new(), 0);
+        while step_bytes < REPLAY_STEP_BYTES
+            && let Some(batch) = scan.read_batch().await?.and_then(|(_, batch)| batch.copy_until(point))
+        {
+            step_bytes += batch.get_byte_count();
+            batches.push(batch);
+        }
+        if batches.is_empty() {
+            break;
+        }
+        record.history.log_bytes += step_bytes as u64;
+        record = engine.apply_batches(record, batches).await?;
+    }
+    if !point.is_determined_by(&record.cursor.head) {
+        return Err(StorageError::Engine(format!("the archive ends at {:?}, before {point:?}", record.cursor.head)));
+    }
+    std::sync::Arc::make_mut(&mut record.catalog).raise_purge_position(purge_position);
+    let record = CheckpointRecord { number, ..engine.erase_garbage(record).await? };
+    let checkpoint = RetainedCheckpoint { base_id: Some(writer.allocate_id()), ..record.to_retained() };
+    writer.get_store().write_object(checkpoint.to_path(), vec![record.encode()]).await?;
+    Ok(Base { checkpoint, first_span: writer.copy_object_after(&archive, record.cursor.head).await? })
+}

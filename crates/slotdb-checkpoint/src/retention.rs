@@ -1,0 +1,91 @@
+//! Decides which checkpoints and slots a new checkpoint retains. All times are log times.
+//!
+//! Recent checkpoints are all retained, because nodes and scans read their tables. Older ones are thinned: each keeps
+//! tables that compaction has replaced, and saves only a replay. See `journal/history-archive.md`.
+
+use slotdb_format::log::LogHead;
+use slotdb_txn::Catalog;
+
+use crate::retained::{RetainedCheckpoint, RetainedHistory};
+
+/// The retention holds at least this many intervals between checkpoints. History outlives it by one at most.
+const MIN_INTERVAL_COUNT: u64 = 8;
+/// The log between two checkpoints is at most the log since then divided by this, or `Retention::replay_bytes`.
+const AGE_DIVISOR: u64 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retention {
+    /// How much log time stays readable before the newest checkpoint, unless the catalog has a setting.
+    pub default_ms: u64,
+    /// How long slots and checkpoints outlive the next checkpoint, so that nodes can move to that one first.
+    /// It overrides a shorter setting.
+    pub min_ms: u64,
+    /// No checkpoint of this much of the retention is thinned.
+    pub recent_ms: u64,
+    /// Replaying this much of the log costs too little to retain a checkpoint for it.
+    pub replay_bytes: u64,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self { default_ms: 7 * 86_400_000, min_ms: 5000, recent_ms: 60_000, replay_bytes: 64 << 20 }
+    }
+}
+
+impl Retention {
+    /// The retention that applies to a database with `catalog`.
+    pub fn get_history_ms(&self, catalog: &Catalog) -> u64 {
+        catalog.get_history_retention_ms().unwrap_or(self.default_ms).max(self.min_ms)
+    }
+
+    /// Gives up the history that has expired at `head`, and thins the rest. Returns the first recent checkpoint.
+    /// `history` has at least one checkpoint.
+    pub(crate) fn select_checkpoints(
+        &self,
+        history: &mut RetainedHistory,
+        head: LogHead,
+        history_ms: u64,
+    ) -> RetainedCheckpoint {
+        if !history.purge.needs_source() {
+            history.checkpoints.drain(..find_index_before(&history.checkpoints, head, history_ms));
+        }
+        let start = history.checkpoints[0].cursor.head.position;
+        history.archive.trim_roots(start);
+        history.unarchived.take_if(|unarchived| unarchived.end <= start);
+        history.replaced_objects.retain(|(_, name)| name.position >= start);
+
+        let purge_position = history.purge.needs_source().then_some(history.purge.position);
+        let pinned_position = purge_position.max(history.unarchived.map(|unarchived| unarchived.end));
+        let checkpoints = std::mem::take(&mut history.checkpoints);
+        let recent_index = find_index_before(&checkpoints, head, self.recent_ms.max(self.min_ms));
+        for (index, checkpoint) in checkpoints.iter().enumerate() {
+            let is_redundant = index < recent_index
+                && Some(checkpoint.cursor.head.position) > pinned_position
+                && history.checkpoints.last().is_some_and(|previous| {
+                    let next = &checkpoints[index + 1];
+                    let max_bytes = self.replay_bytes.max((history.log_bytes - next.log_bytes) / AGE_DIVISOR);
+                    next.log_bytes - previous.log_bytes <= max_bytes
+                        && next.cursor.head.time.0 - previous.cursor.head.time.0 <= history_ms / MIN_INTERVAL_COUNT
+                });
+            history.checkpoints.extend((!is_redundant).then_some(*checkpoint));
+        }
+        checkpoints[recent_index]
+    }
+
+    /// Raises the floor as far as the archive and `min_ms` allow. Returns the checkpoint that `min_ms` allows.
+    pub(crate) fn raise_floor(&self, history: &mut RetainedHistory, head: LogHead) -> RetainedCheckpoint {
+        let checkpoint = history.checkpoints[find_index_before(&history.checkpoints, head, self.min_ms)];
+        let cursors = [checkpoint.cursor].into_iter().chain(history.unarchived.map(|unarchived| unarchived.start));
+        let cursor = cursors.min_by_key(|cursor| cursor.resume_slot).unwrap_or(checkpoint.cursor);
+        if cursor.resume_slot >= history.floor_cursor.resume_slot {
+            history.floor_cursor = cursor;
+        }
+        checkpoint
+    }
+}
+
+/// The index of the last checkpoint that is at least `age_ms` before `head`, or 0.
+fn find_index_before(checkpoints: &[RetainedCheckpoint], head: LogHead, age_ms: u64) -> usize {
+    let is_old = |checkpoint: &RetainedCheckpoint| checkpoint.cursor.head.time.0.saturating_add(age_ms) <= head.time.0;
+    checkpoints.partition_point(is_old).saturating_sub(1)
+}

@@ -1,0 +1,181 @@
+//! Snapshots of positions that have left the node's memory.
+//!
+//! A snapshot is the last retained checkpoint before its position, plus the later entries that write what the query
+//! reads. The archive's index finds those, so the writes of other tables cost nothing. A replay is kept and extended,
+//! so the pages of a scan or of a watch share one, and a cancelled read keeps its progress.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedCheckpoint, StorageError};
+use slotdb_format::log::{Batch, LogHead, LogPoint};
+use slotdb_format::model::Query;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::time::Instant;
+use slotdb_lsm::table::TableCache;
+use slotdb_txn::keyspace::CATALOG;
+use slotdb_txn::{Catalog, PartialState, Snapshot};
+use tokio::sync::Semaphore;
+
+use crate::cache::RecentItems;
+use crate::key_filter::KeyFilter;
+use crate::ports::HistoryBucket;
+use crate::source::HistorySource;
+
+/// The most recently used replay is kept even if it is larger.
+const MAX_CACHED_BYTES: usize = 512 << 20;
+/// One replay at a time grows past this size. A shorter log is replayed for whole tables, which more reads can share.
+const MAX_SMALL_BYTES: usize = 64 << 20;
+const MAX_REPLAY_BYTES: usize = 1 << 30;
+
+pub(crate) struct Replays {
+    cache: Arc<TableCache>,
+    points: RecentItems<ResolvedPoint>,
+    replays: RecentItems<Replay>,
+    large_replay_permit: Semaphore,
+}
+
+struct ResolvedPoint {
+    point: LogPoint,
+    head: LogHead,
+    catalog: Arc<Catalog>,
+}
+
+struct Replay {
+    checkpoint: RetainedCheckpoint,
+    filter: KeyFilter,
+    /// Locked while the replay is extended.
+    state: tokio::sync::Mutex<PartialState>,
+    /// The end of the replayed log, and the size of the state.
+    progress: Mutex<(LogHead, usize)>,
+}
+
+impl Replays {
+    pub fn new(cache: Arc<TableCache>) -> Self {
+        Self { cache, points: RecentItems::new(), replays: RecentItems::new(), large_replay_permit: Semaphore::new(1) }
+    }
+
+    /// A snapshot that answers `query` at `point`, and the checkpoint whose tables it reads.
+    pub async fn create_snapshot<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        point: LogPoint,
+        query: &Query,
+    ) -> Result<(Snapshot, RetainedCheckpoint), StorageError> {
+        let newest = source.find_newest(point).await?;
+        let checkpoint = newest.find_checkpoint(point)?;
+        let resolved = match self.points.find_item(|resolved| resolved.point == point) {
+            Some(resolved) => resolved,
+            None => self.points.insert_item(resolve_point(source, checkpoint, point).await?),
+        };
+        let (head, filter) = (resolved.head, KeyFilter::new(query, &resolved.catalog));
+        let is_usable = |replay: &Replay| {
+            replay.checkpoint.cursor.head.position <= head.position
+                && replay.progress.lock().0.position >= checkpoint.cursor.head.position
+                && replay.filter.covers(&filter)
+        };
+        let replay = match self.replays.find_item(is_usable) {
+            Some(replay) => replay,
+            None => {
+                let record = source.read_record(checkpoint).await?;
+                let state = PartialState::new(record.to_checkpoint(record.open_reader(&self.cache)?)).into();
+                let is_short = measure_interval(&newest, &checkpoint) <= MAX_SMALL_BYTES as u64;
+                let filter = if is_short { filter.clone().widen() } else { filter.clone() };
+                let replay = Replay { checkpoint, filter, state, progress: Mutex::new((record.cursor.head, 0)) };
+                self.replays.find_item(is_usable).unwrap_or_else(|| self.replays.insert_item(replay))
+            }
+        };
+        let mut state = replay.state.lock().await;
+        self.extend_replay(source, &replay, &mut state, head).await?;
+        let end = replay.progress.lock().0;
+        let head = if is_planted(PlantedBug::HistoryReadsEndOfReplay) { end } else { head };
+        Ok((state.to_snapshot(head, resolved.catalog.clone()), replay.checkpoint))
+    }
+
+    /// A replay of a checkpoint that is not retained any more still works as long as its tables exist.
+    pub fn evict_checkpoints(&self, is_evicted: impl Fn(&RetainedCheckpoint) -> bool) {
+        self.replays.evict_items(|replay| is_evicted(&replay.checkpoint));
+    }
+
+    pub fn evict_unused(&self, now: Instant) {
+        self.points.evict_unused(now);
+        self.replays.evict_unused(now);
+    }
+
+    async fn extend_replay<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        replay: &Replay,
+        state: &mut PartialState,
+        end: LogHead,
+    ) -> Result<(), StorageError> {
+        let (start, keyspaces) = (replay.progress.lock().0, replay.filter.list_keyspaces());
+        if start.position >= end.position || keyspaces.is_empty() {
+            return Ok(());
+        }
+        let end = Some(LogPoint::Position(end.position));
+        let mut scanner =
+            source.create_scanner(start, BatchFilter { keyspaces: Some(keyspaces), end, ..Default::default() });
+        let mut large_permit = None;
+        while state.get_memory_bytes() <= MAX_REPLAY_BYTES
+            && let Some(batch) = scanner.read_batch().await?
+        {
+            state.apply_entries(&batch.batch, |keyspace, key| replay.filter.contains_key(keyspace, key));
+            *replay.progress.lock() = (batch.get_head(), state.get_memory_bytes());
+            if large_permit.is_none() && state.get_memory_bytes() > MAX_SMALL_BYTES {
+                large_permit = Some(self.large_replay_permit.acquire().await);
+                self.limit_memory();
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        self.limit_memory();
+        if scanner.has_reached_end() {
+            return Ok(());
+        }
+        Err(StorageError::InvalidArgument(format!(
+            "the rows that this read covers changed by more than {MAX_REPLAY_BYTES} bytes after the last retained \
+             checkpoint before it, at position {}; read a smaller key range, or restore the position",
+            replay.checkpoint.cursor.head.position
+        )))
+    }
+
+    fn limit_memory(&self) {
+        let mut total_bytes = 0;
+        self.replays.evict_items(|replay| {
+            let (is_first, byte_count) = (total_bytes == 0, replay.progress.lock().1);
+            let is_evicted = !is_first && total_bytes + byte_count > MAX_CACHED_BYTES;
+            total_bytes += if is_evicted { 0 } else { byte_count };
+            is_evicted
+        });
+    }
+}
+
+/// Reads only the blocks after `checkpoint` that change the catalog, and the one that holds `point`.
+async fn resolve_point<B: HistoryBucket>(
+    source: &HistorySource<B>,
+    checkpoint: RetainedCheckpoint,
+    point: LogPoint,
+) -> Result<ResolvedPoint, StorageError> {
+    let mut catalog = source.read_record(checkpoint).await?.catalog.clone();
+    let filter = BatchFilter { keyspaces: Some(vec![CATALOG]), end: Some(point), ..BatchFilter::default() };
+    let mut scanner = source.create_scanner(checkpoint.cursor.head, filter);
+    while let Some(batch) = scanner.read_batch().await? {
+        apply_catalog_effects(&mut catalog, &batch.batch);
+    }
+    scanner.require_end()?;
+    Ok(ResolvedPoint { point, head: scanner.get_head(), catalog })
+}
+
+pub(crate) fn apply_catalog_effects(catalog: &mut Arc<Catalog>, batch: &Batch) {
+    for (effect_index, location) in batch.entries.get_effect_locations().iter().enumerate() {
+        if location.keyspace == CATALOG {
+            Arc::make_mut(catalog).apply_effect(&batch.entries.get_effect(effect_index).to_effect());
+        }
+    }
+}
+
+/// The size of the log from `checkpoint` to the next retained one.
+fn measure_interval(newest: &CheckpointRecord, checkpoint: &RetainedCheckpoint) -> u64 {
+    let next = newest.iter_retained().find(|next| next.cursor.head.position > checkpoint.cursor.head.position);
+    next.map_or(0, |next| next.log_bytes.saturating_sub(checkpoint.log_bytes))
+}

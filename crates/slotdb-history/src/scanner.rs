@@ -1,0 +1,163 @@
+//! Reads the retained log from any position: the archive as far as it reaches, and then the slots.
+//!
+//! It continues where garbage collection has replaced what it was about to read, so it fails only on damage, or when
+//! its position leaves the history.
+
+use std::sync::Arc;
+
+use slotdb_checkpoint::{
+    ArchiveReader, ArchiveScan, BatchFilter, CheckpointRecord, StorageError, get_checkpoint_path, read_newest,
+};
+use slotdb_format::codec::DecodeError;
+use slotdb_format::ids::Position;
+use slotdb_format::log::{CommittedBatch, LogCursor, LogHead, LogPoint};
+
+use crate::log_scan::{LogScanner, UncopiedBatches};
+use crate::ports::HistoryBucket;
+
+pub struct HistoryScanner<B> {
+    client: B,
+    reader: ArchiveReader,
+    newest: Arc<CheckpointRecord>,
+    filter: BatchFilter,
+    uncopied_batches: UncopiedBatches,
+    head: LogHead,
+    has_reached_end: bool,
+    source: Option<Source<B>>,
+}
+
+enum Source<B> {
+    Archive(ArchiveScan),
+    /// The archive continues at the position, if there is one.
+    Slots(Box<LogScanner<B>>, Option<Position>),
+}
+
+impl<B: HistoryBucket> HistoryScanner<B> {
+    /// Scans every entry after `start`, of which only the position must be exact. `newest` is any published checkpoint.
+    pub fn new(client: B, newest: Arc<CheckpointRecord>, start: LogHead, uncopied_batches: UncopiedBatches) -> Self {
+        let (reader, filter) = (ArchiveReader::new(Arc::new(client.clone())), BatchFilter::default());
+        Self { client, reader, newest, filter, uncopied_batches, head: start, has_reached_end: false, source: None }
+    }
+
+    /// As [`Self::new`], with the newest checkpoint in the bucket.
+    pub async fn open(client: B, start: LogHead, uncopied_batches: UncopiedBatches) -> Result<Self, StorageError> {
+        let newest = Arc::new(read_newest(&client).await?.record);
+        Ok(Self::new(client, newest, start, uncopied_batches))
+    }
+
+    /// The scan returns no entry after the end of `filter`, and may skip the batches that it does not select.
+    #[must_use]
+    pub fn with_filter(self, filter: BatchFilter) -> Self {
+        Self { filter, ..self }
+    }
+
+    #[must_use]
+    pub fn with_reader(self, reader: ArchiveReader) -> Self {
+        Self { reader, ..self }
+    }
+
+    /// The end of the entries that were returned or skipped.
+    pub fn get_head(&self) -> LogHead {
+        self.head
+    }
+
+    /// Whether the head is the end of the filter. Otherwise a `None` was the end of the log.
+    pub fn has_reached_end(&self) -> bool {
+        self.has_reached_end || self.filter.end == Some(LogPoint::Position(self.head.position))
+    }
+
+    /// After a `None`, fails if that was the end of the log and not of the filter.
+    pub fn require_end(&self) -> Result<(), StorageError> {
+        let LogHead { position, time, .. } = self.head;
+        Err(StorageError::InvalidArgument(match self.filter.end.filter(|_| !self.has_reached_end()) {
+            None => return Ok(()),
+            Some(LogPoint::Position(end)) => format!("position {end} is past the end of the log, position {position}"),
+            Some(LogPoint::Time(end)) => format!(
+                "the log has not passed time {} ms, so its state at that time is not final; \
+                 it ends at time {} ms with position {position}, which can be used instead",
+                end.0, time.0
+            ),
+        }))
+    }
+
+    /// The end of the regional log, if the scan has continued past it with writes that may be unacknowledged.
+    pub fn get_unconfirmed_after(&self) -> Option<Position> {
+        let Some(Source::Slots(scanner, _)) = &self.source else { return None };
+        let first = scanner.get_zonal_run().first()?;
+        Some(first.header.previous_position).filter(|after| *after < self.head.position)
+    }
+
+    /// Batches of at least `step_bytes` in total, or all that remain.
+    pub async fn read_step(&mut self, step_bytes: usize) -> Result<Vec<CommittedBatch>, StorageError> {
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        while byte_count < step_bytes
+            && let Some(batch) = self.read_batch().await?
+        {
+            byte_count += batch.get_byte_count();
+            batches.push(batch);
+        }
+        Ok(batches)
+    }
+
+    /// Returns `None` at the end of the filter or of the log. A later call continues the log, as does a call after
+    /// [`StorageError::Unavailable`] or after this future was dropped.
+    pub async fn read_batch(&mut self) -> Result<Option<CommittedBatch>, StorageError> {
+        while !self.has_reached_end() {
+            let batch = match self.read_from_source().await {
+                Ok(Some(batch)) if batch.get_head().position <= self.head.position => continue,
+                Ok(Some(batch)) => batch.copy_after(self.head.position),
+                Ok(None) => break,
+                Err(error @ (StorageError::Missing { .. } | StorageError::NotRetained { .. })) => {
+                    let newest = read_newest(&self.client).await?.record;
+                    if newest.number == self.newest.number {
+                        return Err(error);
+                    }
+                    (self.newest, self.source) = (Arc::new(newest), None);
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
+            self.has_reached_end = self.filter.end.is_some_and(|end| end.is_determined_by(&batch.get_head()));
+            let batch = if let Some(end) = self.filter.end { batch.copy_until(end) } else { Some(batch) };
+            return Ok(batch.inspect(|batch| self.head = batch.get_head()));
+        }
+        Ok(None)
+    }
+
+    /// Advances the head past what the archive skips.
+    async fn read_from_source(&mut self) -> Result<Option<CommittedBatch>, StorageError> {
+        loop {
+            match &mut self.source {
+                None => self.source = Some(self.open_source()?),
+                Some(Source::Slots(_, Some(end))) if self.head.position >= *end => self.source = None,
+                Some(Source::Slots(scanner, _)) => return Ok(scanner.read_batch().await?.as_ref().map(Into::into)),
+                Some(Source::Archive(scan)) => match scan.read_batch().await? {
+                    Some((previous, batch)) => {
+                        self.head = if previous.position >= self.head.position { previous } else { self.head };
+                        return Ok(Some(batch));
+                    }
+                    None => (self.head, self.source) = (scan.get_end().unwrap_or(self.head), None),
+                },
+            }
+        }
+    }
+
+    fn open_source(&self) -> Result<Source<B>, StorageError> {
+        let (after, newest, history) = (self.head.position, &self.newest, &self.newest.history);
+        newest.find_checkpoint(LogPoint::Position(after))?;
+        let scan = ArchiveScan::new(self.reader.clone(), history.archive.iter_roots(), after, self.filter.clone());
+        let (cursor, end) = match history.unarchived {
+            _ if scan.get_end().is_some() => return Ok(Source::Archive(scan)),
+            _ if after >= newest.cursor.head.position => {
+                let archive_end = history.archive.get_end().filter(|end| end.position > newest.cursor.head.position);
+                (LogCursor { head: archive_end.unwrap_or(newest.cursor.head), ..newest.cursor }, None)
+            }
+            Some(slots) if (slots.start.head.position..slots.end).contains(&after) => (slots.start, Some(slots.end)),
+            _ => {
+                let source = DecodeError::Malformed(format!("its archive lacks the entry after position {after}"));
+                return Err(StorageError::Damaged { path: get_checkpoint_path(newest.number), source });
+            }
+        };
+        Ok(Source::Slots(Box::new(LogScanner::new(self.client.clone(), cursor, self.uncopied_batches)), end))
+    }
+}

@@ -1,0 +1,66 @@
+//! What all of a node's reads of history share: the newest checkpoint, older ones, and the cache of the archive.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use slotdb_checkpoint::{
+    ArchiveReader, BatchFilter, CheckpointRecord, RetainedCheckpoint, StorageError, read_newest, read_retained,
+};
+use slotdb_format::log::{LogHead, LogPoint};
+
+use crate::cache::RecentItems;
+use crate::log_scan::UncopiedBatches;
+use crate::ports::HistoryBucket;
+use crate::scanner::HistoryScanner;
+
+const ARCHIVE_CACHE_BYTES: u64 = 256 << 20;
+
+pub(crate) struct HistorySource<B> {
+    pub client: B,
+    pub reader: ArchiveReader,
+    pub records: RecentItems<(RetainedCheckpoint, Arc<CheckpointRecord>)>,
+    newest: Mutex<Arc<CheckpointRecord>>,
+}
+
+impl<B: HistoryBucket> HistorySource<B> {
+    pub fn new(client: B) -> Self {
+        let reader = ArchiveReader::with_cache(Arc::new(client.clone()), ARCHIVE_CACHE_BYTES);
+        Self { client, reader, records: RecentItems::new(), newest: Mutex::default() }
+    }
+
+    pub fn get_newest(&self) -> Arc<CheckpointRecord> {
+        self.newest.lock().clone()
+    }
+
+    pub fn observe_checkpoint(&self, record: Arc<CheckpointRecord>) {
+        let mut newest = self.newest.lock();
+        if record.number > newest.number {
+            *newest = record;
+        }
+    }
+
+    pub async fn refresh_newest(&self) -> Result<Arc<CheckpointRecord>, StorageError> {
+        self.observe_checkpoint(Arc::new(read_newest(&self.client).await?.record));
+        Ok(self.get_newest())
+    }
+
+    /// A checkpoint that determines `point`, or else the newest one in the bucket.
+    pub async fn find_newest(&self, point: LogPoint) -> Result<Arc<CheckpointRecord>, StorageError> {
+        let newest = self.get_newest();
+        if point.is_determined_by(&newest.cursor.head) { Ok(newest) } else { self.refresh_newest().await }
+    }
+
+    pub async fn read_record(&self, checkpoint: RetainedCheckpoint) -> Result<Arc<CheckpointRecord>, StorageError> {
+        if let Some(item) = self.records.find_item(|(cached, _)| *cached == checkpoint) {
+            return Ok(item.1.clone());
+        }
+        let record = Arc::new(read_retained(&self.client, &checkpoint).await?);
+        self.records.insert_item((checkpoint, record.clone()));
+        Ok(record)
+    }
+
+    pub fn create_scanner(&self, start: LogHead, filter: BatchFilter) -> HistoryScanner<B> {
+        let scanner = HistoryScanner::new(self.client.clone(), self.get_newest(), start, UncopiedBatches::Await);
+        scanner.with_filter(filter).with_reader(self.reader.clone())
+    }
+}

@@ -1,0 +1,47 @@
+//! A past state for the reads of some keys. It holds only the entries that write them.
+
+use std::sync::Arc;
+
+use slotdb_format::ids::KeyspaceId;
+use slotdb_format::log::{Batch, LogHead};
+use slotdb_lsm::Layer;
+
+use crate::snapshot::LayerStack;
+use crate::{Catalog, Checkpoint, Snapshot};
+
+pub struct PartialState {
+    checkpoint: Checkpoint,
+    layer: Arc<Layer>,
+}
+
+impl PartialState {
+    pub fn new(checkpoint: Checkpoint) -> Self {
+        Self { layer: Arc::new(Layer::new(checkpoint.get_position(), 0)), checkpoint }
+    }
+
+    /// Copies the entries of `batch` that write a key for which `is_needed` holds. Batches are in log order.
+    pub fn apply_entries(&mut self, batch: &Batch, is_needed: impl Fn(KeyspaceId, &[u8]) -> bool) {
+        let (entries, mut indexes) = (&batch.entries, Vec::new());
+        for (effect_index, location) in entries.get_effect_locations().iter().enumerate() {
+            if is_needed(location.keyspace, entries.get_effect_key(effect_index)) {
+                indexes.push(location.entry_index as usize);
+            }
+        }
+        indexes.dedup();
+        for run in indexes.chunk_by(|left, right| left + 1 == *right) {
+            let (first_position, entries) =
+                (batch.first_position + run[0] as u64, entries.copy_range(run[0]..run[0] + run.len()));
+            self.layer.append_batch(&Batch { first_position, time: batch.time, entries });
+        }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.layer.get_memory_bytes()
+    }
+
+    /// The snapshot at `head`, which has `catalog`. It is right only for the needed keys.
+    pub fn to_snapshot(&self, head: LogHead, catalog: Arc<Catalog>) -> Snapshot {
+        let stack = Arc::new(LayerStack { checkpoint: self.checkpoint.clone(), layers: vec![self.layer.clone()] });
+        Snapshot { stack, catalog, position: head.position, time: head.time }
+    }
+}
