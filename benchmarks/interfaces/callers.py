@@ -1,4 +1,4 @@
-"""The five interfaces. Each executes a list of calls, one at a time, and returns `[seconds, result]` for each.
+"""The interfaces. Each executes a list of calls, one at a time, and returns `[seconds, result]` for each.
 
 A call is an object with `call`, `table` and the fields below. A key is an array and a row is `[key, value]`.
 A client library runs in a program of its own, which reads each list as one line of JSON and answers with one line.
@@ -11,6 +11,7 @@ A client library runs in a program of its own, which reads each list as one line
 | `closure` | `keys`, `path` | Reads the rows, adds 1 to each one's field, and returns the fields' sum |
 | `create_index` | `index`, `path` | `null` |
 | `scan_by_cursor` | `prefix`, `limit` | The rows, read a page at a time with each page's cursor |
+| `scan_as_json` | `prefix`, `limit` | As `scan_by_cursor`. Python and Node.js answer with the pages' JSON `bodies` |
 | `scan_compressed`; `poll` | `prefix`, `index` | The rows, with gzip; with `If-None-Match` |
 | `watch` | `after`, `count` | The rows that the next `count` transactions wrote |
 | `watch_previous` | `after`, `count`, `other_table` | The rows that they replaced, in a watch of both tables |
@@ -31,6 +32,7 @@ from cluster import NODE_PROGRAMS, PYTHON_PROGRAMS, RUST_RUNNER, Cluster
 
 Call = dict[str, Any]
 TIMEOUT_SECONDS = 120
+WRITE_CALLS = {"insert", "insert_concurrently", "create", "increment", "update", "closure", "create_index", "resolve"}
 HTTP_ONLY_CALLS = frozenset(["scan_compressed", "poll"])
 
 
@@ -61,7 +63,17 @@ class Library(Interface):
     def execute_calls(self, calls: list[Call]) -> list[Any]:
         self.process.stdin.write(encode_json(calls) + b"\n")
         self.process.stdin.flush()
-        return json.loads(self.process.stdout.readline() or sys.exit(f"{self.process.args} has exited"))
+        results = json.loads(self.process.stdout.readline() or sys.exit(f"{self.process.args} has exited"))
+        for timed_result in results:
+            if isinstance(result := timed_result[1], dict):
+                timed_result[1] = convert_rows(row for body in result["bodies"] for row in json.loads(body)["rows"])
+        return results
+
+
+class ParsingLibrary(Library):
+    """Rust with the time of parsing the values that it reads, as Python and Node.js must."""
+
+    unsupported_calls = HTTP_ONLY_CALLS | WRITE_CALLS | {"scan_as_json"}
 
 
 class Http(Interface):
@@ -87,7 +99,7 @@ class Http(Interface):
                 return convert_rows(self.get_rows(table, call["keys"], "strong"))
             case "scan":
                 return convert_rows(self.scan_rows(table, call["prefix"], call["index"]))
-            case "scan_by_cursor":
+            case "scan_by_cursor" | "scan_as_json":
                 return convert_rows(self.scan_rows(table, call["prefix"], None, call["limit"]))
             case "scan_compressed" | "poll":
                 path = f"tables/{table}/rows?{urlencode({'prefix': encode_json(call['prefix']), 'limit': 10_000})}"
@@ -200,7 +212,7 @@ class CommandLine(Interface):
             case "scan":
                 flags = ["--index", call["index"]] if call["index"] else []
                 return convert_rows(self.run_command(["scan", table, "--prefix", json.dumps(call["prefix"]), *flags]))
-            case "scan_by_cursor":
+            case "scan_by_cursor" | "scan_as_json":
                 command = ["scan", table, "--prefix", json.dumps(call["prefix"]), "--limit", str(call["limit"])]
                 rows, flags = [], ["--page"]
                 while flags:
@@ -236,7 +248,7 @@ class CommandLine(Interface):
 def start_interfaces(cluster: Cluster) -> dict[str, Interface]:
     return {
         "Rust": Library(cluster, [RUST_RUNNER]),
-        "Rust, parsed": Library(cluster, [RUST_RUNNER, "--parse"]),
+        "Rust, parsed": ParsingLibrary(cluster, [RUST_RUNNER, "--parse"]),
         "Python": Library(cluster, [sys.executable, str(PYTHON_PROGRAMS / "feature_runner.py")]),
         "Node.js": Library(cluster, ["node", str(NODE_PROGRAMS / "feature-runner.js")]),
         "HTTP": Http(cluster),

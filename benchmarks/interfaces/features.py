@@ -124,6 +124,16 @@ CASES: dict[str, tuple[str, int, Callable[[Table], Calls]]] = {
         1,
         partial(generate_scans, group_count=1, row_count=49_999, call="scan_by_cursor", limit=10_000),
     ),
+    "JSON pages, 2 x 20 rows": (
+        "scan_as_json",
+        25,
+        partial(generate_scans, group_count=500, row_count=39, call="scan_as_json", limit=20),
+    ),
+    "JSON pages, 5 x 10,000 rows": (
+        "scan_as_json",
+        2,
+        partial(generate_scans, group_count=1, row_count=49_999, call="scan_as_json", limit=10_000),
+    ),
     "Scan, 5,000 rows": ("scan", 5, partial(generate_scans, group_count=1, row_count=5000)),
     "Scan with gzip, 20 rows": (
         "scan_compressed",

@@ -24,20 +24,61 @@ struct TableCall {
 #[derive(Deserialize)]
 #[serde(tag = "call", rename_all = "snake_case")]
 enum Call {
-    Get { key: JsonKey, local: bool },
-    GetMany { keys: Vec<JsonKey> },
-    Scan { prefix: JsonKey, index: Option<String> },
-    ScanByCursor { prefix: JsonKey, limit: usize },
-    Insert { key: JsonKey, value: Json },
-    InsertConcurrently { rows: Vec<(JsonKey, Json)> },
-    Create { rows: Vec<(JsonKey, Json)> },
-    Increment { keys: Vec<JsonKey>, path: String },
-    Update { key: JsonKey, path: String, value: Json },
-    Closure { keys: Vec<JsonKey>, path: String },
-    CreateIndex { index: String, path: String },
-    Watch { after: Position, count: usize },
-    WatchPrevious { after: Position, count: usize, other_table: String },
-    Resolve { idempotency_key: String },
+    Get {
+        key: JsonKey,
+        local: bool,
+    },
+    GetMany {
+        keys: Vec<JsonKey>,
+    },
+    Scan {
+        prefix: JsonKey,
+        index: Option<String>,
+    },
+    #[serde(alias = "scan_as_json")]
+    ScanByCursor {
+        prefix: JsonKey,
+        limit: usize,
+    },
+    Insert {
+        key: JsonKey,
+        value: Json,
+    },
+    InsertConcurrently {
+        rows: Vec<(JsonKey, Json)>,
+    },
+    Create {
+        rows: Vec<(JsonKey, Json)>,
+    },
+    Increment {
+        keys: Vec<JsonKey>,
+        path: String,
+    },
+    Update {
+        key: JsonKey,
+        path: String,
+        value: Json,
+    },
+    Closure {
+        keys: Vec<JsonKey>,
+        path: String,
+    },
+    CreateIndex {
+        index: String,
+        path: String,
+    },
+    Watch {
+        after: Position,
+        count: usize,
+    },
+    WatchPrevious {
+        after: Position,
+        count: usize,
+        other_table: String,
+    },
+    Resolve {
+        idempotency_key: String,
+    },
 }
 
 enum Output {

@@ -22,6 +22,13 @@ const EXECUTORS = {
     }
     return pages.flatMap((page) => page.rows);
   },
+  async scan_as_json({ table, prefix, limit }) {
+    const pages = [await database.scanPageJson(table, { prefix, limit })];
+    for (let cursor = pages[0]?.cursor; cursor; cursor = pages.at(-1)?.cursor) {
+      pages.push(await database.scanPageJson(table, { prefix, limit, cursor }));
+    }
+    return { toJSON: () => ({ bodies: pages.map((page) => String(page.body)) }) };
+  },
   insert: async ({ table, key, value }) => (await database.insert(table, key, value)).accepted,
   async insert_concurrently({ table, rows }) {
     const receipts = await Promise.all(rows.map(([key, value]) => database.insert(table, key, value)));

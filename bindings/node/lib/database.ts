@@ -132,23 +132,17 @@ export class Database {
   }
 
   /** Reads at most `limit` rows, by default 1,000. With a page's `cursor`, reads the next page of its snapshot. */
-  async scanPage<T = unknown>(
-    table: string,
-    options: types.ScanOptions & { cursor?: string | null } = {},
-  ): Promise<types.CursorPage<T>> {
-    const { cursor, ...scan } = wire.validateOptions(
-      options,
-      "prefix",
-      "start",
-      "end",
-      "index",
-      "reverse",
-      "limit",
-      "cursor",
-    );
-    const result = callNative(() => this.#native.scanPage(encodeJson([table, wire.encodeScan(scan), cursor])));
+  async scanPage<T = unknown>(table: string, options: types.PageOptions = {}): Promise<types.CursorPage<T>> {
+    const result = callNative(() => this.#native.scanPage(encodeJson([table, ...wire.encodePageOptions(options)])));
     const page = decodeJson(await awaitNative(result)) as wire.WirePage;
     return Object.assign(wire.createPage(page, page.rows.map(wire.decodeRow<T>)), { cursor: page.cursor });
+  }
+
+  /** As `scanPage`, but creates no objects for the rows, which is most of the time of a large read. */
+  async scanPageJson(table: string, options: types.PageOptions = {}): Promise<types.JsonPage> {
+    const result = callNative(() => this.#native.scanPageJson(encodeJson([table, ...wire.encodePageOptions(options)])));
+    const [body, position, cursor] = await awaitNative(result);
+    return { body, position, cursor };
   }
 
   /** Follows the changes of one table, or of a list of tables and `[table, prefix]` pairs. */

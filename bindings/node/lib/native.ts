@@ -15,6 +15,7 @@ export interface NativeDatabase extends NativeExecutor {
   advanceLastPosition(positionJson: string): void;
   scanPages(argumentsJson: string, isWholeScan: boolean): { readPage(): Promise<string> };
   scanPage(argumentsJson: string): Promise<string>;
+  scanPageJson(argumentsJson: string): Promise<[Uint8Array, number, string | null]>;
   watch(argumentsJson: string): NativeWatch;
   beginTransaction(): NativeTransaction;
 }

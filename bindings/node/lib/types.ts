@@ -39,6 +39,11 @@ export interface ScanOptions {
   limit?: number;
 }
 
+export interface PageOptions extends ScanOptions {
+  /** That of the page before. */
+  cursor?: string | null;
+}
+
 export interface WatchOptions {
   /** The watch starts with the first transaction after this position. */
   after: number;
@@ -95,6 +100,11 @@ export interface Page<T = unknown> {
 export interface CursorPage<T = unknown> extends Page<T> {
   /** URL-safe text that continues the scan in any client, or `null` on the last page. */
   readonly cursor: string | null;
+}
+
+export interface JsonPage extends Omit<CursorPage, "rows"> {
+  /** A JSON object with `rows`, `position` and `cursor`, in the form of the HTTP API, as UTF-8. */
+  readonly body: Uint8Array;
 }
 
 export type FailureReason =

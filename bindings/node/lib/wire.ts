@@ -14,6 +14,7 @@ import type {
   KeyRange,
   KeyVerdict,
   Page,
+  PageOptions,
   Row,
   ScanBound,
   ScanOptions,
@@ -126,6 +127,12 @@ export function encodeRange(range: KeyRange): object {
 export function encodeScan(scanOptions: ScanOptions): object {
   const { prefix, start, end, ...options } = requireObject("options", scanOptions);
   return { ...options, prefix: encodeBound(prefix), start: encodeBound(start), end: encodeBound(end) };
+}
+
+/** The scan and the cursor. */
+export function encodePageOptions(options: PageOptions): [object, unknown] {
+  const { cursor, ...scan } = validateOptions(options, "prefix", "start", "end", "index", "reverse", "limit", "cursor");
+  return [encodeScan(scan), cursor];
 }
 
 /** Unlike a row key, a bound can hold any number, as an indexed value can. */

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use napi::bindgen_prelude::Object;
+use napi::bindgen_prelude::{Buffer, Object};
 use napi::{Env, Result};
 use napi_derive::napi;
-use slotdb::json::JsonWatchRanges;
+use slotdb::json::{JsonPage, JsonWatchRanges};
 use slotdb::{ConnectOptions, CursorPage, DatabaseId, InvalidInput, Position, TableChangeSet};
 use tokio::sync::{Mutex, watch};
 
@@ -61,12 +61,20 @@ impl Database {
 
     #[napi]
     pub fn scan_page<'env>(&self, env: &'env Env, arguments_json: String) -> Result<Object<'env>> {
-        let (table, options, cursor): (String, ScanOptions, Option<String>) =
-            parse_json(&arguments_json).map_err(convert_error)?;
-        let database = self.0.clone();
+        let read = self.read_cursor_page(&arguments_json)?;
         spawn_promise(env, async move {
-            let CursorPage { page, cursor } = database.scan_page(options.into_scan(&table), cursor.as_deref()).await?;
+            let CursorPage { page, cursor } = read.await?;
             encode_page(page, cursor.is_none(), cursor)
+        })
+    }
+
+    /// Gives the body, the position and the cursor.
+    #[napi]
+    pub fn scan_page_json<'env>(&self, env: &'env Env, arguments_json: String) -> Result<Object<'env>> {
+        let read = self.read_cursor_page(&arguments_json)?;
+        spawn_promise(env, async move {
+            let JsonPage { body, position, cursor } = read.await?.try_into()?;
+            Ok((Buffer::from(body), position.0 as f64, cursor))
         })
     }
 
@@ -80,6 +88,18 @@ impl Database {
     #[napi]
     pub fn begin_transaction(&self) -> ReadWriteTransaction {
         ReadWriteTransaction(self.0.begin_transaction())
+    }
+}
+
+impl Database {
+    fn read_cursor_page(
+        &self,
+        arguments_json: &str,
+    ) -> Result<impl Future<Output = slotdb::Result<CursorPage>> + use<>> {
+        let (table, options, cursor): (String, ScanOptions, Option<String>) =
+            parse_json(arguments_json).map_err(convert_error)?;
+        let database = self.0.clone();
+        Ok(async move { database.scan_page(options.into_scan(&table), cursor.as_deref()).await })
     }
 }
 

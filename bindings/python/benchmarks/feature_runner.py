@@ -32,6 +32,12 @@ def execute_call(table: str, call: dict[str, Any]) -> object:
                     database.scan_page(table, prefix=tuple(call["prefix"]), limit=call["limit"], cursor=cursor)
                 )
             return [row for page in pages for row in page.rows]
+        case "scan_as_json":
+            options: slotdb.ScanOptions = {"prefix": tuple(call["prefix"]), "limit": call["limit"]}
+            json_pages = [database.scan_page_json(table, **options)]
+            while cursor := json_pages[-1].cursor:
+                json_pages.append(database.scan_page_json(table, cursor=cursor, **options))
+            return {"bodies": [page.body for page in json_pages]}
         case "watch_previous":
             watch = database.watch([table, call["other_table"]], after=call["after"], previous=True)
             return [
@@ -86,8 +92,12 @@ def time_call(call: dict[str, Any]) -> tuple[float, object]:
     return time.perf_counter() - start, result
 
 
+def convert_result(result: bytes | slotdb.Row | slotdb.Change) -> object:
+    return result.decode() if isinstance(result, bytes) else [result.key, result.value]
+
+
 if __name__ == "__main__":
     database.get_status()
     event_loop.run(async_database.get_status())
     for line in sys.stdin:
-        print(json.dumps(list(map(time_call, json.loads(line))), default=lambda row: [row.key, row.value]), flush=True)
+        print(json.dumps(list(map(time_call, json.loads(line))), default=convert_result), flush=True)

@@ -2,6 +2,7 @@
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
+use slotdb::json::JsonPage;
 use slotdb::{
     ConnectOptions, DatabaseId, IndexDefinition, IntentId, InvalidInput, KeyRange, Position, TableOptions, WatchOptions,
 };
@@ -128,6 +129,13 @@ impl Database {
     fn scan_page(&self, table: &str, cursor: Option<String>, options: &Bound<'_, PyDict>) -> PyResult<Operation> {
         let scan = parse_scan(table, options)?;
         Ok(self.create_operation(|database| async move { database.scan_page(scan, cursor.as_deref()).await }))
+    }
+
+    fn scan_page_json(&self, table: &str, cursor: Option<String>, options: &Bound<'_, PyDict>) -> PyResult<Operation> {
+        let scan = parse_scan(table, options)?;
+        Ok(self.create_operation(|database| async move {
+            Ok(JsonPage::try_from(database.scan_page(scan, cursor.as_deref()).await?)?)
+        }))
     }
 
     /// `prefixes` has a `(table, prefix)` pair for each range.

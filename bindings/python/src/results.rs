@@ -4,7 +4,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyList, PyTuple};
-use slotdb::json::{JsonFailedCheck, JsonVerdict};
+use slotdb::json::{JsonFailedCheck, JsonPage, JsonVerdict};
 use slotdb::model::KeyPartRef;
 use slotdb::{
     Check, Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, KeyVerdict, MutationResult,
@@ -90,6 +90,9 @@ implement_to_python! {
     Page => |page, py| create_page(page, page.rows.to_python(py)?);
     CursorPage => |CursorPage { page, cursor }, py| {
         create_instance!(py, "CursorPage", (page.rows.to_python(py)?, page.position.0, RangeCheck(page.to_check()), cursor))
+    };
+    JsonPage => |JsonPage { body, position, cursor }, py| {
+        create_instance!(py, "JsonPage", (PyBytes::new(py, body), position.0, cursor))
     };
     FailedCheck => |check, py| {
         let JsonFailedCheck { table, key, reason, path, index, .. } = check.clone().into();

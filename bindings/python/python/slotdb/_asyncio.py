@@ -13,6 +13,7 @@ from ._types import (
     Conflict,
     CursorPage,
     InsertReceipt,
+    JsonPage,
     Key,
     KeyedRun,
     KeyVerdict,
@@ -104,6 +105,11 @@ class AsyncDatabase(BaseDatabase):
 
     async def scan_page(self, table: str, *, cursor: str | None = None, **options: Unpack[ScanOptions]) -> CursorPage:
         return await self._native.scan_page(table, cursor, options)
+
+    async def scan_page_json(
+        self, table: str, *, cursor: str | None = None, **options: Unpack[ScanOptions]
+    ) -> JsonPage:
+        return await self._native.scan_page_json(table, cursor, options)
 
     def watch(self, table: WatchedTables, *, after: int, prefix: Key = (), previous: bool = False) -> AsyncWatch:
         return AsyncWatch(self._create_watch(table, after, prefix, previous))

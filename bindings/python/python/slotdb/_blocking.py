@@ -10,6 +10,7 @@ from ._types import (
     Conflict,
     CursorPage,
     InsertReceipt,
+    JsonPage,
     Key,
     KeyedRun,
     KeyVerdict,
@@ -107,6 +108,10 @@ class Database(BaseDatabase):
     def scan_page(self, table: str, *, cursor: str | None = None, **options: Unpack[ScanOptions]) -> CursorPage:
         """Reads at most `limit` rows, by default 1,000. With a page's `cursor`, reads the next page of its snapshot."""
         return self._native.scan_page(table, cursor, options).wait()
+
+    def scan_page_json(self, table: str, *, cursor: str | None = None, **options: Unpack[ScanOptions]) -> JsonPage:
+        """As `scan_page`, but creates no objects for the rows, which is most of the time of a large read."""
+        return self._native.scan_page_json(table, cursor, options).wait()
 
     def watch(self, table: WatchedTables, *, after: int, prefix: Key = (), previous: bool = False) -> Watch:
         """Follows the changes of one or several tables, starting after the position `after`.

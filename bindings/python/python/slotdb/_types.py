@@ -96,6 +96,15 @@ class CursorPage(Page):
 
 
 @dataclass(frozen=True, slots=True)
+class JsonPage:
+    """`body` is a JSON object with `rows`, `position` and `cursor`, in the form of the HTTP API."""
+
+    body: bytes
+    position: int
+    cursor: str | None
+
+
+@dataclass(frozen=True, slots=True)
 class FailedCheck:
     """`row` is the row that the check saw. `path` and `index` name the field or the unique index."""
 

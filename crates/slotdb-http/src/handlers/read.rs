@@ -4,10 +4,11 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use slotdb::json::{
     JsonBound, JsonConflict, JsonKey, JsonObject, JsonRow, append_array, encode_range_token, estimate_row_bytes,
+    write_page_fields,
 };
 use slotdb::limits::MAX_PAGE_ROWS;
 use slotdb::model::{Name, Query, QueryResult};
-use slotdb::{CursorPage, KeyRange, Position, Scan, create_key_range};
+use slotdb::{KeyRange, Position, Scan, create_key_range};
 
 use crate::call::{Call, CallResult};
 use crate::error::ApiError;
@@ -69,12 +70,9 @@ pub async fn scan_rows(call: Call) -> CallResult {
         scan = scan.reverse();
     }
     let result = call.get_database()?.scan_page(scan, call.get_parameter("cursor")).await?;
-    let (entity_tag, CursorPage { page, cursor }) = (create_page_tag(&result), result);
-    let response = call.create_row_response(estimate_row_bytes(&page.rows), move |object| {
-        let range_check = encode_range_token(&page.to_check());
-        append_array(object.start_field("rows"), page.rows.into_iter().map(|row| Some(JsonRow::from(row))))?;
-        object.add_field("position", page.position)?;
-        object.add_field("cursor", cursor)?;
+    let (entity_tag, range_check) = (create_page_tag(&result), encode_range_token(&result.page.to_check()));
+    let response = call.create_row_response(estimate_row_bytes(&result.page.rows), move |object| {
+        write_page_fields(object, result)?;
         object.add_field("range_check", range_check)
     });
     call.respond_if_modified(entity_tag, response).await

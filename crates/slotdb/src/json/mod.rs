@@ -5,6 +5,7 @@
 
 mod allocation;
 mod key;
+mod page;
 mod results;
 mod transaction;
 mod watch;
@@ -12,6 +13,7 @@ mod writer;
 
 pub use allocation::JsonMutationResult;
 pub use key::{JsonBound, JsonKey};
+pub use page::{JsonPage, write_page_fields};
 pub use results::{JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict, estimate_row_bytes};
 pub use transaction::{JsonTransaction, deserialize_present, parse_value_fields};
 pub use watch::{JsonChange, JsonChangeSet, JsonWatchRanges};
