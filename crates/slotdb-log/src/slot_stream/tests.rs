@@ -59,7 +59,7 @@ fn repeats_follow_the_reordering_of_the_store() {
 #[test]
 fn store_that_lands_puts_in_order_gets_few_slots_and_one_repeat() {
     let report = run_with(|scenario| scenario.sample_latency_ms = sample_correlated_ms);
-    assert_report!(report, report.put_rate < 270.0 && report.copy_count < 2.1 && report.p99_ms < 87.0);
+    assert_report!(report, report.put_rate < 270.0 && report.copy_count < 2.1 && report.p99_ms < 84.0);
 }
 
 #[test]
