@@ -42,8 +42,10 @@ pub enum ReadDepth {
 }
 
 /// A store queues the reads of each priority separately.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReadPriority {
+    /// One block that a write with very few uncached keys waits for.
+    SmallWrite,
     /// One block that a request waits for.
     Interactive,
     /// A large value, or a part of a long scan or of a request with many reads.

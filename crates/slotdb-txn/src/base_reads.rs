@@ -10,10 +10,16 @@ use slotdb_lsm::{BaseReader, LoadError};
 pub(crate) const MAX_CONCURRENT_READS: usize = 128;
 /// An operation that reads more keys waits for the bucket behind those that read fewer.
 const MAX_INTERACTIVE_KEYS: usize = 16;
+/// A write that loads at most this many keys waits behind no reader and no larger write.
+const MAX_SMALL_WRITE_KEYS: usize = 4;
 
 /// One result for each of `keys`, in order.
 pub(crate) async fn load_records(reader: &dyn BaseReader, keys: &[StateKey]) -> Result<Vec<Option<Record>>, LoadError> {
     stream::iter(0..keys.len()).map(|index| reader.get(&keys[index])).buffered(MAX_CONCURRENT_READS).try_collect().await
+}
+
+pub(crate) fn select_load_priority(key_count: usize) -> ReadPriority {
+    if key_count > MAX_SMALL_WRITE_KEYS { select_priority(key_count) } else { ReadPriority::SmallWrite }
 }
 
 pub(crate) fn select_priority(key_count: usize) -> ReadPriority {

@@ -126,7 +126,8 @@ impl Pacer {
         let latency = self.puts.latency.get_typical();
         let (shortest, longest) = (latency / MAX_SLOTS_PER_LATENCY, latency / MIN_SLOTS_PER_LATENCY);
         // The writes that meet a passing rise in latency are the tail, so they must not wait longer for a slot too.
-        let in_order_interval = longest.min(self.puts.baseline / MIN_SLOTS_PER_BASELINE).saturating_sub(self.get_repeat_age() / 2);
+        let in_order_interval =
+            longest.min(self.puts.baseline / MIN_SLOTS_PER_BASELINE).saturating_sub(self.get_repeat_age() / 2);
         // The byte limit allows about `1 / new_share` copies of a batch, which are spread over half of the latency.
         let new_share = self.load.get_capped_byte_count(latency) as f64 / self.budget.get_limit_bytes().max(1) as f64;
         // A slow store is no reason for fewer slots: they would be larger, and so slower still.

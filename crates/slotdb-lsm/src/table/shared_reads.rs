@@ -17,8 +17,8 @@ use crate::base::ReadPriority;
 
 #[derive(Default)]
 pub struct SharedReads {
-    /// By start offset, and by whether the request is interactive: any other may wait in a long queue.
-    requests: Mutex<HashMap<(u64, bool), Request>>,
+    /// By start offset, and by priority up to `Bulk`: a request of a lower one may wait in a long queue.
+    requests: Mutex<HashMap<(u64, u8), Request>>,
 }
 
 struct Request {
@@ -35,7 +35,7 @@ impl SharedReads {
         range: Range<u64>,
         priority: ReadPriority,
     ) -> Result<Bytes, TableError> {
-        let key = (range.start, priority == ReadPriority::Interactive);
+        let key = (range.start, priority.min(ReadPriority::Bulk) as u8);
         let response = {
             let mut requests = self.requests.lock();
             let covering = requests.get(&key).filter(|request| request.end_offset >= range.end);

@@ -22,6 +22,7 @@ const MAX_CONCURRENT_PARTS: usize = 8;
 
 #[derive(Debug)]
 pub(crate) struct ReadBudgets {
+    small_write: Budget,
     interactive: Budget,
     bulk: Budget,
     warming: Budget,
@@ -38,6 +39,7 @@ struct Budget {
 impl Default for ReadBudgets {
     fn default() -> Self {
         Self {
+            small_write: Budget::new(64 << 20, 512),
             interactive: Budget::new(64 << 20, 512),
             bulk: Budget::new(32 << 20, 256),
             warming: Budget::new(64 << 20, 64),
@@ -49,8 +51,9 @@ impl Default for ReadBudgets {
 impl ReadBudgets {
     fn get_budget(&self, priority: ReadPriority, byte_count: u64) -> &Budget {
         match priority {
+            ReadPriority::SmallWrite if byte_count <= MAX_INTERACTIVE_BYTES => &self.small_write,
             ReadPriority::Interactive if byte_count <= MAX_INTERACTIVE_BYTES => &self.interactive,
-            ReadPriority::Interactive | ReadPriority::Bulk => &self.bulk,
+            ReadPriority::SmallWrite | ReadPriority::Interactive | ReadPriority::Bulk => &self.bulk,
             ReadPriority::Warming => &self.warming,
             ReadPriority::Background => &self.background,
         }
@@ -113,7 +116,7 @@ pub async fn read_available_bytes(
     let (path, byte_count) = (&name.to_string(), range.end - range.start);
     let budget = client.get_read_budgets().get_budget(priority, byte_count);
     let class = match priority {
-        ReadPriority::Interactive | ReadPriority::Bulk => RequestClass::Foreground,
+        ReadPriority::SmallWrite | ReadPriority::Interactive | ReadPriority::Bulk => RequestClass::Foreground,
         ReadPriority::Warming | ReadPriority::Background => RequestClass::Background,
     };
     let read_part = |start: u64| async move {

@@ -93,6 +93,17 @@ async fn a_small_read_does_not_wait_for_large_or_bulk_reads() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_load_of_a_small_write_does_not_wait_for_small_reads() {
+    let config = ThrottleConfig { wait_get_per_call: GET_LATENCY, ..ThrottleConfig::default() };
+    let client = ObjectClient::new(Arc::new(ThrottledStore::new(InMemory::new(), config)));
+    write_table(&client, 1 << 20).await;
+    let started_at = Instant::now();
+    let _reads: Vec<_> = (0..5120).map(|_| client.get_range(NAME, 0..100, ReadPriority::Interactive)).collect();
+    client.get_range(NAME, 0..16 << 10, ReadPriority::SmallWrite).await.unwrap();
+    assert_eq!(started_at.elapsed(), GET_LATENCY);
+}
+
 #[tokio::test]
 async fn the_disk_cache_survives_a_restart_and_may_be_damaged_or_too_small() {
     let (client, directory) = (create_client(), tempfile::tempdir().unwrap());

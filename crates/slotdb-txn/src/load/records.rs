@@ -12,7 +12,7 @@ use slotdb_format::model::Value;
 use slotdb_lsm::{BaseReader, LoadError};
 
 use super::value_need::{ValueNeed, create_valueless_record};
-use crate::base_reads::{MAX_CONCURRENT_READS, select_priority};
+use crate::base_reads::{MAX_CONCURRENT_READS, select_load_priority};
 use crate::state_view::KeyWatch;
 
 #[derive(Clone)]
@@ -50,7 +50,7 @@ pub(super) async fn read_records(
     mut room_bytes: usize,
     records: &mut HashMap<StateKey, LoadedRecord>,
 ) -> Result<usize, LoadError> {
-    let (priority, mut unread_bytes) = (select_priority(keys.len()), None);
+    let (priority, mut unread_bytes) = (select_load_priority(keys.len()), None);
     let headers = stream::iter(0..keys.len()).map(|index| reader.get_header(&keys[index].0, priority));
     let results = headers.buffered(MAX_CONCURRENT_READS).enumerate().map(|(key_index, header)| {
         let (key, need) = &keys[key_index];
