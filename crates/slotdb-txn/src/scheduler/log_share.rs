@@ -21,15 +21,17 @@ use super::cost::{CLASS_COUNT, CostClass};
 const MAX_RATE_FACTOR: f64 = 32.0;
 /// A rate that is not used returns to this multiple of the lowest.
 const INITIAL_RATE_FACTOR: f64 = 2.0;
-/// The paced classes may slow the slowest commit by this, or by the following fraction if that is more.
+/// The lowest rate is up to this many times higher while the unpaced classes log less than this fraction of it,
+/// since a delay then costs fewer writes.
+const LIGHT_LOAD_FACTOR: f64 = 4.0;
+/// Without paced bytes, the slowest commit of a round exceeds the mean by about this fraction.
+const TAIL_DIVISOR: u32 = 4;
+/// The paced classes may add as much again, or this if it is more.
 const TOLERATED_DELAY: Duration = Duration::from_millis(15);
-const TOLERATED_DELAY_DIVISOR: u32 = 4;
 /// Past this multiple of `base_latency`, a pause shows whether the paced classes or the store are the cause.
 const PAUSE_DELAY_FACTOR: u32 = 2;
 /// The most rounds between two pauses.
 const MAX_PAUSE_INTERVAL_ROUNDS: u32 = 32;
-/// The slowest of fewer commits says little about the tail, which is then taken as 1.5 times their mean.
-const MIN_TAIL_SAMPLE_COUNT: u32 = 8;
 /// The unpaced classes may change their rate by this share of the lowest rate without any effect on the latency.
 const NEGLIGIBLE_RATE_SHARE: f64 = 1.0 / 128.0;
 /// Half of what a leader keeps uncommitted, so the base class always has room.
@@ -89,8 +91,8 @@ pub(super) struct LogShare {
     rate: f64,
     /// The latency of a commit behind few paced bytes.
     base_latency: Duration,
-    /// The slowest commit of the last two rounds with few paced bytes.
-    idle_tails: [Duration; 2],
+    /// The mean latency of the last two rounds with few paced bytes.
+    idle_latencies: [Duration; 2],
     /// The rate of the unpaced classes in the last of those rounds.
     idle_unpaced_rate: f64,
     /// The rounds since then, and after how many a pause is due. The second grows while they agree.
@@ -111,7 +113,7 @@ impl LogShare {
             min_rate: min_bytes_per_second as f64,
             rate: min_bytes_per_second as f64 * INITIAL_RATE_FACTOR,
             base_latency: LatencyEstimator::default().get_typical(),
-            idle_tails: [LatencyEstimator::default().get_high(); 2],
+            idle_latencies: [LatencyEstimator::default().get_typical(); 2],
             idle_unpaced_rate: 0.0,
             idle_age_rounds: 0,
             pause_interval_rounds: 1,
@@ -204,8 +206,8 @@ impl LogShare {
             (round.paced_bytes as f64 / duration_s, round.unpaced_bytes as f64 / duration_s);
         self.measure_idle_latency(&round, paced_rate, unpaced_rate);
         self.base_latency = self.base_latency.min(latency);
-        let idle_tail = self.idle_tails[0].min(self.idle_tails[1]);
-        let max_tail = idle_tail + TOLERATED_DELAY.max(idle_tail / TOLERATED_DELAY_DIVISOR);
+        let idle_latency = self.idle_latencies[0].min(self.idle_latencies[1]);
+        let max_tail = idle_latency + idle_latency / TAIL_DIVISOR + TOLERATED_DELAY.max(idle_latency / TAIL_DIVISOR);
         let (is_outdated, is_cause_unknown) =
             (self.is_idle_outdated(unpaced_rate), latency > self.base_latency * PAUSE_DELAY_FACTOR);
         let rate = if self.is_congested || (round.latencies.longest > max_tail && !is_cause_unknown) {
@@ -218,7 +220,8 @@ impl LogShare {
             (self.rate * 0.75).max(self.rate.min(self.min_rate * INITIAL_RATE_FACTOR))
         };
         // The paced classes together get at least as much as the others take.
-        self.rate = rate.max(unpaced_rate).clamp(self.min_rate, self.min_rate * MAX_RATE_FACTOR);
+        let min_rate = self.min_rate * (self.min_rate / LIGHT_LOAD_FACTOR / unpaced_rate).clamp(1.0, LIGHT_LOAD_FACTOR);
+        self.rate = rate.max(unpaced_rate).clamp(min_rate, self.min_rate * MAX_RATE_FACTOR);
         let was_pausing = self.is_pausing;
         self.is_pausing = is_outdated || is_cause_unknown || self.idle_age_rounds >= self.pause_interval_rounds;
         for (index, limited_count) in round.limited_batch_counts.into_iter().enumerate() {
@@ -235,11 +238,12 @@ impl LogShare {
         // Paced bytes also slow the batches between them, which get fewer repeats.
         let is_idle = self.is_pausing || paced_rate <= self.min_rate * BURST_LATENCIES;
         let Some(latency) = round.unloaded_latencies.get_mean().filter(|_| is_idle) else { return };
-        let tail = round.unloaded_latencies.estimate_tail();
-        let is_changed = self.is_idle_outdated(unpaced_rate) || tail > self.idle_tails[0] * PAUSE_DELAY_FACTOR;
-        (self.idle_tails, self.pause_interval_rounds) = match is_changed {
-            true => ([tail; 2], 2),
-            false => ([tail, self.idle_tails[0]], (self.pause_interval_rounds * 4).min(MAX_PAUSE_INTERVAL_ROUNDS)),
+        let is_changed = self.is_idle_outdated(unpaced_rate) || latency > self.idle_latencies[0] * PAUSE_DELAY_FACTOR;
+        (self.idle_latencies, self.pause_interval_rounds) = match is_changed {
+            true => ([latency; 2], 2),
+            false => {
+                ([latency, self.idle_latencies[0]], (self.pause_interval_rounds * 4).min(MAX_PAUSE_INTERVAL_ROUNDS))
+            }
         };
         (self.base_latency, self.idle_unpaced_rate, self.idle_age_rounds) = (latency, unpaced_rate, 0);
     }
@@ -283,11 +287,6 @@ impl LatencySum {
     fn add_sample(&mut self, latency: Duration) {
         (self.total, self.sample_count) = (self.total + latency, self.sample_count + 1);
         self.longest = self.longest.max(latency);
-    }
-
-    fn estimate_tail(&self) -> Duration {
-        let mean = self.get_mean().filter(|_| self.sample_count < MIN_TAIL_SAMPLE_COUNT);
-        mean.map_or(self.longest, |mean| self.longest.max(mean * 3 / 2))
     }
 
     /// At least a millisecond, so that a round has a duration.

@@ -77,11 +77,14 @@ fn pause_finds_the_latency_of_a_busy_base_class_that_started_with_the_load() {
     assert!(run_loads(&[SMALL, LARGE], [40, 40], 1_000_000).0[1].0 >= 200);
 }
 
-/// Each entry takes 20 ms of the store's bandwidth, though their mean rate would be far below it.
+/// Each entry takes 30 ms of the store's bandwidth, though the mean latency would hardly show that.
 #[test]
-fn entries_that_delay_few_commits_by_much_get_the_lowest_rate() {
-    let (results, _) = run_loads(&[SMALL, Load { entry_bytes: 2_000_000, ..LARGE }], [40, 40], 100_000);
-    assert!((7..=9).contains(&results[1].0), "results are {results:?}");
+fn entries_that_delay_few_commits_by_much_get_the_lowest_rate_for_the_load() {
+    for (small_bytes, expected_rates) in [(5000, 7..=9), (300, 28..=33)] {
+        let loads = [Load { entry_bytes: small_bytes, ..SMALL }, Load { entry_bytes: 3_000_000, ..LARGE }];
+        let (results, _) = run_loads(&loads, [40, 40], 100_000);
+        assert!(expected_rates.contains(&results[1].0), "results are {results:?} for small_bytes {small_bytes}");
+    }
 }
 
 #[test]
