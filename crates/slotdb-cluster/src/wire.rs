@@ -46,8 +46,8 @@ pub enum PeerMessage {
     Heartbeat(Box<Heartbeat>),
     /// From a leader that shuts down, it hands over to the standby.
     NotLeader {
-        /// The working leader that the sender hears.
-        leader_address: Option<String>,
+        /// The working leader that the sender hears, and the time since its last sign of life there.
+        leader: Option<(String, Duration)>,
         /// Another node has replaced the sender, so the ranks that it gave are void.
         is_deposed: bool,
     },

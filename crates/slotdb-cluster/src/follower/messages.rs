@@ -1,5 +1,7 @@
 //! A follower's handling of messages: from its leader, from its relay, and from nodes that connect to it.
 
+use std::time::Duration;
+
 use slotdb_format::time::Instant;
 use slotdb_format::wire::SubmissionGroup;
 
@@ -62,8 +64,8 @@ impl Follower {
                 replica.accept_committed(batch);
                 cursor.inspect(|cursor| replica.reader.tail.adopt_resume_slot(cursor));
             }
-            PeerMessage::NotLeader { leader_address, is_deposed } => {
-                self.handle_not_leader(now, link, leader_address, is_deposed, timeouts)
+            PeerMessage::NotLeader { leader, is_deposed } => {
+                self.handle_not_leader(now, link, leader, is_deposed, timeouts)
             }
             _ => {}
         }
@@ -107,10 +109,10 @@ impl Follower {
             PeerMessage::Ping { .. } => {
                 self.links.record_inbound_ping(link);
                 if self.search.as_ref().is_none_or(|search| !search.lease.is_acquiring()) {
-                    let leader_address =
-                        self.get_leader_address().filter(|_| self.store_check.is_none()).map(str::to_owned);
+                    let leader_address = self.get_leader_address().filter(|_| self.store_check.is_none());
+                    let leader = leader_address.map(|address| (address.to_owned(), now - self.silence_started_at));
                     let is_deposed = self.search.as_ref().is_some_and(|search| search.activity.was_deposed);
-                    effects.send(link, PeerMessage::NotLeader { leader_address, is_deposed });
+                    effects.send(link, PeerMessage::NotLeader { leader, is_deposed });
                 }
             }
             PeerMessage::PreVote { leader_address } => {
@@ -140,21 +142,23 @@ impl Follower {
         &mut self,
         now: Instant,
         link: PeerLink,
-        leader_address: Option<String>,
+        leader: Option<(String, Duration)>,
         is_deposed: bool,
         timeouts: &Timeouts,
     ) {
         self.session.take_if(|session| session.link == link);
         let is_from_own_leader =
             self.links.get_address(link) == self.succession.as_ref().map(|succession| &*succession.leader_address);
-        if is_from_own_leader && (is_deposed || leader_address.is_some()) {
+        if is_from_own_leader && (is_deposed || leader.is_some()) {
             self.discard_rank();
         }
         // While this node hears a leader, the answer is that of the standby, which names the same one.
-        if let Some(leader_address) = leader_address.filter(|_| self.get_responsive_session().is_none()) {
+        if let Some((leader_address, silence)) = leader.filter(|_| self.get_responsive_session().is_none()) {
             self.links.add_address(&leader_address);
-            self.search.iter_mut().for_each(|search| search.activity.seen_at = now);
-            if now - self.silence_started_at >= timeouts.get_takeover_timeout() {
+            // The sender may only have a longer timeout, and have heard no more of the leader than this node.
+            let heard_at = now - silence;
+            self.search.iter_mut().for_each(|search| search.activity.seen_at = search.activity.seen_at.max(heard_at));
+            if heard_at - self.silence_started_at >= timeouts.get_takeover_timeout() {
                 self.is_partitioned = true;
                 self.discard_rank();
             }

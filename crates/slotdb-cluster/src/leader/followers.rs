@@ -304,7 +304,7 @@ impl Followers {
 
     pub fn announce_step_down(&self, is_deposed: bool, effects: &mut Effects) {
         for follower in &self.links {
-            effects.send(follower.link, PeerMessage::NotLeader { leader_address: None, is_deposed });
+            effects.send(follower.link, PeerMessage::NotLeader { leader: None, is_deposed });
         }
     }
 }

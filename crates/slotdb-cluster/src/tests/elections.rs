@@ -49,7 +49,7 @@ fn standby_replaces_a_stopped_leader_at_once_and_without_the_lease() {
 fn standby_replaces_a_leader_that_shuts_down_at_once() {
     let mut script = Script::new_follower(AS_STANDBY);
     script.fail_leader(Peer::Paused);
-    script.send_from(LEADER, PeerMessage::NotLeader { leader_address: None, is_deposed: false });
+    script.send_from(LEADER, PeerMessage::NotLeader { leader: None, is_deposed: false });
     script.expect_takeover(1..=1);
 }
 
@@ -58,6 +58,17 @@ fn standby_replaces_a_silent_leader_if_a_second_node_agrees() {
     let mut script = Script::new_follower(AS_STANDBY);
     pause_leader(&mut script);
     script.expect_takeover(40..=55);
+}
+
+#[test]
+fn standby_keeps_its_rank_while_a_second_node_with_a_longer_timeout_has_not_agreed() {
+    let mut script = Script::new_follower(AS_STANDBY);
+    script.fail_leader(Peer::Paused);
+    script.set_peer(OTHER, Peer::HeardAt(script.get_now().instant));
+    assert_eq!(script.wait_for_takeover(700), None);
+    script.set_peer(OTHER, Peer::Following);
+    script.is_other_voting = true;
+    script.expect_takeover(1..=11);
 }
 
 #[test]

@@ -34,6 +34,8 @@ pub enum Peer {
     Following,
     /// Hears `LEADER`.
     Hearing,
+    /// Last heard `LEADER` at this time, and its timeout has not passed.
+    HeardAt(Instant),
     /// Has led and was replaced.
     Deposed,
     /// Accepts connections and sends nothing.
@@ -235,9 +237,13 @@ impl Script {
                     Some(Peer::Leading { followers }) => {
                         PeerMessage::Heartbeat(self.create_heartbeat(followers, sent_at).into())
                     }
+                    Some(Peer::HeardAt(heard_at)) => PeerMessage::NotLeader {
+                        leader: Some((LEADER.to_owned(), sent_at - heard_at)),
+                        is_deposed: false,
+                    },
                     Some(peer @ (Peer::Following | Peer::Hearing | Peer::Deposed)) => {
-                        let leader_address = (peer == Peer::Hearing).then(|| LEADER.to_owned());
-                        PeerMessage::NotLeader { leader_address, is_deposed: peer == Peer::Deposed }
+                        let leader = (peer == Peer::Hearing).then(|| (LEADER.to_owned(), Duration::ZERO));
+                        PeerMessage::NotLeader { leader, is_deposed: peer == Peer::Deposed }
                     }
                     _ => return,
                 };
