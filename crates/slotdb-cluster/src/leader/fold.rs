@@ -25,7 +25,8 @@ use crate::operation::{FoldTag, LeaderTag, Operation};
 const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
 /// The same second still leaves 100 ms each for the listing, the GET and the slot's PUT, but nothing for a retry.
 const IDLE_SEARCH_INTERVAL: Duration = MAX_SEARCH_AGE.saturating_sub(Duration::from_millis(300));
-/// While searches find such objects, their writers are waiting for it.
+/// While searches find such objects, their writers are waiting for it. A writer's next object follows its verdict,
+/// which can take longer, so this interval lasts for `SEARCH_INTERVAL`.
 const BUSY_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Past this size, a search's objects are queued up to the first unread one, and only that one is read.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
@@ -40,6 +41,8 @@ pub(super) struct FoldTask {
     search: Option<InboxSearch>,
     search_count: u64,
     next_search_at: Instant,
+    /// A search that starts before this time is followed by the next after `BUSY_SEARCH_INTERVAL`.
+    busy_until: Instant,
     pub is_idle: bool,
     found: BTreeMap<FoldOrder, FoundObject>,
     found_bytes: usize,
@@ -96,6 +99,7 @@ impl FoldTask {
         let is_queued = |name: &InboxName| self.queued.contains(name);
         if let Some(object) = search.handle_response(now, tag, response, is_queued) {
             self.next_search_at = self.next_search_at.min(search.started_at + BUSY_SEARCH_INTERVAL);
+            self.busy_until = search.started_at + SEARCH_INTERVAL;
             self.found_bytes += object.submissions.get_byte_count();
             self.found.insert(get_fold_order(object.name), object);
         }
@@ -147,7 +151,12 @@ impl FoldTask {
         }
         if self.search.is_none() && effects.is_due(now, self.next_search_at) {
             self.search_count += 1;
-            self.next_search_at = now + if self.is_idle { IDLE_SEARCH_INTERVAL } else { SEARCH_INTERVAL };
+            self.next_search_at = now
+                + match () {
+                    () if now < self.busy_until => BUSY_SEARCH_INTERVAL,
+                    () if self.is_idle => IDLE_SEARCH_INTERVAL,
+                    () => SEARCH_INTERVAL,
+                };
             self.search = Some(InboxSearch::new(now, self.search_count));
         }
         if let Some(search) = self.search.as_mut().filter(|_| has_capacity) {

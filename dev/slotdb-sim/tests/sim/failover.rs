@@ -346,6 +346,20 @@ fn leader_whose_followers_all_pause_continues_alone() {
 }
 
 #[test]
+fn consecutive_writes_through_the_inbox_do_not_each_wait_for_the_usual_search_interval() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(1, 3));
+    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+    simulation.run_for(3 * SECOND).unwrap();
+    let node_index = simulation.list_nodes(NodeRole::Follower)[0];
+    simulation.inject_fault(Fault::Node(Target::Node(node_index), PARTITION));
+    simulation.run_for(3 * SECOND).unwrap();
+    let start = simulation.get_time();
+    simulation.run_scripts([node_index], |_| (0..20).map(|id| create_order(id, 0, Route::Log)).collect()).unwrap();
+    let mean_duration = (simulation.get_time() - start) / 20;
+    assert!(mean_duration < SECOND * 2 / 5, "mean_duration is {mean_duration:?}");
+}
+
+#[test]
 fn clients_leave_a_node_that_has_lost_only_its_peers() {
     for (seed, is_leader_cut_off) in (0..10).zip([true, false].into_iter().cycle()) {
         let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
