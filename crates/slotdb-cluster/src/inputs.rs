@@ -14,6 +14,7 @@ use crate::io::{Input, OperationId, PeerLink};
 use crate::leader::LeaderContext;
 use crate::operation::Operation;
 use crate::wire::{PeerMessage, STANDBY_PING_INTERVAL};
+use crate::write_runs::ReceivedSubmission;
 
 impl Node {
     pub(super) fn dispatch_input(&mut self, now: Now, input: Input) -> Result<(), LogError> {
@@ -83,11 +84,12 @@ impl Node {
         let (replica, effects) = (&mut self.replica, &mut self.effects);
         match request {
             ClientRequest::Submit { submission, route } => {
-                let submissions = vec![((&*submission).into(), route)];
+                let submissions = vec![ReceivedSubmission::new((&*submission).into(), route)];
                 self.ingress.handle_submissions(instant, (connection_id, false), submissions, replica, effects);
             }
             ClientRequest::SubmitWithTimeout { timeout_ms, route, submission } => {
-                let submissions = vec![(EncodedSubmission::from(&*submission).with_timeout_ms(timeout_ms), route)];
+                let submission = EncodedSubmission::from(&*submission).with_timeout_ms(timeout_ms);
+                let submissions = vec![ReceivedSubmission::new(submission, route)];
                 self.ingress.handle_submissions(instant, (connection_id, true), submissions, replica, effects);
             }
             ClientRequest::Read { request_id, request } => {

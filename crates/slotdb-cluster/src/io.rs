@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, RequestId};
-use slotdb_format::model::Route;
 use slotdb_format::store::{StoreRequest, StoreResponse};
-use slotdb_format::wire::{ClientRequest, ClientResponse, EncodedSubmission};
+use slotdb_format::wire::{ClientRequest, ClientResponse};
 use slotdb_log::LogError;
 use slotdb_lsm::LoadError;
 use slotdb_txn::scheduler::{Command, Report, Scheduler};
@@ -14,6 +13,7 @@ use slotdb_txn::{Checkpoint, LoadRequest, LoadedRecords, SealedLayer};
 
 use super::{DecodeJob, DecodeResult, ReadJob, ReadRetry, VerdictJob};
 use crate::wire::PeerMessage;
+use crate::write_runs::{CommittedRun, ReceivedSubmission};
 
 /// Matches the completion of a store request or a load, or the report of a scheduler, to its start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,7 +51,7 @@ pub enum Input {
         connection_id: ConnectionId,
         /// The client has sent [`ClientRequest::SubmitWithTimeout`].
         accepts_credit: bool,
-        submissions: Vec<(EncodedSubmission, Route)>,
+        submissions: Vec<ReceivedSubmission>,
     },
     ClientClosed(ConnectionId),
     Peer {
@@ -86,6 +86,11 @@ pub enum Output {
     Respond {
         connection_id: ConnectionId,
         response: ClientResponse,
+    },
+    /// As one [`Output::Respond`] for each of its responses.
+    RespondCommitted {
+        connection_id: ConnectionId,
+        run: CommittedRun,
     },
     /// For the metrics: the time from the arrival of each recently acknowledged write until its acknowledgement.
     RecordWriteDurations(Vec<Duration>),

@@ -41,6 +41,7 @@ mod timeouts;
 mod verdict_job;
 mod watch_filter;
 pub mod wire;
+mod write_runs;
 
 use std::time::Duration;
 
@@ -59,6 +60,7 @@ pub use older_format::OlderFormat;
 pub use read_job::{ReadJob, ReadOutcome, ReadRetry};
 pub use read_view::{LocalSnapshot, ReadView};
 pub use verdict_job::VerdictJob;
+pub use write_runs::{CommittedRun, ReceivedSubmission};
 
 use self::clock::LogClock;
 use self::effects::Effects;

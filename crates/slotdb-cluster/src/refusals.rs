@@ -6,6 +6,7 @@ use slotdb_format::time::Now;
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal};
 
 use super::{Input, Node, OlderFormat, Role};
+use crate::write_runs::ReceivedSubmission;
 
 impl Node {
     /// Once this is set, the driver refuses new connections with it.
@@ -50,7 +51,7 @@ impl Node {
                 self.effects.respond(*connection_id, refuse_submission(submission.intent.id));
             }
             Input::Submit { connection_id, submissions, .. } => {
-                for (submission, _) in submissions {
+                for ReceivedSubmission { submission, .. } in submissions {
                     self.effects.respond(*connection_id, refuse_submission(submission.get_id()));
                 }
             }

@@ -19,7 +19,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use slotdb_format::collections::HashSet;
-use slotdb_format::ids::{ConnectionId, IntentId};
+use slotdb_format::ids::{ConnectionId, IntentId, Position};
 use slotdb_format::log::{Batch, StoredVerdict};
 use slotdb_format::model::Route;
 use slotdb_format::time::Instant;
@@ -43,11 +43,13 @@ use super::resolver::Resolver;
 use super::{NodeConfig, Output};
 use crate::operation::ListCheck;
 use crate::wire::PeerMessage;
+use crate::write_runs::{CommittedRun, ReceivedSubmission};
 
 pub(super) struct Ingress {
     pub credits: Credits,
-    /// The charges of the batch that is being answered.
+    /// Buffers of `answer_batch`.
     answered_charges: Vec<Charge>,
+    committed_run: Vec<(EncodedSubmission, Position)>,
     pending: PendingTable<Pending>,
     /// The connections that have sent [`Route::WITH_RESULTS`].
     result_connections: HashSet<ConnectionId>,
@@ -82,6 +84,7 @@ impl Ingress {
         Self {
             credits: Credits::new(&config.tuning),
             answered_charges: Vec::new(),
+            committed_run: Vec::new(),
             pending: PendingTable::default(),
             result_connections: HashSet::default(),
             resend_token: 0,
@@ -116,7 +119,7 @@ impl Ingress {
         &mut self,
         now: Instant,
         (connection_id, accepts_credit): (ConnectionId, bool),
-        submissions: Vec<(EncodedSubmission, Route)>,
+        submissions: Vec<ReceivedSubmission>,
         replica: &mut Replica,
         effects: &mut Effects,
     ) {
@@ -124,7 +127,7 @@ impl Ingress {
         let (account, usage) = self.credits.open_account(connection_id);
         account.accepts_credit |= accepts_credit;
         let (mut duplicates, mut unrouted_ids, loaded) = (Vec::new(), Vec::new(), LoadedRecords::default());
-        for (mut submission, route) in submissions {
+        for ReceivedSubmission { mut submission, copy, route } in submissions {
             if route == Route::WITH_RESULTS && !submission.is_insert() {
                 self.result_connections.insert(connection_id);
             }
@@ -146,7 +149,7 @@ impl Ingress {
             }
             let mut pending = Pending::new(now, connection_id, submission, route, charge);
             if charge.has_credit() && matches!(pending.stage, Stage::LogOnly) {
-                pending.forward(now, &mut self.forward_queue);
+                pending.forward_copy(now, copy, &mut self.forward_queue);
                 if self.health < LeaderHealth::Unreachable
                     && matches!(replica.state.get_intent_status(intent_id, &loaded), Ok(IntentStatus::NotApplied))
                 {
@@ -217,19 +220,36 @@ impl Ingress {
 
     /// `replica` has applied `batch`, and has installed no checkpoint since.
     pub fn answer_batch(&mut self, now: Instant, batch: &Batch, replica: &Replica, effects: &mut Effects) {
+        let mut run_connection_id = ConnectionId(0);
         for (position, entry) in batch.iter_entry_refs() {
             let Some((intent_id, _)) = entry.get_intent() else { continue };
             effects.counters.applied_intent_count += 1;
             let Some(pending) = self.pending.remove(&intent_id) else { continue };
             self.answered_charges.push(pending.charge);
+            if entry.is_committed_without_results() && pending.other_connections.is_empty() && !pending.is_stored() {
+                if pending.connection_id != run_connection_id {
+                    self.send_committed_run(std::mem::replace(&mut run_connection_id, pending.connection_id), effects);
+                }
+                self.write_durations.push(now - pending.received_at);
+                self.committed_run.push((pending.submission, position));
+                continue;
+            }
             let verdict = entry.get_origin().expect("the entry has an intent").to_stored_verdict(position);
             let get_snapshot =
                 || replica.state.get_snapshot_at(position).expect("no checkpoint passes an unanswered batch");
             self.answer_with_verdict(now, &pending, &verdict, get_snapshot, replica, effects);
         }
+        self.send_committed_run(run_connection_id, effects);
         self.credits.return_charges(&self.answered_charges);
         self.answered_charges.clear();
         self.report_write_durations(effects);
+    }
+
+    fn send_committed_run(&mut self, connection_id: ConnectionId, effects: &mut Effects) {
+        if !self.committed_run.is_empty() {
+            let run = CommittedRun(self.committed_run.drain(..).collect());
+            effects.push(Output::RespondCommitted { connection_id, run });
+        }
     }
 
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {

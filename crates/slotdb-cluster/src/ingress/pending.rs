@@ -112,11 +112,16 @@ impl Pending {
 
     /// Queues an attempt for the leader, unless the submission has expired.
     pub fn forward(&mut self, now: Instant, queue: &mut ForwardQueue) {
+        self.forward_copy(now, self.submission.clone(), queue);
+    }
+
+    /// As [`Self::forward`], with a `copy` of the submission.
+    pub fn forward_copy(&mut self, now: Instant, copy: EncodedSubmission, queue: &mut ForwardQueue) {
         if !self.is_expired(now) {
             let deadline = if self.is_stored() { Instant::NEVER } else { self.deadline };
             let timeout_ms = get_timeout_ms(now, deadline.min(now + MAX_ATTEMPT_TIMEOUT));
             (self.forwarding, self.renewed_at) = (Forwarding::Sent { generation: queue.generation }, now);
-            queue.submissions.push(self.submission.clone().with_timeout_ms(timeout_ms));
+            queue.submissions.push(copy.with_timeout_ms(timeout_ms));
         }
     }
 

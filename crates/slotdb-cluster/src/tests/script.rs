@@ -261,6 +261,7 @@ impl Script {
                 self.requests.push((self.time_ms + latency_ms, operation_id, request));
             }
             Output::Respond { response, .. } => self.responses.push(response),
+            Output::RespondCommitted { run, .. } => self.responses.extend(run.iter_responses()),
             _ => {}
         }
     }

@@ -297,6 +297,11 @@ impl<'a> EntryRef<'a> {
         (kind != OriginKind::NoOrigin).then_some((intent_id, settled_below))
     }
 
+    /// Whether [`Self::get_origin`] has the outcome `Committed` and no earlier position.
+    pub fn is_committed_without_results(&self) -> bool {
+        self.location.kind == OriginKind::Committed
+    }
+
     /// Decodes only if the intent did not commit here.
     #[inline]
     pub fn get_origin(&self) -> Option<Origin> {

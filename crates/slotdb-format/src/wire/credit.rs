@@ -29,6 +29,7 @@ impl SizeClass {
     /// The last class has no highest cost.
     pub const COUNT: usize = 7;
 
+    #[inline]
     pub fn from_cost(cost: usize) -> Self {
         let excess_bits = usize::BITS - (cost.saturating_sub(1) / MAX_BASE_CLASS_COST).leading_zeros();
         Self(excess_bits.div_ceil(2).min(Self::COUNT as u32 - 1) as u8)

@@ -164,7 +164,7 @@ impl Session<'_> {
             self.output.lock().queue_response(&ClientResponse::SubmitFailed { intent_id, error });
         }
         if !valid.is_empty() {
-            let size_bytes = valid.iter().map(|(submission, _)| submission.get_byte_count()).sum();
+            let size_bytes = valid.iter().map(|submission| submission.get_byte_count()).sum();
             let (connection_id, accepts_credit) = (self.connection_id, self.accepts_credit);
             self.queue_input(Input::Submit { connection_id, accepts_credit, submissions: valid }, size_bytes)?;
         }

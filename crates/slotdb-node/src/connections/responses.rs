@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use slotdb_cluster::CommittedRun;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::wire::ClientResponse;
@@ -26,7 +27,12 @@ const MAX_SHARDS: usize = 8;
 const BUFFER_BUDGET_BYTES: usize = 512 << 20;
 const READ_BUDGET_BYTES: usize = 256 << 20;
 
-type ResponseBatch = Vec<(ConnectionId, ClientResponse)>;
+enum Responses {
+    One(ClientResponse),
+    Committed(CommittedRun),
+}
+
+type ResponseBatch = Vec<(ConnectionId, Responses)>;
 pub type SharedOutput = Arc<Mutex<ClientOutput>>;
 
 pub struct ClientRegistry {
@@ -100,7 +106,15 @@ impl ResponseBatcher {
     }
 
     pub fn push(&mut self, connection_id: ConnectionId, response: ClientResponse) {
-        self.shards[self.context.clients.get_shard_index(connection_id)].0.push((connection_id, response));
+        self.shards[self.context.clients.get_shard_index(connection_id)]
+            .0
+            .push((connection_id, Responses::One(response)));
+    }
+
+    pub fn push_run(&mut self, connection_id: ConnectionId, run: CommittedRun) {
+        self.shards[self.context.clients.get_shard_index(connection_id)]
+            .0
+            .push((connection_id, Responses::Committed(run)));
     }
 
     pub fn record_durations(&self, durations: &[Duration]) {
@@ -132,11 +146,17 @@ async fn write_batches(context: Arc<Context>, mut receiver: mpsc::UnboundedRecei
             let Some(output) = context.clients.find_output(group[0].0) else { continue };
             let mut output = output.lock();
             for &(_, batch_index, index) in group {
-                let (_, response) = &mut batches[batch_index][index];
-                if let ClientResponse::Status { status, .. } = response {
-                    context.complete_status(status);
+                match &mut batches[batch_index][index].1 {
+                    Responses::Committed(run) => {
+                        run.iter_responses().for_each(|response| output.queue_response(&response))
+                    }
+                    Responses::One(response) => {
+                        if let ClientResponse::Status { status, .. } = response {
+                            context.complete_status(status);
+                        }
+                        output.queue_response(response);
+                    }
                 }
-                output.queue_response(response);
             }
             // Once Tokio's cooperative budget is spent, a flush wakes the connection's task instead of
             // writing, which spreads a large batch over all workers.

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::task::{self, Poll};
 
 use futures::FutureExt;
+use slotdb_cluster::ReceivedSubmission;
 use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::IntentId;
 use slotdb_format::limits::MAX_FRAME_BYTES;
@@ -23,7 +24,7 @@ type CheckResult = Result<Result<(), RequestError>, DecodeError>;
 
 #[derive(Default)]
 pub(super) struct CheckedSubmissions {
-    pub valid: Vec<(EncodedSubmission, Route)>,
+    pub valid: Vec<ReceivedSubmission>,
     pub failed: Vec<(IntentId, RequestError)>,
 }
 
@@ -82,7 +83,7 @@ impl SubmissionChecker {
 
     fn record_result(&mut self, submission: EncodedSubmission, route: Route, result: CheckResult) {
         match result {
-            Ok(Ok(())) => self.checked.valid.push((submission, route)),
+            Ok(Ok(())) => self.checked.valid.push(ReceivedSubmission::new(submission, route)),
             Ok(Err(error)) => self.checked.failed.push((submission.get_id(), error)),
             Err(error) => _ = self.decode_error.get_or_insert(error),
         }

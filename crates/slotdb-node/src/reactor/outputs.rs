@@ -60,6 +60,7 @@ impl Outputs {
         while let Some(output) = node.poll_output() {
             match output {
                 Output::Respond { connection_id, response } => self.responses.push(connection_id, response),
+                Output::RespondCommitted { connection_id, run } => self.responses.push_run(connection_id, run),
                 Output::RecordWriteDurations(durations) => self.responses.record_durations(&durations),
                 Output::DisconnectClient(connection_id) => self.context.clients.remove_client(connection_id),
                 Output::SetClientPaused { connection_id, is_paused } => {

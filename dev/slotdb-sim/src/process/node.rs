@@ -339,6 +339,9 @@ impl Process {
     fn handle_output(&mut self, node_index: usize, output: Output, context: &mut Context) -> CheckResult<bool> {
         match output {
             Output::Respond { connection_id, response } => self.send_response(connection_id, response, context)?,
+            Output::RespondCommitted { connection_id, run } => {
+                run.iter_responses().try_for_each(|response| self.send_response(connection_id, response, context))?
+            }
             // The simulated network has no backpressure.
             Output::RecordWriteDurations(_) | Output::SetClientPaused { .. } => {}
             Output::Connect { link, address } => {

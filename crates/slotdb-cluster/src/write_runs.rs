@@ -1,0 +1,36 @@
+//! The forms in which writes enter and leave a node in runs. Cloning or dropping a submission updates a counter that
+//! other threads use, so both happen on the threads of the connections. See `journal/credits.md`.
+
+use slotdb_format::ids::Position;
+use slotdb_format::model::{Outcome, Route, Verdict};
+use slotdb_format::wire::{ClientResponse, EncodedSubmission};
+
+/// A validated submission.
+pub struct ReceivedSubmission {
+    pub(crate) submission: EncodedSubmission,
+    /// For the leader.
+    pub(crate) copy: EncodedSubmission,
+    pub(crate) route: Route,
+}
+
+impl ReceivedSubmission {
+    pub fn new(submission: EncodedSubmission, route: Route) -> Self {
+        Self { copy: submission.clone(), submission, route }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.submission.get_byte_count()
+    }
+}
+
+/// Submissions of one connection that have committed without results, each with its position.
+pub struct CommittedRun(pub(crate) Vec<(EncodedSubmission, Position)>);
+
+impl CommittedRun {
+    pub fn iter_responses(&self) -> impl Iterator<Item = ClientResponse> {
+        self.0.iter().map(|(submission, position)| ClientResponse::Decided {
+            intent_id: submission.get_id(),
+            verdict: Verdict::new(*position, Outcome::Committed),
+        })
+    }
+}
