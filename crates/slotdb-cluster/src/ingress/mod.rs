@@ -23,7 +23,7 @@ use slotdb_format::ids::{ConnectionId, IntentId, Position};
 use slotdb_format::log::{Batch, StoredVerdict};
 use slotdb_format::model::Route;
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, EncodedSubmission, FlowStatus, SubmissionGroup};
+use slotdb_format::wire::{ClientResponse, EncodedSubmission, FlowStatus, SizeClass, SubmissionGroup};
 use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
 use self::credits::{Charge, Credits};
@@ -226,6 +226,10 @@ impl Ingress {
             effects.counters.applied_intent_count += 1;
             let Some(pending) = self.pending.remove(&intent_id) else { continue };
             self.answered_charges.push(pending.charge);
+            // Any other submission may be slow by its own cost, and so says nothing about how soon a fold would come.
+            if pending.submission.is_insert() && pending.submission.get_size_class() == SizeClass::BASE {
+                self.direct_path.record_answer(pending.received_at);
+            }
             if entry.is_committed_without_results() && pending.other_connections.is_empty() && !pending.is_stored() {
                 if pending.connection_id != run_connection_id {
                     self.send_committed_run(std::mem::replace(&mut run_connection_id, pending.connection_id), effects);
@@ -315,7 +319,13 @@ impl Ingress {
         }
         self.health = health;
         let is_pending = |intent_id: &IntentId| self.pending.contains_key(intent_id);
-        self.direct_path.update_state(now, replica.get_staleness(now), &effects.store_latency.put, is_pending);
+        self.direct_path.update_state(
+            now,
+            is_unreachable,
+            replica.get_staleness(now),
+            &effects.store_latency.put,
+            is_pending,
+        );
         self.run_sweep_step(now, replica, effects);
         while let Some(intent_id) = self.credits.poll_released(effects) {
             if let Some(pending) = self.pending.get_mut(&intent_id) {
