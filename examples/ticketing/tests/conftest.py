@@ -1,6 +1,7 @@
 """Starts `slotdb dev` from the binary that SLOTDB_BINARY names. Each test has its own event."""
 
 import os
+import shutil
 import subprocess
 import sys
 import uuid
@@ -9,6 +10,8 @@ from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 import pytest
+from pages import TIMEOUT_MS, OpenPage
+from playwright.async_api import Error, Page, async_playwright, expect
 
 import slotdb
 from ticketing.box_office import BoxOffice
@@ -56,3 +59,29 @@ def page_url(nodes: str, box_office: BoxOffice) -> Iterator[str]:
     arguments = ["--nodes", nodes, "--port", "0", "--event-id", box_office.event.event_id]
     with run_server(sys.executable, "-m", "ticketing", *arguments) as url:
         yield url
+
+
+@pytest.fixture
+async def open_page(page_url: str) -> AsyncIterator[OpenPage]:
+    """Opens the page for a customer in a new browser context. An uncaught script error fails the test."""
+    executable_path = os.environ.get("CHROMIUM_BINARY") or shutil.which("chromium")
+    assert executable_path, "chromium is not on PATH and CHROMIUM_BINARY is not set"
+    script_errors: list[Error] = []
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(
+            executable_path=executable_path, args=["--disable-background-networking", "--disable-gpu", "--disable-quic"]
+        )
+
+        async def open_customer_page(customer: str) -> Page:
+            context = await browser.new_context(viewport={"width": 800, "height": 800})
+            context.set_default_timeout(TIMEOUT_MS)
+            page = await context.new_page()
+            page.on("pageerror", lambda error: script_errors.append(error))
+            await page.goto(page_url)
+            await expect(page.locator("#connection")).to_have_text("Live")
+            await page.get_by_label("Your name").fill(customer)
+            return page
+
+        yield open_customer_page
+        await browser.close()
+    assert script_errors == []

@@ -11,7 +11,7 @@ from conftest import run_cluster
 
 import slotdb
 from ticketing.box_office import BoxOffice, Order, RejectedError
-from ticketing.model import Event, GeneralAdmissionRequest, HeldSeatsRequest, SeatsRequest
+from ticketing.model import Event, HeldSeatsRequest, QuantityRequest, SeatsRequest
 
 SHORT_TTL_SECONDS = 0.5
 TIMEOUT_SECONDS = 60
@@ -31,8 +31,8 @@ def create_hold_request(hold: SeatsRequest) -> HeldSeatsRequest:
     )
 
 
-def create_purchase(customer: str, quantity: int) -> GeneralAdmissionRequest:
-    return GeneralAdmissionRequest(request_id=create_request_id(), customer=customer, quantity=quantity)
+def create_purchase(customer: str, quantity: int) -> QuantityRequest:
+    return QuantityRequest(request_id=create_request_id(), customer=customer, quantity=quantity)
 
 
 async def get_outcome(operation: Awaitable[object]) -> str:
@@ -58,6 +58,17 @@ async def test_one_of_many_overlapping_holds_commits(box_office: BoxOffice) -> N
     outcomes = await asyncio.gather(*(get_outcome(box_office.hold_seats(hold)) for hold in holds))
     assert sorted(outcomes) == ["committed"] + ["seat_taken"] * 11
     assert await get_seat_states(box_office) == dict.fromkeys(holds[outcomes.index("committed")].seats, "held")
+
+
+async def test_concurrent_buyers_get_different_adjacent_seats(box_office: BoxOffice) -> None:
+    await box_office.hold_seats(create_hold("other", "A3"))
+    requests = [create_purchase(f"buyer-{number}", 4) for number in range(17)]
+    holds = await asyncio.gather(*map(box_office.hold_best_seats, requests))
+    expected = [["A4", "A5", "A6", "A7"], ["A8", "A9", "A10", "A11"]]
+    expected += [[f"{row}{first + offset}" for offset in range(4)] for row in "BCDEF" for first in (1, 5, 9)]
+    assert sorted(hold.seats for hold in holds) == expected
+    assert await box_office.hold_best_seats(requests[0]) == holds[0]
+    assert await get_outcome(box_office.hold_best_seats(create_purchase("late", 3))) == "no_adjacent_seats"
 
 
 async def test_expired_hold_cannot_change_the_next_hold(box_office: BoxOffice, short_ttl_box_office: BoxOffice) -> None:
@@ -105,7 +116,7 @@ async def test_extend_postpones_expiry_and_checkout_removes_it(
     database: slotdb.AsyncDatabase, box_office: BoxOffice
 ) -> None:
     async def get_expiry_ms() -> int | None:
-        row = await database.get("inventory", (box_office.event.event_id, "A1"))
+        row = await database.get("inventory", (box_office.event.event_id, "A", 1))
         assert row is not None
         return row.expires_at_ms
 

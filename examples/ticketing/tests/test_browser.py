@@ -1,71 +1,14 @@
-"""The page in Chromium, from CHROMIUM_BINARY or PATH. Screenshots go to SCREENSHOT_DIRECTORY, if set."""
+"""Buying tickets on the page."""
 
 import asyncio
-import os
-import shutil
-from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import replace
-from pathlib import Path
 
-import pytest
-from playwright.async_api import Error, Locator, Page, Route, async_playwright, expect
+from pages import OpenPage, expect_message, expect_seat_state, get_button, hold_seats, save_screenshot
+from playwright.async_api import Route, expect
 
 import slotdb
 from ticketing.box_office import BoxOffice
 from ticketing.model import HeldSeatsRequest, SeatsRequest
-
-TIMEOUT_MS = 60_000
-OpenPage = Callable[[str], Awaitable[Page]]
-
-expect.set_options(timeout=TIMEOUT_MS)
-
-
-@pytest.fixture
-async def open_page(page_url: str) -> AsyncIterator[OpenPage]:
-    """Opens the page for a customer in a new browser context. An uncaught script error fails the test."""
-    executable_path = os.environ.get("CHROMIUM_BINARY") or shutil.which("chromium")
-    assert executable_path, "chromium is not on PATH and CHROMIUM_BINARY is not set"
-    script_errors: list[Error] = []
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(
-            executable_path=executable_path, args=["--disable-background-networking", "--disable-gpu", "--disable-quic"]
-        )
-
-        async def open_customer_page(customer: str) -> Page:
-            page = await browser.new_page(viewport={"width": 800, "height": 800})
-            page.set_default_timeout(TIMEOUT_MS)
-            page.on("pageerror", lambda error: script_errors.append(error))
-            await page.goto(page_url)
-            await expect(page.locator("#connection")).to_have_text("Live")
-            await page.get_by_label("Your name").fill(customer)
-            return page
-
-        yield open_customer_page
-        await browser.close()
-    assert script_errors == []
-
-
-def get_button(page: Page, name: str) -> Locator:
-    return page.get_by_role("button", name=name, exact=True)
-
-
-async def expect_seat_state(page: Page, seat: str, state: str) -> None:
-    await expect(get_button(page, seat)).to_have_attribute("data-state", state)
-
-
-async def expect_message(page: Page, message: str) -> None:
-    await expect(page.get_by_role("status")).to_have_text(message)
-
-
-async def hold_seats(page: Page, *seats: str) -> None:
-    for name in (*seats, "Hold seats"):
-        await get_button(page, name).click()
-    await expect_seat_state(page, seats[0], "own")
-
-
-async def save_screenshot(page: Page, name: str) -> None:
-    if directory := os.environ.get("SCREENSHOT_DIRECTORY"):
-        await page.screenshot(path=Path(directory) / f"{name}.png", full_page=True)
 
 
 async def test_two_buyers_race_for_one_seat(open_page: OpenPage, box_office: BoxOffice) -> None:
@@ -84,7 +27,7 @@ async def test_two_buyers_race_for_one_seat(open_page: OpenPage, box_office: Box
     for page in pages:
         await expect(page.get_by_role("status")).not_to_be_empty()
     messages = [await page.get_by_role("status").inner_text() for page in pages]
-    assert sorted(messages) == ["Held C7 for 120 seconds.", "Seat C7 is taken."]
+    assert sorted(messages) == ["Held C7.", "Seat C7 is taken."]
 
     loser_index = messages.index("Seat C7 is taken.")
     loser, winner = pages[loser_index], pages[1 - loser_index]
@@ -108,7 +51,7 @@ async def test_hold_survives_reload_and_ends_on_release_or_expiry(
     await hold_seats(page, "A1", "A2")
     await page.reload()
     await get_button(page, "Extend").click()
-    await expect_message(page, "Extended the hold to 120 seconds.")
+    await expect_message(page, "Extended the hold.")
     await expect_seat_state(observer, "A2", "held")
     await get_button(page, "Release").click()
     await expect_seat_state(observer, "A2", "free")
@@ -144,21 +87,6 @@ async def test_lost_response_is_retried_without_a_second_order(open_page: OpenPa
     await expect_message(page, "The limit is 6 tickets per customer.")
 
 
-async def test_reconnection_replaces_a_stale_seat_map(open_page: OpenPage, box_office: BoxOffice) -> None:
-    page = await open_page("buyer")
-    await box_office.hold_seats(SeatsRequest(request_id="1", customer="other", seats=["A2"]))
-    stale_snapshot = 'event: snapshot\ndata: {"seats": {"A1": {"state": "held"}}}\n\n'
-    await page.route(
-        "**/api/seat-map", lambda route: route.fulfill(content_type="text/event-stream", body=stale_snapshot)
-    )
-    await page.reload()
-    await expect_seat_state(page, "A1", "held")
-    await expect(page.locator("#connection")).to_have_text("Reconnecting")
-    await page.unroute("**/api/seat-map")
-    await expect_seat_state(page, "A2", "held")
-    await expect_seat_state(page, "A1", "free")
-
-
 async def test_customer_name_stays_text(open_page: OpenPage) -> None:
     customer = '<img src=x onerror="alert(1)">&customer=é#'
     page = await open_page(customer)
@@ -166,3 +94,73 @@ async def test_customer_name_stays_text(open_page: OpenPage) -> None:
     await expect(page.get_by_role("listitem")).to_have_text(["1 general admission"])
     await expect(page.locator("#orders-heading")).to_have_text(f"Orders of {customer}")
     await expect(page.locator("img")).to_have_count(0)
+
+
+async def test_best_available_holds_adjacent_seats(open_page: OpenPage, box_office: BoxOffice) -> None:
+    await box_office.hold_seats(SeatsRequest(request_id="1", customer="other", seats=["A2"]))
+    page = await open_page("buyer")
+    await page.get_by_label("Adjacent seats").fill("3")
+    await get_button(page, "Best available").click()
+    await expect_message(page, "Held A3, A4, A5.")
+    await get_button(page, "Check out").click()
+    await expect(page.get_by_role("listitem")).to_have_text(["A3, A4, A5"])
+
+
+async def test_orders_are_shown_after_a_reload(open_page: OpenPage) -> None:
+    page = await open_page("buyer")
+    await get_button(page, "Buy").click()
+    await expect(page.get_by_role("listitem")).to_have_count(1)
+    await hold_seats(page, "A1")
+    await page.reload()
+    await expect(page.get_by_role("listitem")).to_have_text(["1 general admission"])
+
+
+async def test_losing_one_selected_seat_is_announced(open_page: OpenPage, box_office: BoxOffice) -> None:
+    page = await open_page("buyer")
+    for seat in ("B1", "B2"):
+        await get_button(page, seat).click()
+    await box_office.hold_seats(SeatsRequest(request_id="1", customer="other", seats=["B2"]))
+    await expect_message(page, "Someone else took B2. Choose your seats again.")
+    await expect(get_button(page, "Hold seats")).to_be_disabled()
+
+
+async def test_double_click_places_one_order(open_page: OpenPage, box_office: BoxOffice) -> None:
+    page = await open_page("buyer")
+    await get_button(page, "Buy").click()
+    # The first order is complete before the second half of the double click.
+    await expect(page.get_by_role("listitem")).to_have_count(1)
+    await page.mouse.down(click_count=2)
+    await page.mouse.up(click_count=2)
+    await hold_seats(page, "A1")
+    assert len(await box_office.list_orders("buyer")) == 1
+
+
+async def test_spacing_and_case_do_not_evade_the_limit(open_page: OpenPage) -> None:
+    page = await open_page("Dee Ó")
+    await page.get_by_label("Quantity").fill("6")
+    await get_button(page, "Buy").click()
+    await expect_message(page, "Bought 6 general admission.")
+    for name in ("Dee Ó ", "dee\u00a0 O\u0301", "De\u200be Ó"):
+        other_page = await open_page(name)
+        await get_button(other_page, "Buy").click()
+        await expect_message(other_page, "The limit is 6 tickets per customer.")
+
+
+async def test_seats_and_messages_fit_a_phone(open_page: OpenPage) -> None:
+    page = await open_page("buyer")
+    await page.set_viewport_size({"width": 390, "height": 560})
+    await expect(get_button(page, "A12")).to_be_in_viewport(ratio=1)
+    await hold_seats(page, "A1")
+    await page.evaluate("scrollTo(0, 0)")
+    await expect(page.get_by_role("status")).to_be_in_viewport(ratio=1)
+    await save_screenshot(page, "phone")
+
+
+async def test_many_tabs_do_not_block_an_action(open_page: OpenPage) -> None:
+    page = await open_page("buyer")
+    for _ in range(7):
+        tab = await page.context.new_page()
+        await tab.goto(page.url)
+        await expect(tab.locator("#connection")).to_have_text("Live")
+    await page.bring_to_front()
+    await hold_seats(page, "A1")

@@ -3,7 +3,7 @@
 from collections.abc import AsyncIterator
 
 import pytest
-from aiohttp import web
+from aiohttp import ClientWSTimeout, WSServerHandshakeError, web
 from aiohttp.test_utils import TestClient, TestServer
 
 import slotdb
@@ -27,6 +27,7 @@ async def client(box_office: BoxOffice) -> AsyncIterator[Client]:
         ({"seats": ["A1", "A1"]}, "duplicate"),
         ({"seats": ["A1", "Z9"]}, "Z9"),
         ({"customer": ""}, "customer: "),
+        ({"customer": " \u200b"}, "blank"),
         ({"customer": "x" * 81}, "customer: "),
         ({"customer": "\ud800"}, "body: "),
         ({"request_id": None}, "request_id: "),
@@ -55,8 +56,10 @@ async def test_cross_site_and_oversized_requests_are_refused(client: Client) -> 
 
 async def test_streams_are_limited_and_omit_private_fields(client: Client) -> None:
     hold = await (await client.post("/api/hold", json=HOLD)).json()
-    async with client.get("/api/seat-map") as stream:
-        snapshot = (await stream.content.readuntil(b"\n\n")).decode()
+    with pytest.raises(WSServerHandshakeError, match="403"):
+        await client.ws_connect("/api/seat-map", origin="http://other.invalid")
+    async with client.ws_connect("/api/seat-map", timeout=ClientWSTimeout(ws_close=0.1)) as socket:
+        snapshot = await socket.receive_str()
         assert (await client.get("/api/seat-map")).status == 503
     assert hold["hold_digest"] in snapshot
     assert "secret-id" not in snapshot

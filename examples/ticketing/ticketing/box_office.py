@@ -1,27 +1,29 @@
 """The box office. Each write is one transaction, built from the request alone, so a retry is identical.
 
 Table      Key                            Value
-inventory  (event, seat)                  {state: "held", hold_digest, customer} with a TTL, or {state: "sold"}
+seats      (event, row, number)           {}, for each seat of the event
+inventory  (event, row, number)           {state: "held", hold_digest, customer} with a TTL, or {state: "sold"}
 inventory  (event, "general_admission")   {sold_count}, at most the capacity
 customers  (event, customer)              {ticket_count}, at most the limit
 orders     (event, order id)              {event, customer, seats, general_admission_count}
 
-A seat without a row is free. Holds do not count towards the limit, because expiry cannot decrement a counter.
+A seat that is not in inventory is free. Holds do not count towards the limit, since expiry cannot decrement a counter.
 """
 
 import hashlib
+import time
 from collections.abc import AsyncGenerator, Iterable
 from dataclasses import dataclass
 from typing import Any, Literal, NotRequired, TypedDict
 
 import slotdb
 
-from .model import Event, GeneralAdmissionRequest, HeldSeatsRequest, SeatsRequest, WriteRequest
+from .model import Event, HeldSeatsRequest, QuantityRequest, SeatsRequest, WriteRequest
 
 GENERAL_ADMISSION = "general_admission"
-KEEPALIVE_INTERVAL_SECONDS = 5
+KEEPALIVE_INTERVAL_SECONDS = 2
 
-RejectionReason = Literal["seat_taken", "hold_lost", "sold_out", "limit_exceeded"]
+RejectionReason = Literal["seat_taken", "no_adjacent_seats", "hold_lost", "sold_out", "limit_exceeded"]
 
 
 class RejectedError(Exception):
@@ -37,6 +39,13 @@ class UnknownSeatError(ValueError):
 
 
 @dataclass(frozen=True)
+class Hold:
+    hold_id: str
+    hold_digest: str
+    seats: list[str]
+
+
+@dataclass(frozen=True)
 class Order:
     order_id: str
     seats: list[str]
@@ -46,7 +55,7 @@ class Order:
 class SeatMapUpdate(TypedDict):
     """The changed seats, with `None` for a free one. It is public, so it has no customer name or hold id."""
 
-    seats: dict[str, dict[str, str | None] | None]
+    seats: dict[str, dict[str, Any] | None]
     general_admission_sold_count: NotRequired[int]
 
 
@@ -54,24 +63,41 @@ class BoxOffice:
     def __init__(self, database: slotdb.AsyncDatabase, event: Event) -> None:
         self.event = event
         self._database = database
-        self._seats = {seat for row in event.list_seat_rows() for seat in row}
+        self._seat_keys = {format_seat(key): key for key in event.list_seat_keys()}
 
     async def create_schema(self) -> None:
-        for table in ("inventory", "customers", "orders"):
+        for table in ("seats", "inventory", "customers", "orders"):
             await self._database.create_table(table)
         await self._database.create_index("orders", "by_customer", ["event", "customer"])
+        transaction = self._database.transaction()
+        for key in self._seat_keys.values():
+            transaction.put("seats", key, {})
+        await self._commit_transaction(transaction)
 
-    async def hold_seats(self, request: SeatsRequest) -> str:
-        """Holds all the seats or none. Returns the digest that identifies the hold in the seat map."""
-        if len(request.seats) > self.event.customer_ticket_limit:
-            raise self._create_limit_error()
-        hold_digest = compute_hold_digest(request.request_id)
-        value = {"state": "held", "hold_digest": hold_digest, "customer": request.customer}
+    async def hold_seats(self, request: SeatsRequest) -> Hold:
+        """Holds all the seats or none."""
+        value = self._create_hold_value(request, len(request.seats))
         transaction = self._begin_transaction(request)
         for key in self._get_seat_keys(request):
             transaction.create("inventory", key, value, ttl=self.event.hold_ttl_seconds)
         await self._commit_transaction(transaction)
-        return hold_digest
+        return Hold(request.request_id, value["hold_digest"], request.seats)
+
+    async def hold_best_seats(self, request: QuantityRequest) -> Hold:
+        """Holds the first adjacent free seats, from the stage. Concurrent buyers get different ones."""
+        value = self._create_hold_value(request, request.quantity)
+        transaction = self._begin_transaction(request).allocate(
+            "inventory",
+            value,
+            pool="seats",
+            prefix=self.event.event_id,
+            count=request.quantity,
+            adjacent=True,
+            ttl=self.event.hold_ttl_seconds,
+        )
+        verdict = await self._commit_transaction(transaction)
+        seats = [format_seat(key) for key in verdict.allocated_keys or []]
+        return Hold(request.request_id, value["hold_digest"], seats)
 
     async def extend_hold(self, request: HeldSeatsRequest) -> None:
         transaction = self._begin_hold_transaction(request)
@@ -92,7 +118,7 @@ class BoxOffice:
             transaction.put("inventory", key, {"state": "sold"})
         return await self._commit_order(transaction, request.customer, Order(request.request_id, request.seats, 0))
 
-    async def buy_general_admission(self, request: GeneralAdmissionRequest) -> Order:
+    async def buy_general_admission(self, request: QuantityRequest) -> Order:
         transaction = self._begin_transaction(request).increment(
             "inventory",
             (self.event.event_id, GENERAL_ADMISSION),
@@ -118,6 +144,11 @@ class BoxOffice:
                 await self._database.get("inventory", (self.event.event_id, GENERAL_ADMISSION))
             yield create_seat_map_update(change_set.changes if change_set else [])
 
+    def _create_hold_value(self, request: WriteRequest, seat_count: int) -> dict[str, str]:
+        if seat_count > self.event.customer_ticket_limit:
+            raise self._create_limit_error()
+        return {"state": "held", "hold_digest": compute_hold_digest(request.request_id), "customer": request.customer}
+
     def _begin_hold_transaction(self, request: HeldSeatsRequest) -> slotdb.AsyncTransactionBuilder:
         """The checks fail if a seat's hold has expired, even if another hold has replaced it."""
         transaction = self._begin_transaction(request)
@@ -129,10 +160,10 @@ class BoxOffice:
     def _begin_transaction(self, request: WriteRequest) -> slotdb.AsyncTransactionBuilder:
         return self._database.transaction(idempotency_key=f"{self.event.event_id}/{request.request_id}")
 
-    def _get_seat_keys(self, request: SeatsRequest) -> list[tuple[str, str]]:
-        if unknown_seats := set(request.seats) - self._seats:
+    def _get_seat_keys(self, request: SeatsRequest) -> list[tuple[str, str, int]]:
+        if unknown_seats := set(request.seats) - self._seat_keys.keys():
             raise UnknownSeatError(f"seats has unknown values: {', '.join(sorted(unknown_seats))}")
-        return [(self.event.event_id, seat) for seat in request.seats]
+        return [self._seat_keys[seat] for seat in request.seats]
 
     async def _commit_order(self, transaction: slotdb.AsyncTransactionBuilder, customer: str, order: Order) -> Order:
         event_id, limit = self.event.event_id, self.event.customer_ticket_limit
@@ -148,23 +179,30 @@ class BoxOffice:
         await self._commit_transaction(transaction)
         return order
 
-    async def _commit_transaction(self, transaction: slotdb.AsyncTransactionBuilder) -> None:
+    async def _commit_transaction(self, transaction: slotdb.AsyncTransactionBuilder) -> slotdb.Verdict:
         verdict = await transaction.commit()
         if verdict.committed:
-            return
+            return verdict
         match verdict.failed_check:
             case slotdb.FailedCheck(table="customers"):
                 raise self._create_limit_error()
             case slotdb.FailedCheck(table="inventory", reason="above_ceiling"):
                 raise RejectedError("sold_out", "Too few general admission tickets remain.")
-            case slotdb.FailedCheck(table="inventory", reason="row_exists", key=(_, str(seat))):
-                raise RejectedError("seat_taken", f"Seat {seat} is taken.")
-            case slotdb.FailedCheck(table="inventory", key=(_, str(seat))):
-                raise RejectedError("hold_lost", f"The hold on seat {seat} is no longer active.")
+            case slotdb.FailedCheck(table="seats", reason="exhausted"):
+                raise RejectedError("no_adjacent_seats", "Too few adjacent seats remain.")
+            case slotdb.FailedCheck(table="inventory", reason="row_exists", key=key):
+                raise RejectedError("seat_taken", f"Seat {format_seat(key)} is taken.")
+            case slotdb.FailedCheck(table="inventory", key=key):
+                raise RejectedError("hold_lost", f"The hold on seat {format_seat(key)} is no longer active.")
         raise RuntimeError(f"unexpected verdict: {verdict}")
 
     def _create_limit_error(self) -> RejectedError:
         return RejectedError("limit_exceeded", f"The limit is {self.event.customer_ticket_limit} tickets per customer.")
+
+
+def format_seat(key: tuple[object, ...]) -> str:
+    """The key without its event, such as A11."""
+    return "".join(map(str, key[1:]))
 
 
 def compute_hold_digest(hold_id: str) -> str:
@@ -175,12 +213,15 @@ def compute_hold_digest(hold_id: str) -> str:
 def create_seat_map_update(rows: Iterable[slotdb.Row | slotdb.Change]) -> SeatMapUpdate:
     update: SeatMapUpdate = {"seats": {}}
     for row in rows:
-        name = str(row.key[1])
+        name = format_seat(row.key)
         value: dict[str, Any] | None = row.value
         if name == GENERAL_ADMISSION:
             update["general_admission_sold_count"] = value["sold_count"] if value else 0
         elif value is None:
             update["seats"][name] = None
         else:
-            update["seats"][name] = {"state": value["state"], "hold_digest": value.get("hold_digest")}
+            # The time is relative, since the browser's clock may be wrong.
+            expires_in_ms = row.expires_at_ms and row.expires_at_ms - time.time_ns() // 1_000_000
+            public_value = {"state": value["state"], "hold_digest": value.get("hold_digest")}
+            update["seats"][name] = {**public_value, "expires_in_ms": expires_in_ms}
     return update

@@ -1,5 +1,6 @@
 """The event's configuration and the validated requests."""
 
+import unicodedata
 from dataclasses import dataclass
 from typing import Annotated
 
@@ -17,6 +18,9 @@ class Event:
     customer_ticket_limit: int = 6
     hold_ttl_seconds: float = 120
 
+    def list_seat_keys(self) -> list[tuple[str, str, int]]:
+        return [(self.event_id, row, number) for row in self.row_names for number in range(1, self.seats_per_row + 1)]
+
     def list_seat_rows(self) -> list[list[str]]:
         return [[f"{row}{number}" for number in range(1, self.seats_per_row + 1)] for row in self.row_names]
 
@@ -26,6 +30,15 @@ class CustomerRequest(BaseModel):
 
     customer: str = Field(min_length=1, max_length=80)
 
+    @field_validator("customer")
+    @classmethod
+    def normalize_customer(cls, customer: str) -> str:
+        """Names that look alike are one customer, or a trailing space would evade the ticket limit."""
+        visible = "".join(character for character in customer if unicodedata.category(character) != "Cf")
+        if words := unicodedata.normalize("NFKC", visible).casefold().split():
+            return " ".join(words)
+        raise ValueError("the name is blank")
+
 
 class WriteRequest(CustomerRequest):
     """A retry repeats `request_id`, which is the idempotency key. It also becomes the id of a new hold or order."""
@@ -33,7 +46,7 @@ class WriteRequest(CustomerRequest):
     request_id: Identifier
 
 
-class GeneralAdmissionRequest(WriteRequest):
+class QuantityRequest(WriteRequest):
     quantity: int = Field(ge=1, le=100)
 
 

@@ -1,7 +1,6 @@
-"""The HTTP interface: JSON requests, the seat map as server-sent events, and the page. It has no authentication."""
+"""The HTTP interface: JSON requests, the seat map over a WebSocket, and the page. It has no authentication."""
 
 import asyncio
-import json
 from contextlib import aclosing, suppress
 from dataclasses import asdict
 from pathlib import Path
@@ -13,7 +12,7 @@ from pydantic import ValidationError
 import slotdb
 
 from .box_office import BoxOffice, RejectedError, UnknownSeatError
-from .model import CustomerRequest, GeneralAdmissionRequest, HeldSeatsRequest, SeatsRequest
+from .model import CustomerRequest, HeldSeatsRequest, QuantityRequest, SeatsRequest
 
 STATIC_DIRECTORY = Path(__file__).parent / "static"
 MAX_BODY_BYTES = 16 * 1024
@@ -47,8 +46,13 @@ async def get_event(request: web.Request) -> web.Response:
 @routes.post("/api/hold")
 async def hold_seats(request: web.Request) -> web.Response:
     body = SeatsRequest.model_validate_json(await request.read())
-    hold_digest = await request.app[BOX_OFFICE].hold_seats(body)
-    return web.json_response({"hold_id": body.request_id, "hold_digest": hold_digest})
+    return web.json_response(asdict(await request.app[BOX_OFFICE].hold_seats(body)))
+
+
+@routes.post("/api/hold-best")
+async def hold_best_seats(request: web.Request) -> web.Response:
+    body = QuantityRequest.model_validate_json(await request.read())
+    return web.json_response(asdict(await request.app[BOX_OFFICE].hold_best_seats(body)))
 
 
 @routes.post("/api/extend")
@@ -71,7 +75,7 @@ async def check_out(request: web.Request) -> web.Response:
 
 @routes.post("/api/general-admission")
 async def buy_general_admission(request: web.Request) -> web.Response:
-    body = GeneralAdmissionRequest.model_validate_json(await request.read())
+    body = QuantityRequest.model_validate_json(await request.read())
     return web.json_response(asdict(await request.app[BOX_OFFICE].buy_general_admission(body)))
 
 
@@ -87,25 +91,25 @@ async def stream_seat_map(request: web.Request) -> web.StreamResponse:
     semaphore = request.app[STREAM_SEMAPHORE]
     if semaphore.locked():
         return create_error_response(503, "unavailable", "The server is at its limit of seat map streams.")
-    response = web.StreamResponse(headers={"Content-Type": "text/event-stream", "Cache-Control": "no-store"})
+    socket = web.WebSocketResponse(max_msg_size=MAX_BODY_BYTES)
     async with semaphore, aclosing(request.app[BOX_OFFICE].watch_seat_map()) as updates:
         with suppress(ConnectionError):
-            await response.prepare(request)
-            event_type = "snapshot"
+            await socket.prepare(request)
             try:
                 async for update in updates:
-                    await response.write(f"event: {event_type}\ndata: {json.dumps(update)}\n\n".encode())
-                    event_type = "update"
+                    await socket.send_json(update)
             except slotdb.Error as error:
                 request.app.logger.warning("seat map stream failed: %s", error)
-    return response
+    return socket
 
 
 @web.middleware
 async def reject_cross_site_requests(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """The Host check prevents DNS rebinding. A JSON content type needs a CORS preflight, which is never granted."""
+    """The Host check prevents DNS rebinding, and the Origin check covers WebSockets, which CORS does not."""
     if request.host.partition(":")[0] not in ("127.0.0.1", "localhost"):
         return create_error_response(403, "invalid_input", "Host must be 127.0.0.1 or localhost.")
+    if request.headers.get("Origin") not in (None, f"http://{request.host}"):
+        return create_error_response(403, "invalid_input", "Origin must be this server.")
     if request.method == "POST" and request.content_type != "application/json":
         return create_error_response(415, "invalid_input", "Content-Type must be application/json.")
     return await handler(request)

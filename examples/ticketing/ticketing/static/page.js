@@ -1,58 +1,145 @@
-// The box office page. Seat states come only from the event stream. All text is set with textContent.
+// The box office page. Seat states come only from the server's stream. All text is set with textContent.
 
-/** @typedef {{state: "held" | "sold", hold_digest: string | null}} Seat */
+import { requestJson, watchSeatMap } from "./server.js";
+
+/** @typedef {{state: "held" | "sold", hold_digest: string | null, expires_in_ms: number | null}} Seat */
 /** @typedef {{seats: Record<string, Seat | null>, general_admission_sold_count?: number}} SeatMapUpdate */
-/** @typedef {{hold_id: string, hold_digest: string, customer: string}} Hold */
+/** @typedef {{hold_id: string, hold_digest: string, seats: string[]}} Hold */
 /** @typedef {{order_id: string, seats: string[], general_admission_count: number}} Order */
-/** @typedef {{seat_rows: string[][], general_admission_capacity: number, hold_ttl_seconds: number}} EventInfo */
+/** @typedef {{action: string, body: object}} Write */
 
-const MAX_ATTEMPT_COUNT = 5;
-const RETRY_DELAY_MS = 1000;
-
-/** @type {EventInfo} */
-const eventInfo = await requestJson("/api/event");
-const customerInput = /** @type {HTMLInputElement} */ (getElement("customer"));
-const quantityInput = /** @type {HTMLInputElement} */ (getElement("quantity"));
+/** @type {{seat_rows: string[][], general_admission_capacity: number}} */
+const eventInfo = await requestJson("/api/event", undefined);
+const customerInput = getInput("customer");
+/**
+ * What survives a reload. `write` is saved before it is sent, so a reload repeats it and gets its result.
+ * @type {{customer: string, hold: Hold | null, write: Write | null}}
+ */
+const session = { customer: "", hold: null, write: null, ...JSON.parse(sessionStorage.getItem("session") ?? "{}") };
 /** @type {Map<string, HTMLButtonElement>} */
 const seatButtons = new Map();
+/** @type {Map<string, Seat & {deadline: number}>} */
+const takenSeats = new Map();
 /** @type {Set<string>} */
 const selectedSeats = new Set();
-/** @type {Required<SeatMapUpdate>} */
-let seatMap = { seats: {}, general_admission_sold_count: 0 };
-/** @type {Hold | null} */
-let hold = JSON.parse(sessionStorage.getItem("hold") ?? "null");
+let soldCount = 0;
+let hadHold = false;
+let ordersRequestCount = 0;
 
-customerInput.value = hold?.customer ?? "";
-customerInput.addEventListener("change", () => loadOrders().catch(showError));
+/**
+ * By the id of its button, which is also its path: a write's fields, and the message for its result.
+ * @type {Record<string, [() => object, (result: any) => string]>}
+ */
+const actions = {
+  hold: [() => ({ seats: [...selectedSeats] }), (hold) => `Held ${hold.seats.join(", ")}.`],
+  "hold-best": [() => ({ quantity: getInput("seat-count").valueAsNumber }), (hold) => `Held ${hold.seats.join(", ")}.`],
+  extend: [getHoldFields, () => "Extended the hold."],
+  release: [getHoldFields, () => "Released the hold."],
+  checkout: [getHoldFields, (order) => `Bought ${describeOrder(order)}.`],
+  "general-admission": [
+    () => ({ quantity: getInput("quantity").valueAsNumber }),
+    (order) => `Bought ${describeOrder(order)}.`,
+  ],
+};
+
+customerInput.value = session.customer;
+customerInput.addEventListener("change", () => {
+  saveSession({ customer: customerInput.value.trim() });
+  loadOrders();
+});
+for (const [action, [getFields]] of Object.entries(actions)) {
+  getElement(action).addEventListener("click", (event) => {
+    const isDoubleClick = event.detail > 1;
+    if (isDoubleClick) return;
+    if (!session.customer) return showMessage("Enter your name first.");
+    runWrite({ action, body: { ...getFields(), customer: session.customer, request_id: crypto.randomUUID() } });
+  });
+}
 createSeatButtons();
-connectSeatMap();
+watchSeatMap(applyUpdate, () => setText("connection", "Reconnecting"));
+setInterval(renderPage, 250);
+loadOrders();
+if (session.write) runWrite(session.write);
 
-bindAction("hold", async () => {
-  const customer = customerInput.value;
-  const seats = [...selectedSeats];
-  hold = { ...(await sendWrite("/api/hold", { customer, seats })), customer };
-  sessionStorage.setItem("hold", JSON.stringify(hold));
-  selectedSeats.clear();
-  return `Held ${seats.join(", ")} for ${eventInfo.hold_ttl_seconds} seconds.`;
-});
-bindAction("extend", async () => {
-  await sendHoldWrite("/api/extend");
-  return `Extended the hold to ${eventInfo.hold_ttl_seconds} seconds.`;
-});
-bindAction("release", async () => {
-  await sendHoldWrite("/api/release");
-  hold = null;
-  return "Released the hold.";
-});
-bindAction("checkout", async () => {
-  const order = await sendHoldWrite("/api/checkout");
-  hold = null;
-  return `Bought ${describeOrder(order)}.`;
-});
-bindAction("buy", async () => {
-  const body = { customer: customerInput.value, quantity: quantityInput.valueAsNumber };
-  return `Bought ${describeOrder(await sendWrite("/api/general-admission", body))}.`;
-});
+/** @param {Write} write */
+async function runWrite(write) {
+  saveSession({ write });
+  showMessage("");
+  renderPage();
+  try {
+    const onRetry = () => showMessage("The box office is not answering. Retrying; nothing will be bought twice.");
+    const result = await requestJson(`/api/${write.action}`, write.body, onRetry);
+    if (result.hold_id) session.hold = result;
+    if (["release", "checkout"].includes(write.action)) session.hold = null;
+    showMessage(actions[write.action][1](result));
+  } catch (error) {
+    showMessage(/** @type {Error} */ (error).message);
+  }
+  if (write.action.startsWith("hold")) selectedSeats.clear();
+  hadHold = false;
+  saveSession({ write: null });
+  renderPage();
+  loadOrders();
+}
+
+/**
+ * @param {SeatMapUpdate} update
+ * @param {boolean} isSnapshot
+ */
+function applyUpdate(update, isSnapshot) {
+  if (isSnapshot) takenSeats.clear();
+  for (const [name, seat] of Object.entries(update.seats)) {
+    if (seat) takenSeats.set(name, { ...seat, deadline: Date.now() + (seat.expires_in_ms ?? Infinity) });
+    else takenSeats.delete(name);
+  }
+  soldCount = update.general_admission_sold_count ?? soldCount;
+  setText("connection", "Live");
+  renderPage();
+}
+
+/** Tells the buyer of changes that they did not cause. */
+function announceChanges() {
+  const lostSeats = [...selectedSeats].filter((seat) => takenSeats.has(seat));
+  if (lostSeats.length > 0) {
+    selectedSeats.clear();
+    showMessage(`Someone else took ${lostSeats.join(", ")}. Choose your seats again.`);
+  }
+  const hasHold = listOwnSeats().length > 0;
+  if (hadHold && !hasHold) showMessage("The hold has ended.");
+  hadHold = hasHold;
+}
+
+function renderPage() {
+  if (!session.write) announceChanges();
+  const ownSeats = listOwnSeats();
+  const hasHold = ownSeats.length > 0;
+  for (const [seat, button] of seatButtons) {
+    const freeState = selectedSeats.has(seat) ? "selected" : "free";
+    const state = ownSeats.includes(seat) ? "own" : (takenSeats.get(seat)?.state ?? freeState);
+    button.dataset.state = state;
+    button.title = `${seat}: ${state}`;
+    button.disabled = hasHold || state !== freeState;
+  }
+  getElement("controls").toggleAttribute("disabled", session.write !== null);
+  getElement("hold").toggleAttribute("disabled", hasHold || selectedSeats.size === 0);
+  for (const id of ["customer", "hold-best"]) getElement(id).toggleAttribute("disabled", hasHold);
+  for (const id of ["extend", "release", "checkout"]) getElement(id).toggleAttribute("disabled", !hasHold);
+  const seconds = Math.ceil(((takenSeats.get(ownSeats[0])?.deadline ?? 0) - Date.now()) / 1000);
+  const time = `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+  setText("countdown", hasHold ? `Your hold ends in ${time}` : "");
+  setText("remaining", `${eventInfo.general_admission_capacity - soldCount} remaining`);
+}
+
+/** A hold ends at its deadline, even if the stream is disconnected. */
+function listOwnSeats() {
+  return [...takenSeats]
+    .filter(([, seat]) => seat.hold_digest === session.hold?.hold_digest && seat.deadline > Date.now())
+    .map(([name]) => name);
+}
+
+function getHoldFields() {
+  return { hold_id: session.hold?.hold_id, seats: session.hold?.seats };
+}
 
 function createSeatButtons() {
   for (const seats of eventInfo.seat_rows) {
@@ -69,82 +156,17 @@ function createSeatButtons() {
   }
 }
 
-function connectSeatMap() {
-  const source = new EventSource("/api/seat-map");
-  source.addEventListener("snapshot", (event) => {
-    seatMap = { seats: {}, general_admission_sold_count: 0 };
-    applyUpdate(JSON.parse(event.data));
-    getElement("connection").textContent = "Live";
-  });
-  source.addEventListener("update", (event) => applyUpdate(JSON.parse(event.data)));
-  source.addEventListener("error", () => {
-    // EventSource does not reconnect by itself after an HTTP error status.
-    source.close();
-    getElement("connection").textContent = "Reconnecting";
-    setTimeout(connectSeatMap, RETRY_DELAY_MS);
-  });
-}
-
-/** @param {SeatMapUpdate} update */
-function applyUpdate(update) {
-  const hadHold = listOwnSeats().length > 0;
-  seatMap = { ...seatMap, ...update, seats: { ...seatMap.seats, ...update.seats } };
-  for (const seat of selectedSeats) if (seatMap.seats[seat]) selectedSeats.delete(seat);
-  const isActionRunning = getElement("controls").hasAttribute("disabled");
-  if (hadHold && listOwnSeats().length === 0 && !isActionRunning) showMessage("The hold has ended.");
-  renderPage();
-}
-
-function renderPage() {
-  const ownSeats = listOwnSeats();
-  const hasHold = ownSeats.length > 0;
-  for (const [seat, button] of seatButtons) {
-    const freeState = selectedSeats.has(seat) ? "selected" : "free";
-    const state = ownSeats.includes(seat) ? "own" : (seatMap.seats[seat]?.state ?? freeState);
-    button.dataset.state = state;
-    button.title = `${seat}: ${state}`;
-    button.disabled = hasHold || state !== freeState;
-  }
-  customerInput.disabled = hasHold;
-  getElement("hold").toggleAttribute("disabled", hasHold || selectedSeats.size === 0);
-  for (const id of ["extend", "release", "checkout"]) getElement(id).toggleAttribute("disabled", !hasHold);
-  const remainingCount = eventInfo.general_admission_capacity - seatMap.general_admission_sold_count;
-  getElement("remaining").textContent = `${remainingCount} remaining`;
-}
-
-/** @returns {string[]} */
-function listOwnSeats() {
-  return [...seatButtons.keys()].filter((seat) => hold && seatMap.seats[seat]?.hold_digest === hold.hold_digest);
-}
-
-/**
- * Disables all controls while `action` runs, then shows the message that it returns.
- * @param {string} buttonId
- * @param {() => Promise<string>} action
- */
-function bindAction(buttonId, action) {
-  getElement(buttonId).addEventListener("click", async () => {
-    if (!customerInput.value) return showMessage("Enter your name first.");
-    getElement("controls").toggleAttribute("disabled", true);
-    showMessage("");
-    await action().then(showMessage, showError);
-    getElement("controls").toggleAttribute("disabled", false);
-    renderPage();
-    await loadOrders().catch((error) => {
-      getElement("orders-heading").textContent = `Cannot load orders: ${error.message}`;
-    });
-  });
-}
-
 async function loadOrders() {
-  const customer = customerInput.value;
-  /** @type {Order[]} */
-  const orders = customer ? await requestJson(`/api/orders?${new URLSearchParams({ customer })}`) : [];
-  if (customer !== customerInput.value) return;
-  getElement("orders-heading").textContent = customer ? `Orders of ${customer}` : "Orders";
-  getElement("orders").replaceChildren(
-    ...orders.map((order) => Object.assign(document.createElement("li"), { textContent: describeOrder(order) })),
+  const [{ customer }, requestNumber] = [session, ++ordersRequestCount];
+  const path = `/api/orders?${new URLSearchParams({ customer })}`;
+  /** @type {Order[] | undefined} */
+  const orders = customer ? await requestJson(path, undefined).catch((error) => showMessage(error.message)) : [];
+  if (requestNumber !== ordersRequestCount) return;
+  setText("orders-heading", customer ? `Orders of ${customer}` : "Orders");
+  const items = orders?.map((order) =>
+    Object.assign(document.createElement("li"), { textContent: describeOrder(order) }),
   );
+  getElement("orders").replaceChildren(...(items ?? []));
 }
 
 /** @param {Order} order */
@@ -152,48 +174,30 @@ function describeOrder(order) {
   return order.seats.join(", ") || `${order.general_admission_count} general admission`;
 }
 
-/** @param {string} path */
-function sendHoldWrite(path) {
-  return sendWrite(path, { customer: hold?.customer, hold_id: hold?.hold_id, seats: listOwnSeats() });
-}
-
-/**
- * Every attempt has the same request_id, so the write is applied at most once.
- * @param {string} path
- * @param {object} fields
- */
-function sendWrite(path, fields) {
-  const body = JSON.stringify({ ...fields, request_id: crypto.randomUUID() });
-  return requestJson(path, { method: "POST", headers: { "Content-Type": "application/json" }, body });
-}
-
-/**
- * Retries after a network error or a 5xx status.
- * @param {string} path
- * @param {RequestInit} [options]
- */
-async function requestJson(path, options) {
-  for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-    const response = await fetch(path, options).catch(() => null);
-    const body = response && response.status < 500 ? await response.json().catch(() => null) : null;
-    if (body && response?.ok) return body;
-    if (body) throw new Error(body.message);
-    await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
-  }
-  throw new Error(`No result after ${MAX_ATTEMPT_COUNT} attempts. Check your orders before you buy again.`);
-}
-
-/** @param {Error} error */
-function showError(error) {
-  showMessage(error.message);
+/** @param {Partial<typeof session>} changes */
+function saveSession(changes) {
+  sessionStorage.setItem("session", JSON.stringify(Object.assign(session, changes)));
 }
 
 /** @param {string} message */
 function showMessage(message) {
-  getElement("message").textContent = message;
+  setText("message", message);
+}
+
+/**
+ * @param {string} id
+ * @param {string} text
+ */
+function setText(id, text) {
+  getElement(id).textContent = text;
 }
 
 /** @param {string} id */
 function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/** @param {string} id */
+function getInput(id) {
+  return /** @type {HTMLInputElement} */ (getElement(id));
 }
