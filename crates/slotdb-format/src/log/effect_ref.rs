@@ -1,7 +1,7 @@
 //! Effects that borrow from the buffer of their batch. Each type decodes what its owned form encodes.
 
 use bytes::Bytes;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Effect, StateKey, StoredValue};
@@ -34,8 +34,8 @@ pub struct EffectRef<'a> {
     value: Option<StoredValueRef<'a>>,
 }
 
-#[derive(Clone, Copy, Deserialize)]
-enum StoredValueRef<'a> {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum StoredValueRef<'a> {
     Live {
         #[serde(borrow)]
         value: ValueRef<'a>,
@@ -44,10 +44,14 @@ enum StoredValueRef<'a> {
     Tombstone,
 }
 
-#[derive(Clone, Copy, Deserialize)]
-enum ValueRef<'a> {
-    Json(&'a [u8]),
-    Bytes(&'a [u8]),
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum ValueRef<'a> {
+    Json(#[serde(serialize_with = "serialize_slice")] &'a [u8]),
+    Bytes(#[serde(serialize_with = "serialize_slice")] &'a [u8]),
+}
+
+fn serialize_slice<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 impl<'a> EffectRef<'a> {

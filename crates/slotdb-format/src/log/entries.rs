@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{EffectRef, Entry, KeyHash, Origin, StoredOutcome};
-use crate::codec::{DecodeError, append_value, encode_value, get_encoded_size, take_value};
+use super::effect_ref::StoredValueRef;
+use super::{EffectRef, Entry, InsertRef, KeyHash, Origin, StoredOutcome};
+use crate::codec::{BorrowedBytes, DecodeError, append_value, encode_value, get_encoded_size, take_value};
 use crate::ids::{IntentId, KeyspaceId, Sequence};
 
 /// The space that a builder leaves for the entry count: the longest varint of a `u32`.
@@ -141,16 +142,33 @@ impl EntriesBuilder {
 
     /// Encodes `entry` and hashes its keys.
     pub fn append(&mut self, entry: &Entry) {
+        let effects = entry.effects.iter().map(|effect| (effect.key.keyspace, &effect.key.key[..], &effect.value));
+        self.append_parts(entry.origin.as_ref(), effects);
+    }
+
+    /// Encodes the entry of an insert that commits and only stores its row in `keyspace`.
+    pub fn append_insert(&mut self, keyspace: KeyspaceId, insert: InsertRef<'_>) {
+        let InsertRef { intent_id, settled_below, key, value, .. } = insert;
+        let origin = Origin { intent_id, settled_below, outcome: StoredOutcome::Committed, first_position: None };
+        let value = Some(StoredValueRef::Live { value, expires_at: None });
+        self.append_parts(Some(&origin), [(keyspace, key, value)].into_iter());
+    }
+
+    /// The value of each of `effects` encodes as an `Option<StoredValue>` does.
+    fn append_parts<'a>(
+        &mut self,
+        origin: Option<&Origin>,
+        effects: impl ExactSizeIterator<Item = (KeyspaceId, &'a [u8], impl serde::Serialize)>,
+    ) {
         let (offset, entry_index) = (self.start_entry(), self.len() as u32);
-        let mut bytes = append_value(&(&entry.origin, entry.effects.len()), std::mem::take(&mut self.bytes));
-        for effect in &entry.effects {
-            let (keyspace, offset) = (effect.key.keyspace, to_offset(bytes.len()));
-            let hash = KeyHash::new(keyspace, &effect.key.key);
+        let mut bytes = append_value(&(origin, effects.len()), std::mem::take(&mut self.bytes));
+        for (keyspace, key, value) in effects {
+            let (hash, offset) = (KeyHash::new(keyspace, key), to_offset(bytes.len()));
             self.effects.push(EffectLocation { hash, keyspace, offset, entry_index });
-            bytes = append_value(effect, bytes);
+            bytes = append_value(&(keyspace, BorrowedBytes(key), value), bytes);
         }
         self.bytes = bytes;
-        self.entries.push(EntryLocation::new(entry.origin.as_ref(), offset, self.effects.len()));
+        self.entries.push(EntryLocation::new(origin, offset, self.effects.len()));
     }
 
     /// Copies the entries of `source` at `entry_indexes` with their hashes. Nothing is decoded.

@@ -1,6 +1,7 @@
 //! Decodes arrived submissions, probes their rows and prepares the entries of the base class, on any thread.
 
-use slotdb_format::model::{Mutation, Operation, Submission};
+use slotdb_format::log::InsertRef;
+use slotdb_format::model::{Mutation, Operation};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
@@ -8,7 +9,7 @@ use slotdb_lsm::prefetch_bytes;
 
 use super::cost::{CostClock, KEY_COST, MAX_BASE_CHARGE_FACTOR};
 use super::queued::QueuedSubmission;
-use crate::sequencer::{EntryPreparer, PreparedEntries, Prober};
+use crate::sequencer::{EntryPreparer, PreparedEntries, ProbeGroup, Prober};
 use crate::{Probe, Sequencer};
 
 /// A job takes arrivals until it has this many bytes, about a quarter of a millisecond of work.
@@ -32,7 +33,8 @@ pub(super) enum Arrival {
 pub(super) struct PreparedGroup {
     /// All that the sequencer reads of a submission whose entry is valid.
     pub items: Vec<Item>,
-    /// One for each item.
+    /// One for each item, as are `sources`.
+    pub submissions: Vec<Received>,
     pub sources: Vec<(Source, Probe)>,
     pub next_index: usize,
     pub entries: PreparedEntries,
@@ -49,11 +51,18 @@ pub(super) struct Item {
 
 pub(super) enum Source {
     /// A new insert, whose entry is nearly always valid.
-    Encoded(EncodedSubmission),
+    Encoded,
     /// `None` once it has been taken.
     Decoded(Option<Box<QueuedSubmission>>),
     /// The attempt has expired, or no node has validated its bytes.
     Ignored { inbox_name: Option<InboxName> },
+}
+
+enum Parsed<'a> {
+    /// A forwarded insert of the base class.
+    Insert(InsertRef<'a>),
+    Decoded(Box<QueuedSubmission>),
+    Ignored,
 }
 
 /// Evaluates the submissions of one group, unless they take longer than the base class allows.
@@ -99,29 +108,37 @@ impl PreparedGroup {
     ) -> Self {
         let byte_count = arrivals.iter().map(Arrival::count_bytes).sum::<usize>().min(JOB_BYTES);
         let submissions = flatten_arrivals(arrivals);
-        let decoded: Vec<_> = submissions.iter().map(|received| decode_unless_expired(now, received)).collect();
-        let mut probes = prober.probe_rows(decoded.iter().flatten()).into_iter();
-        let received_at = submissions.iter().filter_map(|(_, _, received_at)| *received_at).max();
-        let mut preparer = EntryPreparer::new(prober, submissions.len(), byte_count + byte_count / 4);
-        let prepare_item = |((submission, inbox_name, received_at), decoded): (Received, Option<_>)| {
-            let byte_count = submission.get_byte_count();
-            let create_item = |index: Option<usize>| Item { byte_count, entry_index: index.map(|index| index as u32) };
-            let Some(decoded) = decoded else {
-                return (create_item(None), (Source::Ignored { inbox_name }, Probe::default()));
-            };
-            let probe = probes.next().expect("each decoded submission has a probe");
-            let is_preparable = inbox_name.is_none() && byte_count + KEY_COST <= base_class_cost;
-            if is_preparable && let Some(entry_index) = preparer.prepare_new_insert(&decoded, probe) {
-                return (create_item(Some(entry_index)), (Source::Encoded(submission), probe));
+        let parsed: Vec<_> =
+            submissions.iter().map(|received| parse_submission(now, received, base_class_cost)).collect();
+        let mut probe_group = ProbeGroup::new(prober, parsed.len());
+        for parsed in &parsed {
+            match parsed {
+                Parsed::Insert(insert) => probe_group.add_rows([(insert.table, insert.key)]),
+                Parsed::Decoded(queued) => probe_group.add_submission(&queued.submission),
+                Parsed::Ignored => probe_group.add_rows([]),
             }
-            let queued = Box::new(QueuedSubmission::new(decoded, &submission, inbox_name, received_at));
-            let evaluator = evaluator.as_mut().filter(|_| is_preparable);
+        }
+        let probes = probe_group.probe_rows();
+        let mut preparer = EntryPreparer::new(prober, submissions.len(), byte_count + byte_count / 4);
+        let prepare_item = |((received, parsed), probe): ((&Received, _), Probe)| {
+            let (byte_count, inbox_name) = (received.0.get_byte_count(), received.1);
+            let create_item = |index: Option<usize>| Item { byte_count, entry_index: index.map(|index| index as u32) };
+            let queued = match parsed {
+                Parsed::Insert(insert) => match preparer.prepare_new_insert(insert, probe) {
+                    Some(entry_index) => return (create_item(Some(entry_index)), (Source::Encoded, probe)),
+                    None => decode_submission(received).expect("a borrowed insert decodes"),
+                },
+                Parsed::Decoded(queued) => queued,
+                Parsed::Ignored => return (create_item(None), (Source::Ignored { inbox_name }, probe)),
+            };
+            let evaluator = evaluator.as_mut().filter(|_| inbox_name.is_none());
             let entry_index =
                 evaluator.and_then(|evaluator| evaluator.prepare_entry(&mut preparer, &queued, probe, base_class_cost));
             (create_item(entry_index), (Source::Decoded(Some(queued)), probe))
         };
-        let (items, sources) = submissions.into_iter().zip(decoded).map(prepare_item).unzip();
-        Self { items, sources, next_index: 0, entries: preparer.finish(), received_at }
+        let (items, sources) = submissions.iter().zip(parsed).zip(probes).map(prepare_item).unzip();
+        let received_at = submissions.iter().filter_map(|(_, _, received_at)| *received_at).max();
+        Self { items, submissions, sources, next_index: 0, entries: preparer.finish(), received_at }
     }
 
     /// Loads what sequencing the group reads into the cache. Short loops of independent loads overlap their misses.
@@ -169,11 +186,22 @@ impl Arrival {
 }
 
 /// A submission with its inbox object and the time of its receipt.
-type Received = (EncodedSubmission, Option<InboxName>, Option<Instant>);
+pub(super) type Received = (EncodedSubmission, Option<InboxName>, Option<Instant>);
 
-fn decode_unless_expired(now: Instant, (submission, inbox_name, received_at): &Received) -> Option<Submission> {
-    let is_expired = inbox_name.is_none() && received_at.is_some_and(|time| now >= submission.get_deadline(time));
-    if is_expired { None } else { submission.decode().ok() }
+fn parse_submission(now: Instant, received: &Received, base_class_cost: usize) -> Parsed<'_> {
+    let (submission, inbox_name, received_at) = received;
+    if inbox_name.is_none() && received_at.is_some_and(|time| now >= submission.get_deadline(time)) {
+        return Parsed::Ignored;
+    }
+    let is_preparable = inbox_name.is_none() && submission.get_byte_count() + KEY_COST <= base_class_cost;
+    match is_preparable.then(|| InsertRef::decode(submission)).flatten() {
+        Some(insert) => Parsed::Insert(insert),
+        None => decode_submission(received).map_or(Parsed::Ignored, Parsed::Decoded),
+    }
+}
+
+fn decode_submission((submission, inbox_name, received_at): &Received) -> Option<Box<QueuedSubmission>> {
+    Some(Box::new(QueuedSubmission::new(submission.decode().ok()?, submission, *inbox_name, *received_at)))
 }
 
 fn flatten_arrivals(arrivals: Vec<Arrival>) -> Vec<Received> {

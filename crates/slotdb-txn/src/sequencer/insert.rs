@@ -4,8 +4,8 @@
 //! not applied is kept in the conflicts keyspace, for as long as a table of that name exists.
 
 use slotdb_format::ids::IntentId;
-use slotdb_format::log::{Effect, Entry, StateKey, StoredValue};
-use slotdb_format::model::{Conflict, FailureReason, Insert, Intent, Operation, Outcome};
+use slotdb_format::log::{Effect, StateKey, StoredValue};
+use slotdb_format::model::{Conflict, FailureReason, Insert, Outcome};
 use slotdb_format::time::Timestamp;
 
 use super::Decision;
@@ -38,14 +38,6 @@ pub(super) fn evaluate_insert(
         decision.effects.push(create_effect(key, &conflict));
     }
     Ok(decision)
-}
-
-/// The entry that `intent` gets if it is an insert and its row is absent. `None` if that also depends on an index.
-pub(super) fn create_insert_entry(catalog: &Catalog, intent: &Intent) -> Option<Entry> {
-    let Operation::Insert(insert) = &intent.operation else { return None };
-    let table = catalog.get_insert_table(insert).ok().filter(|table| table.indexes.is_empty())?;
-    let effects = vec![Effect { key: table.create_row_key(&insert.key), value: Some(create_value(insert)) }];
-    Some(Decision { effects, ..Outcome::Committed.into() }.into_entry(intent))
 }
 
 /// An insert compares its value with a live row's. Only outside a direct table can it replace an expired row.

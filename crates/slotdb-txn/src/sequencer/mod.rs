@@ -42,7 +42,7 @@ pub(crate) use self::json_evaluator::JsonMemo;
 use self::overlay::{EntryRanges, Overlay};
 pub(crate) use self::prepared::{EntryPreparer, PreparedEntries};
 pub use self::probe::Probe;
-pub(crate) use self::probe::Prober;
+pub(crate) use self::probe::{ProbeGroup, Prober};
 use self::transaction::Commit;
 use self::view::{Stop, View};
 use super::keyspace::{CATALOG, RANGE_TOMBSTONES};
@@ -161,8 +161,10 @@ impl Sequencer {
                 Err(Missing) if budget.is_exceeded() => return Err(Deferral::OverBudget(budget.get_spent_bytes())),
                 Err(Missing) => {
                     let mut view = self.create_view(&mut loader, time);
-                    request_rows(&mut view, &intent.operation);
-                    intents.for_each(|(intent, _)| request_rows(&mut view, &intent.operation));
+                    for (intent, probe) in [(intent, probe)].into_iter().chain(intents) {
+                        view.probe = self.validate_probe(probe);
+                        request_rows(&mut view, &intent.operation);
+                    }
                     return Err(Deferral::Load(loader.into_request(self.state.get_checkpoint())));
                 }
             }
@@ -250,9 +252,8 @@ impl Sequencer {
         time: Timestamp,
         budget: &mut Budget,
     ) -> Result<Decision, Missing> {
-        let are_written_rows_absent = self.are_written_rows_absent(probe);
         let view = &mut self.create_view(loader, time);
-        view.are_written_rows_absent = are_written_rows_absent;
+        view.probe = self.validate_probe(probe);
         std::mem::swap(&mut view.json, &mut budget.json);
         let decision = evaluate_intent(view, intent);
         std::mem::swap(&mut view.json, &mut budget.json);
@@ -318,7 +319,7 @@ impl Sequencer {
             time: self.get_batch_time(time),
             evaluated_bytes: 0,
             json: JsonEvaluator::default(),
-            are_written_rows_absent: false,
+            probe: Probe::default(),
         }
     }
 }

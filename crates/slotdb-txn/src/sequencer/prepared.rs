@@ -9,16 +9,16 @@ use std::ops::Range;
 
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::{Entries, EntriesBuilder, Entry, KeyHash};
+use slotdb_format::log::{Entries, EntriesBuilder, Entry, InsertRef, KeyHash};
 use slotdb_format::model::{Check, Mutation, Operation, Outcome, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
 use super::background::find_queue_time;
 use super::field_cache::FieldCache;
-use super::insert::create_insert_entry;
 use super::{Budget, Probe, Prober, Sequencer};
 use crate::LoadedRecords;
+use crate::catalog::Table;
 use crate::load::Loader;
 
 /// A group has a few hundred submissions, and its evaluator allocates all slots at once.
@@ -46,6 +46,7 @@ struct EntryCondition {
 pub(crate) struct EntryPreparer<'a> {
     prober: &'a Prober,
     prepared: PreparedEntries<EntriesBuilder>,
+    last_table: Option<&'a Table>,
     /// A sequencer without uncommitted entries, from the first evaluation on.
     evaluator: Option<Sequencer>,
     /// Of the keys that the transactions so far write, without their tables.
@@ -62,16 +63,16 @@ impl<'a> EntryPreparer<'a> {
             position: prober.get_position(),
             catalog_position: prober.catalog_position,
         };
-        Self { prober, prepared, evaluator: None, written_hashes: HashSet::default() }
+        Self { prober, prepared, last_table: None, evaluator: None, written_hashes: HashSet::default() }
     }
 
-    /// Returns the index of the entry if `submission` is a lone insert that `probe` found absent, into a table
-    /// without indexes. That needs no evaluation.
-    pub fn prepare_new_insert(&mut self, submission: &Submission, probe: Probe) -> Option<usize> {
-        let is_new = probe.is_absent() && submission.unfolded.is_empty();
-        let entry = is_new.then(|| create_insert_entry(&self.prober.catalog, &submission.intent))??;
+    /// Returns the index of the entry if `probe` found the row absent and its table has no index. That needs no evaluation.
+    pub fn prepare_new_insert(&mut self, insert: InsertRef<'_>, probe: Probe) -> Option<usize> {
+        let last_table = self.last_table.filter(|table| *table.name == *insert.table);
+        self.last_table = last_table.or_else(|| self.prober.catalog.get_table(insert.table).ok());
+        let table = self.last_table.filter(|table| table.indexes.is_empty() && probe.are_all_absent())?;
         let PreparedEntries { entries, read_hashes, .. } = &mut self.prepared;
-        entries.append(&entry);
+        entries.append_insert(table.keyspace, insert);
         read_hashes.extend(entries.get_effect_locations().last().map(|effect| effect.hash));
         Some(self.prepared.push_condition(None))
     }

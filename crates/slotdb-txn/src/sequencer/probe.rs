@@ -6,12 +6,13 @@
 
 use std::sync::Arc;
 
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::KeyHash;
-use slotdb_format::model::{Key, Name, Operation, Submission};
+use slotdb_format::model::{Operation, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 
 use super::Sequencer;
+use crate::catalog::Table;
 use crate::{Catalog, StateView};
 
 /// A larger transaction is not probed, which bounds the work that a probe can waste.
@@ -20,8 +21,10 @@ const MAX_PROBED_MUTATIONS: usize = 16;
 /// What a probe found for one submission. The default is that nothing is known.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Probe {
-    /// None of the rows that the submission's own intent writes is stored, unless a later position wrote it.
-    absent_at: Option<Position>,
+    /// The state in which the rows that the submission's own intent writes were looked up.
+    position: Option<Position>,
+    /// Has [`get_key_bit`] of each of those rows that may be stored. The others are absent at `position`.
+    present_bits: u64,
     /// The `Sequencer::catalog_position` by which the tables were resolved.
     catalog_position: Position,
 }
@@ -32,9 +35,25 @@ pub(crate) struct Prober {
     pub(super) catalog_position: Position,
 }
 
+/// The rows of several submissions, whose lookups overlap their cache misses.
+pub(crate) struct ProbeGroup<'a> {
+    prober: &'a Prober,
+    last_table: Option<&'a Table>,
+    probes: Vec<Probe>,
+    keys: Vec<(KeyspaceId, &'a [u8])>,
+    /// One for each of `keys`.
+    probe_indexes: Vec<usize>,
+}
+
 impl Probe {
-    pub(super) fn is_absent(self) -> bool {
-        self.absent_at.is_some()
+    pub(super) fn are_all_absent(self) -> bool {
+        self.position.is_some() && self.present_bits == 0
+    }
+
+    /// A position at which the written row with this key was not stored, if one is known.
+    pub(super) fn find_absent_position(self, keyspace: KeyspaceId, key: &[u8]) -> Option<Position> {
+        let is_absent = self.present_bits == 0 || self.present_bits & get_key_bit(KeyHash::new(keyspace, key)) == 0;
+        self.position.filter(|_| is_absent)
     }
 }
 
@@ -42,27 +61,50 @@ impl Prober {
     pub fn get_position(&self) -> Position {
         self.state.get_position()
     }
+}
 
-    /// One result for each of `submissions`, in order.
-    pub fn probe_rows<'a>(&self, submissions: impl Iterator<Item = &'a Submission>) -> Vec<Probe> {
-        let (mut probes, mut keys, mut probe_indexes) = (Vec::new(), Vec::new(), Vec::new());
-        for (index, submission) in submissions.enumerate() {
-            let (key_count, mut are_tables_known) = (keys.len(), true);
-            for (table, key) in iter_written_rows(submission) {
-                match self.catalog.get_table(table) {
-                    Ok(table) => keys.push((table.keyspace, &key.as_bytes()[..])),
-                    Err(_) => are_tables_known = false,
-                }
+impl<'a> ProbeGroup<'a> {
+    pub fn new(prober: &'a Prober, submission_count: usize) -> Self {
+        let (keys, probe_indexes) =
+            (Vec::with_capacity(2 * submission_count), Vec::with_capacity(2 * submission_count));
+        Self { prober, last_table: None, probes: Vec::with_capacity(submission_count), keys, probe_indexes }
+    }
+
+    /// Adds a submission that writes `rows`, each given by its table and its key.
+    pub fn add_rows(&mut self, rows: impl IntoIterator<Item = (&'a str, &'a [u8])>) {
+        let (key_count, mut are_tables_known) = (self.keys.len(), true);
+        for (name, key) in rows {
+            let last_table = self.last_table.filter(|table| *table.name == *name);
+            self.last_table = last_table.or_else(|| self.prober.catalog.get_table(name).ok());
+            are_tables_known &= self.last_table.is_some();
+            self.keys.extend(self.last_table.map(|table| (table.keyspace, key)));
+        }
+        self.probe_indexes.resize(self.keys.len(), self.probes.len());
+        let position = (are_tables_known && self.keys.len() > key_count).then(|| self.prober.get_position());
+        self.probes.push(Probe { position, present_bits: 0, catalog_position: self.prober.catalog_position });
+    }
+
+    pub fn add_submission(&mut self, submission: &'a Submission) {
+        match &submission.intent.operation {
+            Operation::Insert(insert) => self.add_rows([(&*insert.table, &insert.key.as_bytes()[..])]),
+            Operation::Transaction(transaction)
+                if transaction.mutations.len() <= MAX_PROBED_MUTATIONS && !transaction.has_allocation() =>
+            {
+                let mutations = transaction.mutations.iter();
+                self.add_rows(mutations.map(|mutation| (&*mutation.table, &mutation.key.as_bytes()[..])));
             }
-            probe_indexes.resize(keys.len(), index);
-            let absent_at = (are_tables_known && keys.len() > key_count).then(|| self.get_position());
-            probes.push(Probe { absent_at, catalog_position: self.catalog_position });
+            _ => self.add_rows([]),
         }
-        let hashes: Vec<KeyHash> = keys.iter().map(|(keyspace, key)| KeyHash::new(*keyspace, key)).collect();
-        for (index, may_exist) in probe_indexes.into_iter().zip(self.state.head.probe_keys(&keys, &hashes)) {
-            probes[index].absent_at.take_if(|_| may_exist);
+    }
+
+    /// One result for each submission, in order.
+    pub fn probe_rows(mut self) -> Vec<Probe> {
+        let hashes: Vec<KeyHash> = self.keys.iter().map(|(keyspace, key)| KeyHash::new(*keyspace, key)).collect();
+        let may_exist = self.prober.state.head.probe_keys(&self.keys, &hashes);
+        for ((probe_index, hash), may_exist) in self.probe_indexes.into_iter().zip(hashes).zip(may_exist) {
+            self.probes[probe_index].present_bits |= if may_exist { get_key_bit(hash) } else { 0 };
         }
-        probes
+        self.probes
     }
 }
 
@@ -71,9 +113,9 @@ impl Sequencer {
         Prober { state: self.state.clone(), catalog: self.catalog.clone(), catalog_position: self.catalog_position }
     }
 
-    /// Whether the probed rows are absent, unless the overlay has them.
-    pub(super) fn are_written_rows_absent(&self, probe: Probe) -> bool {
-        probe.absent_at.is_some_and(|position| self.has_writes_after(position, probe.catalog_position))
+    /// `probe`, unless the catalog has changed since.
+    pub(super) fn validate_probe(&self, probe: Probe) -> Probe {
+        if probe.catalog_position == self.catalog_position { probe } else { Probe::default() }
     }
 
     /// Whether the overlay has every write after `position`, and the last change of the catalog is at `catalog_position`.
@@ -84,14 +126,6 @@ impl Sequencer {
     }
 }
 
-fn iter_written_rows(submission: &Submission) -> impl Iterator<Item = (&Name, &Key)> {
-    let (insert, mutations) = match &submission.intent.operation {
-        Operation::Insert(insert) => (Some(insert), &[][..]),
-        Operation::Transaction(transaction) if transaction.mutations.len() <= MAX_PROBED_MUTATIONS => {
-            (None, &transaction.mutations[..])
-        }
-        _ => (None, &[][..]),
-    };
-    let inserted_row = insert.map(|insert| (&insert.table, &insert.key));
-    inserted_row.into_iter().chain(mutations.iter().map(|mutation| (&mutation.table, &mutation.key)))
+fn get_key_bit(hash: KeyHash) -> u64 {
+    1 << (hash.0 % u64::from(u64::BITS))
 }

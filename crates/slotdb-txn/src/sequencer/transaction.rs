@@ -115,7 +115,7 @@ pub(super) fn request_transaction_rows(view: &mut View<'_, '_>, transaction: &Tr
             && requested_keys.insert(table.create_row_key(&mutation.key))
         {
             let need = evaluation.get_mutation_need(table, mutation_index, view.time);
-            _ = view.get_row(&table.create_row_key(&mutation.key), need);
+            _ = view.get_written_row(&table.create_row_key(&mutation.key), need);
         }
     }
 }

@@ -9,9 +9,11 @@ use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::MAX_EVALUATED_BYTES;
 use slotdb_format::log::StateKey;
 use slotdb_format::model::{FailedCheck, FailureReason, InvalidInput, Key, KeyRange, Outcome, Value};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::{Run, ScanRequest};
 
+use super::Probe;
 use super::allocation::Pools;
 use super::field_cache::FieldCache;
 use super::json_evaluator::JsonEvaluator;
@@ -39,8 +41,8 @@ pub(super) struct View<'a, 'b> {
     pub time: Timestamp,
     pub evaluated_bytes: usize,
     pub json: JsonEvaluator,
-    /// The committed state is known to store none of the rows that the intent writes.
-    pub are_written_rows_absent: bool,
+    /// Of the rows that the intent writes.
+    pub probe: Probe,
 }
 
 /// Why an evaluation ended without effects.
@@ -77,15 +79,22 @@ impl View<'_, '_> {
 
     /// Like [`Self::get_row`], for a row that the intent inserts or mutates.
     pub fn get_written_row(&mut self, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Missing> {
-        if !self.are_written_rows_absent {
+        let Some(absent_at) = self.probe.find_absent_position(key.keyspace, &key.key) else {
             return self.get_row(key, need);
+        };
+        if let Some(write) = self.overlay.get(key.keyspace, &key.key) {
+            Ok(write.to_record())
+        } else if absent_at >= self.overlay.get_released_position() || is_planted(PlantedBug::TrustStaleProbe) {
+            debug_assert!(
+                !matches!(self.state.get_record(key, ValueNeed::NEVER, self.loader), Ok(Some(_))),
+                "a probe missed {key:?}"
+            );
+            Ok(None)
+        } else if absent_at >= self.state.get_checkpoint().get_position() {
+            Ok(self.state.head.get_shared_from_memory(key).flatten())
+        } else {
+            self.state.get_record(key, need, self.loader)
         }
-        let write = self.overlay.get(key.keyspace, &key.key).map(|write| write.to_record());
-        debug_assert!(
-            write.is_some() || !matches!(self.state.get_record(key, ValueNeed::NEVER, self.loader), Ok(Some(_))),
-            "a probe missed {key:?}"
-        );
-        Ok(write.flatten())
     }
 
     /// The keys from `start` on, examining at most `limit` in each source.

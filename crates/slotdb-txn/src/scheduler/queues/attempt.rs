@@ -12,16 +12,11 @@ use crate::scheduler::cost::{CostClass, EFFECT_COST, KEY_COST, MAX_BASE_CHARGE_F
 use crate::scheduler::io::{Completed, Completion, Job, JobResult, Load, SchedulerOutput};
 use crate::scheduler::queued::QueuedSubmission;
 use crate::sequencer::{Budget, Deferral, JsonMemo};
-use crate::{LoadRequest, LoadedRecords, Probe, Sequencer};
+use crate::{LoadRequest, LoadedRecords, Sequencer};
 
 impl Queues {
     /// Sequences `queued` if it is in the base class and need not wait. Returns the cost.
-    pub(super) fn start_submission(
-        &mut self,
-        mut queued: Box<QueuedSubmission>,
-        probe: Probe,
-        sequencer: &mut Sequencer,
-    ) -> usize {
+    pub(super) fn start_submission(&mut self, mut queued: Box<QueuedSubmission>, sequencer: &mut Sequencer) -> usize {
         if self.backlog.merge_duplicate(&queued) {
             return KEY_COST;
         }
@@ -33,7 +28,7 @@ impl Queues {
             return KEY_COST;
         }
         match self.admit_submission(queued, sequencer) {
-            Some(queued) if queued.class == CostClass::BASE => return self.run_attempt(queued, probe, None, sequencer),
+            Some(queued) if queued.class == CostClass::BASE => return self.run_attempt(queued, None, sequencer),
             Some(queued) => self.enqueue_submission(queued),
             None => {}
         }
@@ -48,7 +43,7 @@ impl Queues {
         sequencer: &mut Sequencer,
     ) -> usize {
         if !self.backlog.is_expired(now, &queued) {
-            return self.start_submission(queued, Probe::default(), sequencer);
+            return self.start_submission(queued, sequencer);
         }
         let attempts = self.finish_submission(&mut queued);
         self.released.extend(attempts);
@@ -69,7 +64,7 @@ impl Queues {
             (queued, memo) = (successor, None);
         }
         match self.admit_submission(queued, sequencer) {
-            Some(queued) => self.run_attempt(queued, Probe::default(), memo, sequencer),
+            Some(queued) => self.run_attempt(queued, memo, sequencer),
             None => KEY_COST,
         }
     }
@@ -129,7 +124,6 @@ impl Queues {
     fn run_attempt(
         &mut self,
         mut queued: Box<QueuedSubmission>,
-        probe: Probe,
         memo: Option<JsonMemo>,
         sequencer: &mut Sequencer,
     ) -> usize {
@@ -147,7 +141,7 @@ impl Queues {
         let (open_bytes, effect_count) = (sequencer.get_open_bytes(), sequencer.get_open_effect_count());
         let time = self.get_next_batch_time(sequencer);
         let (result, time_cost) = self.clock.measure_cost(|| {
-            sequencer.sequence_within_budget(&queued.submission, probe, &queued.loaded, time, &mut budget)
+            sequencer.sequence_within_budget(&queued.submission, queued.probe, &queued.loaded, time, &mut budget)
         });
         let log_cost =
             sequencer.get_open_bytes() - open_bytes + (sequencer.get_open_effect_count() - effect_count) * EFFECT_COST;

@@ -279,8 +279,9 @@ impl Queues {
             }
             self.counters.invalid_entry_count += evaluated_count;
         }
-        let (queued, probe) = match group.sources[item_index] {
-            (Source::Encoded(ref submission), probe) => {
+        let (mut queued, probe) = match group.sources[item_index] {
+            (Source::Encoded, probe) => {
+                let submission = &group.submissions[item_index].0;
                 let decoded = submission.decode().expect("a prepared submission decodes");
                 (Box::new(QueuedSubmission::new(decoded, submission, None, group.received_at)), probe)
             }
@@ -292,7 +293,8 @@ impl Queues {
             }
         };
         self.progress.record_arrival(queued.byte_count, queued.inbox_name);
-        self.start_submission(queued, probe, sequencer)
+        queued.probe = probe;
+        self.start_submission(queued, sequencer)
     }
 
     fn run_background_step(&mut self, now: Instant, sequencer: &mut Sequencer) {

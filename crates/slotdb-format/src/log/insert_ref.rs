@@ -1,0 +1,73 @@
+//! A submitted insert that borrows from its encoding, so that its entry is encoded without any allocation.
+
+use serde::Deserialize;
+
+use super::effect_ref::ValueRef;
+use crate::codec::take_value;
+use crate::ids::{IntentId, Sequence};
+use crate::wire::EncodedSubmission;
+
+/// The layout of a [`crate::model::Submission`] that has only an insert without a table id.
+#[derive(Clone, Copy, Deserialize)]
+pub struct InsertRef<'a> {
+    unfolded_count: usize,
+    pub intent_id: IntentId,
+    pub settled_below: Sequence,
+    _operation_tag: u32,
+    pub table: &'a str,
+    pub key: &'a [u8],
+    #[serde(borrow)]
+    pub(super) value: ValueRef<'a>,
+}
+
+impl<'a> InsertRef<'a> {
+    /// `None` if `submission` has another layout, or is malformed.
+    #[inline]
+    pub fn decode(submission: &'a EncodedSubmission) -> Option<Self> {
+        let (insert, remaining) = submission.is_insert().then(|| take_value::<Self>(submission.as_bytes()))?.ok()?;
+        (insert.unfolded_count == 0 && !insert.table.is_empty() && remaining.is_empty()).then_some(insert)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{KeyspaceId, WriterId};
+    use crate::log::{Effect, Entries, EntriesBuilder, Entry, Origin, StateKey, StoredOutcome, StoredValue};
+    use crate::model::{Insert, Intent, Operation, Submission, Value};
+
+    const INTENT_ID: IntentId = IntentId { writer_id: WriterId(9), sequence: Sequence(300) };
+
+    fn create_intent(operation: Operation) -> Intent {
+        Intent { id: INTENT_ID, settled_below: Sequence(200), operation }
+    }
+
+    #[test]
+    fn borrowed_insert_gets_the_entry_of_the_owned_one() {
+        for value in [Value::from(vec![7; 300]), Value::Json("{}".into())] {
+            let insert = Insert::new("orders", 1, value.clone());
+            let key = StateKey { keyspace: KeyspaceId(17), key: insert.key.as_bytes().clone() };
+            let submission = Submission { unfolded: Vec::new(), intent: create_intent(Operation::Insert(insert)) };
+            let (encoded, mut builder) = (EncodedSubmission::from(&submission), EntriesBuilder::default());
+            builder.append_insert(key.keyspace, InsertRef::decode(&encoded).unwrap());
+            let outcome = StoredOutcome::Committed;
+            let origin = Origin { intent_id: INTENT_ID, settled_below: Sequence(200), outcome, first_position: None };
+            let effects = vec![Effect { key, value: Some(StoredValue::Live { value, expires_at: None }) }];
+            let (entries, expected) = (builder.finish(), Entries::from([Entry { origin: Some(origin), effects }]));
+            assert_eq!(entries, expected);
+            assert_eq!(entries.get_effect_locations(), expected.get_effect_locations());
+        }
+    }
+
+    #[test]
+    fn other_layouts_are_not_borrowed() {
+        let insert = Insert::new("orders", 1, vec![7]);
+        let with_id = create_intent(Operation::Insert(Insert { table_id: Some(KeyspaceId(1)), ..insert.clone() }));
+        let plain = create_intent(Operation::Insert(insert));
+        for (unfolded, intent) in
+            [(vec![], with_id), (vec![plain.clone()], plain), (vec![], create_intent(Operation::Abort))]
+        {
+            assert!(InsertRef::decode(&EncodedSubmission::from(&Submission { unfolded, intent })).is_none());
+        }
+    }
+}
