@@ -59,3 +59,24 @@ a month, of which the listing of the inbox is $33. On `slow` at 500 writes/s, 1,
 
 A hash in slot names would let Google and Azure spread the log over partitions. It was not built: collection lists the log from a number
 on, and it is a change of the stored format whose gain no emulator can show.
+
+## An idle cluster
+
+Three idle nodes on `brief` cost $62 a month. Requests a second, from the emulator's counters over 240 s:
+
+| Request | Before | Now | Dollars a month | What bounds it |
+|---|---|---|---|---|
+| LIST of the inbox | 2.5 | 1.44 | 32.9 to 18.9 | A stored row of a node that dies unseen is folded within 1 s, if its LIST, GET and PUT take 100 ms each |
+| PUT of the lease | 1 | 0.34 | 13.1 to 4.5 | How long the last node waits if the leader and a standby vanish together |
+| GET of the next slot | 12.5 | 4.7 | 13.1 to 4.9 | A local read needs a proof from the last 300 ms |
+| GET of the floor | 3 | 0.41 | 3.2 to 0.4 | Nothing: every checkpoint follows a log entry, which the node sees first |
+| All, with collection | | | 62.3 to 29.1 | |
+
+The first write is still one PUT, because the latest listing is always younger than the second that a write to a direct table allows.
+The lease carries its own interval, so a busy cluster's timeouts are unchanged. The price is that losing two of three idle nodes silently takes up to 2 s longer.
+
+Considered and not built:
+
+- **No listing while every follower is connected.** A node that the leader has never heard can still acknowledge a direct insert.
+- **A marker object that such a node writes and the leader GETs,** at a twelfth of a LIST's price. It would save $17, but it changes the rule that decides which of two inserts wins.
+- **No probes without readers.** It saves $5, and makes the first local read wait for a GET.

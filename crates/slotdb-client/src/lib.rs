@@ -13,6 +13,7 @@
 //! - An acknowledged insert is in the unfolded set or at or below the last position. A local read
 //!   takes both at the same moment, when it is transmitted. A strong read waits for the fold instead.
 
+mod coalescing;
 mod error;
 mod io;
 mod link;
@@ -30,6 +31,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use coalescing::Coalescer;
 pub use error::{ClientError, RefusalReason};
 pub use io::{
     Acknowledgement, ClientConfig, ClientLimits, ClientOutput, CloseReason, DEFAULT_TIMEOUT, Reply, Request,
@@ -57,6 +59,7 @@ pub struct Client {
     limits: ClientLimits,
     link: Link,
     relocation: Relocation,
+    coalescer: Coalescer,
     pending: PendingRequests,
     unfolded: UnfoldedInserts,
     /// `WaitUntilFolded` requests, oldest first; some may have timed out.
@@ -77,6 +80,7 @@ impl Client {
             limits: config.limits,
             link: Link::new(config.seed, config.node_count),
             relocation: Relocation::default(),
+            coalescer: Coalescer::default(),
             pending: PendingRequests::default(),
             unfolded: UnfoldedInserts::new(config.limits.max_unfolded_bytes.min(MAX_UNFOLDED_BYTES)),
             fold_waiters: VecDeque::new(),
@@ -97,6 +101,9 @@ impl Client {
         timeout: Duration,
     ) -> Result<StartedRequest, ClientError> {
         let is_new_intent = matches!(request, Request::Write { .. });
+        if !is_new_intent {
+            self.coalescer.end_wait();
+        }
         let (body, size_bytes) = self.create_body(request)?;
         if self.pending.get_waiting_count() >= self.limits.max_pending_requests
             || self.pending.get_total_bytes() + size_bytes > self.limits.max_pending_bytes
@@ -195,6 +202,7 @@ impl Client {
             self.handle_closed(now, connection_id, CloseReason::Failed(reason.to_owned()));
         }
         self.advance_relocation(now);
+        self.coalescer.handle_timeout(now);
         if !self.pending.is_empty() {
             self.outputs.extend(self.link.start_connection(now));
         }
@@ -228,7 +236,9 @@ impl Client {
         if let Some(message) = self.link.poll_control_message() {
             return Some((connection_id, message));
         }
-        let request_id = self.pending.send_queue.find_sendable(self.limits.max_in_flight_requests)?;
+        let request_id = self.pending.send_queue.find_sendable(self.limits.max_in_flight_requests);
+        let request_id =
+            self.coalescer.admit_request(now, request_id, self.pending.send_queue.get_in_flight_count())?;
         self.pending.set_phase(request_id, Phase::InFlight);
         let (message, size_bytes) = self.create_message(now, request_id);
         self.link.get_liveness()?.handle_sent(now, size_bytes);
@@ -238,7 +248,11 @@ impl Client {
     /// When to call [`Self::handle_timeout`]; [`Instant::NEVER`] for an idle client.
     pub fn get_deadline(&self) -> Instant {
         let link_deadline = self.link.get_deadline(!self.pending.is_empty());
-        self.pending.get_deadline().min(link_deadline).min(self.relocation.get_deadline())
+        self.pending
+            .get_deadline()
+            .min(link_deadline)
+            .min(self.relocation.get_deadline())
+            .min(self.coalescer.get_deadline())
     }
 
     /// The highest position that this client has written, read or been given.

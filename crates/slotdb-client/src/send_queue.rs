@@ -65,6 +65,10 @@ impl SendQueue {
         self.classes.iter().filter(|class| class.is_blocked).filter_map(|class| class.queued.first().copied())
     }
 
+    pub fn get_in_flight_count(&self) -> usize {
+        self.in_flight_count
+    }
+
     pub fn has_in_flight(&self) -> bool {
         self.in_flight_count + self.stored_in_flight_count > 0
     }

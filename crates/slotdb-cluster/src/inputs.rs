@@ -23,7 +23,7 @@ impl Node {
         if let Input::Submit { connection_id, .. }
         | Input::Client { connection_id, request: ClientRequest::Submit { .. } } = &input
         {
-            self.advisor.record_submissions(*connection_id);
+            self.advisor.record_submissions(*connection_id, &mut self.effects);
         }
         match input {
             Input::Client { connection_id, request } => self.handle_client_request(now, connection_id, request),
@@ -53,7 +53,7 @@ impl Node {
                 self.advisor.handle_report(instant, link, report, &mut self.effects)
             }
             Input::Peer { message: PeerMessage::AssignLoad(assignment), .. } => {
-                self.advisor.handle_assignment(assignment)
+                self.advisor.handle_assignment(instant, assignment)
             }
             Input::Peer { link, message } => self.handle_peer_message(instant, link, message),
             Input::PeerClosed { link, cause } => match &mut self.role {

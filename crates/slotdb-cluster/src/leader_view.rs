@@ -29,8 +29,6 @@ pub(crate) struct LeaderView {
     pub is_standby: bool,
     /// A leader serves other nodes and not this one, so clients should move.
     pub is_partitioned: bool,
-    /// This node leads, and its followers could serve its clients faster.
-    pub is_saturated: bool,
     /// By how much the cluster's slowness delays the replacement of a failed leader.
     pub detection_delay: Duration,
     /// The leader may have an older format, and then cannot read an inbox object or an abort list of this node.

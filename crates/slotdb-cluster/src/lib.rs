@@ -241,7 +241,8 @@ impl Node {
         }
         let (instant, replica, effects) = (now.instant, &mut self.replica, &mut self.effects);
         let is_current = replica.get_fresh_until().is_some_and(|fresh_until| fresh_until > instant);
-        let load_report = self.advisor.run_due_work(instant, &view, is_current, effects);
+        let load_report =
+            self.advisor.run_due_work(instant, &view, is_current, self.timeouts.get_put_latency(), effects);
         while let Some(connection_id) = self.advisor.poll_disconnect() {
             effects.push(Output::DisconnectClient(connection_id));
             self.ingress.handle_closed(connection_id);

@@ -125,12 +125,17 @@ pub struct CreditGrant {
 pub struct LoadReport {
     /// The sender's clients that follow advice.
     pub client_count: usize,
+    pub sent_at: Instant,
+    /// By how much the recent round trips of these reports exceed the shortest one.
+    pub queueing_delay: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoadAssignment {
     /// How many clients the receiver should have.
     pub target_count: usize,
+    /// The `sent_at` of the report that this answers.
+    pub report_sent_at: Instant,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ const FIRST_ID: ConnectionId = ConnectionId(1);
 impl Scenario {
     /// The newest connection answers with `placement`.
     fn advise(&mut self, placement: Placement) {
-        self.respond(ClientResponse::Advice(Advice { placement }));
+        self.respond(ClientResponse::Advice(Advice { placement, send_interval: Duration::ZERO }));
     }
 
     fn answer_probe(&mut self, placement: Placement) {
@@ -87,4 +87,22 @@ fn subscription_is_omitted_once_after_a_node_closed_the_connection_instead_of_an
         matches!(message, ClientRequest::Subscribe { .. })
     });
     assert_eq!(has_subscribed, [true, false, true]);
+}
+
+#[test]
+fn only_a_busy_client_waits_for_the_send_interval_and_a_read_ends_the_wait() {
+    let mut scenario = Scenario::new();
+    (0..7).for_each(|_| _ = scenario.send_transaction());
+    let send_interval = Duration::from_millis(10);
+    scenario.respond(ClientResponse::Advice(Advice { placement: Placement::Stay, send_interval }));
+    scenario.send_transaction();
+    (0..3).for_each(|_| _ = scenario.start_request(create_transaction(1)));
+    assert_eq!(scenario.take_messages(), []);
+    assert_eq!(scenario.client.get_deadline(), scenario.now + send_interval);
+    scenario.advance_ms(10);
+    assert_eq!(scenario.take_messages().len(), 3);
+    scenario.start_request(create_transaction(1));
+    assert_eq!(scenario.take_messages(), []);
+    scenario.start_request(Request::Status);
+    assert_eq!(scenario.take_messages().len(), 2);
 }

@@ -50,11 +50,6 @@ impl CreditControl {
         self.limit
     }
 
-    /// Whether the last change was a decrease.
-    pub fn is_queue_standing(&self) -> bool {
-        self.increase_count == 0
-    }
-
     pub fn record_usage(&mut self, largest_flow_cost: usize) {
         self.largest_flow_cost = self.largest_flow_cost.max(Some(largest_flow_cost));
     }

@@ -131,22 +131,12 @@ impl Leader {
             is_taking_over: !self.is_active(),
             is_standby: true,
             is_partitioned: self.isolation.is_awaiting_takeover(now, timeouts) && self.is_partitioned(now, timeouts),
-            is_saturated: follower_count >= 2 && self.is_saturated(now),
             ..LeaderView::default()
         }
     }
 
     fn get_grant(&self) -> CreditGrant {
         CreditGrant { limit: self.credits.get_limit(), resend_token: self.scheduler.get_resend_token() }
-    }
-
-    /// Whether fewer clients on this node would help.
-    fn is_saturated(&self, now: Instant) -> bool {
-        if self.followers.get_link_delay(now) <= MAX_LINK_DELAY {
-            return self.credits.is_queue_standing();
-        }
-        // Saturated followers lag too, but only a queue on this node's link delays its PUTs as well.
-        self.get_writer().is_some_and(|writer| writer.get_put_delay() > MAX_LINK_DELAY)
     }
 
     fn get_store_wait(&self, now: Instant) -> Duration {

@@ -1,4 +1,4 @@
-//! Advises clients which node to use.
+//! Advises clients which node to use, and how often to send.
 //!
 //! Each follower that can serve reports its number of clients, and the leader assigns every node a target. A node
 //! above its target tells some clients to look for one below it. A node that is cut off from a working leader still
@@ -6,16 +6,20 @@
 //!
 //! Advice affects only speed, and no request is refused because of it. See `journal/placement.md`.
 
+mod queueing;
 mod shares;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use slotdb_format::collections::HashMap;
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{Advice, ClientResponse, Placement};
 
+use self::queueing::{QueueingDelay, select_send_interval};
 use self::shares::Shares;
 use crate::effects::Effects;
 use crate::io::PeerLink;
@@ -30,10 +34,10 @@ const MAX_BACKOFF_DOUBLINGS: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Advisor {
-    /// The clients that have subscribed and can move.
+    /// The clients that have subscribed, and the send interval that each was last advised in answer to its writes.
+    advised_intervals: HashMap<ConnectionId, Duration>,
+    /// Those of them that can move.
     movable_clients: BTreeMap<ConnectionId, MovableClient>,
-    /// The other clients that have subscribed.
-    pinned_ids: BTreeSet<ConnectionId>,
     /// The clients that have written without subscribing. Only a closed connection moves them.
     unsubscribed_ids: BTreeSet<ConnectionId>,
     disconnects: Vec<ConnectionId>,
@@ -41,6 +45,9 @@ pub(super) struct Advisor {
     target_count: Option<usize>,
     /// `Some` while this node leads.
     shares: Option<Shares>,
+    /// Of the link to the leader.
+    queueing: QueueingDelay,
+    send_interval: Duration,
     next_round_at: Instant,
     /// While the node is cut off, when it next tells its clients to leave.
     next_eviction_at: Option<Instant>,
@@ -70,39 +77,47 @@ impl Advisor {
         self.handle_closed(connection_id);
         if is_movable {
             self.movable_clients.insert(connection_id, MovableClient::default());
-        } else {
-            self.pinned_ids.insert(connection_id);
         }
+        self.advised_intervals.insert(connection_id, self.send_interval);
         let placement = match self.target_count {
             _ if self.next_eviction_at.is_some() => Placement::Leave,
             Some(target_count) if self.movable_clients.len() <= target_count => Placement::Join,
             _ => Placement::Stay,
         };
-        effects.respond(connection_id, ClientResponse::Advice(Advice { placement }));
+        effects.respond(connection_id, create_advice(placement, self.send_interval));
     }
 
-    pub fn record_submissions(&mut self, connection_id: ConnectionId) {
-        if !self.movable_clients.contains_key(&connection_id) && !self.pinned_ids.contains(&connection_id) {
-            self.unsubscribed_ids.insert(connection_id);
+    /// A client learns of a new send interval only when it writes, so an idle one costs nothing.
+    pub fn record_submissions(&mut self, connection_id: ConnectionId, effects: &mut Effects) {
+        match self.advised_intervals.get_mut(&connection_id) {
+            Some(interval) if *interval != self.send_interval => {
+                *interval = self.send_interval;
+                effects.respond(connection_id, create_advice(Placement::Stay, self.send_interval));
+            }
+            Some(_) => {}
+            None => _ = self.unsubscribed_ids.insert(connection_id),
         }
     }
 
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {
         self.movable_clients.remove(&connection_id);
-        self.pinned_ids.remove(&connection_id);
+        self.advised_intervals.remove(&connection_id);
         self.unsubscribed_ids.remove(&connection_id);
     }
 
     pub fn handle_report(&mut self, now: Instant, link: PeerLink, report: LoadReport, effects: &mut Effects) {
         if let Some(shares) = &mut self.shares {
             shares.record_report(now, link, report);
-            effects.send(link, PeerMessage::AssignLoad(LoadAssignment { target_count: shares.get_follower_target() }));
+            let assignment =
+                LoadAssignment { target_count: shares.get_follower_target(), report_sent_at: report.sent_at };
+            effects.send(link, PeerMessage::AssignLoad(assignment));
         }
     }
 
-    pub fn handle_assignment(&mut self, assignment: LoadAssignment) {
+    pub fn handle_assignment(&mut self, now: Instant, assignment: LoadAssignment) {
         if self.shares.is_none() {
             self.target_count = Some(assignment.target_count);
+            self.queueing.record_round_trip(now - assignment.report_sent_at);
         }
     }
 
@@ -112,16 +127,19 @@ impl Advisor {
     }
 
     /// Returns a follower's report for its leader. `is_current` says that the node's state can serve reads.
+    /// `put_latency` is the hedge delay of the leader's PUTs.
     pub fn run_due_work(
         &mut self,
         now: Instant,
         view: &LeaderView,
         is_current: bool,
+        put_latency: Duration,
         effects: &mut Effects,
     ) -> Option<PeerMessage> {
         self.evict_if_partitioned(now, view.is_partitioned, effects);
         if view.health != LeaderHealth::Responsive || view.is_partitioned || !(is_current || view.is_local) {
             (self.target_count, self.shares) = (None, None);
+            self.queueing.discard_shortest_round_trip();
             return None;
         }
         if now < self.next_round_at {
@@ -129,26 +147,29 @@ impl Advisor {
         }
         // The leader gets as many reports a second from all followers as it gets pings from one standby.
         let round_interval = STANDBY_PING_INTERVAL * view.follower_count.max(2) as u32;
-        self.next_round_at = now + round_interval;
-        let client_count = self.movable_clients.values().filter(|client| !client.is_moving(now)).count();
+        self.next_round_at = now + round_interval.min(LINK_TIMEOUT / 3);
+        let client_count = self.movable_clients.len();
         if view.is_local {
             let shares = self.shares.get_or_insert_default();
-            shares.run_round(now, client_count, view.is_saturated);
+            shares.run_round(now, client_count);
             self.target_count = Some(shares.get_leader_target());
         } else {
             self.shares = None;
         }
-        self.advise_surplus(now, client_count, effects);
-        (!view.is_local).then_some(PeerMessage::ReportLoad(LoadReport { client_count }))
+        let queueing_delay = self.shares.as_ref().map_or(self.queueing.get_delay(), Shares::get_queueing_delay);
+        self.send_interval = select_send_interval(self.send_interval, queueing_delay, put_latency);
+        self.advise_surplus(now, effects);
+        (!view.is_local).then_some(PeerMessage::ReportLoad(LoadReport { client_count, sent_at: now, queueing_delay }))
     }
 
-    fn advise_surplus(&mut self, now: Instant, client_count: usize, effects: &mut Effects) {
+    fn advise_surplus(&mut self, now: Instant, effects: &mut Effects) {
         let Some(target_count) = self.target_count else { return };
+        let client_count = self.movable_clients.values().filter(|client| !client.is_moving(now)).count();
         let surplus_count = client_count.saturating_sub(target_count + target_count / SURPLUS_DIVISOR);
         let clients = self.movable_clients.iter_mut().filter(|(_, client)| client.may_advise(now));
         for (connection_id, client) in clients.take(surplus_count.min(client_count.div_ceil(SURPLUS_DIVISOR))) {
             (client.advised_at, client.advice_count) = (Some(now), client.advice_count + 1);
-            effects.respond(*connection_id, ClientResponse::Advice(Advice { placement: Placement::Move }));
+            effects.respond(*connection_id, create_advice(Placement::Move, self.send_interval));
         }
     }
 
@@ -159,9 +180,13 @@ impl Advisor {
             // A client that finds no better node is served in between.
             self.next_eviction_at = Some(now + LINK_TIMEOUT * 2);
             for connection_id in self.movable_clients.keys() {
-                effects.respond(*connection_id, ClientResponse::Advice(Advice { placement: Placement::Leave }));
+                effects.respond(*connection_id, create_advice(Placement::Leave, self.send_interval));
             }
             self.disconnects.extend(std::mem::take(&mut self.unsubscribed_ids));
         }
     }
+}
+
+fn create_advice(placement: Placement, send_interval: Duration) -> ClientResponse {
+    ClientResponse::Advice(Advice { placement, send_interval })
 }

@@ -6,16 +6,18 @@
 
 use std::time::Duration;
 
+/// A longer delay shows a queue. Waking the threads on a message's path can take this long.
+pub(super) const QUEUE_THRESHOLD: Duration = Duration::from_millis(1);
 /// The estimate moves by this fraction of its difference from a longer sample, and from a shorter one. It falls slowly,
 /// since a queue that the send interval has emptied would return without it.
 const RISE_DIVISOR: u32 = 8;
 const FALL_DIVISOR: u32 = 64;
 /// The send interval is this multiple of the queueing delay.
 const INTERVAL_FACTOR: u32 = 2;
-/// It is at most this fraction of the hedge delay of a PUT, and zero below this fraction of that maximum.
+/// It is at most this fraction of the hedge delay of a PUT.
 const MAX_INTERVAL_DIVISOR: u32 = 8;
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(super) struct QueueingDelay {
     shortest_round_trip: Option<Duration>,
     previous_sample: Duration,
@@ -44,14 +46,10 @@ impl QueueingDelay {
 
 /// `put_latency` is the hedge delay of a PUT. Every change costs a message to each client, so a small one is not made.
 pub(super) fn select_send_interval(current: Duration, queueing_delay: Duration, put_latency: Duration) -> Duration {
-    if knob("T", -1.0) >= 0.0 { return Duration::from_secs_f64(knob("T", 0.0) / 1000.0); } // KNOB
-    let max_interval = put_latency / MAX_INTERVAL_DIVISOR;
-    let interval = (queueing_delay * knob("K", INTERVAL_FACTOR as f64) as u32).min(max_interval);
-    match interval {
-        _ if interval.abs_diff(current) < max_interval / MAX_INTERVAL_DIVISOR / 2 + current / 4 => current,
-        _ if interval < max_interval / MAX_INTERVAL_DIVISOR => Duration::ZERO,
-        _ => interval,
+    let min_delay = if current.is_zero() { QUEUE_THRESHOLD * 2 } else { QUEUE_THRESHOLD };
+    if queueing_delay < min_delay {
+        return Duration::ZERO;
     }
+    let interval = (queueing_delay * INTERVAL_FACTOR).min(put_latency / MAX_INTERVAL_DIVISOR);
+    if interval.abs_diff(current) < current / 4 { current } else { interval }
 }
-
-pub fn knob(name: &str, default: f64) -> f64 { std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default) } // KNOB

@@ -1,15 +1,16 @@
 //! Three advisors, of which the first leads, and clients that follow their advice at once.
 
-use std::time::Duration;
-
 use super::*;
 use crate::io::Output;
+
+const PUT_LATENCY: Duration = Duration::from_millis(128);
 
 #[derive(Default)]
 struct Cluster {
     advisors: [Advisor; 3],
     now: Instant,
-    is_leader_saturated: bool,
+    /// Added to the round trip of each follower's report but the first.
+    queueing_delay: Duration,
     stale_index: Option<usize>,
     connection_count: u64,
     move_count: usize,
@@ -56,10 +57,9 @@ impl Cluster {
     fn run_seconds(&mut self, seconds: u32) -> [usize; 3] {
         for index in (0..seconds * 100).flat_map(|_| 0..3) {
             self.now = self.now + Duration::from_millis(10) / 3;
-            let (is_local, is_saturated) = (index == 0, self.is_leader_saturated);
-            let view = LeaderView { follower_count: 2, is_local, is_saturated, ..LeaderView::default() };
+            let view = LeaderView { follower_count: 2, is_local: index == 0, ..LeaderView::default() };
             let (mut effects, is_current) = (Effects::default(), self.stale_index != Some(index));
-            let report = self.advisors[index].run_due_work(self.now, &view, is_current, &mut effects);
+            let report = self.advisors[index].run_due_work(self.now, &view, is_current, PUT_LATENCY, &mut effects);
             take_placements(&mut effects).into_iter().for_each(|(id, _)| self.move_client(index, id));
             if let Some(PeerMessage::ReportLoad(report)) = report {
                 self.advisors[0].handle_report(
@@ -71,7 +71,9 @@ impl Cluster {
                 if let Some(Output::Send { message: PeerMessage::AssignLoad(assignment), .. }) =
                     effects.outputs.pop_front()
                 {
-                    self.advisors[index].handle_assignment(assignment);
+                    let advisor = &mut self.advisors[index];
+                    let delay = if advisor.target_count.is_some() { self.queueing_delay } else { Duration::ZERO };
+                    advisor.handle_assignment(self.now + Duration::from_millis(30) + delay, assignment);
                 }
             }
         }
@@ -86,20 +88,27 @@ fn assert_even(client_counts: [usize; 3]) {
 
 #[test]
 fn clients_return_to_a_restarted_node_once_it_is_current_and_then_stay() {
-    let mut cluster = Cluster { stale_index: Some(2), ..Cluster::new([200, 200, 0]) };
+    let queueing_delay = Duration::from_millis(5);
+    let mut cluster = Cluster { stale_index: Some(2), queueing_delay, ..Cluster::new([200, 200, 0]) };
     assert_eq!(cluster.run_seconds(2), [200, 200, 0]);
     cluster.stale_index = None;
     let client_counts = cluster.run_seconds(1);
     assert_even(client_counts);
-    assert_eq!((cluster.run_seconds(20), cluster.move_count), (client_counts, client_counts[2]));
+    let move_count = cluster.move_count;
+    assert_eq!((cluster.run_seconds(20), cluster.move_count), (client_counts, move_count));
 }
 
 #[test]
-fn clients_leave_a_saturated_leader_and_return_when_it_has_capacity() {
-    let mut cluster = Cluster { is_leader_saturated: true, ..Cluster::new([134, 133, 133]) };
-    assert_eq!(cluster.run_seconds(5)[0], 0);
-    cluster.is_leader_saturated = false;
-    assert_even(cluster.run_seconds(40));
+fn clients_use_the_leader_and_send_at_once_unless_messages_queue() {
+    let mut cluster = Cluster::new([134, 133, 133]);
+    let list_intervals_ms =
+        |cluster: &Cluster| cluster.advisors.each_ref().map(|advisor| advisor.send_interval.as_millis());
+    assert_eq!((cluster.run_seconds(5), list_intervals_ms(&cluster)), ([400, 0, 0], [0; 3]));
+    cluster.queueing_delay = Duration::from_millis(40);
+    assert_even(cluster.run_seconds(3));
+    assert!(list_intervals_ms(&cluster).iter().all(|interval_ms| (12..=16).contains(interval_ms)));
+    cluster.queueing_delay = Duration::ZERO;
+    assert_eq!((cluster.run_seconds(15), list_intervals_ms(&cluster)), ([400, 0, 0], [0; 3]));
 }
 
 #[test]
@@ -108,12 +117,23 @@ fn partitioned_node_advises_subscribers_and_disconnects_only_other_writers() {
     let [movable_id, pinned_id, unsubscribed_id] = [1, 2, 3].map(ConnectionId);
     advisor.add_subscriber(movable_id, true, &mut effects);
     advisor.add_subscriber(pinned_id, false, &mut effects);
-    [movable_id, pinned_id, unsubscribed_id].into_iter().for_each(|id| advisor.record_submissions(id));
+    [movable_id, pinned_id, unsubscribed_id].into_iter().for_each(|id| advisor.record_submissions(id, &mut effects));
     effects.outputs.clear();
     let view = LeaderView { is_partitioned: true, ..LeaderView::default() };
     for now in [Instant(0), Instant(1000)] {
-        advisor.run_due_work(now, &view, true, &mut effects);
+        advisor.run_due_work(now, &view, true, PUT_LATENCY, &mut effects);
     }
     assert_eq!(take_placements(&mut effects), [(movable_id, Placement::Leave)]);
     assert_eq!([advisor.poll_disconnect(), advisor.poll_disconnect()], [Some(unsubscribed_id), None]);
+}
+
+#[test]
+fn new_send_interval_is_advised_once_when_a_subscriber_writes() {
+    let (mut advisor, mut effects) = (Advisor::default(), Effects::default());
+    advisor.add_subscriber(ConnectionId(1), false, &mut effects);
+    advisor.add_subscriber(ConnectionId(2), false, &mut effects);
+    effects.outputs.clear();
+    advisor.send_interval = Duration::from_millis(8);
+    [1, 1, 3].into_iter().for_each(|id| advisor.record_submissions(ConnectionId(id), &mut effects));
+    assert_eq!(take_placements(&mut effects), [(ConnectionId(1), Placement::Stay)]);
 }

@@ -1,6 +1,7 @@
 //! Messages between a client and a node. Responses may arrive in any order.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
@@ -133,6 +134,8 @@ impl ClientResponse {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advice {
     pub placement: Placement,
+    /// A client with many writes in flight should send new ones together, this often. Zero unless packets queue.
+    pub send_interval: Duration,
 }
 
 /// Whether a client should use this node or another. It names no address, since a client may know the nodes by other
