@@ -192,14 +192,14 @@ impl Credits {
             .then_some(PeerMessage::CreditUsage { largest_flow_cost })
     }
 
-    /// No flow gets more than what is left of the node's limits, so the flows together stay below them.
-    /// It is at least 1, so that a write which does not fit is sent and gets a refusal.
+    /// No flow gets more than what is left of the node's limits, so the flows together stay below them. The share of
+    /// `MIN_CLUSTER_COST` comes first, so that others who fill the node do not hold a small load back.
     pub(super) fn compute_limit(&self) -> usize {
         let usage = &self.usage;
         let min_limit = MIN_CLUSTER_COST / (self.node_count * usage.base_flow_count.max(1));
         let free_count = usage.max_pending_count.saturating_sub(usage.pending_count);
-        let free_cost = usage.get_free_bytes().min(free_count.saturating_mul(WRITE_OVERHEAD_COST));
-        self.leader_limit.max(min_limit).min(free_cost).max(1)
+        let free_cost = usage.get_free_bytes(false).min(free_count.saturating_mul(WRITE_OVERHEAD_COST));
+        self.leader_limit.min(free_cost).max(min_limit).max(1)
     }
 }
 
@@ -211,15 +211,17 @@ impl NodeUsage {
         let max_state_bytes = if is_base_class { self.max_state_bytes } else { self.max_state_bytes / 4 * 3 };
         if self.pending_count >= self.max_pending_count {
             Some(WriteLimit::PendingCount(self.max_pending_count as u64))
-        } else if byte_count > self.get_free_bytes() / 2 && self.pending_bytes > 0 {
+        } else if byte_count > self.get_free_bytes(is_base_class) / 2 && self.pending_bytes > 0 {
             Some(WriteLimit::PendingBytes(self.max_pending_bytes as u64))
         } else {
             (state_bytes > max_state_bytes).then_some(WriteLimit::StateMemory(max_state_bytes as u64))
         }
     }
 
-    fn get_free_bytes(&self) -> usize {
-        self.max_pending_bytes.saturating_sub(self.pending_bytes)
+    /// The last sixteenth is for the base class.
+    fn get_free_bytes(&self, is_base_class: bool) -> usize {
+        let reserved_bytes = if is_base_class { 0 } else { self.max_pending_bytes / 16 };
+        self.max_pending_bytes.saturating_sub(self.pending_bytes + reserved_bytes)
     }
 }
 

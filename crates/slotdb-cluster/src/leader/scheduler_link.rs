@@ -165,3 +165,45 @@ impl SchedulerLink {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::ids::{IntentId, Sequence, WriterId};
+    use slotdb_format::model::{Intent, Operation, Submission};
+    use slotdb_format::wire::EncodedSubmission;
+
+    use super::*;
+
+    fn start_link() -> SchedulerLink {
+        SchedulerLink::start_scheduler(Instant(0), SchedulerLimits::default(), &mut Effects::default())
+    }
+
+    #[test]
+    fn queueing_delay_is_the_age_of_the_oldest_unreleased_submission() {
+        let id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
+        let intent = Intent { id, settled_below: Sequence(0), operation: Operation::Abort };
+        let submission = EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent });
+        let mut link = start_link();
+        for time_us in [1000, 3000] {
+            link.submit_group(Instant(time_us), vec![submission.clone(); 2].into(), None);
+        }
+        let delays_ms = [1, 2, 1].map(|released_count| {
+            let released_bytes = QueuedBytes { forwarded: submission.get_byte_count() * released_count, inbox: 0 };
+            link.record_progress(released_bytes, BacklogStatus::default());
+            link.get_queueing_delay(Instant(10_000)).as_millis()
+        });
+        assert_eq!(delays_ms, [9, 7, 0]);
+    }
+
+    #[test]
+    fn resend_token_changes_once_when_the_backlog_has_room_after_an_overflow() {
+        let mut link = start_link();
+        let tokens = [(true, false), (true, true), (true, false), (false, false), (false, false)].map(
+            |(is_nearly_full, has_overflowed)| {
+                link.record_progress(QueuedBytes::default(), BacklogStatus { is_nearly_full, has_overflowed });
+                link.get_resend_token()
+            },
+        );
+        assert_eq!(tokens, [0, 0, 0, 1, 1]);
+    }
+}

@@ -83,6 +83,8 @@ fn small_load_has_credit_whatever_the_leader_grants_and_a_lost_leader_changes_no
     assert_eq!([FLOODING, OTHER].map(|id| scenario.submit_writes(id, 100, SMALL_BYTES)), [100; 2]);
     assert_eq!(scenario.credits.compute_limit(), MIN_CLUSTER_COST / 4);
     assert_eq!(scenario.credits.poll_report(Instant(1_000_000)), None);
+    scenario.credits.usage.pending_bytes = scenario.credits.usage.max_pending_bytes;
+    assert_eq!(scenario.credits.compute_limit(), MIN_CLUSTER_COST / 4);
 }
 
 #[test]
@@ -107,6 +109,6 @@ fn end_of_each_limit_on_bytes_is_left_to_smaller_writes() {
     let lower_limit = Some(WriteLimit::StateMemory(max_state_bytes as u64 / 4 * 3));
     assert_eq!(find_limits(&usage, max_state_bytes), [None, lower_limit]);
     assert_eq!(find_limits(&usage, max_state_bytes + 1)[0], Some(WriteLimit::StateMemory(max_state_bytes as u64)));
-    usage.pending_bytes = max_bytes - LARGE_BYTES;
+    usage.pending_bytes = max_bytes / 16 * 15 - LARGE_BYTES;
     assert_eq!(find_limits(&usage, 0), [None, Some(WriteLimit::PendingBytes(max_bytes as u64))]);
 }
