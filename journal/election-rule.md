@@ -99,17 +99,30 @@ to 100-140 ms. The first takeover took 106 ms and the later ones 251-485, nearly
 - **Presence slots served only the election.** They also showed a node that it was cut off from an idle leader. A node that nobody answers now assumes so.
 - **`local` reads on a slow store need a larger staleness bound.** A waiting read compared each proof with the present time instead of its own arrival. The bound is unchanged.
 
+## Long stalls under overlapping faults
+
+`slotdb-sim stalls` had a stall of over 3.5 s in 2 of 400 seeds, and in 12 of 2,800.
+
+| Change | Result |
+|---|---|
+| Count the detection delay once in the lease rule, not again for each standby ahead | The 12 of 2,800 already have it, so no gain was seen. Kept, since it only removes a wait that the conditional PUT makes unnecessary |
+| `NotLeader` says how long ago its sender heard the leader | Seven of the 12 seeds fell below 3.5 s, six of them below 1.9. A later build, with other random draws, still had 10 of 2,800, and 4.4 s at most |
+
+A log of each follower's rank showed the second cause. The two followers' tolerances differed by more than a takeover timeout, so one still answered that it heard a paused leader.
+The standby took itself for cut off and gave up its rank, and the other node then left it a turn. The stalls that remain have three faults at once, most of them with a tolerance at its limit of 2 s.
+
+An audit had seen a starved candidate take 8.9 s. Pauses alone do not explain that: in the simulation, one that runs for 10 ms of every 100 leads within 300 ms. It also needs
+seconds of CPU time, and a standby kept its rank however far it lagged. It now loses it. That this was the cause is inferred. Three runs of that audit on 4 cores then stalled for at most 2.3 s.
+
+Seed 522121 stalled for 23 s behind a candidate that advertised a PUT latency of 5.3 s; [takeover-bytes.md](takeover-bytes.md) has the cause.
+Seed 590220 made slow progress through the inbox: only the one search after a find came early, so a writer that waits for each verdict took 508 ms a write. It takes 223.
+
 ## What remains
 
 - In a cluster of two, a partition between the nodes causes a takeover, and a delay of one link can. The old leader does not take the log back.
 - A standby without agreement waits for the lease, 1.0 to 1.8 s. Before, it read the log and took over within 200 ms.
 - One delay of up to 320 ms slows a failover in the next 13 s by as much.
 - A leader that reaches only the store, and whose links stay open, starts about 30 slots before it stops. The first claim is then void, and the slowest hold about 250 ms.
-- Overlapping faults stall a healthy node for over 3.5 s in 2 of 400 seeds (`slotdb-sim stalls`, 111 and 109: 4.27 and 3.88 s). The test bounds 24 seeds by 3.5 s, so a
-  change that shifts the random draws can fail it. In the traces read, the leader pauses while a follower is partitioned. Nobody agrees, so the lease decides, and a tolerance
-  of about 1 s, learned from the earlier faults, is part of several consecutive timeouts. Counting it once in `follower/lease_rule.rs` has not been tried.
+  In 8 of 120 simulated partitions the second was void too, and the failover took 215 to 285 ms.
 - A leader that cannot receive still writes. If it wins a slot between the candidate's GET and its fence, the candidate reads that slot again: 195 ms instead of 150 in
   1 of 10 simulated seeds. The test's limit for this fault is therefore 200 ms, against 180 for a pause.
-- A stale estimate can delay a takeover by far more. Seed 522121, one of 200,000, stalls for 23 s and so fails the simulation's limit of 15. Two of three nodes lose the store, and one of them
-  becomes a candidate. It advertises a PUT latency of 5.3 s, apparently from responses that an earlier outage delayed, and failed PUTs give no new sample. The healthy node derives its silence,
-  rank and probe timeouts from that. Dropping the samples that span an outage has not been tried.

@@ -217,8 +217,8 @@ The audit's second round also used `gcs`, `degraded`, `tail` and `correlated`. N
 | A hold that joined a batch during a stall of the log expired early by the batch's age | 6 of 15 runs with dense faults; after the fix, none of 12, which include those 6 seeds | Fixed; see `log-time.md` |
 | The upgrade stepped log time forward by 1 s, so live holds expired early | 1 of 8 upgrades at first. None of 6 after the fix, which include that seed | Fixed; see `log-time.md` |
 | A node could not start on a store that accepts one write a second to a key. Once the reply to the probe's winning create was lost, each retry needed all three creates to be answered, and two were throttled | Audit, `--storage-profile slow --seed 418`. The node exited after 20 s | Fixed |
-| On `slow`, a restart of all nodes can stall the log for longer than the audit's 6 s | The same seed: 7.5 s before that fix, and 6.2 s after it. After its last fault, the next leader needed 3.1 s to finish its probe, half of that for throttled deletes, 1.6 s to win the lease and 1.9 s to commit. On cffd371 all three runs on `slow` exceeded the limit: 7.0, 9.0 and 6.2 s with seeds 418, 2018 and 2118. Seed 2018 also waited for the probe; 2118 was not examined | Open. The documents give no bound, and the audit's limit was not changed |
-| Under overload, a candidate with a tenth of its CPU time took 8.9 s, and the one healthy node did not replace it | On cffd371, `--seed 2012 --duration-s 45 --overload-writes 30000 --http-callers 4 --backups 1`, beside three other runs on 8 cores: a stall of 8.4 s. Two more runs of that seed, without the backup and with 8 cores to themselves, stalled for under 0.9 s | Open. The cause is not isolated |
+| On `slow`, a restart of all nodes can stall the log for longer than the audit's 6 s | The same seed: 7.5 s before that fix, and 6.2 s after it. After its last fault, the next leader needed 3.1 s to finish its probe, half of that for throttled deletes, 1.6 s to win the lease and 1.9 s to commit. On cffd371 all three runs on `slow` exceeded the limit: 7.0, 9.0 and 6.2 s with seeds 418, 2018 and 2118. Seed 2018 also waited for the probe; 2118 was not examined | A node no longer waits for the throttled deletes. The three seeds then stalled for 3.7, 5.0 and 3.8 s, on a machine of their own |
+| Under overload, a candidate with a tenth of its CPU time took 8.9 s, and the one healthy node did not replace it | On cffd371, `--seed 2012 --duration-s 45 --overload-writes 30000 --http-callers 4 --backups 1`, beside three other runs on 8 cores: a stall of 8.4 s. Two more runs of that seed, without the backup and with 8 cores to themselves, stalled for under 0.9 s | Not reproduced. A standby that lags now loses its rank; see `election-rule.md` |
 | A backup of a zonal database during a takeover failed its own verification with a missing slot | 1 run on 6c4e824 | A review had just found and fixed such holes. That this was the same fault is inferred; it did not recur |
 
 Three changes of limits by others were judged:

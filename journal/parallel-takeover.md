@@ -57,7 +57,7 @@ A takeover waits for the slowest of about 100 PUTs, so a store with a tail gains
 but writes every key twice within a second, which some stores refuse. It was not tried.
 
 On separate machines with TLS and a network that limits packets, ten takeovers of an earlier build that followed a fault took 119 to 331 ms.
-In the slow ones the claim and the fences were late together, which points at the link or at handshakes. The cause was not isolated.
+In the slow ones the claim and the fences were late together, which points at the link or at handshakes. See the last section.
 
 No log of a real node that was inspected had a void claim. In the simulation, with the leader's last 60 ms of messages lost and a window of 32, eight of ten seeds had one.
 Seven of those took 1.14 to 1.35 times the slowest PUT, against 1.13 to 1.27 without a void claim, and one took 2.01.
@@ -84,16 +84,16 @@ The model check runs the real `Epoch` and `LogReader` against an oracle with its
 Early data slots and void claims multiply the states: three candidates with a window of 2 and 11 slots no longer finished in 10 minutes, and now have 8 slots and start with a leader.
 The search that finds the reused epoch id did not finish without that bug either. Nodes of formats 1 and 2 are modelled by their rules, not by their code.
 
-## On 64 machines, a killed leader is not replaced faster
+## On 64 machines, a killed leader was not replaced faster
 
 Three nodes, 400 workers on 60 machines, TLS, peak load, and a kill every 3.5 s with a restart after 1.2 s. The slowest hold of each of ten kills, in order:
 
 | Build | Median | Kills |
 |---|---|---|
 | Release | 451 | 344, 355, 408, 458, 412, 533, 444, 463, 462, 502 |
-| Now | 624 | 288, 238, 255, 1,824, 1,182, 474, 927, 464, 2,160, 774 |
-| Now | 425 | 146, 198, 254, 341, 443, 408, 489, 912, 575, 502 |
-| Now | 500 | 165, 204, 481, 518, 281, 666, 1,020, 414, 610, 1,229 |
+| This design | 624 | 288, 238, 255, 1,824, 1,182, 474, 927, 464, 2,160, 774 |
+| This design | 425 | 146, 198, 254, 341, 443, 408, 489, 912, 575, 502 |
+| This design | 500 | 165, 204, 481, 518, 281, 666, 1,020, 414, 610, 1,229 |
 | One slot in a tenth of the PUT latency until the claim is valid | 432 | 168, 231, 288, 736, 618, 337, 565, 470, 394, 520 |
 | The same | 509 | 254, 354, 1,083, 657, 458, 2,294, 1,830, 272, 547, 471 |
 | `--slot-interval-ms 4.15` | 537 | 234, 1,925, 603, 237, 3,140, 1,088, 470, 378, 713, 284 |
@@ -102,4 +102,4 @@ The first kill or two meet the target, and pauses do throughout (median 278, aga
 The first guess was that a candidate's early data slots take the fences' link and connections. Starting few of them changed nothing, here or on one machine (medians 150 and 163
 against 147), and neither did the release's slot rate; so that change was dropped. What remains is a guess with some support: every later candidate has restarted seconds before, clients never
 return to a restarted node and so reconnect all at once, and the network loses packets. Each node's kernel had resent 3,400 to 4,000 SYNs over all runs, and a lost SYN costs 1 s.
-Ten machines showed the same (166, 176, 315, 460, 1,268, 2,413, 520, 418, 819, 552), and with 12 s between kills it was gone (165-302). A takeover needs more connections than the release's did. Next to try: count the new connections of a takeover, and spread the clients again after a restart.
+Ten machines showed the same (166, 176, 315, 460, 1,268, 2,413, 520, 418, 819, 552), and with 12 s between kills it was gone (165-302). That guess was wrong; [takeover-bytes.md](takeover-bytes.md) has the cause.
