@@ -72,8 +72,7 @@ only lowers how many are needed. A worker's timer counts as latency too. asyncio
 from 1.05 to 0.45 ms (Rust: 0.1); its effect on p99 is lost in the noise. Node.js has no finer timer, and lags by 0.9 ms.
 
 Runs in turn cannot resolve 5 ms on these machines: on the final commit Rust gave 82 to 90 and Python 84 to 99. Running
-the three clients in one on-sale, each on a third of the machines, removes that noise, and is the figure that
-`docs/interface-performance.md` leads with. On a shared 8-core machine the result depends on the machine: with a quarter
+the three clients in one on-sale, each on a third of the machines, removes that noise, and gave 1 to 4 ms. On a shared 8-core machine the result depends on the machine: with a quarter
 of the load, Python's p99 was 0.2 to 3.4 ms above Rust's on one (commit `11d7f2c`) and 3 to 9 ms on a slower one.
 
 ## Large inputs
@@ -191,3 +190,16 @@ CPU µs per request of on-sale workers at 37 requests/s. All versions ran at the
   5,000 plain futures uses 35-120. The tests also pass on uvloop and on Python 3.14, and cancellation works under AnyIO.
 - Link-time optimization about doubles the time that building a package takes, to two minutes on 8 busy cores.
 - The change to the benchmark's worker gained 3% or less and was not kept, so that its figures stay comparable.
+
+## Large results, third pass
+
+The aim was twice Rust's time for a large read. On an 8-core VM, Rust scans 50,000 rows in 36-42 ms, Python in 409-560 and Node.js in 305-354.
+Creating the objects alone takes 121 ms in Python (`marshal.loads`, collector off) and 155 in Node.js (`JSON.parse`), so no decoder can reach that aim.
+In a profile of the Python scan, a third is the one collection that follows the pause, and a sixth is the kernel, with 19,000 page faults.
+Rust itself takes 288-599 ms once it parses the rows into `serde_json::Value`, which the benchmark now has as a column.
+
+What does reach it is doing the same work as Rust: `scan_page_json` returns a page as text, for an endpoint that relays it.
+Python then takes 53 ms and Node.js 61, against Rust's 36 in the same run.
+
+With 400 workers on 32 cores and the earlier data path, hold p99 was 0.8 to 1.3 ms above Rust's in Python and 1.1 to 3.1 in Node.js, and 1 to 4 above with
+the workers on their own machines. Those runs were not repeated, and `docs/interface-performance.md` now has only the 8-core runs, where the gap is 6 to 12.
