@@ -36,6 +36,8 @@ pub(super) struct Link {
     newest_connection_id: ConnectionId,
     state: State,
     subscription: Subscription,
+    /// By `cursor`: the last open connection to the node ended with its subscription unanswered.
+    is_subscription_rejected: Vec<bool>,
     /// Failures since a request was last served.
     failure_count: usize,
     last_failure: Option<String>,
@@ -80,6 +82,7 @@ impl Link {
             newest_connection_id: ConnectionId(0),
             state: State::Closed { backoff_end: Instant::default() },
             subscription: Subscription::Unsent,
+            is_subscription_rejected: vec![false; node_count],
             failure_count: 0,
             last_failure: None,
             denial: None,
@@ -211,12 +214,13 @@ impl Link {
     /// Selects the next node. Returns a denial if a round with one has ended without a handshake.
     pub fn handle_closed(&mut self, now: Instant, reason: CloseReason) -> Option<RefusalReason> {
         let was_drained = matches!(self.state, State::Open { drain_deadline: Some(_), .. });
-        self.subscription = match (self.subscription, &self.state) {
-            (Subscription::Unanswered, _) | (Subscription::Omitted, State::Connecting { .. }) => Subscription::Omitted,
-            _ => Subscription::Unsent,
-        };
+        if matches!(self.state, State::Open { .. }) {
+            self.is_subscription_rejected[self.cursor] = self.subscription == Subscription::Unanswered;
+        }
         self.state = State::Closed { backoff_end: now };
         self.cursor = (self.cursor + 1) % self.node_order.len();
+        self.subscription =
+            if self.is_subscription_rejected[self.cursor] { Subscription::Omitted } else { Subscription::Unsent };
         self.last_failure = Some(match reason {
             CloseReason::Failed(message) => message,
             // A seal explains why the other addresses serve another database, and names it.
