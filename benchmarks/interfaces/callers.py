@@ -7,7 +7,9 @@ A client library runs in a program of its own, which reads each list as one line
 |---|---|---|
 | `get`; `get_many`; `scan` | `key`, `local`; `keys`; `prefix`, `index` | The rows |
 | `insert`; `insert_concurrently` | `key`, `value`; `rows` | Whether all rows were accepted |
-| `create`; `increment`; `update` | `rows`; `keys`, `path`; `key`, `path`, `value` | The outcome of one transaction |
+| `create`; `update` | `rows`; `key`, `path`, `value` | The outcome of one transaction |
+| `increment`; `allocate` | `keys`, `path`; `pool`, `count`, `value` | `{"results": ...}` of one transaction |
+| `increment_once`; `lookup` | `keys`, `path`, `idempotency_key`; `idempotency_key` | The same, of a closure or key |
 | `closure` | `keys`, `path` | Reads the rows, adds 1 to each one's field, and returns the fields' sum |
 | `create_index` | `index`, `path` | `null` |
 | `scan_by_cursor` | `prefix`, `limit` | The rows, read a page at a time with each page's cursor |
@@ -77,7 +79,7 @@ class ParsingLibrary(Library):
 
 
 class Http(Interface):
-    unsupported_calls = frozenset(["insert_concurrently"])
+    unsupported_calls = frozenset(["insert_concurrently", "increment_once"])
 
     def __init__(self, cluster: Cluster) -> None:
         self.connection = http.client.HTTPConnection(cluster.http_address, timeout=TIMEOUT_SECONDS)
@@ -126,8 +128,10 @@ class Http(Interface):
                 return convert_previous_rows(self.read_change_sets(f"watch?{urlencode(query)}", call["count"]))
             case "resolve":
                 return self.send_request("POST", "resolve", {"idempotency_key": call["idempotency_key"]})["outcome"]
+            case "lookup":
+                return convert_verdict(self.send_request("GET", f"verdict?idempotency_key={call['idempotency_key']}"))
             case _:
-                return self.send_request("POST", "transactions", create_transaction(table, call))["outcome"]
+                return convert_verdict(self.send_request("POST", "transactions", create_transaction(table, call)))
 
     def get_rows(self, table: str, keys: list[Any], consistency: str) -> list[Any]:
         body = {"keys": [{"table": table, "key": key} for key in keys]}
@@ -199,7 +203,7 @@ class Http(Interface):
 
 
 class CommandLine(Interface):
-    unsupported_calls = HTTP_ONLY_CALLS | {"get_many", "insert_concurrently", "closure"}
+    unsupported_calls = HTTP_ONLY_CALLS | {"get_many", "insert_concurrently", "closure", "increment_once"}
 
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
@@ -234,8 +238,10 @@ class CommandLine(Interface):
                 return convert_changes(self.run_command(["watch", table, *flags]))
             case "resolve":
                 return self.run_command(["resolve", "--idempotency-key", call["idempotency_key"]])[0]["outcome"]
+            case "lookup":
+                return convert_verdict(*self.run_command(["lookup-key", call["idempotency_key"]]))
             case _:
-                return self.run_command(["transaction"], create_transaction(table, call))[0]["outcome"]
+                return convert_verdict(*self.run_command(["transaction"], create_transaction(table, call)))
 
     def run_command(self, arguments: list[str], input_value: object = None) -> list[Any]:
         input_bytes = b"" if input_value is None else encode_json(input_value)
@@ -257,14 +263,20 @@ def start_interfaces(cluster: Cluster) -> dict[str, Interface]:
 
 
 def create_transaction(table: str, call: Call) -> dict[str, Any]:
-    """The JSON form of a `create`, `increment` or `update` call."""
+    """The JSON form of a `create`, `increment`, `allocate` or `update` call."""
     if call["call"] == "create":
         mutations = [{"key": key, "value": value} for key, value in call["rows"]]
     elif call["call"] == "increment":
         mutations = [{"key": key, "path": call["path"], "delta": 1} for key in call["keys"]]
+    elif call["call"] == "allocate":
+        mutations = [{"prefix": []} | {name: call[name] for name in ["pool", "count", "value"]}]
     else:
         mutations = [{"key": call["key"], "set": {call["path"]: call["value"]}}]
     return {"mutations": [{"op": call["call"], "table": table, **mutation} for mutation in mutations]}
+
+
+def convert_verdict(verdict: dict[str, Any]) -> object:
+    return {"results": verdict["results"]} if "results" in verdict else verdict["outcome"]
 
 
 def convert_changes(change_sets: list[Any]) -> list[Any]:

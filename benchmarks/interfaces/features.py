@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
-from callers import Call, start_interfaces
+from callers import Call, create_transaction, start_interfaces
 from cluster import Cluster
 from tables import Table
 
@@ -60,8 +60,27 @@ def generate_increments(table: Table, row_count: int, call: str = "increment") -
     while keys := table.choose_group():
         for key in keys:
             table.rows[key]["count"] += 1
-        total = sum(table.rows[key]["count"] for key in keys)
-        yield {"call": call, "keys": keys, "path": "count"}, total if call == "closure" else "committed"
+        counts = [table.rows[key]["count"] for key in keys]
+        fields = {"keys": keys, "path": "count", "idempotency_key": table.generator.randbytes(16).hex()}
+        yield {"call": call} | fields, sum(counts) if call == "closure" else {"results": counts}
+
+
+def generate_allocations(table: Table, count: int) -> Calls:
+    pool = Table(table.cluster, table.generator)
+    pool.write_groups(6, 10_000)
+    for keys in zip(*[iter(sorted(pool.rows))] * count, strict=False):
+        value = {"cart": table.generator.randbytes(8).hex()}
+        table.rows |= dict.fromkeys(keys, value)
+        call = {"call": "allocate", "pool": pool.name, "count": count, "value": value}
+        yield call, {"results": [list(map(list, keys))]}
+
+
+def generate_lookups(table: Table, row_count: int) -> Calls:
+    for call, expected in generate_increments(table, row_count):
+        transaction = create_transaction(table.name, call) | {"idempotency_key": call["idempotency_key"]}
+        table.http.connection.close()
+        table.http.send_request("POST", "transactions", transaction)
+        yield {"call": "lookup", "idempotency_key": call["idempotency_key"]}, expected
 
 
 def generate_updates(table: Table, size_bytes: int) -> Calls:
@@ -156,6 +175,20 @@ CASES: dict[str, tuple[str, int, Callable[[Table], Calls]]] = {
     "Transaction, 1,000 rows": ("create", 3, partial(generate_transactions, row_count=1000)),
     "Counter, 1 row": ("increment", 15, partial(generate_increments, row_count=1)),
     "Counter, 1,000 rows": ("increment", 5, partial(generate_increments, row_count=1000)),
+    "Allocation, 4 keys": ("allocate", 15, partial(generate_allocations, count=4)),
+    "Allocation, 1,000 keys": ("allocate", 3, partial(generate_allocations, count=1000)),
+    "Key lookup, 1 result": ("lookup", 15, partial(generate_lookups, row_count=1)),
+    "Key lookup, 1,000 results": ("lookup", 3, partial(generate_lookups, row_count=1000)),
+    "Keyed closure, 2 counters": (
+        "increment_once",
+        15,
+        partial(generate_increments, row_count=2, call="increment_once"),
+    ),
+    "Keyed closure, 1,000 counters": (
+        "increment_once",
+        3,
+        partial(generate_increments, row_count=1000, call="increment_once"),
+    ),
     "Patch, 300 B row": ("update", 15, partial(generate_updates, size_bytes=300)),
     "Patch, 500 kB row": ("update", 5, partial(generate_updates, size_bytes=LARGE_VALUE_BYTES)),
     "Closure, 2 rows": ("closure", 15, partial(generate_increments, row_count=2, call="closure")),

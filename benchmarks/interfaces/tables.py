@@ -35,6 +35,7 @@ class Table:
 
     def __init__(self, cluster: Cluster, generator: random.Random) -> None:
         self.name = f"table_{next(TABLE_NUMBERS)}"
+        self.cluster = cluster
         self.generator = generator
         self.http = Http(cluster)
         self.rows: dict[Key, Any] = {}

@@ -10,8 +10,8 @@ use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use slotdb::json::{JsonKey, JsonVerdict};
 use slotdb::{
-    Change, ChangeKind, Consistency, Database, IndexDefinition, KeyRange, Position, ReadWriteTransaction, Row, Scan,
-    Value, Verdict, WatchOptions,
+    Allocation, Change, ChangeKind, Consistency, Database, IndexDefinition, KeyRange, KeyVerdict, Position,
+    ReadWriteTransaction, Row, Scan, Value, Verdict, WatchOptions,
 };
 
 #[derive(Deserialize)]
@@ -76,6 +76,19 @@ enum Call {
         count: usize,
         other_table: String,
     },
+    Allocate {
+        pool: String,
+        count: u32,
+        value: Json,
+    },
+    Lookup {
+        idempotency_key: String,
+    },
+    IncrementOnce {
+        keys: Vec<JsonKey>,
+        path: String,
+        idempotency_key: String,
+    },
     Resolve {
         idempotency_key: String,
     },
@@ -84,6 +97,7 @@ enum Call {
 enum Output {
     Json(Json),
     Verdict(Verdict),
+    KeyVerdict(KeyVerdict),
     Lookups(Vec<Option<Row>>),
     Changes(Vec<Change>),
 }
@@ -175,6 +189,18 @@ async fn execute_call(database: &Database, table: &str, call: Call) -> anyhow::R
             }
             Output::Changes(changes)
         }
+        Call::Allocate { pool, count, value } => {
+            Output::Verdict(builder.allocate(table, Allocation::new(&pool, count, value)).commit().await?)
+        }
+        Call::Lookup { idempotency_key } => {
+            Output::KeyVerdict(database.lookup_key(&idempotency_key).await?.context("the key is unused")?)
+        }
+        Call::IncrementOnce { keys, path, idempotency_key } => {
+            let increment = async |attempt: ReadWriteTransaction| {
+                keys.iter().try_for_each(|key| attempt.increment(table, &key.0, &path, 1))
+            };
+            Output::KeyVerdict(database.run_transaction_once(&idempotency_key, increment).await?.verdict)
+        }
         Call::Resolve { idempotency_key } => Output::Verdict(database.resolve_key(&idempotency_key).await?),
     })
 }
@@ -195,7 +221,8 @@ fn convert_output(output: Output) -> anyhow::Result<Json> {
     let convert_row = |key, value: Value| anyhow::Ok(Json::Array(vec![json!(JsonKey(key)), parse_value(&value)?]));
     match output {
         Output::Json(json) => Ok(json),
-        Output::Verdict(verdict) => Ok(JsonVerdict::from(verdict).outcome.into()),
+        Output::Verdict(verdict) => Ok(convert_verdict(verdict.into())),
+        Output::KeyVerdict(verdict) => Ok(convert_verdict(verdict.into())),
         Output::Lookups(rows) => {
             rows.into_iter().map(|row| row.map_or(Ok(Json::Null), |row| convert_row(row.key, row.value))).collect()
         }
@@ -206,6 +233,10 @@ fn convert_output(output: Output) -> anyhow::Result<Json> {
             })
             .collect(),
     }
+}
+
+fn convert_verdict(JsonVerdict { outcome, results, .. }: JsonVerdict) -> Json {
+    if results.is_empty() { outcome.into() } else { json!({ "results": results }) }
 }
 
 fn parse_value(value: &Value) -> serde_json::Result<Json> {

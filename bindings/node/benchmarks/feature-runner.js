@@ -55,12 +55,22 @@ const EXECUTORS = {
     const changes = await readChanges(database.watch([table, other_table], { after, previous: true }), count);
     return changes.map((change) => change?.previous);
   },
+  allocate: ({ table, pool, count, value }) =>
+    commitBuilder(database.transaction().allocate(table, value, { pool, prefix: [], count })),
+  lookup: async ({ idempotency_key }) => ({ results: (await database.lookupKey(idempotency_key))?.results }),
+  async increment_once({ table, keys, path, idempotency_key }) {
+    const { verdict } = await database.runTransactionOnce(idempotency_key, (attempt) => {
+      for (const key of keys) attempt.increment(table, key, path);
+    });
+    return { results: verdict.results };
+  },
   resolve: async ({ idempotency_key }) => (await database.resolveKey(idempotency_key)).outcome,
 };
 
 /** @param {import("slotdb").TransactionBuilder} builder */
 async function commitBuilder(builder) {
-  return (await builder.commit()).outcome;
+  const { results, outcome } = await builder.commit();
+  return results.length > 0 ? { results } : outcome;
 }
 
 /**

@@ -59,18 +59,38 @@ def execute_call(table: str, call: dict[str, Any]) -> object:
             return [change for change_set in change_sets for change in change_set.changes]
         case "resolve":
             return database.resolve_key(call["idempotency_key"]).outcome
+        case "lookup":
+            return convert_verdict(database.lookup_key(call["idempotency_key"]))
+        case "increment_once":
+            run = database.run_transaction_once(
+                call["idempotency_key"], lambda attempt: add_increments(attempt, table, call)
+            )
+            return convert_verdict(run.verdict)
         case _:
-            return build_transaction(table, call).commit().outcome
+            return convert_verdict(build_transaction(table, call).commit())
+
+
+def convert_verdict(verdict: slotdb.Verdict | slotdb.KeyVerdict | None) -> object:
+    assert verdict is not None
+    return {"results": verdict.results} if verdict.results else verdict.outcome
+
+
+def add_increments(
+    transaction: slotdb.TransactionBuilder | slotdb.ReadWriteTransaction, table: str, call: dict[str, Any]
+) -> None:
+    for key in call.get("keys", []):
+        transaction.increment(table, tuple(key), call["path"])
 
 
 def build_transaction(table: str, call: dict[str, Any]) -> slotdb.TransactionBuilder:
     builder = database.transaction()
     if call["call"] == "update":
         return builder.update(table, tuple(call["key"]), {call["path"]: call["value"]})
+    if call["call"] == "allocate":
+        return builder.allocate(table, call["value"], pool=call["pool"], prefix=(), count=call["count"])
     for key, value in call.get("rows", []):
         builder.create(table, tuple(key), value)
-    for key in call.get("keys", []):
-        builder.increment(table, tuple(key), call["path"])
+    add_increments(builder, table, call)
     return builder
 
 
