@@ -11,7 +11,7 @@ use slotdb_format::ids::{IntentId, Sequence, WriterId};
 use slotdb_format::log::Batch;
 use slotdb_format::model::*;
 use slotdb_format::time::Timestamp;
-use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
+use slotdb_txn::{Checkpoint, LoadRequest, LoadedRecords, Probe, Sequencer, State};
 
 /// Eight groups fill a row, and leave one seat that no later buyer can use.
 const SEATS_PER_ROW: u32 = 33;
@@ -37,9 +37,8 @@ impl Leader {
                 let start = Instant::now();
                 let result = self.sequencer.sequence_submission(&submission, Probe::default(), &loaded, Timestamp(1));
                 sequencer_time += start.elapsed();
-                let (Err(request), start) = (result, Instant::now()) else { break };
-                loaded = futures::executor::block_on(request.execute()).expect("the state is in memory");
-                load_time += start.elapsed();
+                let Err(request) = result else { break };
+                loaded = execute_load(request, &mut load_time);
             }
         }
         let (time, entries) = self.sequencer.take_batch().expect("each operation has an entry");
@@ -47,8 +46,18 @@ impl Leader {
         self.state.apply_batch(&Arc::new(Batch { first_position: self.state.get_position().next(), time, entries }));
         let start = Instant::now();
         self.sequencer.advance_state(self.state.get_view(), None);
-        [sequencer_time + start.elapsed(), load_time]
+        let step = self.sequencer.run_background_step(Timestamp(1));
+        sequencer_time += start.elapsed();
+        step.loads.into_iter().for_each(|request| _ = execute_load(request, &mut load_time));
+        [sequencer_time, load_time]
     }
+}
+
+fn execute_load(request: LoadRequest, load_time: &mut Duration) -> LoadedRecords {
+    let start = Instant::now();
+    let loaded = futures::executor::block_on(request.execute()).expect("the state is in memory");
+    *load_time += start.elapsed();
+    loaded
 }
 
 fn create_transaction(table: &str, keys: impl Iterator<Item = Key>, kind: &MutationKind) -> Operation {

@@ -126,6 +126,8 @@ fn a_sale_loads_no_more_at_its_end_than_at_its_start() {
             assert_eq!(allocate_seats(&mut database, request_seats(10).adjacent()), expected);
         }
         load_counts.push(database.load_count - load_count);
+        // It reads the next page of the pool, for which no allocation then waits.
+        database.run_background_step();
     }
     assert!(load_counts[1..].iter().all(|count| *count == load_counts[1]), "{load_counts:?}");
     assert_exhausted(&mut database, request_seats(2).adjacent());

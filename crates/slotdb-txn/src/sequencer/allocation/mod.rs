@@ -59,11 +59,15 @@ pub(super) fn allocate_keys<'a>(
     let result = search.search_ranges(allocation);
     let Search { pool, keys, hidden_keys, needs_load, .. } = search;
     hidden_keys.iter().for_each(|key| pool.runs.insert_key(key));
-    match result? {
-        Some((range, gap)) => Err(pools.request_scan(tables, allocation, (range, gap), view)),
-        None if needs_load => Err(Stop::Missing),
-        None if keys.len() == allocation.count as usize => Ok(keys),
-        None => Err(view.create_rejection(pool_table, &Bytes::new(), FailureReason::RowAbsent, None)),
+    match (result?, keys.get(allocation.count as usize - 1)) {
+        (Some((range, gap)), None) => return Err(pools.request_scan(tables, allocation, (range, gap), view)),
+        (Some((_, gap)), Some(last_key)) => pools.read_ahead(tables, last_key.as_bytes(), gap, view),
+        (None, _) => {}
+    }
+    match keys.len() == allocation.count as usize {
+        _ if needs_load => Err(Stop::Missing),
+        true => Ok(keys),
+        false => Err(view.create_rejection(pool_table, &Bytes::new(), FailureReason::RowAbsent, None)),
     }
 }
 
@@ -84,8 +88,8 @@ struct Search<'s, 'a, 'v, 'l> {
 }
 
 impl Search<'_, '_, '_, '_> {
-    /// Takes keys until it has enough or has passed all ranges. If it reaches a part of a range that the index
-    /// does not cover, it returns both.
+    /// Takes keys until it has enough, has passed all ranges, or reaches a part of one that the index does not
+    /// cover. Returns the range in which it ends with its first such part, if that has one.
     fn search_ranges<'r>(&mut self, allocation: &'r Allocation) -> Result<Option<(&'r KeyRange, KeyRange)>, Missing> {
         let run_length = if allocation.is_adjacent { allocation.count } else { 1 };
         for range in allocation.ranges.iter().filter(|range| !range.is_empty()) {
@@ -96,7 +100,7 @@ impl Search<'_, '_, '_, '_> {
                 let next_start = get_successor(&keys[0]);
                 if self.take_if_available(keys)? {
                     if self.keys.len() == allocation.count as usize {
-                        return Ok(None);
+                        return Ok(gap.map(|gap| (range, gap)));
                     }
                     remaining.start = next_start;
                 }

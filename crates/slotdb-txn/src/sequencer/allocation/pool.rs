@@ -31,6 +31,9 @@ const MAX_INDEX_BYTES: usize = 2 * MAX_PASSED_KEY_BYTES;
 /// What an empty index counts as. It bounds the number of indexes that a write visits.
 const POOL_OVERHEAD_BYTES: usize = MAX_INDEX_BYTES / 256;
 
+/// Allocations wait for the first page of a range, so it has one step. Each later one has twice as many, up to this.
+const MAX_PAGE_STEPS: usize = 32;
+
 /// All allocations that wait for one part of a range share its scan.
 type SharedScan = Shared<BoxFuture<'static, Result<Arc<PoolPage>, LoadError>>>;
 
@@ -40,6 +43,7 @@ pub(in crate::sequencer) struct Pools {
     /// Both keyspaces of each pair.
     keyspaces: HashSet<KeyspaceId>,
     observed_position: Position,
+    loads: Vec<LoadRequest>,
 }
 
 #[derive(Default)]
@@ -52,6 +56,8 @@ pub(super) struct Pool {
     covered: RangeSet<Bytes>,
     /// By the key at which each starts.
     scans: BTreeMap<Bytes, SharedScan>,
+    /// By its end, the start and the step count of each page after which no scan has started.
+    last_pages: BTreeMap<Bytes, (Bytes, usize)>,
     /// The size of the expiries and the ranges.
     byte_count: usize,
     used_at: Position,
@@ -103,22 +109,45 @@ impl Pools {
             );
             return InvalidInput(message).into();
         }
+        let scan = self.start_scan(tables, gap, view);
+        view.loader.request_task(scan.map_ok(drop)).into()
+    }
+
+    /// Starts the scan of `gap` if `key`, which has been allocated, is in the page before it.
+    pub(super) fn read_ahead(&mut self, tables: TablePair, key: &Bytes, gap: KeyRange, view: &View<'_, '_>) {
+        if self.pools[&tables].last_pages.get(&gap.start).is_some_and(|(page_start, _)| page_start <= key) {
+            let scan = self.start_scan(tables, gap, view);
+            self.loads.push(LoadRequest::from_task(scan.map_ok(drop)));
+        }
+    }
+
+    /// Returns the scan that is already running, if there is one.
+    fn start_scan(&mut self, tables: TablePair, gap: KeyRange, view: &View<'_, '_>) -> SharedScan {
+        let pool = self.pools.get_mut(&tables).expect("an allocation has used the pool");
         let scan = pool.scans.entry(gap.start.clone()).or_insert_with(|| {
             if pool.watched.gaps(&(gap.start.clone()..gap.end.clone())).next().is_some() {
                 pool.watched.insert(gap.start.clone()..gap.end.clone());
-                pool.byte_count += 2 * (gap.start.len() + gap.end.len() + ENTRY_OVERHEAD_BYTES);
+                pool.byte_count += 3 * (gap.start.len() + gap.end.len() + ENTRY_OVERHEAD_BYTES);
                 // Observing a key's writes again, in order, keeps the invariant.
                 if !is_planted(PlantedBug::PoolSkipsEarlierWrites) {
                     self.observed_position = self.observed_position.min(view.state.get_position());
                 }
             }
-            scan_pool(view.state.head.clone(), tables, gap).map_ok(Arc::new).boxed().shared()
+            let previous_page = pool.last_pages.remove(&gap.start);
+            let step_count = previous_page.map_or(1, |(_, step_count)| MAX_PAGE_STEPS.min(2 * step_count));
+            scan_pool(view.state.head.clone(), tables, gap, step_count).map_ok(Arc::new).boxed().shared()
         });
-        view.loader.request_task(scan.clone().map_ok(drop)).into()
+        scan.clone()
     }
 
-    /// Drops the scans that nobody awaits, and at most one index. The result frees that on another thread.
-    pub fn release_memory(&mut self, catalog: &Catalog) -> Option<LoadRequest> {
+    /// The work for other threads: the scans that read ahead, and freeing an index.
+    pub fn take_loads(&mut self, catalog: &Catalog) -> Vec<LoadRequest> {
+        let release = self.release_memory(catalog);
+        self.loads.drain(..).chain(release).collect()
+    }
+
+    /// Drops the scans that nobody awaits, and at most one index.
+    fn release_memory(&mut self, catalog: &Catalog) -> Option<LoadRequest> {
         for pool in self.pools.values_mut() {
             pool.receive_pages();
             pool.scans.retain(|_, scan| scan.strong_count() != Some(1) || scan.peek().is_some());
@@ -197,7 +226,8 @@ impl Pool {
                     self.set_expiry(key, Some(*expires_at));
                 }
             }
-            self.covered.insert(start..page.end.clone());
+            self.covered.insert(start.clone()..page.end.clone());
+            self.last_pages.insert(page.end.clone(), (start, page.step_count));
         }
     }
 

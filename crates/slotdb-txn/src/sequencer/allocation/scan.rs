@@ -12,7 +12,6 @@ use crate::Snapshot;
 
 /// One step reads this many entries of each table. A page ends once it has as many, which bounds the sequencer's work.
 const STEP_ENTRIES: usize = 4096;
-const MAX_PAGE_STEPS: usize = 32;
 
 /// The table that has the keys, and the table whose rows claim them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +27,7 @@ pub(super) struct PoolPage {
     /// The claimed keys, with the expiry of each claim.
     pub expiries: Vec<(Bytes, Timestamp)>,
     pub end: Bytes,
+    pub step_count: usize,
 }
 
 impl TablePair {
@@ -41,9 +41,11 @@ pub(super) async fn scan_pool(
     snapshot: Snapshot,
     tables: TablePair,
     mut range: KeyRange,
+    max_step_count: usize,
 ) -> Result<PoolPage, LoadError> {
     let mut page = PoolPage::default();
-    for _ in 0..MAX_PAGE_STEPS {
+    while page.step_count < max_step_count {
+        page.step_count += 1;
         let ((members, members_end), (claims, claims_end)) = futures::try_join!(
             list_live_keys(&snapshot, tables.pool, range.clone()),
             list_live_keys(&snapshot, tables.claims, range.clone()),
@@ -73,7 +75,8 @@ async fn list_live_keys(
     keyspace: KeyspaceId,
     range: KeyRange,
 ) -> Result<(Vec<(Bytes, Option<Timestamp>)>, Bytes), LoadError> {
-    let request = ScanRequest { keyspace, range, is_reverse: false, limit: STEP_ENTRIES };
+    // The limit only sizes the first read of each run.
+    let request = ScanRequest { keyspace, range, is_reverse: false, limit: usize::MAX };
     let reader = HeaderReader(&*snapshot.stack.checkpoint.reader);
     let mut scanner = Scanner::new(snapshot.get_visible_layers(), snapshot.position, &reader, &request);
     let (mut keys, mut entry_count) = (Vec::new(), 0);

@@ -88,7 +88,7 @@ impl Sequencer {
             self.advance_queue(keyspace, time, &mut step);
         }
         self.advance_index_build(time, &mut step);
-        step.loads.extend(self.pools.as_mut().and_then(|pools| pools.get_mut().release_memory(&self.catalog)));
+        step.loads.extend(self.pools.iter_mut().flat_map(|pools| pools.get_mut().take_loads(&self.catalog)));
         step
     }
 
