@@ -88,6 +88,12 @@ impl<'a> Scanner<'a> {
         Self { remaining_bytes: byte_limit, ..self }
     }
 
+    /// Reads ahead from the first block on, for a caller whose later scans continue this one.
+    pub fn with_readahead(mut self) -> Self {
+        self.seeks.iter_mut().for_each(|seek| seek.crossed_block_count = SEQUENTIAL_BLOCK_COUNT);
+        self
+    }
+
     pub fn has_reached_byte_limit(&self) -> bool {
         self.remaining_bytes == 0
     }

@@ -97,6 +97,14 @@ impl Key {
         Self(buffer.into())
     }
 
+    /// The encoded parts `prefix`, followed by `part`.
+    pub fn from_prefix(prefix: &[u8], part: &KeyPart) -> Self {
+        let mut buffer = Vec::with_capacity(prefix.len() + 16);
+        buffer.extend_from_slice(prefix);
+        encode_part(part, &mut buffer);
+        Self(buffer.into())
+    }
+
     /// Wraps bytes without checking them; [`Key::to_parts`] reports a malformed encoding.
     pub fn from_encoded(bytes: Bytes) -> Self {
         Self(bytes)

@@ -56,8 +56,8 @@ impl Run {
     }
 
     fn get_key(&self, index: u64) -> Bytes {
-        let last_part = Key::from_parts(self.first.map(|first| KeyPart::Integer(first.wrapping_add_unsigned(index))));
-        [&self.prefix[..], last_part.as_bytes()].concat().into()
+        let Some(first) = self.first else { return self.prefix.clone() };
+        Key::from_prefix(&self.prefix, &KeyPart::Integer(first.wrapping_add_unsigned(index))).as_bytes().clone()
     }
 
     fn skip_keys(&self, count: u64) -> Self {

@@ -75,10 +75,10 @@ async fn list_live_keys(
     keyspace: KeyspaceId,
     range: KeyRange,
 ) -> Result<(Vec<(Bytes, Option<Timestamp>)>, Bytes), LoadError> {
-    // The limit only sizes the first read of each run.
-    let request = ScanRequest { keyspace, range, is_reverse: false, limit: usize::MAX };
+    let request = ScanRequest { keyspace, range, is_reverse: false, limit: STEP_ENTRIES };
     let reader = HeaderReader(&*snapshot.stack.checkpoint.reader);
-    let mut scanner = Scanner::new(snapshot.get_visible_layers(), snapshot.position, &reader, &request);
+    let mut scanner =
+        Scanner::new(snapshot.get_visible_layers(), snapshot.position, &reader, &request).with_readahead();
     let (mut keys, mut entry_count) = (Vec::new(), 0);
     let visit = |block: &RowBlock, index| {
         let header = block.get_header(index).filter(|header| header.is_live(snapshot.time));
