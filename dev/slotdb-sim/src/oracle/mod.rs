@@ -206,6 +206,7 @@ impl Oracle {
             VerdictAgreement,
             "{intent_id} was reported as {verdict:?}, but logged as {logged:?}"
         );
+        self.statistics.expired_result_count += u64::from(verdict.results != logged.results);
         self.reveal_position(verdict.position);
         Ok(())
     }

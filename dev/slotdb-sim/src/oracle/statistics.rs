@@ -43,6 +43,8 @@ define_statistics! {
     /// Results that nodes have read from the bucket, for a repeated verdict and for a lookup.
     history_verdict_count,
     history_result_count,
+    /// Verdicts that a client got without their results, which had left the history.
+    expired_result_count,
     direct_insert_count,
     dropped_table_count,
     refused_count,
