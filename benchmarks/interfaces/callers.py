@@ -67,7 +67,7 @@ class Library(Interface):
         self.process.stdin.flush()
         results = json.loads(self.process.stdout.readline() or sys.exit(f"{self.process.args} has exited"))
         for timed_result in results:
-            if isinstance(result := timed_result[1], dict):
+            if isinstance(result := timed_result[1], dict) and "bodies" in result:
                 timed_result[1] = convert_rows(row for body in result["bodies"] for row in json.loads(body)["rows"])
         return results
 
