@@ -1,5 +1,7 @@
 # Publishing checkpoints and collecting garbage without clocks
 
+The sections on naming and on tables describe the design before checkpoints were thinned. [history-archive.md](history-archive.md) says what changed.
+
 ## Problem
 
 Any node may believe that it has checkpoint duty, and may pause between any two requests for any

@@ -33,3 +33,24 @@ The cost is a read of both keyspaces after each drop of a table.
 The sweep used to advance only when something else caused a checkpoint, so it could stall on an idle database. It now asks for the next checkpoint.
 
 An acknowledged direct insert whose table is gone at its fold used to become a conflict, which nothing could have removed. It now leaves only its verdict: had it been folded earlier, the drop would have removed it too.
+
+## Purging on demand
+
+With seven days of history, a deleted value outlives any useful bound, so a command must remove it at once. A value lives in the archive, in slots, in the older runs of
+every retained checkpoint, in conflicts, in verdicts (its key) and in disk caches. The options were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| The command works on the bucket, as `restore` does | It would race the checkpointer for the chain of checkpoints, and no node would learn of it |
+| Log the purge, compact, and start the history at the first clean checkpoint | One rewrite, but it gives up the history between the purge's position and the end of the compaction. That defeats `--before-position`, and ends lagging watches |
+| Clean every retained checkpoint | Up to 40 rewrites of the database |
+| **Log the purge, compact, and write one base at its position** | Two rewrites, and exactly the requested history remains. The stage is in the checkpoint, so any writer continues it |
+
+Three mistakes were found while building it:
+
+- The base's intermediate tables first had one generation for each step of its replay. A long replay outran the chain of checkpoints, and those tables, which hold
+  purged values, would have been collected only after the purge had finished. They now share one generation, and the last stage waits until that is settled.
+- A collector that skipped a missing retained checkpoint could delete tables that a base shares with it. It now fails, and the next collection succeeds.
+- A slot above the floor repeats earlier batches, so the floor must pass a batch after the first clean checkpoint.
+
+A conflict holds a value that was never applied, and nothing says whether its owner wants it gone, so a purge removes all of them up to its position.

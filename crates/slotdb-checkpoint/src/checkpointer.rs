@@ -97,7 +97,10 @@ impl Checkpointer {
         self.base_job.take_if(|job| job.is_obsolete(&parent));
         if let Some(job) = &mut self.base_job {
             written.state.settled_below = written.state.settled_below.min(job.generation);
-            job.poll_result().into_iter().flatten().for_each(|base| base.install(&mut history, &in_use));
+            job.poll_result()
+                .into_iter()
+                .flatten()
+                .for_each(|base| base.install(&mut history, &in_use, parent.number.next()));
         }
 
         check_generations(&parent, &written.state)?;

@@ -46,7 +46,7 @@ pub struct Collector {
 /// Whether the collection after `publication` should look for strays.
 pub fn is_full_listing_due(Publication { record }: &Publication) -> bool {
     record.history.is_idle
-        || record.history.purge.stage == PurgeStage::Collecting
+        || record.history.purge.is_collecting()
         || record.number.0.is_multiple_of(FULL_LISTING_INTERVAL)
 }
 
@@ -107,7 +107,7 @@ impl Collector {
         record: &CheckpointRecord,
     ) -> Result<Position, StorageError> {
         let purge = record.history.purge;
-        if purge.stage != PurgeStage::Collecting {
+        if !matches!(purge.stage, PurgeStage::Collecting(number) if number < record.engine.settled_below) {
             return Ok(purge.finished_position);
         }
         let objects = bucket.list_objects(INBOX_DIRECTORY, None).map_ok(|object| object.path);

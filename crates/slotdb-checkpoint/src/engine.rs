@@ -100,7 +100,7 @@ impl Engine {
         Ok(WrittenState { is_sweep_pending: changes.is_sweep_pending, ..written })
     }
 
-    /// The unpublished state of `record` after a whole sweep, in one run without garbage.
+    /// The unpublished state of `record` after a whole sweep, in one run without garbage. Its number stays.
     pub(crate) async fn erase_garbage(
         mut self,
         mut record: CheckpointRecord,
@@ -109,7 +109,6 @@ impl Engine {
         loop {
             let changes = collect_sweep_changes(&self.open_checkpoint(&record)?).await?;
             record.engine = self.write_changes(&record, changes.sources, head, &catalog).await?;
-            record.number = record.number.next();
             if !changes.is_sweep_pending {
                 break;
             }

@@ -57,7 +57,7 @@ impl PurgeProgress {
 
     /// Advances after a complete collection for the purge at `position`.
     pub(crate) fn observe_collection(&mut self, position: Position) {
-        if self.stage == PurgeStage::Collecting && position == self.position {
+        if self.is_collecting() && position == self.position {
             (self.stage, self.finished_position) = (PurgeStage::Finished, position);
         }
     }
@@ -99,8 +99,9 @@ impl BaseJob {
 }
 
 impl Base {
-    /// Starts `history` at the base, once no node needs an earlier checkpoint than `in_use`, or a slot with purged values.
-    pub fn install(self, history: &mut RetainedHistory, in_use: &RetainedCheckpoint) {
+    /// Starts the `history` of checkpoint `number` at the base, once no node needs a slot or a checkpoint with purged
+    /// values. Nodes have moved to `in_use`.
+    pub fn install(self, history: &mut RetainedHistory, in_use: &RetainedCheckpoint, number: CheckpointNumber) {
         let PurgeStage::Rebasing(clean_position) = history.purge.stage else { return };
         // A slot repeats the batches that were uncommitted at its start, so the floor must pass a later batch.
         let floor = history.floor_cursor;
@@ -112,11 +113,12 @@ impl Base {
         history.checkpoints.insert(0, self.checkpoint);
         history.archive.trim_roots(self.checkpoint.cursor.head.position);
         self.first_span.into_iter().for_each(|span| history.archive.replace_start(span));
-        history.purge.stage = PurgeStage::Collecting;
+        history.purge.stage = PurgeStage::Collecting(number);
     }
 }
 
-/// Replays `archive` over `record` up to `point`. Its new tables have generations above `record.number`.
+/// Replays `archive` over `record` up to `point`. All its new tables have the generation after `record.number`, so
+/// those that the base does not include are collected with the purge.
 async fn write_base(
     mut engine: Engine,
     writer: ArchiveWriter,
@@ -125,7 +127,7 @@ async fn write_base(
     point: LogPoint,
     purge_position: Position,
 ) -> Result<Base, StorageError> {
-    let number = record.number.next();
+    let parent_number = record.number;
     let filter = BatchFilter { end: Some(point), ..BatchFilter::default() };
     let mut scan = ArchiveScan::new(writer.create_reader(), archive.iter_roots(), record.cursor.head.position, filter);
     loop {
@@ -141,12 +143,13 @@ async fn write_base(
         }
         record.history.log_bytes += step_bytes as u64;
         record = engine.apply_batches(record, batches).await?;
+        (record.number, record.engine.settled_below) = (parent_number, parent_number);
     }
     if !point.is_determined_by(&record.cursor.head) {
         return Err(StorageError::Engine(format!("the archive ends at {:?}, before {point:?}", record.cursor.head)));
     }
     std::sync::Arc::make_mut(&mut record.catalog).raise_purge_position(purge_position);
-    let record = CheckpointRecord { number, ..engine.erase_garbage(record).await? };
+    let record = CheckpointRecord { number: parent_number.next(), ..engine.erase_garbage(record).await? };
     let checkpoint = RetainedCheckpoint { base_id: Some(writer.allocate_id()), ..record.to_retained() };
     writer.get_store().write_object(checkpoint.to_path(), vec![record.encode()]).await?;
     Ok(Base { checkpoint, first_span: writer.copy_object_after(&archive, record.cursor.head).await? })

@@ -73,8 +73,9 @@ pub enum PurgeStage {
     Compacting(Timestamp),
     /// The checkpoints from this position on hold no purged value. Their predecessors are still retained.
     Rebasing(Position),
-    /// Nothing retained holds a purged value. A collection must find and delete every other object.
-    Collecting,
+    /// From this checkpoint on, nothing retained holds a purged value. Once its generation is settled, a collection
+    /// deletes every other object that does.
+    Collecting(CheckpointNumber),
 }
 
 impl RetainedCheckpoint {
@@ -87,6 +88,10 @@ impl RetainedCheckpoint {
 impl PurgeProgress {
     /// Whether the purge still needs the checkpoints and the archive objects before its position.
     pub(crate) fn needs_source(&self) -> bool {
-        !matches!(self.stage, PurgeStage::Finished | PurgeStage::Collecting)
+        !matches!(self.stage, PurgeStage::Finished) && !self.is_collecting()
+    }
+
+    pub fn is_collecting(&self) -> bool {
+        matches!(self.stage, PurgeStage::Collecting(_))
     }
 }

@@ -31,7 +31,7 @@ pub struct Prices {
     zonal_upload_price: f64,
     /// A gigabyte that is stored for a month.
     #[arg(long, default_value_t = 0.023, value_parser = parse_price, value_name = "DOLLARS")]
-    storage_price: f64,
+    pub storage_price: f64,
     /// A gigabyte between two zones, for both ends together.
     #[arg(long, default_value_t = 0.02, value_parser = parse_price, value_name = "DOLLARS")]
     cross_zone_price: f64,

@@ -141,6 +141,8 @@ pub enum Output {
         connection_id: ConnectionId,
         request_id: RequestId,
         request: slotdb_format::model::ReadRequest,
+        /// The node's own. `Query::Retention` reads its settings.
+        catalog: std::sync::Arc<slotdb_txn::Catalog>,
     },
     /// This node has checkpoint duty, and these are all its sealed layers over `base`. Emitted on
     /// each seal, and again each second while layers remain. Several nodes may have the duty at once.

@@ -140,6 +140,7 @@ impl Reads {
                     connection_id: read.connection_id,
                     request_id: read.request_id,
                     request: read.request,
+                    catalog: replica.state.get_catalog().clone(),
                 });
             }
         }
@@ -306,6 +307,7 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
     }
     match request.consistency {
         _ if read.needs_barrier => Plan::Wait(STALE),
+        _ if request.query == Query::Retention && state.get_position() >= request.min_position => Plan::ReadHistory,
         Consistency::AtPosition(position) if position <= state.get_position() => plan_at(Some(position)),
         Consistency::AtPosition(_) => Plan::Wait(BEHIND),
         _ if state.get_position() < request.min_position => Plan::Wait(BEHIND),

@@ -118,7 +118,10 @@ impl<B: HistoryBucket> History<B> {
             let known_number = self.source.get_newest().number;
             let (result, checkpoint) = match self.replays.create_snapshot(&self.source, point, query).await {
                 Ok((snapshot, checkpoint)) => (read(snapshot).await, Some(checkpoint)),
-                Err(error @ StorageError::Missing { .. }) => (Err(to_request_error(error)), None),
+                // A later checkpoint may retain `point`, although the start of its replay is given up.
+                Err(error @ (StorageError::Missing { .. } | StorageError::NotRetained { .. })) => {
+                    (Err(to_request_error(error)), None)
+                }
                 Err(error) => return Err(to_request_error(error)),
             };
             if !matches!(result, Err(RequestError::Refused(_))) || attempt_count == MAX_ATTEMPTS {

@@ -68,6 +68,7 @@ define_endpoints! {
     PUT "/v1/tables/{table}/indexes/{index}" => schema::create_index, Some(Admin), TIMEOUT, &[];
     DELETE "/v1/tables/{table}" => schema::drop_table, Some(Admin), TIMEOUT, &[];
     DELETE "/v1/tables/{table}/indexes/{index}" => schema::drop_index, Some(Admin), TIMEOUT, &[];
+    GET "/v1/retention" => schema::get_retention, Some(ReadOnly), TIMEOUT, &[];
     PATCH "/v1/retention" => schema::set_retention, Some(Admin), TIMEOUT, &[];
     GET "/v1/tables/{table}/rows" => read::scan_rows, Some(ReadOnly), SCAN, &[IF_NONE_MATCH];
     POST "/v1/tables/{table}/rows" => write::insert_row, Some(ReadWrite), &["timeout_ms", "route"], &[IDEMPOTENCY_KEY];

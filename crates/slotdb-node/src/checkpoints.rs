@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use slotdb_cluster::Input;
 use slotdb_format::ids::{ConnectionId, RequestId};
-use slotdb_format::model::ReadRequest;
+use slotdb_format::model::{Query, ReadRequest};
 use slotdb_format::wire::EncodedResponse;
 use slotdb_store::{CheckpointService, ObjectClient};
-use slotdb_txn::Checkpoint;
+use slotdb_txn::{Catalog, Checkpoint};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::NodeError;
@@ -40,11 +40,23 @@ impl Checkpoints {
         Ok((Self { service, context: context.clone() }, checkpoint))
     }
 
-    pub fn start_history_read(&self, connection_id: ConnectionId, request_id: RequestId, request: ReadRequest) {
+    pub fn start_history_read(
+        &self,
+        connection_id: ConnectionId,
+        request_id: RequestId,
+        request: ReadRequest,
+        catalog: Arc<Catalog>,
+    ) {
         let (context, service) = (self.context.clone(), self.service.clone());
         self.context.spawn_task(&self.context.runtimes.background, async move {
             let timeout = request.timeouts.total;
-            let read = async { EncodedResponse::new(request_id, service.read_history(request).await) };
+            let read = async {
+                let result = match request.query {
+                    Query::Retention => service.read_retention(&catalog).await,
+                    _ => service.read_history(request).await,
+                };
+                EncodedResponse::new(request_id, result)
+            };
             run_history_read(&context, connection_id, request_id, timeout, read).await;
         });
     }

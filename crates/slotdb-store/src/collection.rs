@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use slotdb_checkpoint::{
-    CheckpointBucket, CollectionProgress, Collector, ListedObject, Publication, PurgeStage, StorageError,
-    ZonalCollector, is_full_listing_due,
+    CheckpointBucket, CollectionProgress, Collector, ListedObject, Publication, StorageError, ZonalCollector,
+    is_full_listing_due,
 };
 use slotdb_format::log::ZonalBucketId;
 use slotdb_format::store::{PutCondition, StoredObject};
@@ -67,7 +67,7 @@ pub(crate) async fn run_collector(
         let collect = async {
             let progress = collector.collect_garbage(&client, &publication).await?;
             if let Some(buckets) = client.get_zonal_buckets()
-                && publication.record.history.purge.stage == PurgeStage::Collecting
+                && publication.record.history.purge.is_collecting()
             {
                 for bucket_id in client.list_zonal_bucket_ids().await? {
                     collect_zone(buckets, &mut ZonalCollector::new(bucket_id), bucket_id, &publication).await?;

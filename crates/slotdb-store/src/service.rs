@@ -9,15 +9,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
-    ArchiveConfig, CheckpointRecord, CollectionProgress, Publication, Retention, StorageError, read_floor, read_newest,
+    ArchiveConfig, CheckpointRecord, CollectionProgress, Publication, PurgeStage, Retention, StorageError, read_floor,
+    read_newest,
 };
 use slotdb_format::ids::Position;
-use slotdb_format::model::{ReadRequest, ReadResponse};
-use slotdb_format::wire::RequestError;
+use slotdb_format::model::{QueryResult, ReadRequest, ReadResponse, RetentionStatus};
+use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{DEFAULT_STEP_BYTES, History, read_slot_step};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{TableCache, TableReader};
-use slotdb_txn::{Checkpoint, SealedLayer};
+use slotdb_txn::{Catalog, Checkpoint, SealedLayer};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -58,6 +59,8 @@ struct Shared {
     pending_layers: Mutex<Vec<Arc<SealedLayer>>>,
     write_requested: Notify,
     collected: watch::Sender<CollectionProgress>,
+    /// See [`erase_purged_copies`].
+    erasure_generation: AtomicU64,
 }
 
 impl CheckpointService {
@@ -71,7 +74,6 @@ impl CheckpointService {
         let cache = create_table_cache(client.clone(), &config);
         let record = read_newest(&client).await?.record;
         let reader = record.open_reader(&cache)?;
-        warm_reader(&reader, URGENT_WARM_TIMEOUT).await;
         let checkpoint = record.to_checkpoint(reader.clone());
 
         let default_ms = u64::try_from(config.history_retention.as_millis()).unwrap_or(u64::MAX);
@@ -87,8 +89,11 @@ impl CheckpointService {
             pending_layers: Mutex::default(),
             write_requested: Notify::new(),
             collected: watch::Sender::default(),
+            erasure_generation: AtomicU64::new(0),
         });
         shared.history.observe_checkpoint(shared.newest.borrow().clone());
+        erase_purged_copies(&shared).await;
+        warm_reader(&reader, URGENT_WARM_TIMEOUT).await;
         let (publication_sender, publications) = watch::channel(None);
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_checkpoints(shared.clone(), reader, on_checkpoint));
@@ -120,6 +125,26 @@ impl CheckpointService {
     pub async fn read_history(&self, request: ReadRequest) -> Result<ReadResponse, RequestError> {
         self.shared.history.execute_read(&request).await
     }
+
+    /// Answers `Query::Retention` for a node whose state has `catalog`.
+    pub async fn read_retention(&self, catalog: &Catalog) -> Result<ReadResponse, RequestError> {
+        let result = self.shared.history.measure_size().await;
+        let (newest, size) = result.map_err(|error| Refusal::Unavailable(error.to_string()))?;
+        let (head, oldest, purge) = (newest.cursor.head, newest.get_oldest_head(), newest.history.purge);
+        let erased_generation = self.shared.erasure_generation.load(Ordering::Relaxed);
+        let status = RetentionStatus {
+            history_ms: self.shared.retention.get_history_ms(catalog),
+            idempotency_key_ms: catalog.get_idempotency_key_retention_ms(),
+            oldest_position: oldest.position,
+            oldest_time_ms: Some(oldest.time).filter(|_| oldest.position > Position(0)),
+            archive_bytes: size.archive_bytes,
+            checkpoint_count: newest.history.checkpoints.iter().filter(|older| older.number.0 > 0).count() as u64,
+            checkpoint_bytes: size.table_bytes,
+            purge_position: catalog.get_purge_position(),
+            erased_position: purge.finished_position.min(Position(erased_generation / 2)),
+        };
+        Ok(ReadResponse { position: head.position, time: head.time, result: QueryResult::Retention(Box::new(status)) })
+    }
 }
 
 async fn follow_checkpoints(shared: Arc<Shared>, mut reader: Arc<TableReader>, on_checkpoint: impl Fn(Checkpoint)) {
@@ -141,6 +166,7 @@ async fn follow_checkpoints(shared: Arc<Shared>, mut reader: Arc<TableReader>, o
                 continue;
             }
         };
+        erase_purged_copies(&shared).await;
         if has_moved {
             (moved_at, checkpoint_interval) = (Instant::now(), moved_at.elapsed());
         }
@@ -150,6 +176,25 @@ async fn follow_checkpoints(shared: Arc<Shared>, mut reader: Arc<TableReader>, o
         if has_moved || is_reload {
             let checkpoint = shared.newest.borrow().to_checkpoint(reader.clone());
             on_checkpoint(checkpoint);
+        }
+    }
+}
+
+/// Clears the caches twice for each purge. The first time is one checkpoint before the purge finishes, so that every
+/// running node has cleared them by then. The second is after the old tables are deleted, and removes what running
+/// reads have added. The generation is twice the purge's position, less 1 for the first time.
+async fn erase_purged_copies(shared: &Shared) {
+    let purge = shared.newest.borrow().history.purge;
+    let generation = match purge.stage {
+        PurgeStage::Collecting(_) => 2 * purge.position.0 - 1,
+        _ => 2 * purge.finished_position.0,
+    };
+    if generation > shared.erasure_generation.load(Ordering::Relaxed) {
+        shared.history.clear_caches();
+        let store = shared.cache.get_store().clone();
+        match tokio::task::spawn_blocking(move || store.erase_copies(generation)).await {
+            Ok(Ok(())) => shared.erasure_generation.store(generation, Ordering::Relaxed),
+            result => tracing::warn!(?result, "cannot clear the disk cache for a purge"),
         }
     }
 }

@@ -64,6 +64,7 @@ impl Snapshot {
             }
             Query::KeyVerdict { idempotency_key } => self.find_key_verdict(idempotency_key).await?,
             Query::Results { .. } => return Err(InvalidInput::new("results cannot be read from a snapshot").into()),
+            Query::Retention => return Err(InvalidInput::new("the retention cannot be read from a snapshot").into()),
             Query::Tables => QueryResult::Tables(self.catalog.list_tables()),
             Query::TableCreation { table } => {
                 QueryResult::TableCreation(get_creation_position(self.catalog.get_table(table)?.keyspace))

@@ -20,8 +20,8 @@ pub use slotdb_client::{Acknowledgement, ClientError as Error, ClientLimits, Ref
 pub use slotdb_format::ids::{DatabaseId, IntentId, Position};
 pub use slotdb_format::model::{
     Allocation, Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal,
-    FailedCheck, FailureReason, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, MutationResult, Outcome, Route, Row,
-    TableChange, TableChangeKind, TableChangeSet, TableInfo, TableOptions, Value,
+    FailedCheck, FailureReason, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, MutationResult, Outcome,
+    RetentionStatus, Route, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo, TableOptions, Value,
 };
 pub use slotdb_format::time::Timestamp;
 pub use slotdb_format::wire::{FlowStatus, NodeRole, NodeStatus, WriteLimit, ZonalBucketStatus, ZonalNodeStatus};

@@ -1,6 +1,7 @@
 //! The commands that act as a client of running nodes.
 
 mod connect;
+mod history;
 pub mod output;
 pub mod read;
 mod schema;
@@ -30,6 +31,10 @@ pub enum DataCommand {
     DropIndex(Invocation<schema::DropIndexArgs>),
     /// Set how long history and idempotency keys are kept.
     SetRetention(Invocation<schema::RetentionArgs>),
+    /// Show the retention settings, the oldest readable time and the size of the history.
+    Retention(Invocation<NoArgs>),
+    /// Give up the history, and wait until every deleted or overwritten value is erased.
+    Purge(Invocation<history::PurgeArgs>),
     /// Read one row.
     Get(Invocation<read::GetArgs>),
     /// Read a range of rows from one snapshot.
@@ -52,7 +57,7 @@ pub enum DataCommand {
     Import(Invocation<transfer::ImportArgs>),
     /// Write one snapshot of a table as JSON Lines or CSV.
     Export(Invocation<transfer::ExportArgs>),
-    /// Show each node's role and lag, writes per PUT and request cost.
+    /// Show each node's role and lag, writes per PUT, and the cost of requests and of the history.
     Status(Invocation<status::StatusArgs>),
 }
 
@@ -91,6 +96,10 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::DropTable(invocation) => invocation.run(schema::drop_table).await,
         DataCommand::DropIndex(invocation) => invocation.run(schema::drop_index).await,
         DataCommand::SetRetention(invocation) => invocation.run(schema::set_retention).await,
+        DataCommand::Retention(invocation) => invocation.run(history::show_retention).await,
+        DataCommand::Purge(Invocation { args, json, connection }) => {
+            history::purge_history(args, &connection, &mut Printer::new(json)).await
+        }
         DataCommand::Get(invocation) => invocation.run(read::get_row).await,
         DataCommand::Scan(invocation) => invocation.run(read::scan_rows).await,
         DataCommand::Watch(invocation) => invocation.run(read::watch_changes).await,

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
-use slotdb::{ConnectOptions, Database, NodeRole, NodeStatus};
+use slotdb::{ConnectOptions, Consistency, Database, NodeRole, NodeStatus, RetentionStatus};
 
 use super::ConnectArgs;
+use super::history::format_history;
 use super::output::Printer;
 use super::zonal_status::{ZonalReport, sample_zonal_status};
 use crate::bill::{Prices, RequestUsage, Usage};
@@ -41,7 +42,16 @@ struct Report {
     request_dollars_per_hour: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     zonal: Option<ZonalReport>,
+    /// `None` if no node has described it.
+    history: Option<HistoryReport>,
     nodes: Vec<NodeReport>,
+}
+
+#[derive(Serialize)]
+struct HistoryReport {
+    #[serde(flatten)]
+    retention: RetentionStatus,
+    storage_dollars_per_month: f64,
 }
 
 #[derive(Serialize)]
@@ -71,13 +81,24 @@ pub async fn show_status(
         join_all(connection.nodes.iter().map(|address| sample_zonal_status(address, options.clone(), interval))),
     );
     let zonal = ZonalReport::new(&args.prices, &Vec::from_iter(zonal_samples.into_iter().flatten()));
-    let report = create_report(&args, &connection.nodes, samples, zonal);
+    let mut report = create_report(&args, &connection.nodes, samples, zonal);
+    // The query reads the bucket, so it follows the samples.
+    if let Some(node) = report.nodes.iter().find(|node| node.status.is_some()) {
+        report.history = read_history(&node.address, options, args.prices.storage_price).await.ok();
+    }
     printer.print_item(&report, format_report)?;
     printer.flush()?;
     let is_healthy = report.database_id.is_some()
         && report.leader_address.is_some()
         && report.nodes.iter().all(|node| node.error.is_none());
     Ok(if is_healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+async fn read_history(address: &str, options: ConnectOptions, storage_price: f64) -> slotdb::Result<HistoryReport> {
+    let database = Database::connect_with_options([address], options).await?;
+    let retention = database.with_consistency(Consistency::Local).get_retention().await?;
+    let gigabytes = (retention.archive_bytes + retention.checkpoint_bytes) as f64 / 1e9;
+    Ok(HistoryReport { retention, storage_dollars_per_month: gigabytes * storage_price })
 }
 
 async fn sample_node(address: &str, options: ConnectOptions, interval: Duration) -> Samples {
@@ -132,6 +153,7 @@ fn create_report(args: &StatusArgs, addresses: &[String], samples: Vec<Samples>,
         writes_per_put: if total_put_rate > 0.0 { writes_per_second / total_put_rate } else { 0.0 },
         request_dollars_per_hour: args.prices.compute_bill(&usage).get_request_dollars_per_hour(),
         zonal,
+        history: None,
         nodes: nodes.collect(),
     }
 }
@@ -184,5 +206,8 @@ fn format_report(report: &Report) -> String {
         report.writes_per_put,
         report.request_dollars_per_hour,
     );
+    if let Some(HistoryReport { retention, storage_dollars_per_month }) = &report.history {
+        let _ = write!(text, "\n{}, ${storage_dollars_per_month:.2} per month", format_history(retention));
+    }
     text
 }

@@ -18,7 +18,7 @@ fn run_on_terminal(mut command: Command, answer: &str) -> Option<i32> {
 }
 
 #[test]
-fn seal_and_drop_need_confirmation_on_a_terminal() {
+fn seal_drop_and_purge_need_confirmation_on_a_terminal() {
     let store = Store::start();
     let node = store.start_node(LIVE, "1000");
     node.run_client(&["create-table", "t"]).expect_exit_code(0);
@@ -28,6 +28,8 @@ fn seal_and_drop_need_confirmation_on_a_terminal() {
         let restore = store.create_command(LIVE, &["restore", "--to", "s3://test/restored", "--seal-source"]);
         assert_eq!(run_on_terminal(restore, answer), Some(1));
         assert_eq!(run_on_terminal(node.create_client_command(&["drop-table", "t"]), answer), Some(1));
+        assert_eq!(run_on_terminal(node.create_client_command(&["purge"]), answer), Some(1));
+        assert_eq!(node.run_client(&["retention", "--json"]).parse_lines()[0]["purge_position"], 0);
         node.run_client(&["put", "t", "1", "1"]).expect_exit_code(0);
     }
     assert_eq!(run_on_terminal(store.create_command(LIVE, &seal), "y\n"), Some(0));

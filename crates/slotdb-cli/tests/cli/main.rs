@@ -9,6 +9,7 @@ mod data;
 mod descriptors;
 mod doctor;
 mod export_destination;
+mod history;
 mod identity;
 mod import_dialects;
 mod maintenance;

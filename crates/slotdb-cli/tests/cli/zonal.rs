@@ -15,9 +15,9 @@ use slotdb_store::{Bucket, BucketOptions};
 use crate::process::{Output, Server, create_command};
 use crate::store::*;
 
-const BUCKET_NAMES: [&str; 3] = ["test--az1--x-s3", "test--az2--x-s3", "test--az3--x-s3"];
+pub const BUCKET_NAMES: [&str; 3] = ["test--az1--x-s3", "test--az2--x-s3", "test--az3--x-s3"];
 
-fn create_zonal_flag() -> String {
+pub fn create_zonal_flag() -> String {
     format!("--zonal-buckets={}", BUCKET_NAMES.map(|name| format!("s3://{name}/live")).join(","))
 }
 

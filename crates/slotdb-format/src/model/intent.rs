@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Insert, Name, Transaction};
-use crate::ids::{IntentId, Sequence};
+use crate::ids::{IntentId, Position, Sequence};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intent {
@@ -59,6 +59,10 @@ pub enum Operation {
     /// One attempt of a closure with an idempotency key. Attempts differ in what they have read, so only a commit
     /// uses the key. If the key has a verdict, the attempt is rejected as if a range that it read had changed.
     Attempt(Transaction),
+    /// Gives up the history before `position`, or before this entry. Checkpoints then erase it.
+    Purge {
+        position: Option<Position>,
+    },
 }
 
 impl Operation {

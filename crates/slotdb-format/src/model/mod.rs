@@ -7,6 +7,7 @@ mod intent;
 pub mod json;
 mod key;
 mod query;
+mod retention;
 mod transaction;
 mod validation;
 mod value;
@@ -23,6 +24,7 @@ pub use query::{
     Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexInfo, Query, QueryResult, ReadRequest, ReadResponse,
     ReadTimeouts, TableInfo,
 };
+pub use retention::RetentionStatus;
 pub use transaction::{
     Allocation, Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, MutationResult, Transaction,
 };

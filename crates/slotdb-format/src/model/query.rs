@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Insert, Key, KeyRange, MutationResult, Name, Row, TableChangeSet, TableOptions, Value, Verdict, WatchQuery,
+    Insert, Key, KeyRange, MutationResult, Name, RetentionStatus, Row, TableChangeSet, TableOptions, Value, Verdict,
+    WatchQuery,
 };
 use crate::ids::{IntentId, Position};
 use crate::time::Timestamp;
@@ -95,6 +96,8 @@ pub enum Query {
     Results {
         position: Position,
     },
+    /// The retention settings, and the extent and size of the history. No snapshot answers it.
+    Retention,
 }
 
 impl Query {
@@ -162,6 +165,7 @@ pub enum QueryResult {
         has_results: bool,
     },
     Results(Vec<MutationResult>),
+    Retention(Box<RetentionStatus>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -74,6 +74,7 @@ impl Operation {
             }
             Self::Abort => Ok(()),
             Self::ResolveKey(key) => validate_idempotency_key(key),
+            Self::Purge { .. } => Ok(()),
             Self::SetRetention { idempotency_key_ms, .. } => {
                 validate_duration("idempotency_key_ms", *idempotency_key_ms, u64::MAX)
             }
@@ -129,6 +130,7 @@ impl ReadRequest {
             }
             Query::Tables | Query::Results { .. } => Ok(()),
             Query::KeyVerdict { idempotency_key } => validate_idempotency_key(idempotency_key),
+            Query::Retention => Ok(()),
             Query::TableCreation { table } => validate_table_name(table),
             query if *query == Query::FEATURE_PROBE => Ok(()),
             Query::Conflicts { limit, .. } => {

@@ -61,6 +61,10 @@ pub async fn drop_index(call: Call) -> CallResult {
     Ok(Json(json!({ "position": position })).into_response())
 }
 
+pub async fn get_retention(call: Call) -> CallResult {
+    Ok(Json(call.get_database()?.get_retention().await?).into_response())
+}
+
 pub async fn set_retention(call: Call) -> CallResult {
     let RetentionBody { history_ms, idempotency_key_ms } = call.parse_body()?;
     let [history, idempotency_keys] = [history_ms, idempotency_key_ms].map(|ms| ms.map(Duration::from_millis));

@@ -39,6 +39,11 @@ pub trait TableStore: Send + Sync {
 
     /// Reports that `range` failed its checksum. A store that keeps a copy of it must not return that copy again.
     fn discard_range(&self, _name: TableName, _range: Range<u64>) {}
+
+    /// Destroys every copy that the store keeps, unless it has done so for this `generation` last. It may block.
+    fn erase_copies(&self, _generation: u64) -> std::io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Tables in memory.

@@ -86,8 +86,8 @@ impl Outputs {
                 Output::CompleteVerdict(job) => {
                     connections::start_verdict_job(&self.context, &self.checkpoints.service, *job)
                 }
-                Output::ReadHistory { connection_id, request_id, request } => {
-                    self.checkpoints.start_history_read(connection_id, request_id, request);
+                Output::ReadHistory { connection_id, request_id, request, catalog } => {
+                    self.checkpoints.start_history_read(connection_id, request_id, request, catalog);
                 }
                 Output::WriteCheckpoint { base, layers } => self.checkpoints.service.write_checkpoint(base, layers),
                 Output::ReloadCheckpoint => self.checkpoints.service.reload_checkpoint(),

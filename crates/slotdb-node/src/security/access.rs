@@ -130,6 +130,7 @@ impl Access {
             | Operation::CreateIndex { .. }
             | Operation::DropTable { .. }
             | Operation::DropIndex { .. } => self.check_level(Permission::Admin, "schema changes"),
+            Operation::Purge { .. } => self.check_level(Permission::Admin, "purges"),
             Operation::SetRetention { .. } => self.check_level(Permission::Admin, "retention changes"),
         }
     }
@@ -146,7 +147,7 @@ impl Access {
                 query.iter_watched_ranges().try_for_each(|(table, _)| check_read(table))
             }
             Query::KeyVerdict { .. } | Query::Results { .. } => self.check_key_resolution(),
-            Query::Tables | Query::TableCreation { .. } => Ok(()),
+            Query::Tables | Query::Retention | Query::TableCreation { .. } => Ok(()),
             Query::Conflicts { .. } if *query == Query::FEATURE_PROBE => Ok(()),
             Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".to_owned()),
         }

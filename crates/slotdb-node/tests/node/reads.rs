@@ -175,14 +175,16 @@ async fn a_watch_from_history_returns_large_rows_with_a_bounded_number_of_reads(
     for key in 0..WRITE_COUNT {
         assert!(database.insert(TABLE, key, vec![7; 1_000_000]).await.unwrap().is_accepted());
     }
-    let count_slot_reads =
-        Fault::new(FaultKind::Delay { delay_ms: 0 }).with_operation(Operation::Get).with_key_substring("log/");
-    let fault_id = emulator.add_fault(count_slot_reads).unwrap();
+    let is_archived = async || nodes[0].get_status().await.unwrap().checkpoint_position >= database.get_last_position();
+    wait_until("a checkpoint holds the rows", is_archived).await;
+    let count_block_reads =
+        Fault::new(FaultKind::Delay { delay_ms: 0 }).with_operation(Operation::Get).with_key_substring("archive/");
+    let fault_id = emulator.add_fault(count_block_reads).unwrap();
     let mut watch = database.watch(TABLE, KeyRange::all(), start_position);
     for key in 0..WRITE_COUNT {
         assert_eq!(watch.next_change_set().await.unwrap().changes[0].key, key.into());
     }
-    // A scan also reads past the end of the log, by as many slots as it has found.
+    // Each row is a block, and the last may still be in memory. A slow request is hedged.
     let read_count = emulator.get_fault_status(fault_id).unwrap().injected_count as i64;
-    assert!((WRITE_COUNT..8 * WRITE_COUNT).contains(&read_count), "{read_count}");
+    assert!((WRITE_COUNT - 1..3 * WRITE_COUNT).contains(&read_count), "{read_count}");
 }

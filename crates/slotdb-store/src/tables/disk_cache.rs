@@ -11,11 +11,12 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use futures::future::BoxFuture;
+use parking_lot::RwLock;
 use slotdb_lsm::table::{ReadPriority, TableError, TableName, TableStore};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
@@ -25,6 +26,8 @@ use super::bucket::{MAX_REQUEST_BYTES, read_available_bytes, select_bytes, start
 use crate::ObjectClient;
 
 const FILE_NAME: &str = "table-chunks";
+/// Holds the generation of the last erasure. Without it the generation is 0.
+const GENERATION_FILE_NAME: &str = "erasure-generation";
 const HEADER_BYTES: usize = 20;
 /// A multiple of the file system's block size.
 const ENTRY_BYTES: usize = 4096;
@@ -41,6 +44,9 @@ struct PageFile {
     file: File,
     entry_count: u64,
     write_permits: Arc<Semaphore>,
+    /// A page is written only if no erasure has begun since its read did.
+    generation: RwLock<u64>,
+    generation_path: PathBuf,
 }
 
 impl DiskCache {
@@ -52,7 +58,10 @@ impl DiskCache {
         let entry_count = (capacity_bytes / ENTRY_BYTES as u64).max(1);
         file.set_len(entry_count * ENTRY_BYTES as u64)?;
         let write_permits = Arc::new(Semaphore::new(MAX_PENDING_WRITE_BYTES));
-        Ok(Self { client, file: Arc::new(PageFile { file, entry_count, write_permits }) })
+        let generation_path = directory.join(GENERATION_FILE_NAME);
+        let stored = std::fs::read_to_string(&generation_path).ok().and_then(|text| text.parse().ok());
+        let generation = RwLock::new(stored.unwrap_or(0));
+        Ok(Self { client, file: Arc::new(PageFile { file, entry_count, write_permits, generation, generation_path }) })
     }
 }
 
@@ -80,15 +89,29 @@ impl TableStore for DiskCache {
             {
                 return Ok(selected);
             }
+            let generation = file.generation.try_read().map(|generation| *generation);
             let bytes = read_available_bytes(&client, name, page_bytes, priority).await?;
             let selected = select_bytes(name, &bytes, within_pages)?;
-            file.start_write(name, pages.start, bytes);
+            file.start_write(name, pages.start, bytes, generation);
             Ok(selected)
         })
     }
 
     fn put(&self, name: TableName, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), TableError>> {
         self.client.put(name, chunks)
+    }
+
+    fn erase_copies(&self, generation: u64) -> io::Result<()> {
+        let PageFile { file, entry_count, generation: current, generation_path, .. } = &*self.file;
+        let mut current = current.write();
+        if *current != generation {
+            file.set_len(0)?;
+            file.set_len(entry_count * ENTRY_BYTES as u64)?;
+            file.sync_all()?;
+            std::fs::write(generation_path, generation.to_string())?;
+            *current = generation;
+        }
+        Ok(())
     }
 
     /// A write that is still pending may restore the pages. Their next read then fails and discards them again.
@@ -117,11 +140,14 @@ impl PageFile {
         Some(bytes.into())
     }
 
-    fn start_write(self: Arc<Self>, name: TableName, first_index: u64, bytes: Bytes) {
+    fn start_write(self: Arc<Self>, name: TableName, first_index: u64, bytes: Bytes, read_generation: Option<u64>) {
         let byte_count = u32::try_from(bytes.len()).unwrap_or(u32::MAX);
         let Ok(permit) = self.write_permits.clone().try_acquire_many_owned(byte_count) else { return };
         spawn_blocking(move || {
-            let _permit = permit;
+            let (_permit, generation) = (permit, self.generation.read());
+            if read_generation != Some(*generation) {
+                return;
+            }
             let mut pages = (first_index..).zip(bytes.chunks(PAGE_BYTES as usize));
             if let Err(error) = pages.try_for_each(|(page_index, page)| self.write_page(name, page_index, page)) {
                 tracing::debug!(%error, "cannot write to the disk cache");

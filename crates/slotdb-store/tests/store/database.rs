@@ -171,6 +171,12 @@ impl TestDatabase {
         Operation::Transaction(Transaction { mutations, ..Transaction::default() })
     }
 
+    /// Commits an operation that leaves the table's rows as they are.
+    pub async fn commit_operation(&mut self, operation: Operation) {
+        self.history.push(self.history.last().unwrap().clone());
+        self.commit_batch(vec![operation]).await;
+    }
+
     /// An intent's sequence number is its position.
     pub async fn commit_batch(&mut self, operations: Vec<Operation>) {
         let (mut sequencer, head) = (Sequencer::new(&self.state), self.cursor.head);

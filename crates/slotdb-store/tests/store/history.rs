@@ -24,7 +24,7 @@ async fn open_service(database: &TestDatabase) -> CheckpointService {
     CheckpointService::open(database.client.clone(), StorageConfig::default(), drop).await.unwrap().0
 }
 
-fn create_request(query: Query, consistency: Consistency) -> ReadRequest {
+pub fn create_request(query: Query, consistency: Consistency) -> ReadRequest {
     ReadRequest { query, consistency, min_position: Position(0), unfolded: Vec::new(), timeouts: Default::default() }
 }
 

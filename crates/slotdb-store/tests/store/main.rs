@@ -1,5 +1,6 @@
 //! Checkpoints, garbage collection, history and backups against an in-memory store.
 
+mod archive;
 mod cache_stress;
 mod database;
 mod erasure;

@@ -340,6 +340,7 @@ fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision,
         Operation::DropIndex { table, name } => Decision::from_result(schema::drop_index(view, table, name)),
         Operation::Abort => Ok(Outcome::Aborted.into()),
         Operation::ResolveKey(key) => idempotency::evaluate_with_key(view, key, None),
+        Operation::Purge { position } => Decision::from_result(schema::start_purge(view, *position)),
         Operation::SetRetention { history_ms, idempotency_key_ms } => {
             Decision::from_result(Ok(vec![schema::set_retention(view, *history_ms, *idempotency_key_ms)]))
         }

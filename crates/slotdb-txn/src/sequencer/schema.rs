@@ -9,9 +9,9 @@ use slotdb_lsm::{RangeTombstone, get_successor};
 
 use super::indexed_row::{IndexedRow, create_entry_effects};
 use super::view::{Stop, View};
-use crate::catalog::{Catalog, Retention, Table};
+use crate::catalog::{Catalog, PURGE_KEY, Retention, Table};
 use crate::index::{Index, IndexStatus};
-use crate::keyspace::{FIRST_USER_KEYSPACE, allocate_keyspace, create_tombstone_effects};
+use crate::keyspace::{CATALOG, FIRST_USER_KEYSPACE, allocate_keyspace, create_effect, create_tombstone_effects};
 use crate::load::Missing;
 
 /// The most rows, and roughly the most bytes of JSON, that the entry which creates an index also indexes.
@@ -54,6 +54,17 @@ pub(super) fn set_retention(view: &View<'_, '_>, history_ms: Option<u64>, idempo
     let (history_ms, idempotency_key_ms) =
         (history_ms.or(current.history_ms), idempotency_key_ms.or(current.idempotency_key_ms));
     Retention { history_ms, idempotency_key_ms }.to_effect()
+}
+
+/// A purge that an earlier one has passed changes nothing.
+pub(super) fn start_purge(view: &View<'_, '_>, position: Option<Position>) -> Result<Vec<Effect>, Stop> {
+    let position = position.unwrap_or(view.position);
+    if position > view.position {
+        let message = format!("position {position} is past the end of the log, position {}", view.position);
+        return Err(InvalidInput(message).into());
+    }
+    let key = StateKey { keyspace: CATALOG, key: Bytes::from_static(PURGE_KEY) };
+    Ok(Vec::from_iter((position > view.catalog.get_purge_position()).then(|| create_effect(key, &position))))
 }
 
 /// Includes the first build step, so the index of a small table is ready when the intent commits.

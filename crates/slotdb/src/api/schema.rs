@@ -5,7 +5,7 @@ use std::time::Duration;
 use slotdb_format::model::{Name, Operation, Query, QueryResult};
 
 use super::{Database, convert_to_ms, create_mismatch_error};
-use crate::{Consistency, IndexInfo, InvalidInput, Position, Result, TableInfo, TableOptions};
+use crate::{Consistency, IndexInfo, InvalidInput, Position, Result, RetentionStatus, TableInfo, TableOptions};
 
 /// The interval between checks of an index doubles from the first to the second.
 const MIN_INDEX_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -92,6 +92,23 @@ impl Database {
     ) -> Result<Position> {
         let (history_ms, idempotency_key_ms) = (history.map(convert_to_ms), idempotency_keys.map(convert_to_ms));
         self.change_schema(Operation::SetRetention { history_ms, idempotency_key_ms }).await
+    }
+
+    /// The retention settings, the oldest readable position and time, and the size of the history.
+    pub async fn get_retention(&self) -> Result<RetentionStatus> {
+        self.require_current_nodes("the query for the retention").await?;
+        match self.query(Query::Retention).await?.result {
+            QueryResult::Retention(status) => Ok(*status),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// Gives up the history before `position`, or before now, and returns that position. The values that were deleted or
+    /// overwritten up to it are erased once [`RetentionStatus::erased_position`] has reached it.
+    pub async fn start_purge(&self, position: Option<Position>) -> Result<Position> {
+        self.require_current_nodes("purges").await?;
+        let own_position = self.change_schema(Operation::Purge { position }).await?;
+        Ok(position.unwrap_or(own_position))
     }
 
     pub(super) async fn get_index(&self, table: &str, index: &str) -> Result<IndexInfo> {

@@ -54,6 +54,13 @@ impl Evaluator {
                 self.key_retention_ms = self.key_retention_ms.into_iter().chain(*idempotency_key_ms).min();
                 Ok(())
             }
+            Operation::Purge { position } => {
+                let own_position = self.tables.get_position();
+                let position = Some(position.unwrap_or(own_position)).filter(|position| *position <= own_position);
+                position
+                    .map(|position| self.tables.purges.push((own_position, position)))
+                    .ok_or_else(create_invalid_outcome)
+            }
             Operation::Abort => Err(Outcome::Aborted),
         };
         self.create_verdict(result)

@@ -279,7 +279,9 @@ impl Oracle {
         self.statistics.large_rejection_count += u64::from(seen_row.as_ref().is_some_and(rejections::is_large));
         let seen_version = seen_row.map(|row| row.version);
         require!(
-            is_same_verdict(&logged, &expected) && rejections::get_logged_version(origin) == seen_version,
+            (is_same_verdict(&logged, &expected) && rejections::get_logged_version(origin) == seen_version)
+                || (origin.first_position.is_some()
+                    && rejections::is_purged_report(&self.evaluator.tables, &logged, &expected)),
             VerdictAgreement,
             "{operation:?} is logged as {origin:?}; expected {expected:?} with row version {seen_version:?}"
         );

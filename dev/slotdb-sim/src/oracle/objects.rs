@@ -183,6 +183,21 @@ impl Oracle {
         let replaced_objects = record.history.replaced_objects.iter();
         self.statistics.merged_archive_object_count +=
             replaced_objects.filter(|(merged_in, _)| *merged_in == number).count() as u64;
+        let finished_position = record.history.purge.finished_position;
+        if self
+            .objects
+            .retained_checkpoints
+            .last()
+            .is_some_and(|(_, parent)| parent.history.purge.finished_position < finished_position)
+        {
+            self.statistics.finished_purge_count += 1;
+            let oldest = record.get_oldest_head();
+            require!(
+                oldest.position >= finished_position,
+                Erasure,
+                "the purge at {finished_position} has left {oldest:?}"
+            );
+        }
         let mut earlier = BTreeMap::from_iter(std::mem::take(&mut self.objects.retained_checkpoints));
         for checkpoint in record.iter_retained().filter(|checkpoint| checkpoint.number.0 > 0) {
             let path = checkpoint.to_path();

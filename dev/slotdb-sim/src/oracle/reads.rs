@@ -158,8 +158,22 @@ impl Oracle {
                 expected_rows.truncate(rows.len());
             }
         }
+        let tables = &self.evaluator.tables;
+        let is_purged = match (query, &expected, &actual) {
+            // The base of a purge lacks its conflicts, also at the positions before the purge's entry.
+            (&Query::Conflicts { after, limit }, ..) => tables.purges.iter().any(|(_, named)| {
+                let query = Query::Conflicts { after: after.max(*named), limit };
+                tables.execute_query(&query, response.position, unfolded).as_ref() == Some(&actual)
+            }),
+            (
+                _,
+                Some(QueryResult::KeyVerdict { verdict: Some(expected), .. }),
+                QueryResult::KeyVerdict { verdict: Some(reported), .. },
+            ) => super::rejections::is_purged_report(tables, reported, expected),
+            _ => false,
+        };
         require!(
-            expected.as_ref() == Some(&actual),
+            is_purged || expected.as_ref() == Some(&actual),
             SnapshotRead,
             "{query:?} returned {response:?}; expected {expected:?}"
         );

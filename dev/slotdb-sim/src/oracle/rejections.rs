@@ -2,7 +2,7 @@
 
 use slotdb_format::codec::encode_value;
 use slotdb_format::ids::Position;
-use slotdb_format::log::{Entry, Origin, StoredOutcome};
+use slotdb_format::log::{Entry, Origin, StoredOutcome, StoredVerdict};
 use slotdb_format::model::{Outcome, Row, Verdict};
 use slotdb_txn::keyspace::IDEMPOTENCY_KEYS;
 
@@ -12,8 +12,11 @@ use crate::workload::has_padding;
 
 impl Oracle {
     /// Whether `reported` is `expected`, or lacks only a row that is no longer live at the end of the log,
-    /// or results whose entry is no longer retained.
+    /// or results whose entry is no longer retained, or a row key that a purge has erased.
     pub(super) fn is_permitted_report(&self, reported: &Verdict, expected: &Verdict) -> bool {
+        if is_purged_report(&self.evaluator.tables, reported, expected) {
+            return true;
+        }
         let Outcome::Rejected(check) = &expected.outcome else {
             let without_results = Verdict::new(expected.position, expected.outcome.clone());
             return reported == expected
@@ -24,6 +27,15 @@ impl Oracle {
         let live_row = self.evaluator.tables.get_row(&check.table, &check.key, self.get_position());
         reported == expected || (*reported == without_row && row != live_row)
     }
+}
+
+/// Whether a purge has passed the failure `expected`, and `reported` is that without its row keys.
+pub(super) fn is_purged_report(tables: &Tables, reported: &Verdict, expected: &Verdict) -> bool {
+    let mut outcome = StoredOutcome::from(expected.outcome.clone());
+    outcome.erase_row_keys();
+    expected.outcome != Outcome::Committed
+        && expected.position <= tables.get_purge_position(tables.get_position())
+        && *reported == StoredVerdict { position: expected.position, outcome }.to_verdict(None)
 }
 
 /// Gives a rejection the committed row at its position, unless that has changed by `entry_position`,

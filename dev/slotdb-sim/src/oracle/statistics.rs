@@ -66,6 +66,7 @@ define_statistics! {
     /// Checkpoints that were deleted while an older one stayed, and archive objects that a merge replaced.
     thinned_checkpoint_count,
     merged_archive_object_count,
+    finished_purge_count,
     deleted_slot_count,
     /// Slots written again after garbage collection.
     stray_slot_count,

@@ -47,6 +47,8 @@ pub struct Tables {
     /// The log time of each position from 1 on.
     pub times: Vec<Timestamp>,
     pub conflicts: Vec<Conflict>,
+    /// The position of each purge's entry, and the position that it names.
+    pub purges: Vec<(Position, Position)>,
     /// Each verdict that an idempotency key has had. `None` is its removal.
     pub key_verdicts: BTreeMap<String, BTreeMap<Position, Option<Verdict>>>,
 }
@@ -65,6 +67,12 @@ impl Table {
 }
 
 impl Tables {
+    /// The highest position that a purge up to `position` has named.
+    pub fn get_purge_position(&self, position: Position) -> Position {
+        let purges = self.purges.iter().filter(|(logged_at, _)| *logged_at <= position);
+        purges.map(|(_, named)| *named).max().unwrap_or_default()
+    }
+
     /// Every table that has had `name`, oldest first.
     pub fn iter_tables(&self, name: &Name) -> impl Iterator<Item = &Table> + use<'_> {
         self.dropped_tables.get(name).into_iter().flatten().chain(self.tables.get(name))
@@ -104,6 +112,7 @@ impl Tables {
                 QueryResult::Page { rows, remaining: None }
             }
             Query::Conflicts { after, limit } => {
+                let after = self.get_purge_position(position).max(*after);
                 let conflicts =
                     self.conflicts.iter().filter(|conflict| (after.next()..=position).contains(&conflict.position));
                 let conflicts = conflicts
@@ -123,6 +132,7 @@ impl Tables {
             }
             Query::Results { .. }
             | Query::Tables
+            | Query::Retention
             | Query::TableCreation { .. }
             | Query::Changes { .. }
             | Query::Watch(_) => return None,

@@ -380,7 +380,7 @@ impl Process {
             }
             Output::ExecuteRead(job) => self.tasks.start_task(async move { TaskResult::Read(job.execute().await) }),
             Output::CompleteVerdict(job) => self.tasks.complete_verdict(*job),
-            Output::ReadHistory { connection_id, request_id, request } => {
+            Output::ReadHistory { connection_id, request_id, request, .. } => {
                 self.tasks.read_history(connection_id, request_id, request)
             }
             Output::WriteCheckpoint { layers, .. } => self.tasks.write_checkpoint(layers),

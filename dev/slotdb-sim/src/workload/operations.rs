@@ -193,7 +193,11 @@ fn draw_administration(random: &mut Random) -> Request {
     }
     let [history_ms, idempotency_key_ms] =
         [600, 2000].map(|max_ms| random.draw_bool(0.5).then(|| random.draw_integer(1..=max_ms)));
-    create_write(Operation::SetRetention { history_ms, idempotency_key_ms })
+    create_write(match (history_ms, idempotency_key_ms) {
+        (None, None) => Operation::Purge { position: None },
+        (None, Some(number)) if number % 2 == 0 => Operation::Purge { position: Some(Position(number % 200)) },
+        _ => Operation::SetRetention { history_ms, idempotency_key_ms },
+    })
 }
 
 /// Overwrites two balances with values computed from `accounts`, so a missed conflict changes the total.

@@ -1,0 +1,100 @@
+//! `slotdb retention` and `slotdb purge`.
+
+use std::collections::BTreeSet;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use chrono::{DateTime, SecondsFormat};
+use futures::future::join_all;
+use indicatif::HumanBytes;
+use serde_json::json;
+use slotdb::{ConnectOptions, Database, Position, RetentionStatus};
+
+use super::NoArgs;
+use super::connect::ConnectArgs;
+use super::output::Printer;
+use crate::confirmation::ConfirmationArgs;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct PurgeArgs {
+    /// Keep the history from this position on [default: keep none].
+    #[arg(long, value_name = "POSITION")]
+    before_position: Option<u64>,
+    #[command(flatten)]
+    confirmation: ConfirmationArgs,
+}
+
+pub async fn show_retention(_: NoArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
+    printer.print_item(&database.get_retention().await?, |status| {
+        let keys = status.idempotency_key_ms.map_or("for ever".to_owned(), |ms| format!("for {}", format_seconds(ms)));
+        format!("{}\nidempotency keys: kept {keys}", format_history(status))
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns once the buckets, the listed nodes and their leader have erased the purged values.
+pub async fn purge_history(
+    args: PurgeArgs,
+    connection: &ConnectArgs,
+    printer: &mut Printer,
+) -> anyhow::Result<ExitCode> {
+    let database = connection.connect().await?;
+    let end = args.before_position.map_or("now".to_owned(), |position| format!("position {position}"));
+    let question = format!("Erase all history and all conflicts before {end}? Nothing can then restore them.");
+    args.confirmation.require_confirmation(&question).await?;
+    let position = database.start_purge(args.before_position.map(Position)).await?;
+    eprintln!("erasing the history before position {position}; this continues if the command is interrupted");
+
+    let unfinished = || format!("the purge continues; `slotdb purge --before-position {position}` waits for it again");
+    while database.get_retention().await.with_context(unfinished)?.erased_position < position {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    let leader_address = database.get_status().await.with_context(unfinished)?.leader_address;
+    let addresses: BTreeSet<_> = connection.nodes.iter().cloned().chain(leader_address).collect();
+    let options = connection.load_options()?;
+    let results = join_all(addresses.iter().map(|address| wait_for_node(address, options.clone(), position))).await;
+    let mut absent_nodes = Vec::new();
+    for (address, result) in addresses.iter().zip(results) {
+        if let Err(error) = result {
+            eprintln!("{address} has not answered, and clears its cache before it serves again: {error}");
+            absent_nodes.push(address);
+        }
+    }
+    ensure!(absent_nodes.len() < addresses.len(), unfinished());
+    let result = json!({ "position": position, "absent_nodes": absent_nodes });
+    printer.print_item(&result, |_| format!("the history before position {position} is erased"))?;
+    printer.flush()?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn wait_for_node(address: &str, options: ConnectOptions, position: Position) -> slotdb::Result<()> {
+    let database = Database::connect_with_options([address], options).await?;
+    while database.get_retention().await?.erased_position < position {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+pub(super) fn format_history(status: &RetentionStatus) -> String {
+    let time = status.oldest_time_ms.and_then(|time| DateTime::from_timestamp_millis(time.0.try_into().ok()?));
+    let start = time.map_or("the start".to_owned(), |time| time.to_rfc3339_opts(SecondsFormat::Millis, true));
+    let purge = match status.erased_position < status.purge_position {
+        true => format!("\npurge: erasing the history before position {}", status.purge_position),
+        false => String::new(),
+    };
+    format!(
+        "history: kept for {}, readable from {start} (position {}){purge}\nhistory size: {} of log, {} in {} older checkpoints",
+        format_seconds(status.history_ms),
+        status.oldest_position,
+        HumanBytes(status.archive_bytes),
+        HumanBytes(status.checkpoint_bytes),
+        status.checkpoint_count,
+    )
+}
+
+fn format_seconds(duration_ms: u64) -> String {
+    format!("{} s", duration_ms as f64 / 1000.0)
+}

@@ -1,0 +1,199 @@
+//! The retention, the history of earlier formats, and `slotdb purge`.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use slotdb_checkpoint::{CheckpointBucket, decode_block, read_newest, read_retained};
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::log::Slot;
+use slotdb_lsm::table::{TableCursor, TableStore};
+use slotdb_store::{Bucket, BucketOptions, ObjectClient};
+
+use crate::process::{Output, Server};
+use crate::store::*;
+use crate::zonal::{BUCKET_NAMES, create_zonal_flag};
+
+const BACKUP: &str = "s3://test/backup";
+const KINDS: [&str; 7] = ["deleted", "overwritten", "indexed", "dropped", "conflict", "rejected", "retained"];
+
+/// It has no repetition, so compression leaves it readable in a disk cache.
+fn create_secret(kind: &str) -> String {
+    format!("{:032x}", xxhash_rust::xxh3::xxh3_128(kind.as_bytes()))
+}
+
+fn find_kinds(contents: &[u8]) -> BTreeSet<&'static str> {
+    let text = String::from_utf8_lossy(contents);
+    KINDS.into_iter().filter(|kind| text.contains(&create_secret(kind)[8..24])).collect()
+}
+
+fn read_cache(directory: &Path) -> BTreeSet<&'static str> {
+    find_kinds(&std::fs::read(directory.join("table-chunks")).unwrap())
+}
+
+/// The kinds of secrets in the objects under `url`, raw or decoded.
+/// A table that no retained checkpoint has cannot be decoded, so its path is returned.
+fn read_objects(store: &Store, url: &str) -> (BTreeSet<&'static str>, Vec<String>) {
+    let options = BucketOptions::new(url).with_endpoint(store.emulator.get_endpoint()).with_credentials("a", "b");
+    store.runtime.block_on(async {
+        let client = ObjectClient::new(Bucket::open(&options).unwrap().get_object_store());
+        let objects: Vec<_> = client.list_objects("", None).try_collect().await.unwrap();
+        let (mut contents, mut tables) = (Vec::new(), Vec::new());
+        let newest = read_newest(&client).await.unwrap().record;
+        for checkpoint in newest.iter_retained() {
+            tables.extend(read_retained(&client, &checkpoint).await.unwrap().decode_manifest().unwrap().runs.concat());
+        }
+        let mut undecoded_paths = Vec::new();
+        for path in objects.into_iter().map(|object| object.path) {
+            let Some(mut bytes) = client.get_object(&path).await.unwrap().map(|object| object.bytes) else { continue };
+            contents.extend_from_slice(&bytes);
+            if let Some(table) = tables.iter().find(|(name, _)| name.to_string() == path) {
+                let table_store: Arc<dyn TableStore> = Arc::new(client.clone());
+                let mut cursor = TableCursor::new(table_store, std::slice::from_ref(table), None, None);
+                while let Some(block) = cursor.read_block().await.unwrap() {
+                    contents.extend(block.indexes.flat_map(|index| block.rows.get_encoded_entry(index).to_vec()));
+                }
+            } else if path.starts_with("tables/") {
+                // A running compaction writes only what its checkpoint has.
+                undecoded_paths
+                    .extend((path < format!("tables/{:020}", newest.engine.settled_below.0)).then(|| path.clone()));
+            } else if path.starts_with("log/") || path.contains("zonal/") {
+                let slot = Slot::decode(SlotNumber(path.rsplit('/').next().unwrap().parse().unwrap()), &bytes).unwrap();
+                for batch in slot.get_batches() {
+                    contents.extend_from_slice(batch.clone().decode().unwrap().batch.entries.as_encoded());
+                }
+            }
+            while path.starts_with("archive/") && !bytes.is_empty() {
+                let section = bytes.split_to(19 + u32::from_le_bytes(bytes[7..11].try_into().unwrap()) as usize);
+                for batch in decode_block(&section).unwrap_or_default() {
+                    contents.extend_from_slice(batch.batch.entries.as_encoded());
+                }
+            }
+        }
+        (find_kinds(&contents), undecoded_paths)
+    })
+}
+
+fn commit_transaction(node: &Server, transaction: &Value) -> Value {
+    let mut command = node.create_client_command(&["transaction", "--json"]);
+    Output::collect(&mut command, transaction.to_string().as_bytes()).parse_lines().remove(0)
+}
+
+#[test]
+fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
+    let (store, directory) = (Store::start(), tempfile::tempdir().unwrap());
+    let caches = ["leader", "running", "absent"].map(|name| directory.path().join(name));
+    let start_node = |cache: &Path| {
+        let flags = ["serve", "--listen", "127.0.0.1:0", "--layer-age-ms", "100", "--disk-cache-mib", "4"];
+        Server::start(store.create_command(LIVE, &flags).arg(create_zonal_flag()).arg("--cache-directory").arg(cache))
+    };
+    let mut leader = start_node(&caches[0]);
+    for arguments in [&["users"][..], &["dropped"], &["orders", "--direct"]] {
+        run_client(&leader, &[&["create-table"], arguments].concat());
+    }
+    let (running, mut absent) = (start_node(&caches[1]), start_node(&caches[2]));
+    run_client(&leader, &["create-index", "users", "by_email", "email"]);
+    let quote = |kind| json!(create_secret(kind)).to_string();
+    put_row(&leader, &["orders", "first", "1"]);
+    for kind in ["deleted", "overwritten", "retained"] {
+        put_row(&leader, &["users", kind, &quote(kind)]);
+    }
+    put_row(&leader, &["users", "indexed", &json!({ "email": create_secret("indexed") }).to_string()]);
+    put_row(&leader, &["dropped", "1", &quote("dropped")]);
+    let check = json!({ "condition": "exists", "table": "users", "key": create_secret("rejected") });
+    let rejected = json!({ "idempotency_key": "once", "checks": [check], "mutations": [] });
+    let verdict = commit_transaction(&leader, &rejected);
+    assert_eq!(verdict["outcome"], "rejected");
+    store.write_inbox_object(1, "first", json!(create_secret("conflict")));
+    store.wait_for_fold();
+    let early_position = put_row(&leader, &["users", "other", "1"]);
+    store.wait_for_checkpoint(&early_position);
+    for (node, cache) in [(&running, &caches[1]), (&absent, &caches[2])] {
+        wait_until("the node has cached the rows", || {
+            run_client(node, &["scan", "users"]);
+            read_cache(cache).contains("deleted")
+        });
+    }
+    absent.stop(Signal::KILL);
+    run_client(&leader, &["delete", "users", "deleted"]);
+    put_row(&leader, &["users", "overwritten", "0"]);
+    put_row(&leader, &["users", "indexed", "{}"]);
+    run_client(&leader, &["drop-table", "dropped"]);
+    assert_eq!(read_objects(&store, LIVE).0, KINDS.into());
+    assert!(!run_client(&leader, &["conflicts"]).is_empty());
+    assert!(read_objects(&store, &format!("s3://{}", BUCKET_NAMES[0])).0.contains("deleted"));
+
+    let addresses = [&running.addresses, &leader.addresses, &absent.addresses].map(String::as_str).join(",");
+    let mut command = running.create_client_command(&["purge", "--json", "--timeout-ms", "15000"]);
+    let purge = command.env("SLOTDB_NODES", addresses).spawn().unwrap();
+    wait_until("the purge has started", || run_client(&running, &["retention"])[0]["purge_position"] != 0);
+    leader.stop(Signal::KILL);
+    let result = Output::from(purge.wait_with_output().unwrap()).expect_exit_code(0).parse_lines().remove(0);
+    assert_eq!(result["absent_nodes"].as_array().unwrap().len(), 2);
+
+    assert_eq!(read_objects(&store, LIVE), (["retained"].into(), Vec::new()));
+    for name in BUCKET_NAMES {
+        assert_eq!(read_objects(&store, &format!("s3://{name}")).0, [].into(), "{name}");
+    }
+    assert!(read_cache(&caches[1]).is_subset(&["retained"].into()));
+    assert!(read_cache(&caches[2]).contains("deleted"));
+    let returned = start_node(&caches[2]);
+    assert!(read_cache(&caches[2]).is_subset(&["retained"].into()));
+
+    let position = result["position"].to_string();
+    store.run_command(LIVE, &["backup", "--to", BACKUP, "--from-position", &position]).expect_exit_code(0);
+    assert_eq!(read_objects(&store, BACKUP), (["retained"].into(), Vec::new()));
+    for node in [&running, &returned] {
+        let early_position = early_position.to_string();
+        node.run_client(&["get", "users", "deleted", "--at-position", &early_position])
+            .expect_error("no longer retained");
+        node.run_client(&["watch", "users", "--after", &early_position, "--limit", "1"])
+            .expect_error("no longer retained");
+        assert_eq!(run_client(node, &["scan", "users", "--at-position", &position]).len(), 4);
+        assert_eq!(run_client(node, &["conflicts"]), [] as [Value; 0]);
+    }
+    let repeated = commit_transaction(&returned, &rejected);
+    assert_eq!((&repeated["outcome"], &repeated["position"]), (&verdict["outcome"], &verdict["position"]));
+    assert!(find_kinds(repeated.to_string().as_bytes()).is_empty());
+    running.run_client(&["purge", "--before-position", "1000000"]).expect_error("past the end of the log");
+}
+
+#[test]
+fn the_retention_is_seven_days_until_it_is_set() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "rows"]);
+    store.wait_for_checkpoint(&put_row(&node, &["rows", "1", "1"]));
+    let history = run_client(&node, &["status", "--sample-ms", "10"]).remove(0)["history"].take();
+    assert_eq!((&history["history_ms"], &history["oldest_position"]), (&json!(604_800_000), &json!(0)));
+    let objects: Vec<_> = store.runtime.block_on(store.client.list_objects("archive", None).try_collect()).unwrap();
+    assert_eq!(history["archive_bytes"], objects.iter().map(|object| object.byte_count).sum::<u64>());
+
+    run_client(&node, &["set-retention", "--history-seconds", "60", "--idempotency-key-seconds", "90"]);
+    let retention = run_client(&node, &["retention"]).remove(0);
+    assert_eq!((&retention["history_ms"], &retention["idempotency_key_ms"]), (&json!(60_000), &json!(90_000)));
+}
+
+#[test]
+fn the_history_that_earlier_formats_keep_in_slots_is_archived() {
+    for format_version in [1, 2] {
+        let (store, directory) = (Store::start(), get_fixture_directory(format_version));
+        store.upload_directory(&directory, &directory);
+        let read_log =
+            || store.run_command(LIVE, &["log", "--json", "--limit", "1000000"]).expect_exit_code(0).parse_lines();
+        let read_record = || store.runtime.block_on(read_newest(&store.client)).unwrap().record;
+        let (entries, old) = (read_log(), read_record());
+        assert!(old.history.unarchived.is_some(), "format {format_version}");
+
+        // The fixture may be older than the default retention.
+        run_client(&store.start_node(LIVE, "3600000"), &["set-retention", "--history-seconds", "4000000000"]);
+        let _node = store.start_node(LIVE, "100");
+        wait_until("the floor has passed the old slots", || read_record().to_floor().slot >= old.cursor.resume_slot);
+        assert_eq!(read_record().history.unarchived, None);
+        assert_eq!(read_log()[..entries.len()], entries);
+        store.run_command(LIVE, &["verify"]).expect_exit_code(0);
+    }
+}

@@ -1,0 +1,246 @@
+//! Long history: merged archive objects, thinned checkpoints, their readers, and purges.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use object_store::ObjectStore;
+use slotdb_checkpoint::{
+    CheckpointBucket, CheckpointRecord, PurgeStage, Retention, decode_block, read_newest, read_retained,
+};
+use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
+use slotdb_format::ids::Position;
+use slotdb_format::model::{Consistency, KeyRange, Operation, Query, QueryResult, TableOptions, Value};
+use slotdb_format::time::Timestamp;
+use slotdb_format::wire::{Refusal, RequestError};
+use slotdb_history::{History, HistorySize};
+use slotdb_lsm::compaction::TreeConfig;
+use slotdb_lsm::table::{TableCursor, TableStore};
+use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database};
+use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageConfig, create_table_cache};
+
+use crate::database::*;
+use crate::history::create_request;
+
+/// A round is 3 s of log time.
+const LONG_RETENTION: Retention = Retention { default_ms: 240_000, min_ms: 0, recent_ms: 5000, replay_bytes: 20_000 };
+
+async fn create_database(round_count: usize) -> TestDatabase {
+    let mut database = TestDatabase::create().await;
+    restart_checkpointer(&mut database);
+    database.run_rounds(round_count).await;
+    database
+}
+
+fn restart_checkpointer(database: &mut TestDatabase) {
+    database.checkpointer = create_checkpointer(&database.client, TreeConfig::default(), LONG_RETENTION);
+}
+
+fn open_history(client: &ObjectClient) -> History<ObjectClient> {
+    History::new(client.clone(), create_table_cache(client.clone(), &StorageConfig::default()), 1000)
+}
+
+async fn read_record(database: &TestDatabase) -> CheckpointRecord {
+    read_newest(&database.client).await.unwrap().record
+}
+
+/// Requires the right rows at every position from `oldest_position` on, and a refusal at every earlier one.
+async fn assert_history(database: &TestDatabase, oldest_position: Position) {
+    let history = open_history(&database.client);
+    for (position, rows) in (1..).map(Position).zip(&database.history[1..]) {
+        let result = history.execute_read(&create_request(create_scan(), Consistency::AtPosition(position))).await;
+        let refusal = RequestError::Refused(Refusal::NotRetained { oldest_position });
+        let expected = if position < oldest_position { Err(refusal) } else { Ok(rows.clone()) };
+        assert_eq!(result.map(to_rows), expected, "position {position}");
+    }
+    database.assert_recoverable().await;
+}
+
+async fn sum_sizes(client: &ObjectClient, directory: &str) -> u64 {
+    let objects: Vec<_> = futures::TryStreamExt::try_collect(client.list_objects(directory, None)).await.unwrap();
+    objects.iter().map(|object| object.byte_count).sum()
+}
+
+#[tokio::test]
+async fn a_long_history_takes_few_objects_and_stays_readable() {
+    let database = create_database(130).await;
+    let (newest, size) = open_history(&database.client).measure_size().await.unwrap();
+    let (oldest, end) = (newest.get_oldest_head(), newest.cursor.head);
+    assert!((240_000..=270_000).contains(&(end.time.0 - oldest.time.0)), "{oldest:?} to {end:?}");
+    let [archive, checkpoints, log] =
+        join_all(["archive", "checkpoints", "log"].map(|name| list_paths(&database.store, name)))
+            .await
+            .try_into()
+            .unwrap();
+    assert!(
+        archive.len() < 50 && checkpoints.len() < 20,
+        "{} and {} objects for 80 rounds",
+        archive.len(),
+        checkpoints.len()
+    );
+    assert_eq!(log.len(), 3, "only the slots of the last round remain");
+
+    let live_bytes: u64 =
+        newest.decode_manifest().unwrap().runs.iter().flatten().map(|(_, info)| info.byte_count).sum();
+    let HistorySize { archive_bytes, table_bytes } = size;
+    assert!(table_bytes > 0 && table_bytes + live_bytes <= sum_sizes(&database.client, "tables").await);
+    let stored_bytes = sum_sizes(&database.client, "archive").await;
+    assert!((stored_bytes * 9 / 10..=stored_bytes).contains(&archive_bytes), "{archive_bytes} of {stored_bytes}");
+    assert_history(&database, oldest.position).await;
+
+    let (time, store) =
+        (Timestamp(oldest.time.0 + 10_500), Arc::new(object_store::memory::InMemory::new()) as Arc<dyn ObjectStore>);
+    let destination = ObjectClient::new(store.clone());
+    let summary = restore_database(&database.client, &destination, Some(LogPoint::Time(time)), &drop).await.unwrap();
+    let position = oldest.position + 30;
+    assert_eq!(recover_restored_rows(&store, summary).await, (position, database.history[position.0 as usize].clone()));
+}
+
+#[tokio::test]
+async fn readers_share_each_block_and_skip_those_of_other_tables() {
+    let mut database = create_database(0).await;
+    database.commit_operation(Operation::CreateTable { name: "quiet".into(), options: TableOptions::default() }).await;
+    database.write_batches(400).await;
+    database.publish_and_collect().await;
+    let emulator = Emulator::start(EmulatorConfig { profile: StorageProfile::None, ..Default::default() }).unwrap();
+    let options = BucketOptions::new("s3://test/db").with_endpoint(emulator.get_endpoint()).with_credentials("a", "b");
+    let client = ObjectClient::new(Bucket::open(&options).unwrap().get_object_store());
+    for path in list_paths(&database.store, "").await.into_iter().filter(|path| !path.starts_with("log")) {
+        let bytes = database.client.get_object(&path).await.unwrap().unwrap().bytes;
+        client.put_object(&path, bytes, slotdb_format::store::PutCondition::Overwrite).await.unwrap();
+    }
+    let (end, archive_bytes) = (database.cursor.head.position, sum_sizes(&client, "archive").await);
+    let get_read_bytes =
+        || emulator.get_counters().operations.get(&slotdb_emulator::Operation::Get).map_or(0, |get| get.sent_bytes);
+    let open_current = async || {
+        let history = open_history(&client);
+        history.observe_checkpoint(Arc::new(read_record(&database).await));
+        (history, get_read_bytes())
+    };
+    let count_changes = async |history: &History<ObjectClient>, table: &str, mut after| {
+        let mut change_count = 0;
+        while after < end {
+            let query = Query::Changes { table: table.into(), range: KeyRange::all(), after };
+            let response = history.execute_read(&create_request(query, Consistency::Local)).await.unwrap();
+            let QueryResult::Changes(change_sets) = response.result else { panic!("expected changes") };
+            (after, change_count) = (response.position, change_count + change_sets.len());
+        }
+        change_count
+    };
+
+    let (history, initial_bytes) = open_current().await;
+    let starts = Vec::from_iter((2..1000).step_by(20));
+    let counts = join_all(starts.iter().map(|start| count_changes(&history, TABLE, Position(*start)))).await;
+    let count_expected =
+        |start: &u64| database.history[*start as usize..].windows(2).filter(|pair| pair[0] != pair[1]).count();
+    assert_eq!(counts, Vec::from_iter(starts.iter().map(count_expected)));
+    // A hedged request may repeat a block.
+    assert!(get_read_bytes() - initial_bytes < 2 * archive_bytes, "50 watches have read the archive more than once");
+
+    let (history, initial_bytes) = open_current().await;
+    assert_eq!(count_changes(&history, "quiet", Position(2)).await, 0);
+    let query = Query::Scan { table: "quiet".into(), index: None, range: KeyRange::all(), is_reverse: false, limit: 1 };
+    let scan = create_request(query, Consistency::AtPosition(Position(end.0 - 1)));
+    history.execute_read(&scan).await.unwrap();
+    assert!(
+        get_read_bytes() - initial_bytes < archive_bytes / 3,
+        "a quiet table's readers have read the busy one's blocks"
+    );
+}
+
+/// The positions whose values are in the decoded objects of `client`.
+async fn find_values(client: &ObjectClient, store: &Arc<dyn ObjectStore>) -> BTreeSet<u64> {
+    let (newest, mut contents, mut tables) = (read_newest(client).await.unwrap().record, Vec::new(), BTreeSet::new());
+    for checkpoint in newest.iter_retained() {
+        for run in read_retained(client, &checkpoint).await.unwrap().decode_manifest().unwrap().runs {
+            tables.extend(run.iter().map(|(name, _)| name.to_string()));
+            let mut cursor = TableCursor::new(Arc::new(client.clone()) as Arc<dyn TableStore>, &run, None, None);
+            while let Some(block) = cursor.read_block().await.unwrap() {
+                contents.extend(block.indexes.map(|index| block.rows.get_encoded_entry(index).to_vec()));
+            }
+        }
+    }
+    // A running compaction writes only what its checkpoint has.
+    let unsettled_paths = format!("tables/{:020}", newest.engine.settled_below.0).."tables0".to_owned();
+    for path in
+        list_paths(store, "").await.into_iter().filter(|path| !unsettled_paths.contains(path) || tables.contains(path))
+    {
+        let mut bytes = client.get_object(&path).await.unwrap().unwrap().bytes;
+        assert!(
+            !path.starts_with("tables/") || tables.contains(&path),
+            "no checkpoint has {path}, so it is not decoded"
+        );
+        while path.starts_with("archive/") && !bytes.is_empty() {
+            let section = bytes.split_to(19 + u32::from_le_bytes(bytes[7..11].try_into().unwrap()) as usize);
+            let batches = decode_block(&section).unwrap_or_default();
+            contents.extend(batches.iter().map(|batch| batch.batch.entries.as_encoded().to_vec()));
+        }
+        if let Some(number) = path.strip_prefix("log/") {
+            let slot =
+                slotdb_format::log::Slot::decode(slotdb_format::ids::SlotNumber(number.parse().unwrap()), &bytes)
+                    .unwrap();
+            let batches = slot.get_batches().iter().map(|batch| batch.clone().decode().unwrap().batch);
+            contents.extend(batches.map(|batch| batch.entries.as_encoded().to_vec()));
+        }
+    }
+    let text = String::from_utf8_lossy(&contents.concat()).into_owned();
+    text.split(r#"{"position":"#).skip(1).map(|rest| rest.split('}').next().unwrap().parse().unwrap()).collect()
+}
+
+/// The positions whose values are in the table at `position` or later.
+fn list_live_values(database: &TestDatabase, position: Position) -> BTreeSet<u64> {
+    let parse_value =
+        |value: &Value| serde_json::from_slice::<serde_json::Value>(value.as_bytes()).unwrap()["position"].as_u64();
+    database.history[position.0 as usize..].iter().flat_map(|rows| rows.values()).filter_map(parse_value).collect()
+}
+
+/// Restarts the checkpointer after `restart_round` rounds.
+async fn run_purge(database: &mut TestDatabase, position: Position, restart_round: usize) {
+    database.commit_operation(Operation::Purge { position: Some(position) }).await;
+    for round in 0..200 {
+        if round == restart_round {
+            restart_checkpointer(database);
+        }
+        database.run_rounds(1).await;
+        let purge = read_record(database).await.history.purge;
+        if purge.stage == PurgeStage::Finished {
+            assert_eq!(purge.finished_position, position);
+            return;
+        }
+        // The base is written on other threads.
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+    panic!("the purge at position {position} has not finished")
+}
+
+#[tokio::test]
+async fn a_purge_erases_exactly_the_values_that_were_gone_at_its_position() {
+    // Positions 181 and 208 end rounds, 184 ends a batch, and the others lie inside one.
+    for (restart_round, position) in [181, 182, 184, 50, 208, 216].map(Position).into_iter().enumerate() {
+        let mut database = create_database(24).await;
+        assert_eq!(find_values(&database.client, &database.store).await, list_live_values(&database, Position(0)));
+        run_purge(&mut database, position, restart_round).await;
+        let oldest_position = read_record(&database).await.get_oldest_head().position;
+        assert!(oldest_position == position || database.cursor.head.time.0 > LONG_RETENTION.default_ms);
+        assert_eq!(find_values(&database.client, &database.store).await, list_live_values(&database, oldest_position));
+        assert_history(&database, oldest_position).await;
+
+        let store: Arc<dyn ObjectStore> = Arc::new(object_store::memory::InMemory::new());
+        let (backup, start) = (ObjectClient::new(store.clone()), Some(LogPoint::Position(oldest_position)));
+        back_up_database(&database.client, &backup, start, &drop).await.unwrap();
+        assert_eq!(find_values(&backup, &store).await, list_live_values(&database, oldest_position));
+    }
+}
+
+#[tokio::test]
+async fn a_purge_starts_from_the_base_of_an_earlier_one() {
+    let mut database = create_database(24).await;
+    for position in [100, 101, 150].map(Position) {
+        run_purge(&mut database, position, usize::MAX).await;
+    }
+    database.run_rounds(8).await;
+    let oldest_position = read_record(&database).await.get_oldest_head().position;
+    assert!(oldest_position >= Position(150));
+    assert_eq!(find_values(&database.client, &database.store).await, list_live_values(&database, oldest_position));
+    assert_history(&database, oldest_position).await;
+}
