@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{BorrowedBytes, DecodeError, append_value, take_value};
 use crate::ids::{KeyspaceId, Position};
 use crate::key_prefix::KeyPrefix;
-use crate::log::StoredValue;
 use crate::model::{Key, KeyRange, Row, Value};
+use crate::stored_value::StoredValue;
 use crate::time::Timestamp;
 
 /// A value with the position of the entry that wrote it.

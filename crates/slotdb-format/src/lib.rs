@@ -15,5 +15,6 @@ pub mod log;
 pub mod model;
 pub mod planted_bugs;
 pub mod store;
+mod stored_value;
 pub mod time;
 pub mod wire;

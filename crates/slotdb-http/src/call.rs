@@ -24,11 +24,11 @@ use slotdb_node::Access;
 
 use crate::budget::Reservation;
 use crate::callers::Caller;
+use crate::context::Context;
 use crate::error::ApiError;
 use crate::representation::{
     COMPRESSION_COST_FACTOR, MIN_COMPRESSED_BYTES, accepts_gzip, compress_body, has_entity_tag,
 };
-use crate::server::Context;
 
 pub const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub const IF_MATCH: &str = "If-Match";

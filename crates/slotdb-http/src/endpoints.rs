@@ -17,10 +17,10 @@ use slotdb_node::Permission::{self, Admin, ReadOnly, ReadWrite};
 
 use crate::access::{check_access, end_on_revocation};
 use crate::call::{Call, CallResult, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH, LAST_EVENT_ID};
+use crate::context::Context;
 use crate::error::ApiError;
 use crate::handlers::{operations, read, schema, watch, write};
 use crate::identity::{check_expected_database, check_serving};
-use crate::server::Context;
 
 struct Endpoint {
     method: Method,

@@ -8,6 +8,7 @@ mod access;
 mod budget;
 mod call;
 mod callers;
+mod context;
 mod endpoints;
 mod error;
 mod handlers;

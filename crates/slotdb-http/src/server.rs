@@ -28,6 +28,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::callers::Callers;
+use crate::context::Context;
 use crate::endpoints::create_router;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
@@ -67,17 +68,6 @@ impl HttpOptions {
             keep_alive_interval: Duration::from_secs(15),
         }
     }
-}
-
-/// What all requests of one server share.
-pub(crate) struct Context {
-    pub node: NodeHandle,
-    pub callers: Callers,
-    pub stall_timeout: Duration,
-    pub keep_alive_interval: Duration,
-    pub watches: Arc<Semaphore>,
-    pub metrics: Metrics,
-    pub shutdown: CancellationToken,
 }
 
 /// Names the limit that a connection exceeds.

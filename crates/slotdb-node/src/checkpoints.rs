@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::NodeError;
 use crate::context::Context;
-use crate::reactor::Event;
+use crate::inputs::Event;
 use crate::reads::run_history_read;
 
 pub struct Checkpoints {

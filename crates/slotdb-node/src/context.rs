@@ -16,10 +16,10 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::connections::ClientRegistry;
+use crate::clients::ClientRegistry;
 use crate::identity::Identity;
-use crate::reactor::InputQueue;
-use crate::reads::ReadExecutor;
+use crate::inputs::InputQueue;
+use crate::read_executor::ReadExecutor;
 use crate::zonal::Zonal;
 use crate::{NodeError, NodeOptions, Runtimes};
 

@@ -14,9 +14,11 @@ use tokio::io::DuplexStream;
 use tokio::sync::oneshot;
 
 use crate::checkpoints::Checkpoints;
+use crate::clock::Clock;
 use crate::context::Context;
 use crate::identity::{refuse_backup, select_database};
-use crate::reactor::{Clock, Event, Reactor};
+use crate::inputs::Event;
+use crate::reactor::Reactor;
 use crate::warming::{keep_connections_warm, keep_zonal_buckets_warm};
 use crate::zonal::Zonal;
 use crate::{Access, NodeError, NodeOptions, Runtimes, Security, connections};

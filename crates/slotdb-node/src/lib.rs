@@ -2,23 +2,30 @@
 //!
 //! Layers: `handle` starts and stops a node. `connections` frames, validates and admits network
 //! input. `reactor` is the thread that owns [`slotdb_cluster::Node`] and turns its outputs into
-//! tasks. `reads` executes reads. `checkpoints` connects it to the storage engine.
+//! tasks. `reads` executes reads. `checkpoints` connects it to the storage engine. Below them,
+//! `context` holds what their tasks share: `inputs`, `clients` and `read_executor`.
 
+mod budget;
 mod checkpoints;
+mod clients;
+mod clock;
 mod connections;
 mod context;
 mod descriptors;
 mod error;
 mod handle;
 mod identity;
+mod inputs;
 mod options;
 mod reactor;
+mod read_executor;
 mod reads;
 pub mod security;
 mod warming;
 mod zonal;
 
-pub use connections::{LATENCY_BUCKETS_SECONDS, bind_listener};
+pub use clients::LATENCY_BUCKETS_SECONDS;
+pub use connections::bind_listener;
 pub use descriptors::{DescriptorBudget, DescriptorPermit, DescriptorsExhausted};
 pub use error::NodeError;
 pub use handle::{NodeHandle, start_node};

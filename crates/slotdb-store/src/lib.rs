@@ -10,6 +10,7 @@ mod hedge;
 mod history;
 pub mod maintenance;
 mod object_client;
+mod read_budgets;
 mod seal;
 mod service;
 mod tables;

@@ -30,7 +30,7 @@ use crate::bucket::retry::{Access, Backoff, attempt_put, retry_transient_errors}
 use crate::bucket::to_stored_object;
 use crate::deletion::delete_paths;
 use crate::hedge::GetHedger;
-use crate::tables::ReadBudgets;
+use crate::read_budgets::ReadBudgets;
 use crate::zonal::{ZonalBuckets, parse_url_path};
 use crate::{Bucket, BucketError};
 

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{StoredOutcome, StoredVerdict};
 use crate::ids::{IntentId, KeyspaceId, Position, Sequence};
-use crate::model::{Value, Verdict};
-use crate::time::Timestamp;
+use crate::model::Verdict;
+use crate::stored_value::StoredValue;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -48,40 +48,6 @@ pub struct Effect {
     pub key: StateKey,
     /// `None` removes the key.
     pub value: Option<StoredValue>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum StoredValue {
-    Live {
-        value: Value,
-        expires_at: Option<Timestamp>,
-    },
-    /// A deleted row of a direct table. It is absent to reads and checks, but not to inserts.
-    Tombstone,
-}
-
-impl StoredValue {
-    /// The value, unless this is a tombstone or has expired at log time `time`.
-    pub fn get_live_value(&self, time: Timestamp) -> Option<&Value> {
-        match self {
-            Self::Live { value, expires_at } if expires_at.is_none_or(|expires_at| time < expires_at) => Some(value),
-            _ => None,
-        }
-    }
-
-    pub fn get_expiry(&self) -> Option<Timestamp> {
-        match self {
-            Self::Live { expires_at, .. } => *expires_at,
-            Self::Tombstone => None,
-        }
-    }
-
-    pub fn get_value_bytes(&self) -> usize {
-        match self {
-            Self::Live { value, .. } => value.as_bytes().len(),
-            Self::Tombstone => 0,
-        }
-    }
 }
 
 impl Effect {

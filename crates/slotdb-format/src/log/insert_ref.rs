@@ -5,7 +5,6 @@ use serde::Deserialize;
 use super::effect_ref::ValueRef;
 use crate::codec::take_value;
 use crate::ids::{IntentId, Sequence};
-use crate::wire::EncodedSubmission;
 
 /// The layout of a [`crate::model::Submission`] that has only an insert without a table id.
 #[derive(Clone, Copy, Deserialize)]
@@ -21,10 +20,10 @@ pub struct InsertRef<'a> {
 }
 
 impl<'a> InsertRef<'a> {
-    /// `None` if `submission` has another layout, or is malformed.
+    /// `submission` must be the encoding of an insert. `None` if it has another layout, or is malformed.
     #[inline]
-    pub fn decode(submission: &'a EncodedSubmission) -> Option<Self> {
-        let (insert, remaining) = submission.is_insert().then(|| take_value::<Self>(submission.as_bytes()))?.ok()?;
+    pub(crate) fn decode(submission: &'a [u8]) -> Option<Self> {
+        let (insert, remaining) = take_value::<Self>(submission).ok()?;
         (insert.unfolded_count == 0 && !insert.table.is_empty() && remaining.is_empty()).then_some(insert)
     }
 }
@@ -35,6 +34,7 @@ mod tests {
     use crate::ids::{KeyspaceId, WriterId};
     use crate::log::{Effect, Entries, EntriesBuilder, Entry, Origin, StateKey, StoredOutcome, StoredValue};
     use crate::model::{Insert, Intent, Operation, Submission, Value};
+    use crate::wire::EncodedSubmission;
 
     const INTENT_ID: IntentId = IntentId { writer_id: WriterId(9), sequence: Sequence(300) };
 
@@ -49,7 +49,7 @@ mod tests {
             let key = StateKey { keyspace: KeyspaceId(17), key: insert.key.as_bytes().clone() };
             let submission = Submission { unfolded: Vec::new(), intent: create_intent(Operation::Insert(insert)) };
             let (encoded, mut builder) = (EncodedSubmission::from(&submission), EntriesBuilder::default());
-            builder.append_insert(key.keyspace, InsertRef::decode(&encoded).unwrap());
+            builder.append_insert(key.keyspace, encoded.borrow_insert().unwrap());
             let outcome = StoredOutcome::Committed;
             let origin = Origin { intent_id: INTENT_ID, settled_below: Sequence(200), outcome, first_position: None };
             let effects = vec![Effect { key, value: Some(StoredValue::Live { value, expires_at: None }) }];
@@ -67,7 +67,7 @@ mod tests {
         for (unfolded, intent) in
             [(vec![], with_id), (vec![plain.clone()], plain), (vec![], create_intent(Operation::Abort))]
         {
-            assert!(InsertRef::decode(&EncodedSubmission::from(&Submission { unfolded, intent })).is_none());
+            assert!(EncodedSubmission::from(&Submission { unfolded, intent }).borrow_insert().is_none());
         }
     }
 }

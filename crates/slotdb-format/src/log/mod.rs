@@ -17,9 +17,11 @@ pub use committed::{CommittedBatch, LogPoint};
 pub use cursor::{Floor, Format2Cursor, LiveEpoch, LogCursor};
 pub use effect_ref::{EffectRef, KeyHash};
 pub use entries::{EffectLocation, Entries, EntriesBuilder, EntryBuffer, EntryRef};
-pub use entry::{Effect, Entry, Origin, StateKey, StoredValue};
+pub use entry::{Effect, Entry, Origin, StateKey};
 pub use insert_ref::InsertRef;
 pub use outcome::{StoredOutcome, StoredReason, StoredRejection, StoredVerdict, deserialize_message};
 pub use slot::{DatabaseSeal, EpochHeader, Slot};
 pub use slot_codec::FENCE_OBJECT;
 pub use zonal::{ZonalBucketId, ZonalQuorum};
+
+pub use crate::stored_value::StoredValue;

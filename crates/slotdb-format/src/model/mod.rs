@@ -1,6 +1,7 @@
 //! The data model that applications see: keys, values, transactions, verdicts and queries.
 
 mod decimal;
+mod error;
 mod index_key;
 mod insert;
 mod intent;
@@ -15,7 +16,8 @@ mod verdict;
 mod watch;
 
 pub use decimal::Decimal;
-pub use index_key::encode_entry_key;
+pub use error::InvalidInput;
+pub use index_key::{encode_document_entry_key, encode_entry_key};
 pub use insert::Insert;
 pub use intent::{Intent, Operation, Route, Submission, TableOptions};
 pub use key::split_parts;
@@ -28,7 +30,6 @@ pub use retention::RetentionStatus;
 pub use transaction::{
     Allocation, Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, MutationResult, Transaction,
 };
-pub use validation::InvalidInput;
 pub use value::{Row, Value};
 pub use verdict::{FailedCheck, FailureReason, Outcome, Verdict};
 pub use watch::{TableChange, TableChangeKind, TableChangeSet, WatchQuery};

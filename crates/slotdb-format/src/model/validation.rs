@@ -1,10 +1,10 @@
 //! Checks of input that need no state: sizes, names and encodings.
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::{
-    Allocation, Check, Condition, Insert, Intent, Key, KeyRange, Mutation, MutationKind, Operation, Query, ReadRequest,
-    Submission, Transaction, Value, WatchQuery, json,
+    Allocation, Check, Condition, Insert, Intent, InvalidInput, Key, KeyRange, Mutation, MutationKind, Operation,
+    Query, ReadRequest, Submission, Transaction, Value, WatchQuery, json,
 };
 use crate::codec::get_encoded_size;
 use crate::limits::{
@@ -15,17 +15,6 @@ use crate::limits::{
 
 /// The successor of the longest index entry key, which is the indexed values and a row key.
 const MAX_RANGE_BOUND_BYTES: usize = 2 * MAX_KEY_BYTES + 1;
-
-/// Input that was not applied and would fail again unchanged. The text names the cause.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{0}")]
-pub struct InvalidInput(pub String);
-
-impl InvalidInput {
-    pub fn new(message: impl Into<String>) -> Self {
-        Self(message.into())
-    }
-}
 
 impl Submission {
     pub fn validate(&self) -> Result<(), InvalidInput> {

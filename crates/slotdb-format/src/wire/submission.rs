@@ -11,6 +11,7 @@ use crate::codec::{
     DecodeError, ObjectKind, append_value, decode_shared, encode_object_with, encode_value, take_value,
 };
 use crate::ids::{IntentId, Sequence};
+use crate::log::InsertRef;
 use crate::model::{Intent, Submission};
 use crate::time::Instant;
 
@@ -103,6 +104,12 @@ impl EncodedSubmission {
 
     pub fn is_insert(&self) -> bool {
         self.operation_tag == INSERT_TAG
+    }
+
+    /// `None` unless this is a lone insert without a table id.
+    #[inline]
+    pub fn borrow_insert(&self) -> Option<InsertRef<'_>> {
+        self.is_insert().then(|| InsertRef::decode(self.as_bytes()))?
     }
 
     pub fn is_abort(&self) -> bool {

@@ -22,8 +22,8 @@ use super::read::parse_range;
 use crate::budget::Reservation;
 use crate::call::{Call, CallResult, LAST_EVENT_ID};
 use crate::callers::Caller;
+use crate::context::Context;
 use crate::error::ApiError;
-use crate::server::Context;
 
 struct Feed {
     context: Arc<Context>,

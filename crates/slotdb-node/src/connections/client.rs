@@ -19,14 +19,12 @@ use slotdb_net::{Connection, FrameReader, NetError};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::STALL_TIMEOUT;
-use super::budget::{Reservation, get_metered_bytes};
-use super::input_quota::InputQuota;
-use super::output::ReadAdmission;
-use super::responses::SharedOutput;
 use super::submissions::{CheckedSubmissions, SubmissionChecker};
 use crate::Access;
+use crate::budget::{Reservation, get_metered_bytes};
+use crate::clients::{ReadAdmission, SharedOutput};
 use crate::context::Context;
-use crate::reactor::{Event, SizedEvent};
+use crate::inputs::{Event, InputQuota, SizedEvent};
 use crate::reads::start_inline_read;
 
 /// After handling this much, the task lets the other connections of its thread run.

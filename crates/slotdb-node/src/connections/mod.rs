@@ -3,12 +3,9 @@
 //! Handshakes, clients and peers have separate limits, so clients cannot lock other nodes out. A connection
 //! past a limit is refused in its handshake, before it can have sent a request.
 
-mod budget;
 mod client;
-mod input_quota;
-mod latency;
+mod dial;
 mod link_frames;
-mod output;
 mod peer;
 mod responses;
 mod submissions;
@@ -29,10 +26,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-pub use input_quota::QuotaShare;
-pub use latency::LATENCY_BUCKETS_SECONDS;
 pub use peer::{connect_peer, poll_peer_block_file};
-pub use responses::{ClientRegistry, ResponseBatcher, SharedOutput};
+pub use responses::ResponseBatcher;
 pub use verdicts::start_verdict_job;
 pub use watch::WATCH_INTERVAL;
 

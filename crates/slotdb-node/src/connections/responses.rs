@@ -4,28 +4,15 @@
 //! tasks, which keep their order. A read sends its own response.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::task::Waker;
 use std::time::Duration;
 
 use futures::FutureExt;
-use parking_lot::Mutex;
 use slotdb_cluster::CommittedRun;
-use slotdb_format::collections::HashMap;
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::wire::ClientResponse;
-use slotdb_net::FrameWriter;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 
-use super::budget::Budget;
-use super::latency::create_write_histogram;
-use super::output::ClientOutput;
-use super::verdicts::NODE_VERDICT_PERMITS;
 use crate::context::Context;
-
-const MAX_SHARDS: usize = 8;
-const BUFFER_BUDGET_BYTES: usize = 512 << 20;
-const READ_BUDGET_BYTES: usize = 256 << 20;
 
 enum Responses {
     One(ClientResponse),
@@ -33,55 +20,6 @@ enum Responses {
 }
 
 type ResponseBatch = Vec<(ConnectionId, Responses)>;
-pub type SharedOutput = Arc<Mutex<ClientOutput>>;
-
-pub struct ClientRegistry {
-    shards: Box<[Mutex<HashMap<ConnectionId, SharedOutput>>]>,
-    /// Incomplete input frames and unsent output.
-    pub buffer_budget: Arc<Budget>,
-    /// Requests that the driver refused, unknown to the state machine.
-    pub refusal_count: Arc<AtomicU64>,
-    pub read_budget: Arc<Budget>,
-    /// One for each rejection whose row is being read or waits for `buffer_budget`.
-    pub verdict_permits: Semaphore,
-    pub write_durations: prometheus::Histogram,
-}
-
-impl ClientRegistry {
-    pub fn new(worker_count: usize) -> Self {
-        Self {
-            shards: (0..worker_count.clamp(1, MAX_SHARDS)).map(|_| Mutex::default()).collect(),
-            buffer_budget: Budget::new(BUFFER_BUDGET_BYTES),
-            refusal_count: Arc::default(),
-            verdict_permits: Semaphore::new(NODE_VERDICT_PERMITS),
-            write_durations: create_write_histogram(),
-            read_budget: Budget::new(READ_BUDGET_BYTES),
-        }
-    }
-
-    /// `waker` wakes the connection's task, which must then call [`ClientOutput::flush`].
-    pub fn add_client(&self, connection_id: ConnectionId, writer: FrameWriter, waker: Waker) -> SharedOutput {
-        let output = Arc::new(Mutex::new(ClientOutput::new(writer, waker, self)));
-        self.shards[self.get_shard_index(connection_id)].lock().insert(connection_id, output.clone());
-        output
-    }
-
-    /// Also ends the connection's task.
-    pub fn remove_client(&self, connection_id: ConnectionId) {
-        let output = self.shards[self.get_shard_index(connection_id)].lock().remove(&connection_id);
-        if let Some(output) = output {
-            output.lock().mark_failed();
-        }
-    }
-
-    pub fn find_output(&self, connection_id: ConnectionId) -> Option<SharedOutput> {
-        self.shards[self.get_shard_index(connection_id)].lock().get(&connection_id).cloned()
-    }
-
-    fn get_shard_index(&self, connection_id: ConnectionId) -> usize {
-        connection_id.0 as usize % self.shards.len()
-    }
-}
 
 /// The node thread's end of the shard tasks.
 ///
@@ -102,7 +40,7 @@ impl ResponseBatcher {
             context.spawn_essential_task(&context.runtimes.client, "response", context.output_tasks.track_future(task));
             (Vec::new(), sender)
         };
-        Self { shards: (0..context.clients.shards.len()).map(start_shard).collect(), context: context.clone() }
+        Self { shards: (0..context.clients.get_shard_count()).map(start_shard).collect(), context: context.clone() }
     }
 
     pub fn push(&mut self, connection_id: ConnectionId, response: ClientResponse) {

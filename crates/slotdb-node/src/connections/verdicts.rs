@@ -10,13 +10,10 @@ use std::time::Duration;
 use slotdb_cluster::VerdictJob;
 use slotdb_store::CheckpointService;
 
-use super::SharedOutput;
+use crate::clients::SharedOutput;
 use crate::context::Context;
 use crate::reads::MAX_SNAPSHOT_WAIT;
 
-/// Rows of one connection that are being read, or are in its backlog.
-pub(super) const CONNECTION_VERDICT_PERMITS: usize = 32;
-pub(super) const NODE_VERDICT_PERMITS: usize = 256;
 const BUDGET_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 pub fn start_verdict_job(context: &Arc<Context>, service: &CheckpointService, job: VerdictJob) {

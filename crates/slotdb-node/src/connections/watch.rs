@@ -11,7 +11,7 @@ use slotdb_net::NetError;
 use tokio::time::Instant;
 
 use super::HANDSHAKE_TIMEOUT;
-use super::peer::open_connection;
+use super::dial::open_connection;
 use crate::context::Context;
 
 /// Between attempts while nothing answers at the address.

@@ -3,9 +3,7 @@
 //! It never waits for I/O. Each iteration gives every input lane a bounded time slice, so a flood
 //! in one lane delays the others, and the node's deadlines, by at most that slice.
 
-mod clock;
 mod outputs;
-mod queue;
 mod scheduler_thread;
 
 use std::collections::VecDeque;
@@ -17,13 +15,11 @@ use slotdb_cluster::{Input, Node};
 use slotdb_format::time::{Instant, Now};
 use slotdb_format::wire::NodeRole;
 
-pub use clock::Clock;
-pub use queue::{Event, InputQueue, SizedEvent};
-
 use crate::checkpoints::Checkpoints;
+use crate::clock::Clock;
 use crate::context::Context;
+use crate::inputs::{Event, Lanes, SizedEvent};
 use outputs::Outputs;
-use queue::Lanes;
 
 const LANE_SLICE: Duration = Duration::from_micros(400);
 /// A clock reading is reused for this many bytes of client requests, or this many events.

@@ -11,10 +11,11 @@ use tokio::sync::mpsc;
 use tokio::sync::mpsc::error::TrySendError;
 
 use super::scheduler_thread::SchedulerThread;
-use super::{Clock, Event};
 use crate::checkpoints::Checkpoints;
+use crate::clock::Clock;
 use crate::connections::{self, ResponseBatcher};
 use crate::context::Context;
+use crate::inputs::Event;
 use crate::reads::start_reads;
 
 pub struct Outputs {

@@ -7,9 +7,10 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use slotdb_cluster::{Input, OperationId};
 use slotdb_txn::scheduler::{Command, CostClock, Job, JobResult, Report, Scheduler, SchedulerInput, SchedulerOutput};
 
-use super::{Clock, Event};
 use crate::NodeError;
+use crate::clock::Clock;
 use crate::context::Context;
+use crate::inputs::Event;
 
 /// Dropping it ends the thread, which frees the scheduler.
 pub struct SchedulerThread(Arc<Channels>);

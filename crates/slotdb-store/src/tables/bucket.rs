@@ -1,4 +1,4 @@
-//! Tables in the bucket. Each priority of read has its own budget of bytes in flight, and its own queue.
+//! Tables in the bucket.
 
 use std::ops::Range;
 
@@ -9,67 +9,13 @@ use slotdb_checkpoint::StorageError;
 use slotdb_format::codec::DecodeError;
 use slotdb_format::store::PutCondition;
 use slotdb_lsm::table::{ReadPriority, TableError, TableName, TableStore};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::ObjectClient;
 use crate::bucket::rate_limits::RequestClass;
 
-/// A longer read counts as bulk, whoever waits for it.
-const MAX_INTERACTIVE_BYTES: u64 = 256 << 10;
 /// A longer read is made in parts, so that it fits a budget and a hedged request repeats little.
 pub const MAX_REQUEST_BYTES: u64 = 4 << 20;
 const MAX_CONCURRENT_PARTS: usize = 8;
-
-#[derive(Debug)]
-pub(crate) struct ReadBudgets {
-    small_write: Budget,
-    interactive: Budget,
-    bulk: Budget,
-    warming: Budget,
-    background: Budget,
-}
-
-#[derive(Debug)]
-struct Budget {
-    bytes: Semaphore,
-    /// What the shortest request is charged, which bounds the number of requests.
-    min_request_bytes: u64,
-}
-
-impl Default for ReadBudgets {
-    fn default() -> Self {
-        Self {
-            small_write: Budget::new(64 << 20, 512),
-            interactive: Budget::new(64 << 20, 512),
-            bulk: Budget::new(32 << 20, 256),
-            warming: Budget::new(64 << 20, 64),
-            background: Budget::new(128 << 20, 128),
-        }
-    }
-}
-
-impl ReadBudgets {
-    fn get_budget(&self, priority: ReadPriority, byte_count: u64) -> &Budget {
-        match priority {
-            ReadPriority::SmallWrite if byte_count <= MAX_INTERACTIVE_BYTES => &self.small_write,
-            ReadPriority::Interactive if byte_count <= MAX_INTERACTIVE_BYTES => &self.interactive,
-            ReadPriority::SmallWrite | ReadPriority::Interactive | ReadPriority::Bulk => &self.bulk,
-            ReadPriority::Warming => &self.warming,
-            ReadPriority::Background => &self.background,
-        }
-    }
-}
-
-impl Budget {
-    fn new(max_bytes: u64, max_request_count: u64) -> Self {
-        Self { bytes: Semaphore::new(max_bytes as usize), min_request_bytes: max_bytes / max_request_count }
-    }
-
-    /// `byte_count` is at most `MAX_REQUEST_BYTES`.
-    async fn reserve_bytes(&self, byte_count: u64) -> SemaphorePermit<'_> {
-        self.bytes.acquire_many(byte_count.max(self.min_request_bytes) as u32).await.expect("it is never closed")
-    }
-}
 
 impl TableStore for ObjectClient {
     fn get_range(

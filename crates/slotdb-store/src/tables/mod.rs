@@ -7,7 +7,6 @@ mod tests;
 
 use std::sync::Arc;
 
-pub(crate) use bucket::ReadBudgets;
 use disk_cache::DiskCache;
 use slotdb_lsm::table::{TableCache, TableStore};
 

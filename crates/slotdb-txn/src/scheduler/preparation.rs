@@ -194,7 +194,7 @@ fn parse_submission(now: Instant, received: &Received, base_class_cost: usize) -
         return Parsed::Ignored;
     }
     let is_preparable = inbox_name.is_none() && submission.get_byte_count() + KEY_COST <= base_class_cost;
-    match is_preparable.then(|| InsertRef::decode(submission)).flatten() {
+    match is_preparable.then(|| submission.borrow_insert()).flatten() {
         Some(insert) => Parsed::Insert(insert),
         None => decode_submission(received).map_or(Parsed::Ignored, Parsed::Decoded),
     }

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::StateKey;
-use slotdb_format::model::json::{self, Document, EditFailure, encode_document_entry_key};
+use slotdb_format::model::encode_document_entry_key;
+use slotdb_format::model::json::{self, Document, EditFailure};
 use slotdb_format::model::{Comparison, InvalidInput, MutationKind, Value};
 
 use super::field_cache::{FieldCache, FieldId, FieldText, MAX_FIELD_BYTES, MIN_ROW_BYTES};

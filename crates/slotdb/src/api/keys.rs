@@ -1,8 +1,8 @@
-//! Looking up an idempotency key, and closures that run once for a key.
+//! Looking up an idempotency key.
 
 use slotdb_format::model::{Query, QueryResult};
 
-use super::{Database, ReadWriteTransaction, create_mismatch_error};
+use super::{Database, create_mismatch_error};
 use crate::{Consistency, Error, MutationResult, Outcome, Position, RefusalReason, Result, Verdict};
 
 /// The verdict that an idempotency key has.
@@ -13,15 +13,6 @@ pub struct KeyVerdict {
     pub outcome: Outcome,
     /// As [`Verdict::results`].
     pub results: Vec<MutationResult>,
-}
-
-/// The result of [`Database::run_transaction_once`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[must_use = "the key may have been aborted"]
-pub struct KeyedRun<T> {
-    pub verdict: KeyVerdict,
-    /// What the closure returned. `None` if the key had its verdict already, so this call wrote nothing.
-    pub value: Option<T>,
 }
 
 impl KeyVerdict {
@@ -41,32 +32,6 @@ impl Database {
     /// consistency, so a transaction with the key may still commit later.
     pub async fn lookup_key(&self, idempotency_key: &str) -> Result<Option<KeyVerdict>> {
         Ok(self.read_key_verdict(idempotency_key).await?.1)
-    }
-
-    /// As [`Self::run_transaction`], unless `idempotency_key` has a verdict. The attempt that commits gives it one.
-    pub async fn run_transaction_once<T, E, F>(
-        &self,
-        idempotency_key: &str,
-        mut body: impl FnMut(ReadWriteTransaction) -> F,
-    ) -> Result<KeyedRun<T>, E>
-    where
-        E: From<Error>,
-        F: Future<Output = Result<T, E>>,
-    {
-        let mut transaction = self.begin_transaction();
-        loop {
-            if let Some(verdict) = transaction.use_idempotency_key(idempotency_key).await? {
-                return Ok(KeyedRun { verdict, value: None });
-            }
-            let value = body(transaction.clone()).await.inspect_err(|_| transaction.abort())?;
-            match transaction.commit_or_retry().await? {
-                Some(next_attempt) => transaction = next_attempt,
-                None => {
-                    let verdict = transaction.get_verdict().ok_or_else(create_mismatch_error)?.into();
-                    return Ok(KeyedRun { verdict, value: Some(value) });
-                }
-            }
-        }
     }
 
     /// Also returns the position of the snapshot.

@@ -4,6 +4,7 @@ pub(crate) mod cursor;
 mod database;
 #[cfg(feature = "embedded")]
 mod embedded;
+mod keyed_run;
 mod keys;
 mod read;
 mod scan;
@@ -15,7 +16,8 @@ mod write;
 
 pub use cursor::CursorPage;
 pub use database::Database;
-pub use keys::{KeyVerdict, KeyedRun};
+pub use keyed_run::KeyedRun;
+pub use keys::KeyVerdict;
 pub use read::{Conflicts, Lookup};
 pub use scan::{Page, Pages, Scan, create_key_range};
 pub use schema::IndexDefinition;

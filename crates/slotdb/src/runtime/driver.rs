@@ -18,8 +18,8 @@ use slotdb_format::wire::{ClientRequest, ClientResponse, decode_client_response}
 use slotdb_net::{Connection, NetError};
 use tokio::sync::{mpsc, oneshot};
 
+use super::command::{COMMAND_CAPACITY, Command, Completion};
 use super::connector::{Handshake, HandshakeResult, Reactor};
-use super::session::{COMMAND_CAPACITY, Command, Completion};
 use super::survey::Survey;
 use super::timer::Timer;
 use super::{Connector, generate_random};

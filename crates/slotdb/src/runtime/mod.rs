@@ -1,5 +1,6 @@
 //! Runs the client state machine on Tokio: one task for each process.
 
+mod command;
 mod connector;
 mod driver;
 #[cfg(feature = "host")]
@@ -9,9 +10,10 @@ mod session;
 mod survey;
 mod timer;
 
+pub(crate) use command::Completion;
 pub(crate) use connector::Connector;
 pub use options::ConnectOptions;
-pub(crate) use session::{Completion, Sessions, StartedRequest};
+pub(crate) use session::{Sessions, StartedRequest};
 
 /// Reads the operating system's generator, because a user-space one repeats itself after a fork.
 pub(crate) fn generate_random() -> u128 {

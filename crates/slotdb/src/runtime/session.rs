@@ -9,18 +9,16 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use slotdb_client::{Client, ClientConfig, ClientLimits, RefusalReason, Reply, Request};
-use slotdb_format::ids::{IntentId, Position};
+use slotdb_format::ids::Position;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::coop;
 use tokio::time::Instant;
 
+use super::command::{COMMAND_CAPACITY, Command, Completion};
 use super::connector::Reactor;
 use super::driver::Driver;
 use super::{Connector, generate_random};
 use crate::Result;
-
-/// Callers wait while this many requests have not reached the driver task.
-pub(super) const COMMAND_CAPACITY: usize = 1024;
 
 pub(crate) struct Sessions {
     pub connector: Arc<Connector>,
@@ -34,17 +32,6 @@ struct Session {
     commands: Option<mpsc::Sender<Command>>,
     /// The session of a descendant process, in that process's copy of the memory.
     next: OnceLock<Box<Session>>,
-}
-
-pub(super) enum Command {
-    Start { request: Request, start: Instant, timeout: Duration, responder: oneshot::Sender<Completion> },
-    Close,
-}
-
-#[derive(Debug)]
-pub(crate) struct Completion {
-    pub intent_id: Option<IntentId>,
-    pub result: Result<Reply>,
 }
 
 /// A request that runs whether or not its caller waits.

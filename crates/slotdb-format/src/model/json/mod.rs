@@ -8,7 +8,6 @@ mod comparison;
 mod document;
 mod edit;
 mod object;
-mod parser;
 mod tokens;
 mod validation;
 
@@ -17,7 +16,6 @@ pub use self::document::{Document, EditError};
 pub use self::edit::EditFailure;
 use self::tokens::decode_string;
 pub use self::validation::{decode_text, validate_text};
-pub use super::index_key::encode_document_entry_key;
 use super::key::{encode_part, encode_string};
 use super::{Decimal, KeyPart};
 

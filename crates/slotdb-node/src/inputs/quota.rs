@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Waker;
 
-use super::budget::{Budget, Reservation, get_metered_bytes};
+use crate::budget::{Budget, Reservation, get_metered_bytes};
 
 /// About 0.4 ms of work for the node's thread, and more than one connection sends between two of its iterations.
 const QUOTA_BYTES: usize = 256 << 10;
 
-pub(super) struct InputQuota {
+pub struct InputQuota {
     used_bytes: AtomicUsize,
     /// Wakes the connection's task when the quota is no longer exhausted.
     waker: Waker,

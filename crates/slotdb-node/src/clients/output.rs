@@ -17,9 +17,8 @@ use slotdb_net::FrameWriter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::ClientRegistry;
-use super::budget::{Reservation, get_metered_bytes};
-use super::verdicts::CONNECTION_VERDICT_PERMITS;
-use crate::reads::ReadQueue;
+use crate::budget::{Reservation, get_metered_bytes};
+use crate::read_executor::ReadQueue;
 
 /// A connection with more unsent output is backlogged: its requests are not read, and its
 /// finished reads keep their permits, so that no further read starts.
@@ -28,6 +27,8 @@ const BACKLOG_BYTES: usize = 1 << 20;
 const CONNECTION_READ_PERMITS: usize = 32;
 /// The same for the rows of its costly reads.
 const CONNECTION_COSTLY_READ_BYTES: usize = 64 << 20;
+/// Rejected rows of one connection that are being read, or are in its backlog.
+const CONNECTION_VERDICT_PERMITS: usize = 32;
 /// A read whose result would exceed this is refused. Any other response closes the connection.
 const MAX_OUTPUT_BYTES: usize = 192 << 20;
 /// An unanswered read counts as its frame plus `READ_OVERHEAD_BYTES`, here and in the node's read budget.

@@ -4,7 +4,7 @@
 
 use memchr::memchr2;
 
-use super::object::{Member, Node, Object, Span};
+use super::{Member, Node, Object, Span};
 use crate::limits::MAX_JSON_DEPTH;
 
 /// A smaller nested object stays text, and is scanned again if a path enters it.

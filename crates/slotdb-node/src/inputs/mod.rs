@@ -3,6 +3,8 @@
 //! Each lane is bounded at its source. Completions are bounded by the operations that the node has
 //! started, and peer messages and client requests by a byte quota for each connection.
 
+mod quota;
+
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -12,7 +14,7 @@ use slotdb_cluster::{Input, PeerLink};
 use slotdb_format::wire::NodeStatus;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
-use crate::connections::QuotaShare;
+pub use self::quota::{InputQuota, QuotaShare};
 
 /// While submissions keep arriving, the thread collects them at this interval instead of being
 /// woken for each. That also groups them into fewer messages to the leader. See `journal/driver.md`.

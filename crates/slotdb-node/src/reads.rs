@@ -1,43 +1,29 @@
 //! Executes reads.
 //!
-//! The node's thread publishes its state as a [`ReadView`]. A `local` read that the view can answer
+//! The node's thread publishes its state as a [`slotdb_cluster::ReadView`]. A `local` read that the view can answer
 //! never reaches that thread: its connection's task polls it once, which finishes a small read of
 //! cached rows. Every other read, and one that needs more time or I/O, continues on the read runtime.
 
-mod inline;
-mod queue;
-
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use parking_lot::{RwLock, RwLockReadGuard};
-use slotdb_cluster::{Input, LocalSnapshot, ReadJob, ReadOutcome, ReadRetry, ReadView, VerdictJob};
+use slotdb_cluster::{Input, ReadJob, ReadOutcome, ReadRetry};
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::limits::MAX_PAGE_BYTES;
-use slotdb_format::model::ReadRequest;
 use slotdb_format::wire::{EncodedResponse, Refusal};
 use slotdb_lsm::yield_once;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::coop::unconstrained;
 
-use crate::connections::SharedOutput;
+use crate::clients::SharedOutput;
 use crate::context::Context;
-use crate::reactor::{Clock, Event};
-use inline::InlineBudget;
-pub use queue::ReadQueue;
-use queue::{Permits, ReadQueues};
+use crate::inputs::Event;
+use crate::read_executor::{Permits, ReadQueue, ReadQueues};
 
-/// Reads that hold little memory.
-const MAX_EXECUTING_READS: usize = 512;
-const MAX_WAITING_READS: usize = 4096;
-/// The rows that all other executing reads hold. Encoding a response briefly doubles its share.
-const MAX_COSTLY_READ_BYTES: usize = 256 << 20;
 /// A snapshot keeps memory layers alive, so a read that waits longer for permits takes a new one afterwards.
 pub const MAX_SNAPSHOT_WAIT: Duration = Duration::from_millis(500);
-/// A read of history may replay part of the log.
-const MAX_EXECUTING_HISTORY_READS: usize = 16;
 /// What a read of history takes of its connection's permits for costly reads.
 const HISTORY_READ_BYTES: usize = 2 * MAX_PAGE_BYTES;
 /// How long a connection's task may execute the reads of one run of frames.
@@ -47,47 +33,6 @@ const MAX_FAN_OUT_DURATION: Duration = Duration::from_micros(500);
 
 /// A response, and the connection's permit if the read was executed.
 type Completion = Option<(EncodedResponse, Option<OwnedSemaphorePermit>)>;
-
-pub struct ReadExecutor {
-    view: RwLock<Option<(Clock, ReadView)>>,
-    queue: ReadQueue,
-    history_permits: Semaphore,
-    inline_budget: InlineBudget,
-    /// Reads that the node's thread has not seen.
-    pub view_read_count: AtomicU64,
-}
-
-impl ReadExecutor {
-    pub fn new(client_thread_count: usize) -> Self {
-        Self {
-            view: RwLock::new(None),
-            queue: ReadQueue::new(MAX_EXECUTING_READS, MAX_WAITING_READS, MAX_COSTLY_READ_BYTES),
-            history_permits: Semaphore::new(MAX_EXECUTING_HISTORY_READS),
-            inline_budget: InlineBudget::new(client_thread_count),
-            view_read_count: AtomicU64::new(0),
-        }
-    }
-
-    /// Without a view, every read goes to the node's thread.
-    pub fn publish_view(&self, clock: Clock, view: Option<ReadView>) {
-        if self.view.read().as_ref().map(|(_, view)| view) != view.as_ref() {
-            let _previous = std::mem::replace(&mut *self.view.write(), view.map(|view| (clock, view)));
-        }
-    }
-
-    /// `None` if only the node's thread can decide when `request` may run. Otherwise the read is counted.
-    pub fn find_snapshot(&self, request: &ReadRequest) -> Option<LocalSnapshot> {
-        let (clock, view) = &*RwLockReadGuard::try_map(self.view.read(), Option::as_ref).ok()?;
-        let snapshot = view.find_snapshot(clock.convert_from_std(Instant::now()), request)?;
-        self.view_read_count.fetch_add(1, Relaxed);
-        Some(snapshot)
-    }
-
-    /// See [`VerdictJob::advance_snapshot`].
-    pub fn advance_verdict_job(&self, job: &mut VerdictJob) {
-        self.view.read().iter().for_each(|(_, view)| job.advance_snapshot(view));
-    }
-}
 
 /// Called by a connection's task, which flushes `output` afterwards. `first_started_at` is when it
 /// started the first read since its last flush.

@@ -1,8 +1,10 @@
 //! The tree of a [`Document`](super::Document): objects whose names and values are spans of text.
 
+mod parser;
+
 use bytes::Bytes;
 
-use super::parser::parse_object;
+use self::parser::parse_object;
 use super::tokens::decode_string;
 use crate::collections::HashMap;
 

@@ -1,0 +1,21 @@
+//! What all requests of one server share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use slotdb_node::NodeHandle;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+
+use crate::callers::Callers;
+use crate::metrics::Metrics;
+
+pub(crate) struct Context {
+    pub node: NodeHandle,
+    pub callers: Callers,
+    pub stall_timeout: Duration,
+    pub keep_alive_interval: Duration,
+    pub watches: Arc<Semaphore>,
+    pub metrics: Metrics,
+    pub shutdown: CancellationToken,
+}

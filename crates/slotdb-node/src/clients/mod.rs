@@ -1,0 +1,78 @@
+//! The open client connections, and the budgets that they share.
+
+mod latency;
+mod output;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::task::Waker;
+
+use parking_lot::Mutex;
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::ConnectionId;
+use slotdb_net::FrameWriter;
+use tokio::sync::Semaphore;
+
+pub use self::latency::LATENCY_BUCKETS_SECONDS;
+use self::latency::create_write_histogram;
+pub use self::output::{ClientOutput, ReadAdmission};
+use crate::budget::Budget;
+
+const MAX_SHARDS: usize = 8;
+const BUFFER_BUDGET_BYTES: usize = 512 << 20;
+const READ_BUDGET_BYTES: usize = 256 << 20;
+const NODE_VERDICT_PERMITS: usize = 256;
+
+pub type SharedOutput = Arc<Mutex<ClientOutput>>;
+
+pub struct ClientRegistry {
+    shards: Box<[Mutex<HashMap<ConnectionId, SharedOutput>>]>,
+    /// Incomplete input frames and unsent output.
+    pub buffer_budget: Arc<Budget>,
+    /// Requests that the driver refused, unknown to the state machine.
+    pub refusal_count: Arc<AtomicU64>,
+    pub read_budget: Arc<Budget>,
+    /// One for each rejection whose row is being read or waits for `buffer_budget`.
+    pub verdict_permits: Semaphore,
+    pub write_durations: prometheus::Histogram,
+}
+
+impl ClientRegistry {
+    pub fn new(worker_count: usize) -> Self {
+        Self {
+            shards: (0..worker_count.clamp(1, MAX_SHARDS)).map(|_| Mutex::default()).collect(),
+            buffer_budget: Budget::new(BUFFER_BUDGET_BYTES),
+            refusal_count: Arc::default(),
+            verdict_permits: Semaphore::new(NODE_VERDICT_PERMITS),
+            write_durations: create_write_histogram(),
+            read_budget: Budget::new(READ_BUDGET_BYTES),
+        }
+    }
+
+    /// `waker` wakes the connection's task, which must then call [`ClientOutput::flush`].
+    pub fn add_client(&self, connection_id: ConnectionId, writer: FrameWriter, waker: Waker) -> SharedOutput {
+        let output = Arc::new(Mutex::new(ClientOutput::new(writer, waker, self)));
+        self.shards[self.get_shard_index(connection_id)].lock().insert(connection_id, output.clone());
+        output
+    }
+
+    /// Also ends the connection's task.
+    pub fn remove_client(&self, connection_id: ConnectionId) {
+        let output = self.shards[self.get_shard_index(connection_id)].lock().remove(&connection_id);
+        if let Some(output) = output {
+            output.lock().mark_failed();
+        }
+    }
+
+    pub fn find_output(&self, connection_id: ConnectionId) -> Option<SharedOutput> {
+        self.shards[self.get_shard_index(connection_id)].lock().get(&connection_id).cloned()
+    }
+
+    pub fn get_shard_count(&self) -> usize {
+        self.shards.len()
+    }
+
+    pub fn get_shard_index(&self, connection_id: ConnectionId) -> usize {
+        connection_id.0 as usize % self.shards.len()
+    }
+}

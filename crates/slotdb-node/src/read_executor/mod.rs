@@ -1,0 +1,65 @@
+//! What the reads of a node share: its published view, and the limits on executing them.
+
+mod inline;
+mod queue;
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use parking_lot::{RwLock, RwLockReadGuard};
+use slotdb_cluster::{LocalSnapshot, ReadView, VerdictJob};
+use slotdb_format::model::ReadRequest;
+use tokio::sync::Semaphore;
+
+use self::inline::InlineBudget;
+pub use self::queue::{Permits, ReadQueue, ReadQueues};
+use crate::clock::Clock;
+
+/// Reads that hold little memory.
+const MAX_EXECUTING_READS: usize = 512;
+const MAX_WAITING_READS: usize = 4096;
+/// The rows that all other executing reads hold. Encoding a response briefly doubles its share.
+const MAX_COSTLY_READ_BYTES: usize = 256 << 20;
+/// A read of history may replay part of the log.
+const MAX_EXECUTING_HISTORY_READS: usize = 16;
+
+pub struct ReadExecutor {
+    view: RwLock<Option<(Clock, ReadView)>>,
+    pub queue: ReadQueue,
+    pub history_permits: Semaphore,
+    pub inline_budget: InlineBudget,
+    /// Reads that the node's thread has not seen.
+    pub view_read_count: AtomicU64,
+}
+
+impl ReadExecutor {
+    pub fn new(client_thread_count: usize) -> Self {
+        Self {
+            view: RwLock::new(None),
+            queue: ReadQueue::new(MAX_EXECUTING_READS, MAX_WAITING_READS, MAX_COSTLY_READ_BYTES),
+            history_permits: Semaphore::new(MAX_EXECUTING_HISTORY_READS),
+            inline_budget: InlineBudget::new(client_thread_count),
+            view_read_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Without a view, every read goes to the node's thread.
+    pub fn publish_view(&self, clock: Clock, view: Option<ReadView>) {
+        if self.view.read().as_ref().map(|(_, view)| view) != view.as_ref() {
+            let _previous = std::mem::replace(&mut *self.view.write(), view.map(|view| (clock, view)));
+        }
+    }
+
+    /// `None` if only the node's thread can decide when `request` may run. Otherwise the read is counted.
+    pub fn find_snapshot(&self, request: &ReadRequest) -> Option<LocalSnapshot> {
+        let (clock, view) = &*RwLockReadGuard::try_map(self.view.read(), Option::as_ref).ok()?;
+        let snapshot = view.find_snapshot(clock.convert_from_std(Instant::now()), request)?;
+        self.view_read_count.fetch_add(1, Relaxed);
+        Some(snapshot)
+    }
+
+    /// See [`VerdictJob::advance_snapshot`].
+    pub fn advance_verdict_job(&self, job: &mut VerdictJob) {
+        self.view.read().iter().for_each(|(_, view)| job.advance_snapshot(view));
+    }
+}
