@@ -50,8 +50,22 @@ impl Arrivals {
         }
     }
 
+    /// Divides a long message of the base class among jobs, so that the stages together are less than a batch.
     pub fn push(&mut self, arrival: Arrival) {
-        self.unprepared.push_back(arrival);
+        match arrival {
+            Arrival::Forwarded { submissions, inbox_name: None, received_at }
+                if (2 * JOB_BYTES..=submissions.len() * self.limits.base_class_cost)
+                    .contains(&submissions.get_byte_count()) =>
+            {
+                let part_length = submissions.len().div_ceil(submissions.get_byte_count().div_ceil(JOB_BYTES));
+                let mut remaining = submissions.into_iter();
+                while remaining.len() > 0 {
+                    let submissions = remaining.by_ref().take(part_length).collect();
+                    self.unprepared.push_back(Arrival::Forwarded { submissions, inbox_name: None, received_at });
+                }
+            }
+            arrival => self.unprepared.push_back(arrival),
+        }
     }
 
     pub fn has_ready_stage(&self) -> bool {

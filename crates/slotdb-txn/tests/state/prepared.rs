@@ -197,6 +197,22 @@ fn batch_waits_for_the_stages_that_assume_its_time_and_later_stages_assume_the_n
 }
 
 #[test]
+fn batch_waits_for_its_stages_behind_one_that_assumes_no_time() {
+    let mut scenario = start_with_known_writer(TestDatabase::new());
+    scenario.time.0 += 5;
+    scenario.sequence_operations([hold_seats([1])]);
+    scenario.time.0 += 5;
+    scenario.submit_operations([insert_seat(0, &format!("\"{}\"", "x".repeat(5000)))]);
+    // While a job runs, only a full one starts.
+    scenario.submit_operations((2..402).map(|key| write_rows([put_seat(key, &"1".repeat(250))])));
+    assert_eq!(scenario.jobs.len(), 2);
+    scenario.send_command(Command::CloseBatch);
+    scenario.finish_jobs();
+    let (valid_count, invalid_count) = scenario.take_counts();
+    assert!(valid_count + invalid_count == 401 && invalid_count < 5, "invalid_count is {invalid_count}");
+}
+
+#[test]
 fn row_committed_while_a_worker_runs_is_found_wherever_it_is_stored() {
     let changes: [fn(&mut TestDatabase); 3] =
         [|_| {}, |database| database.seal_layers(true), TestDatabase::flush_to_checkpoint];

@@ -37,8 +37,9 @@ impl Queues {
 
     pub(super) fn is_batch_due(&self, sequencer: &Sequencer) -> bool {
         let time = sequencer.get_last_time();
-        let needs_first_stage = self.arrivals.iter_assumed_times().next() == Some(Some(time)) && time < self.time;
-        self.is_batch_awaited(sequencer) && !(needs_first_stage && self.has_batch_capacity(sequencer))
+        let needs_stage =
+            || time < self.time && self.arrivals.iter_assumed_times().any(|assumed| assumed == Some(time));
+        self.is_batch_awaited(sequencer) && !(needs_stage() && self.has_batch_capacity(sequencer))
     }
 
     /// Whether the first stage assumes a later log time than that of the open batch.

@@ -90,7 +90,9 @@ impl WriteIndex {
         let (mut bucket_index, tag) = self.split_hash(hash);
         for _ in 0..self.buckets.len() {
             let bucket = &self.buckets[bucket_index];
-            let mut candidates = bucket.select_slots(|slot| (self.first_number..=NUMBER_MASK).contains(&(slot ^ tag)));
+            // One comparison tests both the tag and the number.
+            let mut candidates = bucket
+                .select_slots(|slot| slot.wrapping_sub(tag | self.first_number) <= NUMBER_MASK - self.first_number);
             while candidates != 0 {
                 let slot_index = candidates.trailing_zeros() as usize;
                 if let Some(result) = match_effect(bucket.slots[slot_index] & NUMBER_MASK) {
