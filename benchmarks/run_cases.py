@@ -25,6 +25,7 @@ HIGH_LOAD = "--request-timeout-ms 3000 --idle-scheduling --timer-resolution-ms"
 ZONAL = "--storage-profile zonal"
 NEIGHBOUR = "leaders memory neighbour"
 SMALL_CACHE = "-- --cache-mib 64"
+HOLD_CHECKS = ("event-row", "uncached-row", "ttl-range")
 # Case name -> (flags of `bench onsale`, names of the extra fields to print).
 CASES: dict[str, tuple[str, str]] = {
     "brief": ("", "granted rejected cpu"),
@@ -96,6 +97,7 @@ CASES: dict[str, tuple[str, str]] = {
         ]
     },
     **{kind: (f"--neighbour {kind} {SMALL_CACHE}", NEIGHBOUR) for kind in ("exists-checks", "bulk-replacement")},
+    **{f"random-{rows}": (f"--neighbour random --hold-check {rows} {SMALL_CACHE}", NEIGHBOUR) for rows in HOLD_CHECKS},
     "backfill": ("--neighbour backfill", "leaders memory build"),
     "expiry": ("--neighbour expiry", "leaders memory scan"),
     "uncached-writes": (f"--neighbour uncached-writes --rate 0 --workers 1 {SMALL_CACHE}", "memory neighbour gets"),

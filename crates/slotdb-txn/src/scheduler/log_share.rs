@@ -4,8 +4,8 @@
 //! therefore paced. Each may always use its equal share of the rate, and any of them may use what the others leave.
 //!
 //! The rate rises while the slowest commit of a round is little slower than without paced bytes, and falls otherwise.
-//! That covers whatever large batches cost: compression, fewer repeats, the store's bandwidth. The classes that use
-//! their whole share pause for a round whenever the latency without them must be measured again.
+//! That covers whatever large batches cost: compression, fewer repeats, the store's bandwidth. The classes that the
+//! rate limits pause for a round whenever the latency without them must be measured again.
 //! The bytes in flight are limited to a multiple of the rate times that latency. See `journal/measured-cost.md`.
 
 use std::collections::VecDeque;
@@ -24,6 +24,8 @@ const INITIAL_RATE_FACTOR: f64 = 2.0;
 /// The lowest rate is up to this many times higher while the unpaced classes log less than this fraction of it,
 /// since a delay then costs fewer writes.
 const LIGHT_LOAD_FACTOR: f64 = 4.0;
+/// The paced classes together get at least this share of what the others take.
+const MIN_PACED_SHARE: f64 = 0.25;
 /// Without paced bytes, the slowest commit of a round exceeds the mean by about this fraction.
 const TAIL_DIVISOR: u32 = 4;
 /// The paced classes may add as much again, or this if it is more.
@@ -79,7 +81,7 @@ struct Round {
     unpaced_bytes: usize,
     paced_bytes: usize,
     batch_count: usize,
-    /// For each class, the batches that closed while it had used its share.
+    /// For each class, the batches that closed while it had to wait.
     limited_batch_counts: [usize; CLASS_COUNT],
 }
 
@@ -128,10 +130,16 @@ impl LogShare {
     /// When `class` may log its next entry; `Instant::NEVER` if it must wait for a commit.
     pub fn get_allowed_time(&self, now: Instant, class: CostClass) -> Instant {
         if !class.is_paced {
-            return now;
+            now
         } else if self.classes[class.get_index()].is_paused && !self.uncommitted.is_empty() {
-            return Instant::NEVER;
+            Instant::NEVER
+        } else {
+            self.get_paced_time(now, class)
         }
+    }
+
+    /// When the equal share of `class`, or what the others leave, allows its next entry.
+    fn get_paced_time(&self, now: Instant, class: CostClass) -> Instant {
         let is_shared = self.count_in_flight_bytes() <= self.get_max_bytes(self.get_rate_and_class_count(now, class).0);
         self.get_own_time(now, class).min(if is_shared { self.next_allowed_at } else { Instant::NEVER })
     }
@@ -173,7 +181,7 @@ impl LogShare {
         for index in 0..CLASS_COUNT {
             let usage = &self.classes[index];
             let is_used = usage.in_flight_bytes > 0 || usage.next_allowed_at > now;
-            let is_limited = is_used && self.get_own_time(now, CostClass::from_index(index)) > now;
+            let is_limited = is_used && self.get_paced_time(now, CostClass::from_index(index)) > now;
             self.round.limited_batch_counts[index] += usize::from(is_limited);
         }
         let loading = self.classes.iter().filter(|usage| usage.is_paused || !self.is_pausing);
@@ -219,9 +227,8 @@ impl LogShare {
         } else {
             (self.rate * 0.75).max(self.rate.min(self.min_rate * INITIAL_RATE_FACTOR))
         };
-        // The paced classes together get at least as much as the others take.
         let min_rate = self.min_rate * (self.min_rate / LIGHT_LOAD_FACTOR / unpaced_rate).clamp(1.0, LIGHT_LOAD_FACTOR);
-        self.rate = rate.max(unpaced_rate).clamp(min_rate, self.min_rate * MAX_RATE_FACTOR);
+        self.rate = rate.max(unpaced_rate * MIN_PACED_SHARE).clamp(min_rate, self.min_rate * MAX_RATE_FACTOR);
         let was_pausing = self.is_pausing;
         self.is_pausing = is_outdated || is_cause_unknown || self.idle_age_rounds >= self.pause_interval_rounds;
         for (index, limited_count) in round.limited_batch_counts.into_iter().enumerate() {

@@ -57,6 +57,16 @@ fn class_below_its_share_does_not_wait_and_the_other_gets_the_rest() {
 }
 
 #[test]
+fn class_above_its_share_is_not_paused_while_the_rate_suffices() {
+    let loads = [
+        SMALL,
+        Load { level: 1, entry_bytes: 5000, interval_ms: 10 },
+        Load { level: 2, entry_bytes: 20_000, interval_ms: 1 },
+    ];
+    assert_eq!(run_loads(&loads, [40, 40], 1_000_000).0[2], (20, 0));
+}
+
+#[test]
 fn bytes_in_flight_follow_the_latency_of_the_store() {
     let (results, _) =
         run_loads(&[SMALL, Load { level: 2, entry_bytes: 25_000, interval_ms: 1 }], [40, 300], 1_000_000);
