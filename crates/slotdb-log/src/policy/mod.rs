@@ -62,7 +62,8 @@ const EXTRA_WAIT_DIVISOR: u32 = 4;
 const MAX_SLOTS_PER_LATENCY: u32 = 64;
 /// The slots in one typical PUT latency if more would only shorten the wait for a slot, by at most 5% of that latency.
 const MIN_SLOTS_PER_LATENCY: u32 = 10;
-const MIN_SLOTS_PER_BASELINE: u32 = 8;
+/// PUTs that land in order stretch the interval to at most this multiple of `slot_interval`.
+const MAX_IN_ORDER_INTERVALS: u32 = 4;
 /// A slot repeats the batches of this multiple of the mean reordering. About one slot in a hundred could use more.
 const REPEAT_AGE_FACTOR: f64 = 3.75;
 /// A burst gets this many slots even if no reordering is known, since one slot a burst would never show it.
@@ -127,7 +128,7 @@ impl Pacer {
         let (shortest, longest) = (latency / MAX_SLOTS_PER_LATENCY, latency / MIN_SLOTS_PER_LATENCY);
         // The writes that meet a passing rise in latency are the tail, so they must not wait longer for a slot too.
         let in_order_interval =
-            longest.min(self.puts.baseline / MIN_SLOTS_PER_BASELINE).saturating_sub(self.get_repeat_age() / 2);
+            longest.min(self.policy.slot_interval * MAX_IN_ORDER_INTERVALS).saturating_sub(self.get_repeat_age() / 2);
         // The byte limit allows about `1 / new_share` copies of a batch, which are spread over half of the latency.
         let new_share = self.load.get_capped_byte_count(latency) as f64 / self.budget.get_limit_bytes().max(1) as f64;
         // A slow store is no reason for fewer slots: they would be larger, and so slower still.
