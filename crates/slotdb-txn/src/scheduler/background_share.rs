@@ -4,42 +4,48 @@ use std::time::Duration;
 
 use slotdb_format::time::{Instant, Timestamp};
 
+use super::cost::EFFECT_COST;
 use crate::{LoadRequest, Sequencer};
 
 /// How often the node should send the log time to an idle scheduler, which then looks for background work.
 pub const BACKGROUND_INTERVAL: Duration = Duration::from_millis(10);
-/// Background entries fill the log at this rate, which every node applies and checkpoints without delaying other
-/// writes. They also get as many bytes as the other entries have. Reclaiming a row logs less than writing it, so it
-/// keeps up with any write rate. See `journal/costly-neighbours.md`.
-const BYTES_PER_MICROSECOND: u128 = 8;
+/// Background entries get this cost in bytes and effects, which every node applies and checkpoints without delaying
+/// other writes. They also get as much as the other entries cost. Reclaiming a row costs less than writing it, so it
+/// keeps up with any write rate. See `journal/measured-cost.md`.
+const COST_PER_MICROSECOND: u128 = 8;
 /// The most that the rate gives to one batch. It adds little to a PUT.
-const MAX_SHARE_BYTES: u128 = 256 << 10;
+const MAX_SHARE_COST: u128 = 256 << 10;
+/// Multiplies both after a batch without other entries.
+const IDLE_FACTOR: usize = 6;
 
 #[derive(Default)]
 pub(super) struct BackgroundShare {
     due_at: Instant,
     /// What background steps have added to the open batch.
-    open_bytes: usize,
+    open_cost: usize,
     opened_at: Instant,
-    /// What the rate gives to the open batch, from the time for which the previous one was open.
-    share_bytes: usize,
+    /// By how much the earlier batches exceeded their shares. One step can fill the share of many short batches.
+    debt_cost: usize,
+    was_idle: bool,
 }
 
 impl BackgroundShare {
     pub fn is_ready(&self, now: Instant, sequencer: &Sequencer) -> bool {
-        self.due_at <= now && self.open_bytes <= self.share_bytes + self.count_other_bytes(sequencer)
+        self.due_at <= now && self.count_excess_cost(now, sequencer) == 0
     }
 
-    /// The bytes of the open batch that no background step has added.
-    fn count_other_bytes(&self, sequencer: &Sequencer) -> usize {
-        sequencer.get_open_bytes() - self.open_bytes
+    fn count_excess_cost(&self, now: Instant, sequencer: &Sequencer) -> usize {
+        let rate_cost = ((now - self.opened_at).as_micros() * COST_PER_MICROSECOND).min(MAX_SHARE_COST) as usize;
+        let other_cost = count_open_cost(sequencer) - self.open_cost;
+        let share_cost = other_cost + rate_cost * if self.was_idle { IDLE_FACTOR } else { 1 };
+        (self.debt_cost + self.open_cost).saturating_sub(share_cost)
     }
 
     /// Returns the jobs to start.
     pub fn run_step(&mut self, now: Instant, time: Timestamp, sequencer: &mut Sequencer) -> Vec<LoadRequest> {
-        let previous_bytes = sequencer.get_open_bytes();
+        let previous_cost = count_open_cost(sequencer);
         let step = sequencer.run_background_step(time);
-        self.open_bytes += sequencer.get_open_bytes() - previous_bytes;
+        self.open_cost += count_open_cost(sequencer) - previous_cost;
         self.due_at = if step.has_more_work { now } else { now + BACKGROUND_INTERVAL };
         step.loads
     }
@@ -48,9 +54,15 @@ impl BackgroundShare {
         self.due_at = now;
     }
 
-    pub fn record_closed_batch(&mut self, now: Instant) {
-        let open_duration = now - std::mem::replace(&mut self.opened_at, now);
-        self.share_bytes = (open_duration.as_micros() * BYTES_PER_MICROSECOND).min(MAX_SHARE_BYTES) as usize;
-        self.open_bytes = 0;
+    /// Call it before `sequencer` closes the batch.
+    pub fn record_closed_batch(&mut self, now: Instant, sequencer: &Sequencer) {
+        // The next batch's share repays any debt, even if no other entry arrives.
+        self.debt_cost = self.count_excess_cost(now, sequencer).min(MAX_SHARE_COST as usize);
+        self.was_idle = count_open_cost(sequencer) == self.open_cost;
+        (self.opened_at, self.open_cost) = (now, 0);
     }
+}
+
+fn count_open_cost(sequencer: &Sequencer) -> usize {
+    sequencer.get_open_bytes() + sequencer.get_open_effect_count() * EFFECT_COST
 }

@@ -411,7 +411,7 @@ fn write_waits_for_an_inbox_insert_of_its_key_that_waits_for_a_load() {
 }
 
 #[test]
-fn background_share_of_a_batch_follows_the_time_between_batches() {
+fn background_work_keeps_its_rate_in_short_batches_and_yields_to_other_writes() {
     let mut database = TestDatabase::new();
     for first_key in (0..40_000).step_by(1000) {
         database.commit(write_rows((first_key..first_key + 1000).map(|key| put_seat(key, r#"{"n":1}"#))));
@@ -423,14 +423,19 @@ fn background_share_of_a_batch_follows_the_time_between_batches() {
     scenario.now = scenario.now + BACKGROUND_INTERVAL;
     scenario.commit_batches();
     scenario.finish_loads();
-    let [short_bytes, long_bytes] = [1, 20].map(|interval_ms| {
-        for _ in 0..3 {
-            scenario.now = scenario.now + Duration::from_millis(interval_ms);
-            scenario.close_batch();
+    // Beside a small write in each batch, and then alone.
+    let [busy_count, idle_count] = [true, false].map(|is_busy| {
+        let batch_count = scenario.batches.len();
+        for sequence in 0..40 {
+            scenario.submit(
+                None,
+                is_busy.then(|| (2, sequence, Operation::Insert(create_insert("orders", sequence as i64, "1")))),
+            );
+            scenario.close_batches(1);
             scenario.finish_loads();
         }
-        scenario.batches.last().unwrap().entries.as_encoded().len()
+        scenario.batches[batch_count..].iter().map(|batch| batch.entries.get_effect_locations().len()).sum::<usize>()
     });
-    assert!((8_000..60_000).contains(&short_bytes), "a batch of 1 ms has {short_bytes} bytes");
-    assert!((160_000..220_000).contains(&long_bytes), "a batch of 20 ms has {long_bytes} bytes");
+    assert!((2000..7000).contains(&busy_count), "40 ms beside other writes have {busy_count} effects");
+    assert!((12_000..28_000).contains(&idle_count), "40 ms alone have {idle_count} effects");
 }

@@ -59,7 +59,7 @@ impl Queues {
         self.is_batch_requested = false;
         self.progress.is_report_requested = true;
         self.log_share.record_closed_batch(now, sequencer.get_last_position());
-        self.background.record_closed_batch(now);
+        self.background.record_closed_batch(now, sequencer);
         let is_offloaded = sequencer.get_open_bytes() >= self.limits.min_compressed_bytes;
         let (time, ranges) = sequencer.close_batch().expect("a due batch has an entry");
         let compress = move || Report::Batch { closed_at: now, time, entries: ranges.join_entries().into() };
