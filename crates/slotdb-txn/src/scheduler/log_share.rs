@@ -20,7 +20,7 @@ use super::cost::{CLASS_COUNT, CostClass};
 /// The highest rate, which a class gets at once if no other class logs, is this multiple of the lowest.
 const MAX_RATE_FACTOR: f64 = 32.0;
 /// A rate that is not used returns to this multiple of the lowest.
-const INITIAL_RATE_FACTOR: f64 = 2.0;
+const INITIAL_RATE_FACTOR: f64 = 4.0;
 /// The lowest rate is up to this many times higher while the unpaced classes log less than this fraction of it,
 /// since a delay then costs fewer writes.
 const LIGHT_LOAD_FACTOR: f64 = 4.0;
@@ -218,7 +218,9 @@ impl LogShare {
         let max_tail = idle_latency + idle_latency / TAIL_DIVISOR + TOLERATED_DELAY.max(idle_latency / TAIL_DIVISOR);
         let (is_outdated, is_cause_unknown) =
             (self.is_idle_outdated(unpaced_rate), latency > self.base_latency * PAUSE_DELAY_FACTOR);
-        let rate = if self.is_congested || (round.latencies.longest > max_tail && !is_cause_unknown) {
+        let rate = if !self.iter_other_classes(now, CostClass::BASE).any(|class| class.is_paced) {
+            self.min_rate * INITIAL_RATE_FACTOR
+        } else if self.is_congested || (round.latencies.longest > max_tail && !is_cause_unknown) {
             self.rate * 0.75
         } else if is_cause_unknown || (self.is_pausing && !is_outdated) {
             self.rate

@@ -29,12 +29,8 @@ struct Scenario {
 }
 
 impl Scenario {
-    /// The paced classes start at 32 MB/s.
     fn start(database: TestDatabase) -> Self {
-        Self::start_with_limits(
-            database,
-            SchedulerLimits { min_log_bytes_per_second: 16_000_000, ..SchedulerLimits::default() },
-        )
+        Self::start_with_limits(database, SchedulerLimits::default())
     }
 
     fn start_with_limits(database: TestDatabase, limits: SchedulerLimits) -> Self {

@@ -67,6 +67,18 @@ fn class_above_its_share_is_not_paused_while_the_rate_suffices() {
 }
 
 #[test]
+fn rate_returns_to_its_initial_value_once_no_paced_class_logs() {
+    let mut share = LogShare { rate: MIN_RATE as f64, ..LogShare::new(MIN_RATE) };
+    for index in 1..100 {
+        let now = Instant(index * 50_000);
+        share.record_commit(now, Position(index - 1));
+        share.record_entries(now, CostClass::BASE, 250_000);
+        share.record_closed_batch(now, Position(index));
+    }
+    assert_eq!(share.rate, 32e6);
+}
+
+#[test]
 fn bytes_in_flight_follow_the_latency_of_the_store() {
     let (results, _) =
         run_loads(&[SMALL, Load { level: 2, entry_bytes: 25_000, interval_ms: 1 }], [40, 300], 1_000_000);
