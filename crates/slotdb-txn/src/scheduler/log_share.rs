@@ -19,7 +19,7 @@ use super::cost::{CLASS_COUNT, CostClass};
 
 /// The highest rate, which a class gets at once if no other class logs, is this multiple of the lowest.
 const MAX_RATE_FACTOR: f64 = 32.0;
-/// A rate that is not used returns to this multiple of the lowest.
+/// The rate starts at this multiple of the lowest, and returns there when it is not used.
 const INITIAL_RATE_FACTOR: f64 = 4.0;
 /// The lowest rate is up to this many times higher while the unpaced classes log less than this fraction of it,
 /// since a delay then costs fewer writes.
