@@ -95,11 +95,58 @@ The median p99 was 79. 27 seeds were within 83, which is 30 above the holds alon
 The largest symbols are `append_prepared` and `Layer::find_row`. Writer records are under a tenth, so keeping only applied sets would gain little.
 Evaluating holds on workers is the step that would gain most. It needs a batch's time to be fixed before its groups are prepared, and was not built. **N1 is missed.**
 
+## Pacing by the tail
+
+This replaces the rule of "The log's rate" above. Runs are on 8 cores with 12 workers, and last 4 or 5 s. The hosts took up to a fifth of the CPU time; holds alone then had p99 70-78, not 53.
+
+| Change | Evidence by itself |
+|---|---|
+| Large batches get repeats, and leave the slots 1 ms apart ([slot-rate.md](slot-rate.md#repeats-by-size)) | In the model, p99 79 to 73 beside 32 MB/s. With real nodes 32 MB/s still gave 86-226 on five hard seeds |
+| A lower rate | Those seeds at a fixed 32, 16 and 8 MB/s: 142, 89, 81; 226, 105, 82; 86, 74, 75; 188, 90, 110; 104, 65, 72. The runs at 32 came first, on colder memory |
+| The rate follows the slowest commit of a round | Not timed alone. One 3 MB entry in 400 ms hardly moves the mean |
+| The lowest rate is 32 MB/s beside few writes, and 8 beside many | By reasoning: on `s3` any large PUT exceeds the tolerance, so one write a second would have held an import at 8 MB/s |
+| Small writes never share a paced class | Under load a hold of eight seats passes 4 KiB of measured cost. In an experiment that paced by total cost, such holds got one writer's share beside 256 others: p99 18-20 s |
+| Background work is charged for its effects, and carries its excess | With 1 ms slots each batch took a whole step. Beside index builds, p50 fell from 59 to 42-51 and p99 from 158 to 76-132. A million rows take 4-7 s there, not 2 |
+| A queue of GETs for small writes; large HTTP bodies at the priority of reads | Not timed alone |
+
+Wrong guesses:
+
+- The first reference was the slowest commit of a pause. That also shows whatever else slows the machine, and the rate grew on it. The mean plus a quarter is steadier.
+- Accepting a pause only if all paced classes were quiet starved a heavy class for ever beside a light one. A pause also never ended if no other class wrote.
+- Holds that rewrite a 10 kB row on a slow store got p99 430-600 against 325. The guess was the pauses; the log showed that they started at 16 MB/s and needed 21. From 32 MB/s p99 is 325.
+- Nice level 19 for reads and JSON gave no clear gain in six single pairs.
+
+**N2 is still missed on 8 cores.** No run of `random` had a leader change, a failed write or a wrong answer. Holds alone had p99 51-68.
+
+| Seeds, none run before | At most 83 | At most 100 | Worst |
+|---|---|---|---|
+| 2001-2050, before the background charge and the start at 32 MB/s | 39 | 42 | 172 |
+| 4001-4050, the final rules | 36 | 44 | 159 |
+
+| `--hold-check`, 21 new seeds each, on the first of those builds | Alone | Within 30 of that machine's | Worst |
+|---|---|---|---|
+| `event-row` | 58-69 | 17 | 399 |
+| `ttl-range` | 53-60 | 16 | 119 |
+| `uncached-row` | 82-89 | 14 | 603 |
+
+On 32 cores with 400 workers, 12 of the worst seeds of 101-150 gave 65-82 in nine cases, 88, 89 and 103, with 57 alone and a host that took many CPU seconds. Seed 105 gave 75 and 85 in two runs. Two causes remain:
+
+- **Transactions of 2 to 6 MB.** One took 12-30 ms on the sequencer and 4-42 ms to compress, nearly all in page faults on memory that the virtual machine had never touched.
+  A thread that touched and freed 48 MB every 50 ms took seed 105 from 202, 246 and 247 to 97, 122 and 111. It cost 0.35 cores a node and slowed other seeds, so it was not kept.
+  Storing large values before they are sequenced would take them off the ordered path.
+- **Saturated cores.** The nodes, the emulator and all clients share them, and the generator lags by 10-150 ms. Reads and HTTP work have a lower priority, but no charge.
+
+## Scans
+
+A page ended after 100,000 deleted keys as well as after 32 MiB. With only the second limit, the head of a queue after 10 million deletes took one page in three runs, against four in the release.
+The first scan took 330, 372 and 683 ms against 397-399, and later ones 24-43 against 33-54. While deletes continue it takes 114-299 ms, probably to sort the newest layer.
+A backlog whose deleted rows fill over 32 MiB of blocks still takes more pages.
+
+The scan of a million-row index on a follower took 100 s because it resolved 256 entries at a time. Their rows shared two or three uncached blocks, so it made 3,900 round trips in a row.
+It now takes up to 4,096, and looks up every 16th first. The scan and the whole check after it then took 28 s on 8 cores.
+
 ## Open
 
-- A class whose backlog is full still relies on the node's resend. No message tells the node.
-- Ingress and the links between nodes still have two size classes, split at 16 KiB.
-- The run of 400 inserters with a p99 of 205 was slow in its first four seconds, while the nodes took in 400 MB. The cause was not isolated. At 30 rows a second, many of those inserts time out.
-- The head of a queue took one page throughout 3.3 million deletes, but 85-191 ms while they continued, and 1 ms after.
-- Loads share memory by class, but their GETs share one pool of connections.
-- A backfill's check scans an index for minutes when a follower serves it, and one such scan outlived the history's retention.
+- Beside index builds on 8 cores, two of five runs lost their leader. In the one that was inspected it had been silent for 62 ms. A layer's hash index of 11 MB is initialized on the node's thread, which is the untested suspect.
+- Thousands of small writes a second from many connections are in the base class, and nothing paces them.
+- With 400 inserters of 1 MB at 30 rows a second, many of those inserts time out.

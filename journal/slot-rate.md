@@ -159,3 +159,32 @@ the headers is hedged, after the measured latency, and it downloads 504 MB. The 
 Three alternating runs of 30 s on 8 cores gave hold p99 369, 576 and 466, against 326, 227 and 242; p50 fell from 36-41 to 28-29. The guess was that a tenth of the PUTs failing
 drives the request interval to its maximum. With each failure taking only one request from those of a PUT latency, so that the rate falls only above a fifth of failures, p99 was 471, 384 and 569.
 The guess was wrong, and the change was dropped. Not tested: a window of 64 slots of 1 ms closes when the latency suddenly quadruples, and the byte limit halves after 32 slow PUTs.
+
+### The cause
+
+The model of the store got episodes, and showed it at once. After 32 slow PUTs the byte limit halved to below the bytes already in flight, so no slot repeated anything for a whole latency, and the smaller limit then stretched the interval to 20 ms.
+The window played no visible part. The milder reaction to failures was right too, but this had hidden it. p99 in the model, from runs of 60 s that vary by about 40:
+
+| | Four times slower | And a tenth fail |
+|---|---|---|
+| Before | 429 | 456 |
+| Four copies of each batch and a short interval while PUTs are slow | 151 | 273-297, from the variant without any halving |
+| Only the milder reaction | 321 | 490 |
+| Both | 151 | 199 |
+
+Without the halving, a link of 20 MB/s and no followers gave 466-496 instead of about 120, so it stays. Real nodes, six alternating pairs of 30 s: p99 165-191 against the release's 222-268.
+
+On `correlated` the interval was a tenth of the latency, so the slowest writes also waited longest. A cap from the baseline latency gained 2.7 in the model and nothing with real nodes (89-91 against 85-87).
+A cap of four times the setting gave 86, 86 and 86 against 86, 86 and 89, at the same 245-250 PUT/s.
+
+## Repeats by size
+
+A slot's repeats took at most an eighth of the unused bytes, so a batch of 1 MB got none. Now the n-th newest batch may take 1/(1 + … + n) of them. p99 in the model on `brief`, beside 32 MB/s:
+
+| Entries of | 60 kB | 1 MB |
+|---|---|---|
+| An eighth | 79.7 | 79.1 |
+| 1/n, 1/n² | 78.1, 77.3 | 75.2, 75.4 |
+| The chosen rule, and large entries do not stretch the interval | 74.3 | 73.3 |
+
+1/n² cost the first second of peak load 0.1 at p50. Collecting paced bytes into bursts looked good on `brief`, but on `s3` entries of 1 MB give twice the p99 of 60 kB ones, so it was not built.
