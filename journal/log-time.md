@@ -107,3 +107,9 @@ start's sample width, at most once for each step, plus the error of a log time t
 
 Slewing did not make the lag clearly more frequent. Of 4,000 seeds that step the store's clock, 55 ended over 2 s behind and 1 over 5 s before the
 two fixes of early expiry, and 62 and 1 after them.
+
+## A takeover before the lease was read
+
+Seed 526281 put log time a day ahead. The database was created with the store's clock a day behind, so only the lease or a leader could tell a starting node the log time.
+Its GET of the lease failed, it found the leader by a claim, and that leader died before it answered. The node took over with its estimate from the checkpoint.
+A node now takes over only once it has the lease or the leader's estimate. That delays only a node that has followed for less than a round trip.

@@ -69,11 +69,6 @@ impl LogClock {
         self.is_provisional
     }
 
-    /// An active leader gives its estimate to its batches, so it is the log time, whether or not it has read the lease.
-    pub fn record_leadership(&mut self) {
-        self.is_provisional = false;
-    }
-
     pub fn get_reading(&self) -> ClockReading {
         self.reading
     }

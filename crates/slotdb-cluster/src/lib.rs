@@ -206,9 +206,13 @@ impl Node {
         }
         if let Role::Follower(follower) = &mut self.role {
             let barrier_wait = self.reads.get_oldest_barrier_wait(instant);
-            if let Some(plan) =
-                follower.run_due_work(instant, barrier_wait, &mut self.timeouts, &mut self.replica, &mut self.effects)
-            {
+            if let Some(plan) = follower.run_due_work(
+                instant,
+                (barrier_wait, &self.clock),
+                &mut self.timeouts,
+                &mut self.replica,
+                &mut self.effects,
+            ) {
                 self.effects.cancel_role_operations();
                 let credit_limit = self.ingress.credits.get_leader_limit();
                 let leader =
@@ -220,9 +224,6 @@ impl Node {
             }
         }
         self.run_role(now)?;
-        if matches!(&self.role, Role::Leader(leader) if leader.is_active()) {
-            self.clock.record_leadership();
-        }
         self.reads.run_due_work((instant, &self.clock), &self.replica, &mut self.effects);
         let has_checkpoint_duty = match &self.role {
             Role::Leader(leader) => leader.has_checkpoint_duty(),

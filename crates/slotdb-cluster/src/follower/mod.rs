@@ -268,10 +268,12 @@ impl Follower {
 
     /// Returns a plan if this node should take over. `barrier_wait` is the age of the oldest strong read that the
     /// leader has not answered.
+    ///
+    /// A node with a provisional `clock` first reads the lease, since its log time can be wrong by as much as any clock.
     pub fn run_due_work(
         &mut self,
         now: Instant,
-        barrier_wait: Duration,
+        (barrier_wait, clock): (Duration, &LogClock),
         timeouts: &mut Timeouts,
         replica: &mut Replica,
         effects: &mut Effects,
@@ -279,7 +281,9 @@ impl Follower {
         self.adopt_awaited_cursor(replica);
         self.relay.run_due_work(now, timeouts, replica, effects);
         let is_silent = self.update_search(now, timeouts, effects);
-        if let Some(plan) = self.find_takeover(now, timeouts, replica, effects) {
+        if !clock.is_provisional()
+            && let Some(plan) = self.find_takeover(now, timeouts, replica, effects)
+        {
             self.links.announce_takeover(plan.started_below, effects);
             self.relay.set_relay_address(None, effects);
             return Some(plan);

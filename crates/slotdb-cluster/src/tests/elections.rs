@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use slotdb_format::ids::{ConnectionId, SlotNumber};
 use slotdb_format::store::ObjectName;
 use slotdb_format::wire::NodeRole;
 
 use super::script::{LEADER, OTHER, OWN_ADDRESS, Peer, Script, encode_lease};
 use crate::wire::PeerMessage;
+use crate::{Input, PeerLink};
 
 const AS_ONLY_FOLLOWER: &[&str] = &[OWN_ADDRESS];
 const AS_STANDBY: &[&str] = &[OWN_ADDRESS, OTHER];
@@ -69,6 +71,21 @@ fn standby_keeps_its_rank_while_a_second_node_with_a_longer_timeout_has_not_agre
     script.set_peer(OTHER, Peer::Following);
     script.is_other_voting = true;
     script.expect_takeover(1..=11);
+}
+
+#[test]
+fn standby_that_does_not_know_the_log_time_reads_the_lease_before_it_takes_over() {
+    let mut script = Script::new();
+    script.hanging_name = Some(ObjectName::Lease);
+    script.set_peer(LEADER, Peer::Leading { followers: AS_ONLY_FOLLOWER });
+    let message = PeerMessage::TakingOver { address: LEADER.to_owned(), started_below: SlotNumber(0) };
+    script.node.handle_input(script.get_now(), Input::Peer { link: PeerLink::Inbound(ConnectionId(1)), message });
+    script.run_for(100);
+    assert_eq!(script.get_role(), NodeRole::Follower);
+    script.fail_leader(Peer::Stopped);
+    assert_eq!(script.wait_for_takeover(1000), None);
+    script.hanging_name = None;
+    script.expect_takeover(1..=1000);
 }
 
 #[test]
