@@ -17,6 +17,7 @@ use super::{Bucket, BucketError};
 
 /// Some stores refuse a delete of a key for this long after its write.
 const KEY_WRITE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_DELETES: usize = 48;
 
 /// One attempt. A permanent error ends the measurement instead.
 #[derive(Clone, Copy, Debug)]
@@ -56,11 +57,16 @@ impl Bucket {
             let (bucket, path, body) = (self.clone(), get_probe_path(first_id + u128::from(index)), body.clone());
             tasks.push(tokio::spawn(async move {
                 let put = time_request(bucket.put_object(&path, vec![body], PutCondition::CreateOnly)).await;
-                bucket.delete_measured_object(&path).await.and(put)
+                // One attempt stands for the collector's load. Retries would keep a store with a rate limit overloaded.
+                tokio::time::sleep(KEY_WRITE_INTERVAL).await;
+                (put, bucket.delete_object(&path).await.is_err().then_some(path))
             }));
         }
         let results = futures::future::join_all(tasks).await;
-        results.into_iter().map(|result| result.expect("a request does not panic")).collect()
+        let (puts, remaining_paths): (Vec<_>, Vec<_>) =
+            results.into_iter().map(|result| result.expect("a request does not panic")).unzip();
+        self.delete_measured_objects(remaining_paths.into_iter().flatten()).await?;
+        puts.into_iter().collect()
     }
 
     /// Writes and then reads `object_count` objects, `concurrency` at a time. Returns the PUTs and the GETs.
@@ -77,7 +83,7 @@ impl Bucket {
             Ok((put, time_request(self.get_object(path)).await?))
         };
         let transfers = stream::iter(&paths).map(transfer_object).buffer_unordered(concurrency).try_collect().await;
-        futures::future::try_join_all(paths.iter().map(|path| self.delete_measured_object(path))).await?;
+        self.delete_measured_objects(paths).await?;
         transfers
     }
 
@@ -86,12 +92,13 @@ impl Bucket {
         let path = get_probe_path(rand::random());
         let put_object = |_| time_request(self.put_object(&path, vec![create_body(16)], PutCondition::Overwrite));
         let puts = stream::iter(0..put_count).then(put_object).try_collect().await;
-        self.delete_measured_object(&path).await.and(puts)
+        self.delete_measured_objects([path]).await.and(puts)
     }
 
-    async fn delete_measured_object(&self, path: &Path) -> Result<(), BucketError> {
+    async fn delete_measured_objects(&self, paths: impl IntoIterator<Item = Path>) -> Result<(), BucketError> {
         tokio::time::sleep(KEY_WRITE_INTERVAL).await;
-        retry_transient_errors(Access::Write, || self.delete_object(path)).await
+        let delete_object = async |path| retry_transient_errors(Access::Write, || self.delete_object(&path)).await;
+        stream::iter(paths).map(delete_object).buffer_unordered(MAX_CONCURRENT_DELETES).try_collect().await
     }
 }
 
