@@ -14,6 +14,7 @@ mod insert;
 mod json_evaluator;
 mod overlay;
 mod payload_hash;
+mod pools;
 mod prepared;
 mod probe;
 mod range;
@@ -32,7 +33,6 @@ use slotdb_format::model::{Intent, MutationResult, Operation, Outcome, Submissio
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
-use self::allocation::Pools;
 pub use self::background::BackgroundStep;
 use self::background::{BackgroundWork, find_queue_time};
 pub(crate) use self::budget::{Budget, Deferral};
@@ -40,6 +40,7 @@ use self::field_cache::FieldCache;
 use self::json_evaluator::JsonEvaluator;
 pub(crate) use self::json_evaluator::JsonMemo;
 use self::overlay::{EntryRanges, Overlay};
+use self::pools::Pools;
 pub(crate) use self::prepared::{EntryPreparer, PreparedEntries};
 pub use self::probe::Probe;
 pub(crate) use self::probe::{ProbeGroup, Prober};

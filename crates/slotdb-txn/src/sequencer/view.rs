@@ -14,10 +14,10 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::{Run, ScanRequest};
 
 use super::Probe;
-use super::allocation::Pools;
 use super::field_cache::FieldCache;
 use super::json_evaluator::JsonEvaluator;
 use super::overlay::Overlay;
+use super::pools::Pools;
 use crate::catalog::Table;
 use crate::load::{Loader, Missing, ValueNeed};
 use crate::{Catalog, StateView};

@@ -4,19 +4,13 @@
 //! So the index can only cost time by proposing too much, and it must never omit an available key.
 //! See `journal/allocation.md`.
 
-mod pool;
-mod runs;
-mod scan;
-
 use bytes::Bytes;
 use slotdb_format::block::Record;
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::{Allocation, FailureReason, InvalidInput, Key, KeyRange};
 use slotdb_lsm::get_successor;
 
-use self::pool::Pool;
-pub(super) use self::pool::Pools;
-use self::scan::TablePair;
+use super::pools::{Pool, TablePair};
 use super::rows::{RowWrite, RowWrites, is_indexed};
 use super::view::{Stop, View};
 use crate::catalog::Table;
@@ -39,7 +33,7 @@ pub(super) fn allocate_keys<'a>(
     }
     let Some(pools) = view.pools else { return Ok(Vec::new()) };
     let (mut pools, tables) = (pools.borrow_mut(), TablePair { pool: pool_table.keyspace, claims: table.keyspace });
-    let pool = pools.get_pool(tables, view);
+    let pool = pools.get_pool(tables, view.overlay, view.position, view.time);
     for write in rows.writes.iter().filter(|write| tables.may_release_key(write.key.keyspace, write.new.is_some())) {
         pool.runs.insert_key(&write.key.key);
     }
@@ -60,8 +54,10 @@ pub(super) fn allocate_keys<'a>(
     let Search { pool, keys, hidden_keys, needs_load, .. } = search;
     hidden_keys.iter().for_each(|key| pool.runs.insert_key(key));
     match (result?, keys.get(allocation.count as usize - 1)) {
-        (Some((range, gap)), None) => return Err(pools.request_scan(tables, allocation, (range, gap), view)),
-        (Some((_, gap)), Some(last_key)) => pools.read_ahead(tables, last_key.as_bytes(), gap, view),
+        (Some((range, gap)), None) => {
+            return Err(pools.request_scan(tables, allocation, (range, gap), view.state, view.loader)?.into());
+        }
+        (Some((_, gap)), Some(last_key)) => pools.read_ahead(tables, last_key.as_bytes(), gap, view.state),
         (None, _) => {}
     }
     match keys.len() == allocation.count as usize {

@@ -8,11 +8,11 @@ use bytes::Bytes;
 use slotdb_format::model::{Key, KeyPart, KeyPartRef, KeyRange, split_parts};
 
 /// What an entry of an index counts as, besides its key.
-pub(super) const ENTRY_OVERHEAD_BYTES: usize = 128;
+pub const ENTRY_OVERHEAD_BYTES: usize = 128;
 
 /// Keys that share `prefix` and end with the integers from `first` on. A key that ends with another type is a run by itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Run {
+pub struct Run {
     prefix: Bytes,
     /// `None` if `prefix` is the whole key.
     first: Option<i64>,
@@ -20,7 +20,7 @@ pub(super) struct Run {
 }
 
 #[derive(Default)]
-pub(super) struct KeyRuns {
+pub struct KeyRuns {
     /// By the size of the prefix, then the first key. Runs interleave only if their prefixes differ in size.
     runs: BTreeMap<(usize, Bytes), Run>,
     /// The first key of each run, by its length.

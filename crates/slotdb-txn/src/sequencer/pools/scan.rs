@@ -15,14 +15,14 @@ const STEP_ENTRIES: usize = 4096;
 
 /// The table that has the keys, and the table whose rows claim them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct TablePair {
+pub struct TablePair {
     pub pool: KeyspaceId,
     pub claims: KeyspaceId,
 }
 
 /// The keys of a pool, up to `end`, that are available or will be. Those that are claimed for ever are omitted.
 #[derive(Default)]
-pub(super) struct PoolPage {
+pub struct PoolPage {
     pub runs: Vec<Run>,
     /// The claimed keys, with the expiry of each claim.
     pub expiries: Vec<(Bytes, Timestamp)>,
@@ -37,7 +37,7 @@ impl TablePair {
     }
 }
 
-pub(super) async fn scan_pool(
+pub async fn scan_pool(
     snapshot: Snapshot,
     tables: TablePair,
     mut range: KeyRange,

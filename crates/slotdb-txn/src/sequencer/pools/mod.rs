@@ -4,6 +4,9 @@
 //! or in `expiries` with a time that is not later. A scan gives the keys of a snapshot, and every write after
 //! that snapshot is observed before the overlay releases it.
 
+mod runs;
+mod scan;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -20,11 +23,12 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::LoadError;
 
-use super::runs::{ENTRY_OVERHEAD_BYTES, KeyRuns};
-use super::scan::{PoolPage, TablePair, scan_pool};
-use crate::sequencer::overlay::Overlay;
-use crate::sequencer::view::{Stop, View};
-use crate::{Catalog, LoadRequest};
+use self::runs::{ENTRY_OVERHEAD_BYTES, KeyRuns};
+pub use self::scan::TablePair;
+use self::scan::{PoolPage, scan_pool};
+use super::overlay::Overlay;
+use crate::load::{Loader, Missing};
+use crate::{Catalog, LoadRequest, StateView};
 
 /// Past this total, the index that was used least recently is dropped.
 const MAX_INDEX_BYTES: usize = 2 * MAX_PASSED_KEY_BYTES;
@@ -38,7 +42,7 @@ const MAX_PAGE_STEPS: usize = 32;
 type SharedScan = Shared<BoxFuture<'static, Result<Arc<PoolPage>, LoadError>>>;
 
 #[derive(Default)]
-pub(in crate::sequencer) struct Pools {
+pub struct Pools {
     pools: BTreeMap<TablePair, Pool>,
     /// Both keyspaces of each pair.
     keyspaces: HashSet<KeyspaceId>,
@@ -47,7 +51,7 @@ pub(in crate::sequencer) struct Pools {
 }
 
 #[derive(Default)]
-pub(super) struct Pool {
+pub struct Pool {
     pub runs: KeyRuns,
     expiries: BTreeMap<Bytes, Timestamp>,
     expiry_order: BTreeSet<(Timestamp, Bytes)>,
@@ -64,14 +68,14 @@ pub(super) struct Pool {
 }
 
 impl Pools {
-    /// The index of `tables`, with all writes before `view` and all finished scans.
-    pub(super) fn get_pool(&mut self, tables: TablePair, view: &View<'_, '_>) -> &mut Pool {
-        self.observe_writes(view.overlay, view.time);
+    /// The index of `tables`, with all writes in `overlay` and all finished scans, for the entry at `position` and log time `time`.
+    pub fn get_pool(&mut self, tables: TablePair, overlay: &Overlay, position: Position, time: Timestamp) -> &mut Pool {
+        self.observe_writes(overlay, time);
         self.keyspaces.extend([tables.pool, tables.claims]);
         let pool = self.pools.entry(tables).or_default();
-        pool.used_at = view.position;
+        pool.used_at = position;
         pool.receive_pages();
-        pool.release_expired(view.time);
+        pool.release_expired(time);
         pool
     }
 
@@ -91,13 +95,14 @@ impl Pools {
     }
 
     /// Adds a scan of `gap`, the first uncovered part of `range` of `allocation`, to the pending load.
-    pub(super) fn request_scan(
+    pub fn request_scan(
         &mut self,
         tables: TablePair,
         allocation: &Allocation,
         (range, gap): (&KeyRange, KeyRange),
-        view: &mut View<'_, '_>,
-    ) -> Stop {
+        state: &StateView,
+        loader: &mut Loader<'_>,
+    ) -> Result<Missing, InvalidInput> {
         let pool = self.pools.get_mut(&tables).expect("the allocation has used the pool");
         let passed_ranges = allocation.ranges.iter().take_while(|passed| *passed != range);
         let passed_part = KeyRange { start: range.start.clone(), end: gap.start.clone() };
@@ -107,22 +112,22 @@ impl Pools {
                  held with an expiry or not adjacent; use narrower ranges",
                 allocation.pool
             );
-            return InvalidInput(message).into();
+            return Err(InvalidInput(message));
         }
-        let scan = self.start_scan(tables, gap, view);
-        view.loader.request_task(scan.map_ok(drop)).into()
+        let scan = self.start_scan(tables, gap, state);
+        Ok(loader.request_task(scan.map_ok(drop)))
     }
 
     /// Starts the scan of `gap` if `key`, which has been allocated, is in the page before it.
-    pub(super) fn read_ahead(&mut self, tables: TablePair, key: &Bytes, gap: KeyRange, view: &View<'_, '_>) {
+    pub fn read_ahead(&mut self, tables: TablePair, key: &Bytes, gap: KeyRange, state: &StateView) {
         if self.pools[&tables].last_pages.get(&gap.start).is_some_and(|(page_start, _)| page_start <= key) {
-            let scan = self.start_scan(tables, gap, view);
+            let scan = self.start_scan(tables, gap, state);
             self.loads.push(LoadRequest::from_task(scan.map_ok(drop)));
         }
     }
 
     /// Returns the scan that is already running, if there is one.
-    fn start_scan(&mut self, tables: TablePair, gap: KeyRange, view: &View<'_, '_>) -> SharedScan {
+    fn start_scan(&mut self, tables: TablePair, gap: KeyRange, state: &StateView) -> SharedScan {
         let pool = self.pools.get_mut(&tables).expect("an allocation has used the pool");
         let scan = pool.scans.entry(gap.start.clone()).or_insert_with(|| {
             if pool.watched.gaps(&(gap.start.clone()..gap.end.clone())).next().is_some() {
@@ -130,12 +135,12 @@ impl Pools {
                 pool.byte_count += 3 * (gap.start.len() + gap.end.len() + ENTRY_OVERHEAD_BYTES);
                 // Observing a key's writes again, in order, keeps the invariant.
                 if !is_planted(PlantedBug::PoolSkipsEarlierWrites) {
-                    self.observed_position = self.observed_position.min(view.state.get_position());
+                    self.observed_position = self.observed_position.min(state.get_position());
                 }
             }
             let previous_page = pool.last_pages.remove(&gap.start);
             let step_count = previous_page.map_or(1, |(_, step_count)| MAX_PAGE_STEPS.min(2 * step_count));
-            scan_pool(view.state.head.clone(), tables, gap, step_count).map_ok(Arc::new).boxed().shared()
+            scan_pool(state.head.clone(), tables, gap, step_count).map_ok(Arc::new).boxed().shared()
         });
         scan.clone()
     }
