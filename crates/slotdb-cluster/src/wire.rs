@@ -20,6 +20,9 @@ pub(crate) const STANDBY_COUNT: u32 = 2;
 pub(crate) const STANDBY_PING_INTERVAL: Duration = Duration::from_millis(10);
 /// Either side closes a link that carries nothing for this long, plus the slowness that it has observed.
 pub(crate) const LINK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// All nodes together may always have this cost unanswered: 15,000 writes/s of 330 bytes for 240 ms.
+/// A delay at a lower load has another cause, and less credit would only add to it.
+pub(crate) const MIN_CLUSTER_COST: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -106,10 +109,15 @@ pub enum PeerMessage {
     /// From a follower that can serve clients. Answered by `AssignLoad`.
     ReportLoad(LoadReport),
     AssignLoad(LoadAssignment),
-    /// The highest unanswered cost of any of the sender's connections in one size class, since its last such message.
-    CreditUsage {
-        largest_flow_cost: usize,
-    },
+    ReportUsage(CreditUsage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreditUsage {
+    /// Of all pending submissions of the sender.
+    pub pending_cost: usize,
+    /// The highest unanswered cost of any of its connections in one size class, since its last report.
+    pub largest_flow_cost: usize,
 }
 
 /// What a leader allows every node to forward.

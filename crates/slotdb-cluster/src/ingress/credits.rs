@@ -18,11 +18,8 @@ use slotdb_format::wire::{
 use crate::config::NodeTuning;
 use crate::effects::Effects;
 use crate::io::Output;
-use crate::wire::{PeerMessage, STANDBY_PING_INTERVAL};
+use crate::wire::{CreditUsage, MIN_CLUSTER_COST, PeerMessage, STANDBY_PING_INTERVAL};
 
-/// The base class of all nodes may always have this much unanswered: 15,000 writes/s of 330 bytes for 240 ms.
-/// A delay at a lower load has another cause, and less credit would only add to it.
-const MIN_CLUSTER_COST: usize = 2 << 20;
 const REPORT_INTERVAL: Duration = STANDBY_PING_INTERVAL.saturating_mul(2);
 
 /// What a pending submission counts against.
@@ -189,7 +186,7 @@ impl Credits {
         let largest_flow_cost = std::mem::take(&mut self.usage.largest_flow_cost);
         let pending_cost = self.usage.pending_bytes + self.usage.pending_count * WRITE_OVERHEAD_COST;
         (largest_flow_cost > 0 && pending_cost > MIN_CLUSTER_COST / self.node_count / 2)
-            .then_some(PeerMessage::CreditUsage { largest_flow_cost })
+            .then_some(PeerMessage::ReportUsage(CreditUsage { pending_cost, largest_flow_cost }))
     }
 
     /// No flow gets more than what is left of the node's limits, so the flows together stay below them. The share of

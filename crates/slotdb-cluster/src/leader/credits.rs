@@ -5,12 +5,15 @@
 //! whole PUT, the limit becomes the largest flow's cost times the ratio of the target latency to the present one.
 //! Otherwise it grows, slowly at first. See `journal/credits.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{MAX_CREDIT_LIMIT, WRITE_OVERHEAD_COST};
 
 use super::link_delay::MAX_LINK_DELAY;
+use crate::io::PeerLink;
+use crate::wire::{CreditUsage, MIN_CLUSTER_COST};
 
 /// The n-th increase after a decrease is n times this fraction, up to a doubling.
 const GROWTH_STEP: f64 = 1.0 / 32.0;
@@ -36,22 +39,24 @@ pub(super) struct CreditControl {
     queueing_since: Option<Instant>,
     /// Since the last decrease.
     increase_count: u32,
-    /// The highest that any node has reported since the last change. `None` if no node has much load.
-    largest_flow_cost: Option<usize>,
+    /// The highest that each node has reported since the last change. `None` is this node.
+    usages: BTreeMap<Option<PeerLink>, CreditUsage>,
 }
 
 impl CreditControl {
     /// `limit` is the previous leader's, so a failover neither starts slowly nor ends the control of an overload.
     pub fn new(now: Instant, limit: usize) -> Self {
-        Self { limit, next_change_at: now, queueing_since: None, increase_count: 1, largest_flow_cost: None }
+        Self { limit, next_change_at: now, queueing_since: None, increase_count: 1, usages: BTreeMap::new() }
     }
 
     pub fn get_limit(&self) -> usize {
         self.limit
     }
 
-    pub fn record_usage(&mut self, largest_flow_cost: usize) {
-        self.largest_flow_cost = self.largest_flow_cost.max(Some(largest_flow_cost));
+    pub fn record_usage(&mut self, link: Option<PeerLink>, usage: CreditUsage) {
+        let highest = self.usages.entry(link).or_insert(usage);
+        highest.pending_cost = highest.pending_cost.max(usage.pending_cost);
+        highest.largest_flow_cost = highest.largest_flow_cost.max(usage.largest_flow_cost);
     }
 
     pub fn record_sample(&mut self, now: Instant, sample: LoadSample) {
@@ -63,8 +68,10 @@ impl CreditControl {
         if now < self.next_change_at || self.queueing_since.is_some_and(|since| now - since < put_latency) {
             return;
         }
-        let limit = match self.largest_flow_cost.take() {
-            Some(largest_flow_cost) if delay > target_delay => {
+        let usages = std::mem::take(&mut self.usages);
+        let is_loaded = usages.values().map(|usage| usage.pending_cost).sum::<usize>() > MIN_CLUSTER_COST;
+        let limit = match usages.values().map(|usage| usage.largest_flow_cost).max() {
+            Some(largest_flow_cost) if delay > target_delay && is_loaded => {
                 let ratio = (put_latency + target_delay).div_duration_f64(put_latency + delay);
                 // The writes that are sent now show their delay only when they have committed.
                 (self.increase_count, self.next_change_at) = (0, now + (put_latency + delay) * 2);
@@ -93,7 +100,7 @@ mod tests {
     /// Of each flow, in each millisecond.
     const CAPACITY_COST: usize = 4000;
 
-    /// Equal flows offer `offered_cost` in each millisecond for 20 s to a sequencer, which stops during `stall_ms`.
+    /// 100 equal flows offer `offered_cost` in each millisecond for 20 s to a sequencer, which stops during `stall_ms`.
     /// Returns the share of the capacity that was used, the longest delay of the last 10 s, and the most that a flow
     /// has kept back.
     fn run_flows(offered_cost: usize, stall_ms: std::ops::Range<u64>) -> (f64, Duration, usize) {
@@ -112,7 +119,8 @@ mod tests {
             if sequenced_cost > 0 {
                 let sequencer_delay = Duration::from_millis((queued_cost / CAPACITY_COST) as u64);
                 let put_latency = Duration::from_millis(PUT_LATENCY_MS as u64);
-                control.record_usage(unanswered_cost + sent_cost);
+                let largest_flow_cost = unanswered_cost + sent_cost;
+                control.record_usage(None, CreditUsage { pending_cost: largest_flow_cost * 100, largest_flow_cost });
                 control.record_sample(
                     Instant(time_ms * 1000),
                     LoadSample { sequencer_delay, link_delay: Duration::ZERO, put_latency, is_memory_low: false },
@@ -139,7 +147,7 @@ mod tests {
     }
 
     #[test]
-    fn delay_lowers_the_limit_only_while_a_node_reports_load() {
+    fn delay_lowers_the_limit_only_above_the_least_load() {
         let sample = LoadSample {
             sequencer_delay: Duration::ZERO,
             link_delay: Duration::ZERO,
@@ -147,9 +155,10 @@ mod tests {
             is_memory_low: true,
         };
         let mut control = CreditControl::new(Instant(0), MAX_CREDIT_LIMIT);
+        control.record_usage(None, CreditUsage { pending_cost: MIN_CLUSTER_COST, largest_flow_cost: 8000 });
         control.record_sample(Instant(0), sample);
         assert_eq!(control.get_limit(), MAX_CREDIT_LIMIT);
-        control.record_usage(8000);
+        control.record_usage(None, CreditUsage { pending_cost: MIN_CLUSTER_COST + 1, largest_flow_cost: 8000 });
         control.record_sample(Instant(1_000_000), sample);
         assert_eq!(control.get_limit(), 4000);
     }

@@ -190,7 +190,7 @@ impl Leader {
                 }
                 self.fold.handle_forward(now, submissions, inbox_name, &mut self.scheduler)
             }
-            PeerMessage::CreditUsage { largest_flow_cost } => self.credits.record_usage(largest_flow_cost),
+            PeerMessage::ReportUsage(usage) => self.credits.record_usage(link, usage),
             message => self.barriers.add_request(
                 now,
                 link,
