@@ -96,11 +96,6 @@ pub enum Output {
     RecordWriteDurations(Vec<Duration>),
     /// Closes a client's connection; unsent responses may be lost. No [`Input::ClientClosed`] is needed.
     DisconnectClient(ConnectionId),
-    /// While a connection is paused, the driver reads no request from it. Its client has sent far beyond its credit.
-    SetClientPaused {
-        connection_id: ConnectionId,
-        is_paused: bool,
-    },
     /// Messages may be sent on the link at once; the driver queues them until it is open.
     Connect {
         link: PeerLink,

@@ -143,6 +143,7 @@ fn convert_flow_status(status: FlowStatus) -> prometheus::Result<Registry> {
         ("pending_count", status.pending_count_refusal_count),
         ("pending_bytes", status.pending_bytes_refusal_count),
         ("state_memory", status.state_memory_refusal_count),
+        ("beyond_credit", status.excess_cost_refusal_count),
         ("timeout", status.expired_count),
         ("connection_closed", status.abandoned_count),
     ] {

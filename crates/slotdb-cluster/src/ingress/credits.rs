@@ -2,7 +2,8 @@
 //!
 //! A *flow* is the writes of one connection in one size class. Flows share no queue: a write waits only for answers
 //! to its own flow. A client that knows its limit keeps its excess itself, so only the writes that were in transit
-//! when the limit fell wait here. A connection that sends much more is not read. See `journal/credits.md`.
+//! when the limit fell wait here. Any other client is refused once a second limit waits.
+//! See `journal/credits.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,7 +18,6 @@ use slotdb_format::wire::{
 
 use crate::config::NodeTuning;
 use crate::effects::Effects;
-use crate::io::Output;
 use crate::wire::{CreditUsage, MIN_CLUSTER_COST, PeerMessage, STANDBY_PING_INTERVAL};
 
 const REPORT_INTERVAL: Duration = STANDBY_PING_INTERVAL.saturating_mul(2);
@@ -47,6 +47,7 @@ struct Flow {
     sent_cost: usize,
     /// The others, oldest first. Some may no longer be pending.
     waiting: VecDeque<IntentId>,
+    waiting_cost: usize,
 }
 
 /// The flows of one connection.
@@ -55,12 +56,10 @@ pub(super) struct Account {
     /// The limit for the current run of submissions.
     flow_limit: usize,
     pending_count: usize,
-    waiting_cost: usize,
     /// The latest limit that the client was given, and the highest.
     limit: usize,
     highest_limit: usize,
     pub accepts_credit: bool,
-    is_paused: bool,
     is_closed: bool,
     /// It is in `Credits::changed_ids`.
     is_changed: bool,
@@ -134,7 +133,7 @@ impl Credits {
     pub(super) fn force_credit(&mut self, charge: &mut Charge) {
         if !charge.has_credit() {
             let account = self.accounts.get_mut(&charge.connection_id).expect("a pending submission has an account");
-            account.waiting_cost -= charge.get_cost();
+            account.flows[SizeClass::from_cost(charge.get_cost()).get_index()].waiting_cost -= charge.get_cost();
             account.add_sent_cost(charge, &mut self.usage);
         }
     }
@@ -157,7 +156,7 @@ impl Credits {
     }
 
     /// The next waiting submission whose flow has credit. The caller passes it to `force_credit` if it is still pending.
-    /// Meanwhile it tells the changed connections their limits, and pauses or resumes them.
+    /// Meanwhile it tells the changed connections their limits.
     pub(super) fn poll_released(&mut self, effects: &mut Effects) -> Option<IntentId> {
         let limit = self.compute_limit();
         while let Some(&connection_id) = self.changed_ids.last() {
@@ -228,14 +227,19 @@ impl Account {
             flows: Default::default(),
             flow_limit: 0,
             pending_count: 0,
-            waiting_cost: 0,
             limit: INITIAL_CREDIT_LIMIT,
             highest_limit: INITIAL_CREDIT_LIMIT,
             accepts_credit: false,
-            is_paused: false,
             is_closed: false,
             is_changed: false,
         }
+    }
+
+    /// A client that knows credit may have had its highest limit in transit. Any other slows down only when it is refused.
+    pub fn find_exceeded_limit(&self, submission: &EncodedSubmission) -> Option<WriteLimit> {
+        let max_cost = if self.accepts_credit { self.highest_limit } else { self.flow_limit };
+        let is_exceeded = self.flows[submission.get_size_class().get_index()].waiting_cost >= max_cost;
+        (is_exceeded && !submission.is_abort()).then_some(WriteLimit::ExcessCost(max_cost as u64))
     }
 
     pub fn create_refusal(&self, limit: WriteLimit) -> Refusal {
@@ -259,7 +263,7 @@ impl Account {
             self.add_sent_cost(&mut charge, usage);
         } else {
             flow.waiting.push_back(submission.get_id());
-            self.waiting_cost += charge.get_cost();
+            flow.waiting_cost += charge.get_cost();
         }
         charge
     }
@@ -281,11 +285,11 @@ impl Account {
         self.pending_count -= 1;
         usage.pending_count -= 1;
         usage.pending_bytes -= charge.byte_count as usize;
+        let flow = &mut self.flows[class.get_index()];
         if !charge.has_credit() {
-            self.waiting_cost -= cost;
+            flow.waiting_cost -= cost;
             return;
         }
-        let flow = &mut self.flows[class.get_index()];
         flow.sent_cost -= cost;
         if class == SizeClass::BASE {
             usage.base_flow_count -= usize::from(flow.sent_cost == 0);
@@ -305,10 +309,6 @@ impl Account {
         if self.accepts_credit && is_needed && limit.abs_diff(self.limit) > self.limit / 16 {
             (self.limit, self.highest_limit) = (limit, self.highest_limit.max(limit));
             effects.respond(connection_id, ClientResponse::CreditLimit(limit as u64));
-        }
-        let is_paused = self.waiting_cost > self.highest_limit;
-        if std::mem::replace(&mut self.is_paused, is_paused) != is_paused {
-            effects.push(Output::SetClientPaused { connection_id, is_paused });
         }
     }
 }

@@ -136,7 +136,8 @@ impl Ingress {
                 duplicates.push(submission);
                 continue;
             }
-            if let Some(limit) = usage.find_exceeded_limit(submission.get_byte_count(), state_bytes) {
+            let node_limit = usage.find_exceeded_limit(submission.get_byte_count(), state_bytes);
+            if let Some(limit) = node_limit.or_else(|| account.find_exceeded_limit(&submission)) {
                 effects.counters.refusal_count += 1;
                 self.counters.record_refusal(limit);
                 let error = account.create_refusal(limit).into();

@@ -53,6 +53,8 @@ pub enum WriteLimit {
     PendingBytes(u64),
     #[error("over {0} bytes of the node's state wait for a checkpoint")]
     StateMemory(u64),
+    #[error("the connection has sent over {0} bytes beyond its credit")]
+    ExcessCost(u64),
 }
 
 /// A node's flow control. Counts are totals of writes since the node started.
@@ -64,6 +66,7 @@ pub struct FlowStatus {
     pub pending_count_refusal_count: u64,
     pub pending_bytes_refusal_count: u64,
     pub state_memory_refusal_count: u64,
+    pub excess_cost_refusal_count: u64,
     /// Unanswered at the end of their timeout.
     pub expired_count: u64,
     /// Unanswered when their connection closed.
@@ -76,6 +79,7 @@ impl FlowStatus {
             WriteLimit::Credit => {}
             WriteLimit::PendingCount(_) => self.pending_count_refusal_count += 1,
             WriteLimit::PendingBytes(_) => self.pending_bytes_refusal_count += 1,
+            WriteLimit::ExcessCost(_) => self.excess_cost_refusal_count += 1,
             WriteLimit::StateMemory(_) => self.state_memory_refusal_count += 1,
         }
     }

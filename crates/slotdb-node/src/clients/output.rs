@@ -39,8 +39,6 @@ pub struct ClientOutput {
     writer: FrameWriter,
     waker: Waker,
     is_failed: bool,
-    /// The client has sent far beyond its credit.
-    is_input_paused: bool,
     /// A response was queued after the last flush.
     is_dirty: bool,
     sent_bytes: u64,
@@ -67,7 +65,6 @@ impl ClientOutput {
             writer,
             waker,
             is_failed: false,
-            is_input_paused: false,
             is_dirty: false,
             sent_bytes: 0,
             refusal_count: registry.refusal_count.clone(),
@@ -87,15 +84,6 @@ impl ClientOutput {
     /// Whether the socket failed or the client fell too far behind.
     pub fn is_failed(&self) -> bool {
         self.is_failed
-    }
-
-    pub fn is_input_paused(&self) -> bool {
-        self.is_input_paused
-    }
-
-    pub fn set_input_paused(&mut self, is_paused: bool) {
-        self.is_input_paused = is_paused;
-        self.waker.wake_by_ref();
     }
 
     pub fn get_queued_bytes(&self) -> usize {

@@ -1,7 +1,7 @@
 //! The task of one client connection: decoding, permissions and validation.
 //!
 //! Whatever can be answered without state is answered here. A connection whose requests wait for the node's thread
-//! or for credit is not read, and one that keeps sending yields to the others.
+//! is not read, and one that keeps sending yields to the others.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -106,13 +106,13 @@ impl Session<'_> {
             if output.is_failed() {
                 return Poll::Ready(Err(CloseReason::OutputFailed));
             }
-            let is_input_blocked = output.is_backlogged() || output.is_input_paused();
+            let is_backlogged = output.is_backlogged();
             drop(output);
             let input_bytes = self.reader.get_buffered_bytes() + self.checker.get_unchecked_bytes();
             if !self.input_reservation.resize(get_metered_bytes(input_bytes)) {
                 return Poll::Ready(Err(CloseReason::Overloaded));
             }
-            if is_input_blocked || self.quota.is_exhausted() || self.checker.is_full() {
+            if is_backlogged || self.quota.is_exhausted() || self.checker.is_full() {
                 return Poll::Pending;
             }
             if handled_bytes >= YIELD_BYTES {
@@ -126,13 +126,10 @@ impl Session<'_> {
     fn check_progress(&mut self) -> Result<(), CloseReason> {
         let output = self.output.lock();
         let sent_bytes = (output.get_queued_bytes() > 0).then(|| output.get_sent_bytes());
-        if (self.is_input_stalled && !output.is_input_paused())
-            || (sent_bytes.is_some() && sent_bytes == self.sent_bytes_when_blocked)
-        {
+        if self.is_input_stalled || (sent_bytes.is_some() && sent_bytes == self.sent_bytes_when_blocked) {
             return Err(CloseReason::Stalled);
         }
-        self.is_input_stalled =
-            sent_bytes.is_none() && !output.is_input_paused() && self.reader.get_buffered_bytes() > 0;
+        self.is_input_stalled = sent_bytes.is_none() && self.reader.get_buffered_bytes() > 0;
         self.sent_bytes_when_blocked = sent_bytes;
         Ok(())
     }

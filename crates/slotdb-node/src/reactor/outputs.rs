@@ -64,10 +64,6 @@ impl Outputs {
                 Output::RespondCommitted { connection_id, run } => self.responses.push_run(connection_id, run),
                 Output::RecordWriteDurations(durations) => self.responses.record_durations(&durations),
                 Output::DisconnectClient(connection_id) => self.context.clients.remove_client(connection_id),
-                Output::SetClientPaused { connection_id, is_paused } => {
-                    let output = self.context.clients.find_output(connection_id);
-                    output.into_iter().for_each(|output| output.lock().set_input_paused(is_paused));
-                }
                 Output::Connect { link, address } => {
                     self.add_link(link, connections::connect_peer(&self.context, link, address));
                 }

@@ -13,9 +13,9 @@ async fn wait_for_pending_count(node: &NodeHandle, expected: u64) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn client_that_knows_no_credit_is_held_back_by_its_socket_and_refused_nothing() {
-    const PENDING_LIMIT: u64 = 10_000;
-    const FLOOD_COUNT: u64 = 3 * PENDING_LIMIT;
+async fn flooding_connection_that_knows_no_credit_is_refused_alone() {
+    const PENDING_LIMIT: u64 = 40_000;
+    const FLOOD_COUNT: u64 = PENDING_LIMIT + 2000;
     let emulator = start_emulator();
     let mut options = create_options(&emulator);
     options.tuning.max_pending_intents = PENDING_LIMIT as usize;
@@ -24,20 +24,28 @@ async fn client_that_knows_no_credit_is_held_back_by_its_socket_and_refused_noth
     emulator.add_fault(Fault::new(FaultKind::InternalError)).unwrap();
 
     let (mut flooding, mut other) = (open_connection(&nodes[0]).await, open_connection(&nodes[0]).await);
-    (0..FLOOD_COUNT).for_each(|sequence| flooding.writer.queue_message(&create_insert(sequence, 1000)).unwrap());
-    // The socket's buffers hold less than the flood.
-    assert!(tokio::time::timeout(Duration::from_secs(1), flooding.writer.flush()).await.is_err());
-    (FLOOD_COUNT..FLOOD_COUNT + 100).for_each(|key| other.writer.queue_message(&create_insert(key, 8)).unwrap());
+    (0..FLOOD_COUNT).for_each(|sequence| flooding.writer.queue_message(&create_insert(sequence, 8)).unwrap());
+    flooding.writer.flush().await.unwrap();
+    // The last write of the flood is refused too.
+    loop {
+        let response = read_response(&mut flooding).await.unwrap();
+        let ClientResponse::SubmitFailed { intent_id, error } = response else { panic!("{response:?}") };
+        assert_eq!(error, RequestError::Refused(Refusal::Overloaded));
+        if intent_id.sequence.0 == FLOOD_COUNT - 1 {
+            break;
+        }
+    }
+    let flood_count = nodes[0].get_status().await.unwrap().pending_intent_count;
+    (FLOOD_COUNT..FLOOD_COUNT + 1000).for_each(|key| other.writer.queue_message(&create_insert(key, 8)).unwrap());
     other.writer.flush().await.unwrap();
-    assert!(nodes[0].get_status().await.unwrap().pending_intent_count < PENDING_LIMIT);
+    wait_for_pending_count(&nodes[0], flood_count + 1000).await;
+    drop(flooding);
+    wait_for_pending_count(&nodes[0], 1000).await;
 
     emulator.clear_faults();
-    flooding.writer.flush().await.unwrap();
-    for (connection, count) in [(&mut other, 100), (&mut flooding, FLOOD_COUNT)] {
-        for _ in 0..count {
-            let response = read_response(connection).await.unwrap();
-            assert!(is_committed(&response), "{response:?}");
-        }
+    for _ in 0..1000 {
+        let response = read_response(&mut other).await.unwrap();
+        assert!(is_committed(&response), "{response:?}");
     }
 }
 

@@ -2,6 +2,7 @@ use slotdb_format::ids::{Sequence, WriterId};
 use slotdb_format::model::{Insert, Intent, Operation, Submission};
 
 use super::*;
+use crate::io::Output;
 
 const FLOODING: ConnectionId = ConnectionId(1);
 const OTHER: ConnectionId = ConnectionId(2);
@@ -23,18 +24,21 @@ impl Scenario {
         Self { credits, charges: Vec::new() }
     }
 
-    /// Returns how many of the submissions have credit.
+    /// Returns how many of the submissions have credit. Refused ones get no sequence number.
     fn submit_writes(&mut self, connection_id: ConnectionId, count: usize, value_bytes: usize) -> usize {
         let (account, usage) = self.credits.open_account(connection_id);
         account.accepts_credit = connection_id == OTHER;
+        let first_index = self.charges.len();
         for _ in 0..count {
             let id = IntentId { writer_id: WriterId(1), sequence: Sequence(self.charges.len() as u64) };
             let operation = Operation::Insert(Insert::new("orders", 1, vec![0; value_bytes]));
             let intent = Intent { id, settled_below: Sequence(0), operation };
             let submission = EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent });
-            self.charges.push(account.add_submission(connection_id, &submission, usage));
+            if account.find_exceeded_limit(&submission).is_none() {
+                self.charges.push(account.add_submission(connection_id, &submission, usage));
+            }
         }
-        self.charges.iter().rev().take(count).filter(|charge| charge.has_credit()).count()
+        self.charges[first_index..].iter().filter(|charge| charge.has_credit()).count()
     }
 
     /// Returns the sequence numbers that get credit, and a description of each output.
@@ -46,7 +50,6 @@ impl Scenario {
         }
         let describe_output = |output| match output {
             Output::Respond { connection_id, response } => format!("{connection_id} {response:?}"),
-            Output::SetClientPaused { connection_id, is_paused } => format!("{connection_id} paused {is_paused}"),
             _ => panic!("unexpected output"),
         };
         (released, effects.outputs.into_iter().map(describe_output).collect())
@@ -67,12 +70,14 @@ fn write_waits_only_for_answers_to_its_own_connection_and_size_class() {
 }
 
 #[test]
-fn connection_is_paused_while_it_is_far_beyond_its_credit() {
-    let mut scenario = Scenario::new(9000);
-    scenario.submit_writes(FLOODING, 4, LARGE_BYTES);
-    assert_eq!(scenario.run_step(), (vec![], vec!["1 paused true".to_owned()]));
-    scenario.credits.return_charges(&scenario.charges[..1]);
-    assert_eq!(scenario.run_step(), (vec![1], vec!["1 paused false".to_owned()]));
+fn client_is_refused_beyond_its_credit_and_what_it_may_have_had_in_transit() {
+    for (connection_id, expected_count) in [(FLOODING, 1 + 1), (OTHER, 1 + INITIAL_CREDIT_LIMIT.div_ceil(LARGE_BYTES))]
+    {
+        let mut scenario = Scenario::new(9000);
+        assert_eq!(scenario.submit_writes(connection_id, 10, LARGE_BYTES), 1);
+        assert_eq!(scenario.charges.len(), expected_count);
+        assert_eq!(scenario.submit_writes(connection_id, 1, SMALL_BYTES), 1);
+    }
 }
 
 #[test]
