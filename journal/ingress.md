@@ -1,5 +1,7 @@
 # Ingress
 
+The send windows and the client throttle below have been replaced by [credits](credits.md).
+
 ## Problem
 
 The way from a client's socket to the leader and back was built for a tenth of a million writes a second, and for clients that all

@@ -1,5 +1,7 @@
 # Overload
 
+The send windows and the client throttle below have been replaced by [credits](credits.md).
+
 ## Problem
 
 The first run far past the peak, 150,000 writes/s with the nodes short of CPU, did not level off. It
