@@ -30,10 +30,20 @@ One machine with 8 cores and 12 workers, alternating, with the share forced:
 So the right answer depends on the network, and the queueing delay tells the cases apart: on separate machines it is 1.3 to 5 at peak load even with equal shares.
 With the rule, six pairs of runs on one machine gave 40.3-41.5 / 52.1-54.5 and once 44.8 / 60.8, against 40.8-42.5 / 54.3-58.3 with equal shares.
 
+**With 400 workers it did not pay.** Three alternating runs on 32 cores:
+
+| | Equal shares | The leader takes all |
+|---|---|---|
+| Peak load | 41.0-41.3 / 52.7-53.7 | 41.0-41.2 / 52.7-53.4 |
+| Slowest hold when the leader is killed | 119-122 | 136-137 |
+| When it is paused | 155-160 | 169-196 |
+
+So the leader gathers at most 64 clients, and a fleet of 400 stays evenly spread.
+
 ## What was wrong at first
 
 - **The first version kept shedding,** as a leader's weight that fell while it was saturated. With [grouped writes](network-roofline.md) a direct client costs the leader's link
-  about the bytes of a forwarded one, and a run at 400,000 writes/s with no clients on the leader collapsed. On one machine, a follower's thread became the limit instead. The rule is gone.
+  about the bytes of a forwarded one, and one run at 400,000 writes/s with no clients on the leader, before credits existed, collapsed. On one machine, a follower's thread became the limit instead. The rule is gone.
 - **Reports left out the clients that had been told to move.** The leader's target was then short by just those clients, and it turned the last of them away.
 - **A new send interval went to every client at once.** That wakes thousands of idle ones, so it now follows the client's next write.
 

@@ -1,6 +1,6 @@
 //! How the leader divides the clients among the nodes.
 //!
-//! A client of the leader saves a round trip, so the leader gets all clients while no message queues at it. Otherwise
+//! A client of the leader saves a round trip, so the leader gathers clients while no message queues at it. Otherwise
 //! every node gets an equal share: a follower forwards many writes in one message, which costs the leader far fewer
 //! packets and system calls than their clients do.
 
@@ -16,6 +16,9 @@ use crate::wire::{LINK_TIMEOUT, LoadReport};
 /// The followers' weight falls to 0 in this many rounds without a queue, and recovers in this many with one.
 const DECREASE_ROUND_COUNT: f64 = 64.0;
 const INCREASE_ROUND_COUNT: f64 = 8.0;
+/// The leader gets more than an equal share only up to this many clients. They all reconnect when it fails, and each
+/// hundred delays the slowest write by about 6 ms.
+const MAX_GATHERED_COUNT: f64 = 64.0;
 
 pub(super) struct Shares {
     /// The latest report of each follower, and when it arrived.
@@ -53,16 +56,20 @@ impl Shares {
     }
 
     pub fn get_leader_target(&self) -> usize {
-        self.get_target(1.0)
+        self.get_leader_share().ceil() as usize
     }
 
     pub fn get_follower_target(&self) -> usize {
-        self.get_target(self.follower_weight)
+        ((self.count_clients() - self.get_leader_share()) / self.reports.len() as f64).ceil() as usize
     }
 
-    fn get_target(&self, weight: f64) -> usize {
-        let follower_client_count: usize = self.reports.values().map(|(_, report)| report.client_count).sum();
-        let total_weight = 1.0 + self.follower_weight * self.reports.len() as f64;
-        ((self.leader_client_count + follower_client_count) as f64 * weight / total_weight).ceil() as usize
+    fn get_leader_share(&self) -> f64 {
+        let get_share =
+            |follower_weight: f64| self.count_clients() / (1.0 + follower_weight * self.reports.len() as f64);
+        get_share(self.follower_weight).min(MAX_GATHERED_COUNT).max(get_share(1.0))
+    }
+
+    fn count_clients(&self) -> f64 {
+        (self.leader_client_count + self.reports.values().map(|(_, report)| report.client_count).sum::<usize>()) as f64
     }
 }

@@ -100,15 +100,15 @@ fn clients_return_to_a_restarted_node_once_it_is_current_and_then_stay() {
 
 #[test]
 fn clients_use_the_leader_and_send_at_once_unless_messages_queue() {
-    let mut cluster = Cluster::new([134, 133, 133]);
+    let mut cluster = Cluster::new([16, 16, 16]);
     let list_intervals_ms =
         |cluster: &Cluster| cluster.advisors.each_ref().map(|advisor| advisor.send_interval.as_millis());
-    assert_eq!((cluster.run_seconds(5), list_intervals_ms(&cluster)), ([400, 0, 0], [0; 3]));
+    assert_eq!((cluster.run_seconds(5), list_intervals_ms(&cluster)), ([48, 0, 0], [0; 3]));
     cluster.queueing_delay = Duration::from_millis(40);
-    assert_even(cluster.run_seconds(3));
+    assert!(cluster.run_seconds(3).iter().all(|count| (14..=17).contains(count)));
     assert!(list_intervals_ms(&cluster).iter().all(|interval_ms| (12..=16).contains(interval_ms)));
     cluster.queueing_delay = Duration::ZERO;
-    assert_eq!((cluster.run_seconds(15), list_intervals_ms(&cluster)), ([400, 0, 0], [0; 3]));
+    assert_eq!((cluster.run_seconds(15), list_intervals_ms(&cluster)), ([48, 0, 0], [0; 3]));
 }
 
 #[test]
@@ -136,4 +136,10 @@ fn new_send_interval_is_advised_once_when_a_subscriber_writes() {
     advisor.send_interval = Duration::from_millis(8);
     [1, 1, 3].into_iter().for_each(|id| advisor.record_submissions(ConnectionId(id), &mut effects));
     assert_eq!(take_placements(&mut effects), [(ConnectionId(1), Placement::Stay)]);
+}
+
+#[test]
+fn leader_gathers_at_most_64_clients() {
+    assert!((60..=64).contains(&Cluster::new([40, 40, 40]).run_seconds(10)[0]));
+    assert_eq!(Cluster::new([134, 133, 133]).run_seconds(10), [134, 133, 133]);
 }
