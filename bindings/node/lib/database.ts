@@ -220,6 +220,11 @@ export class Database {
     });
   }
 
+  /** Returns the retention settings, and the start and size of the history, as `GET /v1/retention` does. */
+  getRetention(): Promise<Record<string, number | null>> {
+    return executeCall(this.#native, "get_retention");
+  }
+
   /** Returns the status of the connected node. */
   getStatus(): Promise<Record<string, string | number | null>> {
     return executeCall(this.#native, "get_status");

@@ -34,6 +34,7 @@ pub enum DatabaseCall {
     ListTables,
     ListConflicts { after: Position, limit: u32 },
     SetRetention { history_ms: Option<u64>, idempotency_key_ms: Option<u64> },
+    GetRetention,
     GetStatus,
     Close,
 }
@@ -87,6 +88,7 @@ impl DatabaseCall {
                 let [history, keys] = [history_ms, idempotency_key_ms].map(|value| value.map(Duration::from_millis));
                 encode_json(database.set_retention(history, keys).await?)
             }
+            Self::GetRetention => encode_json(database.get_retention().await?),
             Self::GetStatus => encode_json(database.get_status().await?),
             Self::Close => {
                 database.close().await;

@@ -202,3 +202,9 @@ test("TLS and tokens", async (context) => {
   const denied = Database.connect(addresses, { caCertificatePem, token: "unknown", timeoutMs: TIMEOUT_MS }).getStatus();
   await assert.rejects(denied, { name: "RefusedError", reason: "permission_denied" });
 });
+
+test("the retention is read as it was set", async (context) => {
+  const { database } = await startDatabase(context);
+  await database.setRetention({ historyMs: 60_000 });
+  assert.equal((await database.getRetention()).history_ms, 60_000);
+});

@@ -203,6 +203,10 @@ impl Database {
         Ok(self.create_operation(|database| async move { database.set_retention(history, idempotency_keys).await }))
     }
 
+    fn get_retention(&self) -> Operation {
+        self.create_operation(|database| async move { database.get_retention().await })
+    }
+
     fn get_status(&self) -> Operation {
         self.create_operation(|database| async move { database.get_status().await })
     }

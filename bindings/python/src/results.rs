@@ -8,7 +8,8 @@ use slotdb::json::{JsonFailedCheck, JsonPage, JsonVerdict};
 use slotdb::model::KeyPartRef;
 use slotdb::{
     Check, Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, KeyVerdict, MutationResult,
-    NodeStatus, Outcome, Page, Position, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo, Value, Verdict,
+    NodeStatus, Outcome, Page, Position, RetentionStatus, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo,
+    Value, Verdict,
 };
 
 use crate::objects::{CollectorPause, Dataclass, decode_json};
@@ -138,6 +139,7 @@ implement_to_python! {
     TableInfo => |TableInfo { name, options, indexes }, py| {
         create_instance!(py, "TableInfo", (&**name, options.direct, indexes.to_python(py)?))
     };
+    RetentionStatus => |status, py| Value::from(serde_json::json!(status)).to_python(py);
     NodeStatus => |status, py| Value::from(serde_json::json!(status)).to_python(py);
 }
 

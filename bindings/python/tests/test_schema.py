@@ -1,4 +1,4 @@
-"""Dropping tables and indexes."""
+"""Dropping tables and indexes, and the retention."""
 
 import pytest
 import slotdb
@@ -12,3 +12,8 @@ def test_a_dropped_index_and_table_do_not_exist(database: slotdb.Database, table
     assert database.drop_table(table) > position
     with pytest.raises(slotdb.InvalidInputError, match="does not exist"):
         database.drop_table(table)
+
+
+def test_the_retention_is_read_as_it_was_set(database: slotdb.Database) -> None:
+    database.set_retention(history=86_400)
+    assert database.get_retention()["history_ms"] == 86_400_000

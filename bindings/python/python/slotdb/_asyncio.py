@@ -147,6 +147,9 @@ class AsyncDatabase(BaseDatabase):
     async def set_retention(self, *, history: float | None = None, idempotency_keys: float | None = None) -> int:
         return await self._native.set_retention(history, idempotency_keys)
 
+    async def get_retention(self) -> dict[str, int | None]:
+        return await self._native.get_retention()
+
     async def get_status(self) -> dict[str, Any]:
         return await self._native.get_status()
 

@@ -162,6 +162,10 @@ class Database(BaseDatabase):
         """Sets, in seconds, how long history and idempotency keys are kept. `None` changes nothing."""
         return self._native.set_retention(history, idempotency_keys).wait()
 
+    def get_retention(self) -> dict[str, int | None]:
+        """Returns the retention settings, and the start and size of the history, as `GET /v1/retention` does."""
+        return self._native.get_retention().wait()
+
     def get_status(self) -> dict[str, Any]:
         """Returns the status of the connected node."""
         return self._native.get_status().wait()
