@@ -53,7 +53,7 @@ impl ArchiveReader {
         self.cache.iter().for_each(|cache| cache.clear());
     }
 
-    /// The stored size of the batches of `archive` after `position`, at which no data object continues.
+    /// The stored size of the batches of `archive` after `position`. It omits a block that `position` lies in.
     pub async fn measure_bytes(&self, archive: &Archive, position: Position) -> Result<u64, StorageError> {
         let (mut covered, mut byte_count) = (position, 0);
         let mut spans: Vec<Span> = archive.iter_roots().cloned().collect();

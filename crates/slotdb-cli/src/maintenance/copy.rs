@@ -9,7 +9,9 @@ use serde::Serialize;
 use slotdb::Position;
 use slotdb_checkpoint::CheckpointBucket;
 use slotdb_format::time::Timestamp;
-use slotdb_store::maintenance::{CopySummary, LogPoint, back_up_database, restore_database, verify_database};
+use slotdb_store::maintenance::{
+    CopySummary, LogPoint, back_up_database, extend_backup, is_backup, restore_database, verify_database,
+};
 use slotdb_store::{Bucket, ObjectClient, StorageError};
 
 use super::Source;
@@ -36,6 +38,9 @@ pub struct BackupArgs {
     /// Include the history from this retained position on [default: from the newest checkpoint].
     #[arg(long, value_name = "POSITION")]
     from_position: Option<u64>,
+    /// If --to already holds a backup of this database, add what has been committed since.
+    #[arg(long)]
+    incremental: bool,
 }
 
 #[derive(clap::Args)]
@@ -73,7 +78,15 @@ pub async fn run_backup(args: BackupArgs, source: &Source, printer: &mut Printer
     let copy = async |destination: &ObjectClient, on_progress: OnProgress<'_>| {
         back_up_database(&source.client, destination, history_start, on_progress).await
     };
-    create_database(&open_destination(args.destination, source)?, printer, copy).await
+    let bucket = open_destination(args.destination, source)?;
+    let destination = ObjectClient::new(bucket.get_object_store());
+    if !args.incremental || !is_backup(&destination).await? {
+        return create_database(&bucket, printer, copy).await;
+    }
+    let progress = create_progress_bar()?;
+    let summary = extend_backup(&source.client, &destination, &|byte_count| progress.set_position(byte_count)).await?;
+    progress.finish_and_clear();
+    print_summary(&bucket, printer, summary).await
 }
 
 pub async fn run_restore(args: RestoreArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
@@ -114,15 +127,14 @@ async fn check_destination(bucket: &Bucket) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Runs `copy`, reads the result back, and gives it a database id of its own.
+/// Runs `copy` and reads the result back.
 async fn create_database(
     bucket: &Bucket,
     printer: &mut Printer,
     copy: impl AsyncFnOnce(&ObjectClient, OnProgress<'_>) -> Result<CopySummary, StorageError>,
 ) -> anyhow::Result<ExitCode> {
     let destination = ObjectClient::new(bucket.get_object_store());
-    let style = ProgressStyle::with_template("{bytes} copied in {elapsed}{msg}")?;
-    let progress = ProgressBar::no_length().with_style(style);
+    let progress = create_progress_bar()?;
     let summary = copy(&destination, &|byte_count| progress.set_position(byte_count)).await?;
     progress.set_message("; verifying");
     let report = verify_database(&destination).await?;
@@ -130,6 +142,15 @@ async fn create_database(
     if let Some(problem) = report.problems.first() {
         bail!("the copy is damaged: {problem}; run `slotdb verify` on the source");
     }
+    print_summary(bucket, printer, summary).await
+}
+
+fn create_progress_bar() -> anyhow::Result<ProgressBar> {
+    Ok(ProgressBar::no_length().with_style(ProgressStyle::with_template("{bytes} copied in {elapsed}{msg}")?))
+}
+
+/// Gives the copy a database id of its own, unless it has one.
+async fn print_summary(bucket: &Bucket, printer: &mut Printer, summary: CopySummary) -> anyhow::Result<ExitCode> {
     let database_id = bucket.create_database_id().await?.to_string();
 
     let summary = JsonSummary {

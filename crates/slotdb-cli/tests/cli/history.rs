@@ -11,7 +11,6 @@ use slotdb_checkpoint::{CheckpointBucket, decode_block, read_newest, read_retain
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::Slot;
 use slotdb_lsm::table::{TableCursor, TableStore};
-use slotdb_store::{Bucket, BucketOptions, ObjectClient};
 
 use crate::process::{Output, Server};
 use crate::store::*;
@@ -37,9 +36,8 @@ fn read_cache(directory: &Path) -> BTreeSet<&'static str> {
 /// The kinds of secrets in the objects under `url`, raw or decoded.
 /// A table that no retained checkpoint has cannot be decoded, so its path is returned.
 fn read_objects(store: &Store, url: &str) -> (BTreeSet<&'static str>, Vec<String>) {
-    let options = BucketOptions::new(url).with_endpoint(store.emulator.get_endpoint()).with_credentials("a", "b");
+    let client = store.open_client(url);
     store.runtime.block_on(async {
-        let client = ObjectClient::new(Bucket::open(&options).unwrap().get_object_store());
         let objects: Vec<_> = client.list_objects("", None).try_collect().await.unwrap();
         let (mut contents, mut tables) = (Vec::new(), Vec::new());
         let newest = read_newest(&client).await.unwrap().record;
@@ -146,6 +144,7 @@ fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
     let position = result["position"].to_string();
     store.run_command(LIVE, &["backup", "--to", BACKUP, "--from-position", &position]).expect_exit_code(0);
     assert_eq!(read_objects(&store, BACKUP), (["retained"].into(), Vec::new()));
+    store.run_command(LIVE, &["backup", "--to", BACKUP, "--incremental"]).expect_exit_code(0);
     for node in [&running, &returned] {
         let early_position = early_position.to_string();
         node.run_client(&["get", "users", "deleted", "--at-position", &early_position])

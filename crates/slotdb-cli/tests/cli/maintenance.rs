@@ -54,6 +54,32 @@ fn a_live_database_is_backed_up_and_restored_to_before_a_bad_write() {
 }
 
 #[test]
+fn a_database_restored_from_an_incremental_backup_takes_writes() {
+    let (store, backup, restored) = (Store::start(), "s3://backups/week", "s3://test/restored");
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "seats"]);
+    let summaries = [1, 2, 3].map(|value| {
+        let value = value.to_string();
+        let positions = Vec::from_iter((0..5).map(|_| put_row(&node, &["seats", &value, &value])));
+        store.wait_for_checkpoint(&positions[4]);
+        let output = store.run_command(LIVE, &["backup", "--to", backup, "--incremental", "--json"]);
+        output.expect_exit_code(0).parse_lines().remove(0)
+    });
+    for key in ["database_id", "first_position"] {
+        assert!(summaries.iter().all(|summary| summary[key] == summaries[0][key]), "{summaries:?}");
+    }
+    store.run_command(backup, &["restore", "--to", restored]).expect_exit_code(0);
+    let (node, position) = (store.start_node(restored, "100"), summaries[2]["last_position"].as_u64().unwrap());
+    let written_at = put_row(&node, &["seats", "4", "4"]);
+    assert_eq!(scan_values(&node, &["seats"]), json!([1, 2, 3, 4]));
+    let client = store.open_client(restored);
+    let read_position = || store.runtime.block_on(read_newest(&client)).unwrap().record.cursor.head.position.0;
+    wait_until("the restored database has a checkpoint", || read_position() >= written_at.as_u64().unwrap());
+    store.run_command(restored, &["backup", "--to", backup, "--incremental"]).expect_error(&position.to_string());
+    store.run_command(LIVE, &["backup", "--to", restored, "--incremental"]).expect_error("not empty");
+}
+
+#[test]
 fn a_copy_continues_a_log_time_that_is_behind() {
     let store = Store::start();
     store.emulator.set_clock_offset_ms(-86_400_000).unwrap();

@@ -37,6 +37,11 @@ impl Store {
         Self { emulator, runtime, client }
     }
 
+    pub fn open_client(&self, url: &str) -> ObjectClient {
+        let options = BucketOptions::new(url).with_endpoint(self.emulator.get_endpoint()).with_credentials("a", "b");
+        self.runtime.block_on(async { ObjectClient::new(Bucket::open(&options).unwrap().get_object_store()) })
+    }
+
     pub fn create_command(&self, url: &str, arguments: &[&str]) -> std::process::Command {
         create_command(&[arguments, &["--bucket", url, "--endpoint", &self.emulator.get_endpoint()]].concat())
     }

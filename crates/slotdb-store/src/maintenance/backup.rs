@@ -1,4 +1,4 @@
-//! A backup is a database: one checkpoint, an archive of the log after it, and the inbox. It has no slots.
+//! A backup is a database: a checkpoint, an archive of the log after it, and the inbox. It has no slots.
 //!
 //! It has a marker object, on which nodes refuse to start: its log would continue with positions that the source has
 //! given to other entries.
@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use slotdb_checkpoint::{
-    ARCHIVE_DIRECTORY, Archive, ArchiveConfig, ArchiveWriter, CheckpointBucket, REPLAY_STEP_BYTES, RetainedHistory,
-    StorageError, read_checkpoint_before, read_newest,
+    ARCHIVE_DIRECTORY, Archive, ArchiveConfig, ArchiveName, ArchiveWriter, CheckpointBucket, REPLAY_STEP_BYTES,
+    RetainedHistory, StorageError, read_checkpoint_before, read_newest,
 };
 use slotdb_format::log::LogPoint;
 use slotdb_format::store::PutCondition;
@@ -41,8 +41,6 @@ pub async fn back_up_database(
     destination.put_object(MARKER_PATH, Bytes::new(), PutCondition::Overwrite).await?;
     copy.copy_inbox().await?;
 
-    let store = Arc::new(destination.clone());
-    let writer = &ArchiveWriter::new(ArchiveConfig::default(), store, start_threads("archive")?, rand::random());
     // Another attempt starts from another checkpoint and copies only the tables that have changed.
     let (record, unconfirmed_after) = retry_if_collected(source, |newest| async move {
         let mut record = match history_start {
@@ -50,10 +48,12 @@ pub async fn back_up_database(
             None => newest.clone(),
         };
         copy.retain_objects(|path| !path.starts_with(ARCHIVE_DIRECTORY)).await?;
+        let (mut archive, purge) = (Archive::default(), newest.history.purge);
         let mut scanner = create_scanner(source, newest, record.cursor.head, UncopiedBatches::Include);
-        let archive = copy_log(&mut scanner, writer, copy).await?;
+        let replaced_names = copy_log(&mut scanner, &mut archive, copy).await?;
+        copy.retain_objects(|path| replaced_names.iter().all(|name| name.to_string() != path)).await?;
         copy.copy_tables(&record).await?;
-        record.history = RetainedHistory { archive, purge: record.history.purge, ..RetainedHistory::default() };
+        record.history = RetainedHistory { archive, purge, ..RetainedHistory::default() };
         Ok((record, scanner.get_unconfirmed_after()))
     })
     .await?;
@@ -61,22 +61,22 @@ pub async fn back_up_database(
     Ok(CopySummary { unconfirmed_after, ..copy.finish(record).await? })
 }
 
-/// Archives the log up to its end.
-async fn copy_log(
+/// Appends the rest of the log to `archive`, in the destination of `copy`. Returns the objects that merges have replaced.
+pub(super) async fn copy_log(
     scanner: &mut HistoryScanner,
-    writer: &ArchiveWriter,
+    archive: &mut Archive,
     copy: &DatabaseCopy<'_>,
-) -> Result<Archive, StorageError> {
-    let mut archive = Archive::default();
+) -> Result<Vec<ArchiveName>, StorageError> {
+    let (store, mut replaced_names) = (Arc::new(copy.destination.clone()), Vec::new());
+    let writer = ArchiveWriter::new(ArchiveConfig::default(), store, start_threads("archive")?, rand::random());
     loop {
         let (start, batches) = (scanner.get_head(), scanner.read_step(REPLAY_STEP_BYTES).await?);
         let spans = writer.write_batches(start, &batches).await?;
         spans.iter().for_each(|span| copy.record_object(span.name.to_string(), span.stored_bytes));
         archive.insert_spans(spans);
-        let replaced_names = writer.combine_roots(&mut archive, scanner.get_head().position, &[]).await?;
-        copy.retain_objects(|path| replaced_names.iter().all(|name| name.to_string() != path)).await?;
+        replaced_names.extend(writer.combine_roots(archive, scanner.get_head().position, &[]).await?);
         if batches.iter().map(|batch| batch.get_byte_count()).sum::<usize>() < REPLAY_STEP_BYTES {
-            return Ok(archive);
+            return Ok(replaced_names);
         }
     }
 }

@@ -38,7 +38,7 @@ pub struct CopySummary {
 
 pub(super) struct DatabaseCopy<'a> {
     source: &'a ObjectClient,
-    destination: &'a ObjectClient,
+    pub destination: &'a ObjectClient,
     copied_paths: Mutex<HashSet<String>>,
     copied_bytes: Mutex<u64>,
     on_progress: &'a (dyn Fn(u64) + Sync),
@@ -70,7 +70,20 @@ impl<'a> DatabaseCopy<'a> {
             },
             result => result?,
         }
-        Ok(Self { source, destination, copied_paths: Mutex::default(), copied_bytes: Mutex::new(0), on_progress })
+        Ok(Self::resume(source, destination, on_progress))
+    }
+
+    /// As [`Self::start`], for a `destination` that holds a finished copy.
+    pub fn resume(
+        source: &'a ObjectClient,
+        destination: &'a ObjectClient,
+        on_progress: &'a (dyn Fn(u64) + Sync),
+    ) -> Self {
+        Self { source, destination, copied_paths: Mutex::default(), copied_bytes: Mutex::new(0), on_progress }
+    }
+
+    pub fn has_object(&self, path: &str) -> bool {
+        self.copied_paths.lock().contains(path)
     }
 
     /// Copies the tables that are not here yet. The newest go first, since they are compacted and
@@ -124,6 +137,15 @@ impl<'a> DatabaseCopy<'a> {
 
     /// Publishes `record` as the copy's only checkpoint. The copy's log is the archive of `record`.
     pub async fn finish(&self, record: CheckpointRecord) -> Result<CopySummary, StorageError> {
+        self.publish_checkpoint(record, read_floor(self.destination).await?.1).await
+    }
+
+    /// Makes `record` the copy's newest checkpoint, if `floor_condition` holds.
+    pub async fn publish_checkpoint(
+        &self,
+        record: CheckpointRecord,
+        floor_condition: PutCondition,
+    ) -> Result<CopySummary, StorageError> {
         // The lease keeps log time from jumping to real time.
         let lease_path = ObjectName::Lease.to_string();
         let source_lease = self.source.get_object(&lease_path).await?;
@@ -138,14 +160,13 @@ impl<'a> DatabaseCopy<'a> {
             history: RetainedHistory { floor_cursor: cursor, ..record.history },
             ..record
         };
-        let (_, floor_condition) = read_floor(self.destination).await?;
         let publication = publish_record(self.destination, record.clone(), floor_condition).await?;
-        if publication.is_none_or(|publication| publication.record.to_floor() != record.to_floor()) {
+        if publication.is_none_or(|publication| publication.record.encode() != record.encode()) {
             return Err(StorageError::Unavailable("another process changed the destination's floor".to_owned()));
         }
         let copied_bytes = *self.copied_bytes.lock();
         let (first_position, last_position) =
-            (cursor.head.position, record.history.archive.get_end().unwrap_or(cursor.head).position);
+            (record.get_oldest_head().position, record.history.archive.get_end().unwrap_or(cursor.head).position);
         Ok(CopySummary {
             first_position,
             last_position,

@@ -2,6 +2,7 @@
 
 mod backup;
 mod copy;
+mod increment;
 mod log;
 mod restore;
 mod scan;
@@ -9,6 +10,7 @@ mod verify;
 
 pub use backup::{back_up_database, is_backup};
 pub use copy::CopySummary;
+pub use increment::extend_backup;
 pub use log::{LogEntry, scan_log};
 pub use restore::restore_database;
 pub use slotdb_format::log::LogPoint;

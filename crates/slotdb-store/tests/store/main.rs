@@ -5,6 +5,7 @@ mod cache_stress;
 mod database;
 mod erasure;
 mod history;
+mod increment;
 mod maintenance;
 mod protocol;
 mod proxy;

@@ -13,7 +13,7 @@ use crate::retries::{create_client, create_source, start_emulator};
 const STATUSES: [u16; 16] = [301, 304, 307, 400, 401, 403, 404, 405, 408, 409, 412, 416, 429, 500, 501, 503];
 
 /// Fails the first PUT whose path contains `path_part`.
-fn fail_first_put(path_part: &'static str, failure: Failure) -> impl FnMut(usize, &Request) -> Option<Failure> {
+pub fn fail_first_put(path_part: &'static str, failure: Failure) -> impl FnMut(usize, &Request) -> Option<Failure> {
     let mut failure = Some(failure);
     move |_, request| failure.take_if(|_| request.method == "PUT" && request.path.contains(path_part))
 }

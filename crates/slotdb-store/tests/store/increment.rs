@@ -1,0 +1,107 @@
+//! Incremental backups.
+
+use std::sync::Arc;
+
+use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
+use slotdb_checkpoint::{Retention, read_newest};
+use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
+use slotdb_format::codec::{ObjectKind, encode_object};
+use slotdb_format::ids::Position;
+use slotdb_format::model::{Operation, Submission};
+use slotdb_store::ObjectClient;
+use slotdb_store::maintenance::{LogPoint, back_up_database, extend_backup, restore_database, verify_database};
+
+use crate::database::*;
+use crate::proxy::{Failure, Proxy, open_bucket};
+use crate::retries::create_client;
+use crate::statuses::fail_first_put;
+
+fn create_destination() -> (Arc<dyn ObjectStore>, ObjectClient) {
+    let store: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
+    (store.clone(), ObjectClient::new(store))
+}
+
+async fn create_source() -> TestDatabase {
+    let mut database = TestDatabase::create().await;
+    let retention = Retention { default_ms: 30_000, ..RETENTION };
+    database.checkpointer = create_checkpointer(&database.client, Default::default(), retention);
+    database.run_rounds(3).await;
+    database
+}
+
+#[tokio::test]
+async fn increments_keep_every_position_restorable_after_the_source_has_given_it_up() {
+    let (mut database, (store, backup)) = (create_source().await, create_destination());
+    let first_position = back_up_database(&database.client, &backup, None, &drop).await.unwrap().first_position;
+    let inbox_object = encode_object(ObjectKind::Inbox, &Vec::<Submission>::new());
+    for index in 0..20 {
+        database.run_rounds(index % 3).await;
+        database.write_batches(index % 2).await;
+        let inbox_path = format!("inbox/1-{index}");
+        database.store.put(&inbox_path.as_str().into(), inbox_object.clone().into()).await.unwrap();
+        let summary = extend_backup(&database.client, &backup, &drop).await.unwrap();
+        assert_eq!((summary.first_position, summary.last_position), (first_position, database.cursor.head.position));
+        assert!(index % 6 != 0 || summary.copied_bytes == inbox_object.len() as u64, "{summary:?} without a write");
+        assert_eq!(list_paths(&store, "inbox").await, std::slice::from_ref(&inbox_path));
+        database.store.delete(&inbox_path.into()).await.unwrap();
+    }
+    assert!(read_newest(&database.client).await.unwrap().record.get_oldest_head().position > first_position);
+    let checkpoint_count = read_newest(&backup).await.unwrap().record.iter_retained().count();
+    assert!((2..14).contains(&checkpoint_count), "{checkpoint_count} checkpoints");
+    assert_eq!(list_paths(&store, "checkpoints").await.len(), checkpoint_count);
+    assert_eq!(verify_database(&backup).await.unwrap().problems, []);
+
+    for position in (first_position.0..=database.cursor.head.position.0).rev().step_by(7).map(Position) {
+        let (store, destination) = create_destination();
+        let summary = restore_database(&backup, &destination, Some(LogPoint::Position(position)), &drop).await.unwrap();
+        let expected = (position, database.history[position.0 as usize].clone());
+        assert_eq!(recover_restored_rows(&store, summary).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_increment_that_would_leave_a_gap_or_keep_purged_values_is_refused() {
+    let (mut database, (store, backup)) = (create_source().await, create_destination());
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    let paths = list_paths(&store, "").await;
+    let assert_refused = async |source: &ObjectClient, destination: &ObjectClient, message: &str| {
+        let error = extend_backup(source, destination, &drop).await.unwrap_err();
+        assert!(error.to_string().contains(message), "{error}");
+        assert_eq!(list_paths(&store, "").await, paths);
+    };
+    assert_refused(&backup, &database.client, "not a backup").await;
+    let mut other = TestDatabase::create().await;
+    for _ in 0..2 {
+        other.write_fence().await;
+        other.write_batches(5).await;
+        assert_refused(&other.client, &backup, "differs").await;
+    }
+    database.run_rounds(12).await;
+    assert_refused(&database.client, &backup, "history starts at").await;
+    database.commit_operation(Operation::Purge { position: Some(Position(3)) }).await;
+    database.publish_and_collect().await;
+    assert_refused(&database.client, &backup, "purge at position 3").await;
+}
+
+#[tokio::test]
+async fn an_increment_that_fails_at_any_write_leaves_a_backup_that_the_next_one_extends() {
+    let emulator = Emulator::start(EmulatorConfig { profile: StorageProfile::None, ..Default::default() }).unwrap();
+    for (index, path_part) in ["/archive/", "/tables/", "/lease", "/checkpoints/", "/floor"].into_iter().enumerate() {
+        let (mut database, prefix) = (TestDatabase::create().await, format!("backup-{index}"));
+        let store = open_bucket(&emulator.get_endpoint(), &prefix).get_object_store();
+        let backup = ObjectClient::new(store.clone());
+        back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+        let previous = recover_rows(&store).await;
+        database.write_batches(30).await;
+        database.publish_and_collect().await;
+
+        let proxy = Proxy::start(&emulator, fail_first_put(path_part, Failure::Status(403))).await;
+        extend_backup(&database.client, &create_client(&proxy.open_bucket(&prefix)), &drop).await.expect_err(path_part);
+        assert_eq!(recover_rows(&store).await, previous);
+        database.write_batches(1).await;
+        extend_backup(&database.client, &backup, &drop).await.unwrap();
+        assert_eq!(recover_rows(&store).await, recover_rows(&database.store).await);
+        assert_eq!(verify_database(&backup).await.unwrap().problems, []);
+    }
+}
