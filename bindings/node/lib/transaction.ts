@@ -5,6 +5,7 @@ import { encodeJson } from "./json.js";
 import { callNative, executeCall, executeEncodedCall, type NativeDatabase, type NativeTransaction } from "./native.js";
 import type {
   AllocateOptions,
+  DeleteRangeOptions,
   IncrementOptions,
   Key,
   Operator,
@@ -100,6 +101,13 @@ export class TransactionBuilder {
   /** Sets and removes fields by path. Rejects the transaction if the row is absent. */
   update(table: string, key: Key, fields: Record<string, unknown>, options: { remove?: string[] } = {}): this {
     return this.#addMutation({ op: "update", ...encodeUpdate(table, key, fields, options) });
+  }
+
+  /** Deletes the rows of a range, at most 10,000. The verdict's `results` have their number. */
+  deleteRange(table: string, options: DeleteRangeOptions): this {
+    const { limit, ...range } = wire.validateOptions(options, "prefix", "start", "end", "limit");
+    if (limit === undefined && "limit" in options) throw new InvalidInputError("limit must be an integer, not undefined");
+    return this.#addMutation({ op: "delete_range", table, ...wire.encodeRange(range), limit });
   }
 
   /** Adds `delta`, or 1, to an integer field, which counts as 0 if absent. Rejects a result outside the bounds. */

@@ -65,6 +65,12 @@ export interface KeyRange {
   end?: Key;
 }
 
+/** At least one bound is required. The empty `prefix` covers the whole table. */
+export interface DeleteRangeOptions extends KeyRange {
+  /** Deletes only this many rows, the first in key order. */
+  limit?: number;
+}
+
 /** Exactly one of `prefix` and `ranges` is required. */
 export interface AllocateOptions extends WriteOptions {
   /** The table that has a row for each key. */
@@ -128,7 +134,7 @@ export interface FailedCheck {
   readonly index: string | null;
 }
 
-/** The new value of an increment, or the keys of an allocation. */
+/** The new value of an increment, the row count of a range deletion, or the keys of an allocation. */
 export type MutationResult = number | bigint | KeyPart[][];
 
 /** What the log decided. The outcome `invalid` appears only when resolving. */
@@ -144,7 +150,7 @@ export interface KeyVerdict {
   readonly failedCheck: FailedCheck | null;
   /** One for each increment and allocation of a commit, or none once it has left the history. */
   readonly results: MutationResult[];
-  /** The value after the first increment. */
+  /** The first integer result: the value after an increment, or the number of rows that `deleteRange` removed. */
   readonly counter: number | bigint | null;
   /** The keys of the first allocation. */
   readonly allocatedKeys: KeyPart[][] | null;

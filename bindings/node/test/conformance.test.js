@@ -35,6 +35,8 @@ const executeCall = async (database, table, start, call) => {
       const builder = database.transaction({ idempotencyKey: call.idempotency_key });
       return formatVerdict(await builder.allocate(`${table}_claims`, {}, options).commit());
     }
+    case "delete_range":
+      return formatVerdict(await database.transaction().deleteRange(table, call.options).commit());
     case "watch_claims": {
       const watch = database.watch(`${table}_claims`, { after: start });
       while (results.length < call.count) results.push(await watch.readChangeSet());

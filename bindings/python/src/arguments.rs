@@ -158,22 +158,27 @@ pub fn parse_comparison(operator: &str) -> PyResult<Comparison> {
 /// The arguments `prefix` and `ranges` of an allocation. Each range is a `KeyRange` dictionary.
 pub fn parse_ranges(prefix: Option<&Bound<'_, PyAny>>, ranges: Option<&Bound<'_, PyAny>>) -> PyResult<Vec<KeyRange>> {
     let parse_range = |range: PyResult<Bound<'_, PyAny>>| {
-        let (range, mut prefix, mut start, mut end) = (range?, None, None, None);
-        for (name, value) in range.cast::<PyDict>().map_err(|_| create_argument_error("a range", "a dict", &range))? {
-            *match &*name.extract::<PyBackedStr>()? {
-                "prefix" => &mut prefix,
-                "start" => &mut start,
-                "end" => &mut end,
-                name => return Err(create_input_error(format!("{name:?} is not prefix, start or end"))),
-            } = Some(parse_key(&value)?);
-        }
-        Ok(slotdb::create_key_range(prefix, start, end))
+        parse_bounds(&range?).map(|[prefix, start, end]| slotdb::create_key_range(prefix, start, end))
     };
     match (prefix, ranges) {
         (Some(prefix), None) => Ok(vec![KeyRange::prefix(parse_key(prefix)?)]),
         (None, Some(ranges)) => ranges.try_iter()?.map(parse_range).collect(),
         _ => Err(create_input_error("exactly one of prefix and ranges is required")),
     }
+}
+
+/// The prefix, the start and the end of a `KeyRange` dictionary. `None` is an error, because it would widen the range.
+pub fn parse_bounds(range: &Bound<'_, PyAny>) -> PyResult<[Option<Key>; 3]> {
+    let (mut prefix, mut start, mut end) = (None, None, None);
+    for (name, value) in range.cast::<PyDict>().map_err(|_| create_argument_error("a range", "a dict", range))? {
+        *match &*name.extract::<PyBackedStr>()? {
+            "prefix" => &mut prefix,
+            "start" => &mut start,
+            "end" => &mut end,
+            name => return Err(create_input_error(format!("{name:?} is not prefix, start or end"))),
+        } = Some(parse_key(&value)?);
+    }
+    Ok([prefix, start, end])
 }
 
 /// `options` is a `ScanOptions` dictionary. The range is the intersection of `prefix`, `start` and `end`.

@@ -9,8 +9,8 @@ use slotdb::model::{FieldUpdate, MutationKind};
 use slotdb::{Allocation, Check, Condition, Lookup, Position, Row, Value};
 
 use crate::arguments::{
-    parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_ranges, parse_scan, parse_signed,
-    parse_unsigned, parse_value,
+    parse_bounds, parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_ranges, parse_scan,
+    parse_signed, parse_unsigned, parse_value,
 };
 use crate::encoder::encode_json;
 use crate::objects::FractionType;
@@ -125,6 +125,16 @@ impl TransactionBuilder {
     fn set_expiry(&self, table: &str, key: &Any<'_>, ttl: Option<&Any<'_>>) -> PyResult<()> {
         let ttl = parse_optional_duration("ttl", ttl)?;
         self.apply_step(key, |builder, key| builder.set_expiry(table, key, ttl))
+    }
+
+    fn delete_range(&self, table: &str, bounds: &Any<'_>, limit: Option<&Any<'_>>) -> PyResult<()> {
+        let [prefix, start, end] = parse_bounds(bounds)?;
+        let range = slotdb::create_deleted_range(prefix, start, end)
+            .map_err(|error| convert_error(bounds.py(), error.into()))?;
+        let limit = limit.map(|limit| parse_unsigned("limit", limit)).transpose()?;
+        let mut builder = lock_mutex(&self.0);
+        *builder = builder.take().map(|builder| builder.delete_range(table, range, limit));
+        Ok(())
     }
 
     /// `selection` is the pool, the prefix, the ranges, the count and whether the keys must be adjacent.

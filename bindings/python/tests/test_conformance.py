@@ -60,6 +60,8 @@ def execute_call(
             builder = database.transaction(idempotency_key=call.get("idempotency_key"))
             ttl = call["ttl_ms"] / 1000 if "ttl_ms" in call else None
             return format_verdict(builder.allocate(f"{table}_claims", {}, pool=table, ttl=ttl, **options).commit())
+        case "delete_range":
+            return format_verdict(database.transaction().delete_range(table, **options).commit())
         case "watch_claims":
             list(itertools.islice(database.watch(f"{table}_claims", after=start), call["count"]))
             return None

@@ -16,6 +16,11 @@ pub const MAX_ALLOCATION_RANGES: usize = 256;
 /// The keys that one allocation passes because they are held with an expiry or are not adjacent to enough others.
 /// A key, or a run of adjacent available keys, counts as its size plus 128 bytes.
 pub const MAX_PASSED_KEY_BYTES: usize = 128 << 20;
+pub const MAX_RANGE_DELETIONS: usize = 16;
+/// The rows that all range deletions of one transaction remove.
+pub const MAX_RANGE_DELETED_ROWS: usize = 10_000;
+/// The keys of deleted and expired rows that one range deletion passes. A direct table keeps them for ever.
+pub const MAX_RANGE_PASSED_KEYS: usize = 16 << 20;
 pub const MAX_CHECKS: usize = 10_000;
 /// Encoded size of one intent, and of the rows that it writes.
 pub const MAX_INTENT_BYTES: usize = 8 << 20;

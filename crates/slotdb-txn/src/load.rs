@@ -3,6 +3,7 @@
 //! An operation reads through a [`Loader`]. If a record is not in memory, the operation has no
 //! effect and returns a [`LoadRequest`]; the caller executes it elsewhere and retries with the result.
 
+mod key_listing;
 mod range_expiry;
 mod records;
 mod state_reads;
@@ -20,6 +21,8 @@ use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
 use slotdb_lsm::{Layer, LoadError, Run, ScanPage, ScanRequest, scan_records};
 
+use self::key_listing::ListedRange;
+pub(super) use self::key_listing::{KeyListing, ListingRequest};
 use self::range_expiry::execute_searches;
 pub(super) use self::range_expiry::{CheckedRange, ExpirySearch, NextExpiry};
 use self::records::{LoadedRecord, convert_header, read_records};
@@ -49,6 +52,7 @@ struct LoadNeeds {
     missing_keys: Vec<(StateKey, ValueNeed)>,
     missing_scans: Vec<ScanRequest>,
     expiry_searches: Vec<ExpirySearch>,
+    listings: Vec<ListingRequest>,
     /// Pages of a checkpoint before this position are no longer usable.
     min_page_position: Position,
     sorts: Vec<(Arc<Layer>, KeyspaceId)>,
@@ -59,8 +63,8 @@ struct LoadNeeds {
     watches: Option<KeyWatches>,
 }
 
-/// Results of a `LoadRequest`. A row stays usable until it is written; a page, while every write after its
-/// checkpoint is in memory; the next expiry of a range, until the range is written; any other result, until its checkpoint is replaced.
+/// Results of a `LoadRequest`. A row stays usable until it is written; a page or a listing, while every
+/// later write is in memory; the next expiry of a range, until the range is written; any other result, until its checkpoint is replaced.
 #[derive(Clone, Default)]
 pub struct LoadedRecords(Option<Arc<LoadedData>>);
 
@@ -70,6 +74,7 @@ struct LoadedData {
     /// Each page runs forward from its start key toward the end of its keyspace, in the checkpoint at its position.
     pages: Vec<(ScanRequest, Position, Arc<ScanPage>)>,
     next_expiries: HashMap<CheckedRange, NextExpiry>,
+    listings: HashMap<ListedRange, Arc<KeyListing>>,
     byte_count: usize,
     is_truncated: bool,
 }
@@ -163,6 +168,18 @@ impl<'a> Loader<'a> {
         Missing
     }
 
+    /// The result of an earlier [`Self::request_listing`].
+    pub fn get_listing(&self, listed: &ListedRange) -> Option<&'a KeyListing> {
+        self.loaded.0.as_ref()?.listings.get(listed).map(Arc::as_ref)
+    }
+
+    pub fn request_listing(&mut self, request: ListingRequest) -> Missing {
+        if self.needs.listings.iter().all(|earlier| earlier.listed != request.listed) {
+            self.needs.listings.push(request);
+        }
+        Missing
+    }
+
     /// Adds the sorting of `keyspace` in `layers` to the load, because it would take too long on this thread.
     pub fn request_sort<'b>(
         &mut self,
@@ -199,7 +216,8 @@ impl<'a> Loader<'a> {
 impl LoadRequest {
     /// The number of records, pages and ranges that the request reads.
     pub fn get_key_count(&self) -> usize {
-        self.0.needs.missing_keys.len() + self.0.needs.missing_scans.len() + self.0.needs.expiry_searches.len()
+        let LoadNeeds { missing_keys, missing_scans, expiry_searches, listings, .. } = &self.0.needs;
+        missing_keys.len() + missing_scans.len() + expiry_searches.len() + listings.len()
     }
 
     /// Limits the values that the result retains, by default to `MAX_READ_ROW_BYTES`. The operation's next
@@ -221,6 +239,7 @@ impl LoadRequest {
             missing_keys,
             missing_scans,
             expiry_searches,
+            listings,
             min_page_position,
             sorts,
             tasks,
@@ -243,12 +262,15 @@ impl LoadRequest {
         let room_bytes = byte_limit.saturating_sub(data.count_value_bytes()).max(byte_limit.min(MIN_PROGRESS_BYTES));
         let pages = futures::future::try_join_all(missing_scans.iter().map(|request| scan_records(reader, request)));
         let records = read_records(reader, &missing_keys, watch, room_bytes, &mut data.records);
-        let (unread_bytes, pages, next_expiries) =
-            futures::future::try_join3(records, pages, execute_searches(expiry_searches)).await?;
+        let listings = futures::future::try_join_all(listings.into_iter().map(ListingRequest::execute));
+        let (unread_bytes, pages, next_expiries, listings) =
+            futures::future::try_join4(records, pages, execute_searches(expiry_searches), listings).await?;
+        data.listings.extend(listings.into_iter().map(|(listed, listing)| (listed, Arc::new(listing))));
         data.next_expiries.extend(next_expiries);
         data.pages
             .extend(missing_scans.into_iter().zip(pages).map(|(request, page)| (request, position, Arc::new(page))));
-        (data.byte_count, data.is_truncated) = (data.count_value_bytes() + unread_bytes, unread_bytes > 0);
+        let key_bytes: usize = data.listings.values().map(|listing| listing.count_key_bytes()).sum();
+        (data.byte_count, data.is_truncated) = (data.count_value_bytes() + key_bytes + unread_bytes, unread_bytes > 0);
         Ok(LoadedRecords(Some(Arc::new(data))))
     }
 
@@ -267,7 +289,7 @@ impl std::fmt::Debug for LoadRequest {
 }
 
 impl LoadedRecords {
-    /// The size of the values retained, including those of earlier attempts, and of the value at which a
+    /// The size of the values and listed keys retained, including those of earlier attempts, and of the value at which a
     /// truncated load stopped. That takes it past the load's limit.
     pub fn get_byte_count(&self) -> usize {
         self.0.as_ref().map_or(0, |data| data.byte_count)

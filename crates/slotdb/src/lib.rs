@@ -11,7 +11,7 @@ mod value;
 pub use api::{
     Conflicts, CursorPage, Database, IndexDefinition, InsertReceipt, KeyVerdict, KeyedRun, Lookup, Page, Pages,
     ReadWriteTransaction, Scan, TransactionBuilder, Verdict, Watch, WatchItem, WatchOptions, WriteReport,
-    create_key_range,
+    create_deleted_range, create_key_range,
 };
 pub use runtime::ConnectOptions;
 #[cfg(feature = "host")]

@@ -122,6 +122,14 @@ class BaseTransactionBuilder:
         self._native.increment(table, key, path, delta, floor, ceiling)
         return self
 
+    def delete_range(self, table: str, *, limit: int | None = None, **bounds: Unpack[KeyRange]) -> Self:
+        """Deletes the rows of a range, at most 10,000, or only its first `limit`. The verdict has their number.
+
+        At least one bound is required. `prefix=()` covers the whole table.
+        """
+        self._native.delete_range(table, bounds, limit)
+        return self
+
     def allocate(
         self,
         table: str,

@@ -127,7 +127,7 @@ class _Decision:
 
     @property
     def counter(self) -> int | None:
-        """The value after the first increment."""
+        """The first integer result: the value after an increment, or the number of rows that `delete_range` removed."""
         return next((result for result in self.results if isinstance(result, int)), None)
 
     @property

@@ -47,6 +47,8 @@ pub enum DataCommand {
     Put(Invocation<write::PutArgs>),
     /// Delete one row.
     Delete(Invocation<write::DeleteArgs>),
+    /// Delete the rows of a key range, in one transaction or in batches.
+    DeleteRange(Invocation<write::DeleteRangeArgs>),
     /// Commit checks and mutations, given as JSON, atomically.
     Transaction(Invocation<write::TransactionArgs>),
     /// Get the final verdict of a write whose outcome is unknown.
@@ -106,6 +108,7 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::Conflicts(invocation) => invocation.run(read::list_conflicts).await,
         DataCommand::Put(invocation) => invocation.run(write::put_row).await,
         DataCommand::Delete(invocation) => invocation.run(write::delete_row).await,
+        DataCommand::DeleteRange(invocation) => invocation.run(write::delete_range).await,
         DataCommand::Transaction(invocation) => invocation.run(write::commit_transaction).await,
         DataCommand::Resolve(invocation) => invocation.run(write::resolve_outcome).await,
         DataCommand::LookupKey(invocation) => invocation.run(write::lookup_key).await,

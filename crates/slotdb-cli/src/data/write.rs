@@ -10,10 +10,10 @@ use anyhow::{Context, ensure};
 use slotdb::json::{JsonMutationResult, JsonTransaction, JsonVerdict};
 use slotdb::limits::{MAX_FRAME_BYTES, MAX_VALUE_BYTES};
 use slotdb::model::MutationKind;
-use slotdb::{Database, IntentId, Position, TransactionBuilder, Value};
+use slotdb::{Database, IntentId, Position, Scan, TransactionBuilder, Value};
 
 use super::output::{EXIT_NEGATIVE, Printer, escape_controls, format_key, format_row};
-use super::read::RowArgs;
+use super::read::{RangeArgs, RowArgs};
 
 #[derive(clap::Args)]
 pub struct PutArgs {
@@ -41,6 +41,17 @@ pub struct DeleteArgs {
     row: RowArgs,
     #[command(flatten)]
     guards: GuardArgs,
+}
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("bounds").args(["prefix", "start", "end"]).required(true).multiple(true)))]
+pub struct DeleteRangeArgs {
+    table: String,
+    #[command(flatten)]
+    range: RangeArgs,
+    /// Delete a range of any size, in transactions of this many rows (at most 10,000). It is then not atomic.
+    #[arg(long, value_name = "COUNT")]
+    batch_size: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -100,6 +111,31 @@ pub async fn put_row(args: PutArgs, database: &Database, printer: &mut Printer) 
 
 pub async fn delete_row(args: DeleteArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     print_verdict(args.guards.create_transaction(database, args.row, MutationKind::Delete).commit().await?, printer)
+}
+
+pub async fn delete_range(
+    args: DeleteRangeArgs,
+    database: &Database,
+    printer: &mut Printer,
+) -> anyhow::Result<ExitCode> {
+    let (mut range, mut row_count) = (args.range.into_range(false), 0);
+    let position = loop {
+        let verdict = database.transaction().delete_range(&args.table, range.clone(), args.batch_size).commit().await;
+        let verdict = verdict.with_context(|| format!("a transaction failed after {row_count} rows were deleted"))?;
+        let batch_count = verdict.get_counter().context("the verdict has no number of deleted rows")?;
+        row_count += batch_count;
+        if args.batch_size.is_none_or(|batch_size| batch_count < batch_size.into()) {
+            break verdict.position;
+        }
+        // The next batch starts at its first row, so that it passes none of the keys deleted so far.
+        match database.scan(Scan::new(&args.table, range.clone()).limit(1)).await?.rows.first() {
+            Some(row) => range.start = row.key.as_bytes().clone(),
+            None => break verdict.position,
+        }
+    };
+    let summary = serde_json::json!({ "deleted": row_count, "position": position });
+    printer.print_item(&summary, |_| format!("deleted {row_count} rows at position {position}"))?;
+    Ok(ExitCode::SUCCESS)
 }
 
 pub async fn commit_transaction(

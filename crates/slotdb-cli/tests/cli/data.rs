@@ -228,3 +228,15 @@ fn a_transaction_and_the_lookup_of_its_key_print_its_results() {
     let expected = format!("committed at position {}\n8\n7\n[7]\t[8]\n", verdict["position"]);
     assert_eq!(server.run_client(&["lookup-key", "k"]).expect_exit_code(0).stdout, expected);
 }
+
+#[test]
+fn a_range_is_deleted_at_once_or_in_batches() {
+    let (server, _directory) = start_database();
+    let puts = (0..10).map(|key| json!({"op": "put", "table": "seats", "key": key, "value": {}}));
+    run_transaction(&server, &json!({"mutations": Vec::from_iter(puts)})).expect_exit_code(0);
+    assert!(server.run_client(&["delete-range", "seats"]).expect_exit_code(2).stderr.contains("--prefix"));
+    assert_eq!(run_json(&server, &["delete-range", "seats", "--end", "2"], 0)[0]["deleted"], 2);
+    let arguments = ["delete-range", "seats", "--start", "1", "--end", "9", "--batch-size", "3"];
+    assert_eq!(run_json(&server, &arguments, 0)[0]["deleted"], 7);
+    assert_eq!(Vec::from_iter(run_json(&server, &["scan", "seats"], 0).iter().map(|row| &row["key"])), [&json!([9])]);
+}

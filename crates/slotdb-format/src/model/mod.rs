@@ -28,7 +28,8 @@ pub use query::{
 };
 pub use retention::RetentionStatus;
 pub use transaction::{
-    Allocation, Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, MutationResult, Transaction,
+    Allocation, Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, MutationResult, RangeDeletion,
+    Transaction,
 };
 pub use value::{Row, Value};
 pub use verdict::{FailedCheck, FailureReason, Outcome, Verdict};

@@ -61,7 +61,7 @@ pub enum Comparison {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mutation {
     pub table: Name,
-    /// Empty for [`MutationKind::Allocate`], whose keys the leader chooses.
+    /// Empty for [`MutationKind::Allocate`] and [`MutationKind::DeleteRange`], whose keys the leader finds.
     pub key: Key,
     pub kind: MutationKind,
 }
@@ -98,6 +98,15 @@ pub enum MutationKind {
         value: Value,
     },
     Allocate(Box<Allocation>),
+    DeleteRange(Box<RangeDeletion>),
+}
+
+/// Deletes each row of `range`, as [`MutationKind::Delete`] would.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeDeletion {
+    pub range: KeyRange,
+    /// Deletes only this many rows, the first in key order.
+    pub limit: Option<u32>,
 }
 
 /// Creates a row under each of the first `count` available keys, or rejects the transaction.
@@ -118,22 +127,28 @@ pub struct Allocation {
 /// What a mutation of a committed transaction returns. Only the transaction's log entry stores it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MutationResult {
-    /// The value of the field after an increment.
+    /// The value of the field after an increment, or the number of rows that a range deletion removed.
     Counter(i64),
     /// The keys that an allocation took, in the order of its search.
     Keys(Vec<Key>),
 }
 
 impl Transaction {
-    pub fn has_allocation(&self) -> bool {
-        self.mutations.iter().any(|mutation| matches!(mutation.kind, MutationKind::Allocate(_)))
+    /// Whether it may write a row whose key no mutation has.
+    pub fn has_unnamed_rows(&self) -> bool {
+        self.mutations.iter().any(|mutation| !mutation.kind.has_key())
     }
 }
 
 impl MutationKind {
     /// Whether it adds a [`MutationResult`] to the verdict.
     pub fn has_result(&self) -> bool {
-        matches!(self, Self::Increment { .. } | Self::Allocate(_))
+        matches!(self, Self::Increment { .. } | Self::Allocate(_) | Self::DeleteRange(_))
+    }
+
+    /// Whether it writes the one row that its mutation's key names.
+    pub fn has_key(&self) -> bool {
+        !matches!(self, Self::Allocate(_) | Self::DeleteRange(_))
     }
 }
 

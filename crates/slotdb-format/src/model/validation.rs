@@ -4,13 +4,13 @@ use serde::Serialize;
 
 use super::{
     Allocation, Check, Condition, Insert, Intent, InvalidInput, Key, KeyRange, Mutation, MutationKind, Operation,
-    Query, ReadRequest, Submission, Transaction, Value, WatchQuery, json,
+    Query, RangeDeletion, ReadRequest, Submission, Transaction, Value, WatchQuery, json,
 };
 use crate::codec::get_encoded_size;
 use crate::limits::{
     MAX_ALLOCATION_RANGES, MAX_ALLOCATIONS, MAX_CHECKS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_INDEX_PATHS, MAX_INTENT_BYTES,
-    MAX_KEY_BYTES, MAX_KEY_PARTS, MAX_MUTATIONS, MAX_NAME_BYTES, MAX_PAGE_ROWS, MAX_TTL_MS, MAX_UNFOLDED_BYTES,
-    MAX_UNSETTLED_INTENTS, MAX_VALUE_BYTES, MAX_WATCH_RANGES,
+    MAX_KEY_BYTES, MAX_KEY_PARTS, MAX_MUTATIONS, MAX_NAME_BYTES, MAX_PAGE_ROWS, MAX_RANGE_DELETED_ROWS,
+    MAX_RANGE_DELETIONS, MAX_TTL_MS, MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS, MAX_VALUE_BYTES, MAX_WATCH_RANGES,
 };
 
 /// The successor of the longest index entry key, which is the indexed values and a row key.
@@ -79,6 +79,8 @@ impl Transaction {
         validate_count("the size of the transaction in bytes", get_encoded_size(self), 0, MAX_INTENT_BYTES)?;
         self.checks.iter().try_for_each(validate_check)?;
         self.mutations.iter().try_for_each(validate_mutation)?;
+        let deletions = self.mutations.iter().filter(|mutation| matches!(mutation.kind, MutationKind::DeleteRange(_)));
+        validate_count("the number of range deletions", deletions.count(), 0, MAX_RANGE_DELETIONS)?;
         let key_counts = self.mutations.iter().filter_map(|mutation| match &mutation.kind {
             MutationKind::Allocate(allocation) => Some(allocation.count as usize),
             _ => None,
@@ -151,7 +153,7 @@ fn validate_check(check: &Check) -> Result<(), InvalidInput> {
 }
 
 fn validate_mutation(Mutation { table, key, kind }: &Mutation) -> Result<(), InvalidInput> {
-    if !matches!(kind, MutationKind::Allocate(_)) {
+    if kind.has_key() {
         validate_row_key(table, key)?;
     }
     match kind {
@@ -160,6 +162,7 @@ fn validate_mutation(Mutation { table, key, kind }: &Mutation) -> Result<(), Inv
             validate_duration("ttl_ms", *ttl_ms, MAX_TTL_MS)?;
             value.validate()
         }
+        MutationKind::DeleteRange(deletion) => validate_range_deletion(table, key, deletion),
         MutationKind::Delete => Ok(()),
         MutationKind::Replace { value } => value.validate(),
         MutationKind::Update(updates) => {
@@ -188,6 +191,15 @@ fn validate_allocation(table: &str, key: &Key, allocation: &Allocation) -> Resul
     ranges.iter().try_for_each(|range| validate_range(pool, None, range))?;
     validate_duration("ttl_ms", *ttl_ms, MAX_TTL_MS)?;
     value.validate()
+}
+
+fn validate_range_deletion(table: &str, key: &Key, deletion: &RangeDeletion) -> Result<(), InvalidInput> {
+    if !key.as_bytes().is_empty() {
+        return Err(InvalidInput(format!("a range deletion names no row, but has the key {key}")));
+    }
+    validate_range(table, None, &deletion.range)?;
+    let limit = deletion.limit.map_or(1, |limit| limit as usize);
+    validate_count("the row limit of a range deletion", limit, 1, MAX_RANGE_DELETED_ROWS)
 }
 
 fn validate_unfolded_size<T: Serialize>(unfolded: &[T]) -> Result<(), InvalidInput> {

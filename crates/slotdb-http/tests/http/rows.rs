@@ -188,3 +188,16 @@ async fn collect_pages(cluster: &Cluster, mut node_index: usize, query: &str, af
         after_page().await;
     }
 }
+
+#[tokio::test]
+async fn a_range_deletion_counts_its_rows_and_refuses_a_null_bound() {
+    let cluster = Cluster::start().await;
+    let commit =
+        |mutation| cluster.create_request(1, "POST /v1/transactions").json(&json!({ "mutations": [mutation] }));
+    for key in 1..=4 {
+        expect_status(commit(json!({ "op": "put", "table": "t", "key": key, "value": {} })), 200).await;
+    }
+    expect_status(commit(json!({ "op": "delete_range", "table": "t", "start": 2, "end": null })), 400).await;
+    let verdict = expect_status(commit(json!({ "op": "delete_range", "table": "t", "start": 2, "end": 4 })), 200).await;
+    assert_eq!(verdict["results"], json!([2]));
+}

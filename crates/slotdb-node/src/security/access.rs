@@ -52,7 +52,7 @@ impl TableOperation {
             MutationKind::Create { .. } | MutationKind::Allocate(_) => &[Self::Insert],
             MutationKind::Put { .. } | MutationKind::Increment { .. } => &[Self::Insert, Self::Update],
             MutationKind::Update(_) | MutationKind::Replace { .. } | MutationKind::SetExpiry { .. } => &[Self::Update],
-            MutationKind::Delete => &[Self::Delete],
+            MutationKind::Delete | MutationKind::DeleteRange(_) => &[Self::Delete],
         }
     }
 }

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use slotdb_format::collections::HashMap;
-use slotdb_format::model::{Check, Key, Name, Operation, Submission};
+use slotdb_format::model::{Check, Key, Mutation, MutationKind, Name, Operation, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
 
@@ -61,7 +61,16 @@ impl DirectOrder {
             return Some(WaitReason::Search);
         }
         let mut keys = list_written_keys(&queued.submission).into_iter();
-        keys.find(|key| self.reserved_keys.contains_key(key)).map(WaitReason::ReservedKey)
+        let key = keys.find(|key| self.reserved_keys.contains_key(key));
+        key.or_else(|| self.find_key_in_deleted_range(&queued.submission)).map(WaitReason::ReservedKey)
+    }
+
+    fn find_key_in_deleted_range(&self, submission: &Submission) -> Option<(Name, Key)> {
+        submission.intent.operation.get_transaction()?.mutations.iter().find_map(|Mutation { table, kind, .. }| {
+            let MutationKind::DeleteRange(deletion) = kind else { return None };
+            let is_deleted = |(name, key): &&(Name, Key)| name == table && deletion.range.contains(key);
+            self.reserved_keys.keys().filter(is_deleted).max().cloned()
+        })
     }
 
     pub fn hold_submission(&mut self, queued: Box<QueuedSubmission>, reason: WaitReason) {

@@ -18,6 +18,7 @@ mod pools;
 mod prepared;
 mod probe;
 mod range;
+mod range_deletion;
 mod rows;
 mod schema;
 mod transaction;

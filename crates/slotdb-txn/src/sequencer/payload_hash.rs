@@ -72,6 +72,9 @@ fn append_mutation(buffer: Vec<u8>, Mutation { table, key, kind }: &Mutation) ->
             let append_range = |buffer, KeyRange { start, end }: &KeyRange| append_value(&(start, end), buffer);
             ranges.iter().fold(append_variant(buffer, 7, fields), append_range)
         }
+        MutationKind::DeleteRange(deletion) => {
+            append_variant(buffer, 8, (&deletion.range.start, &deletion.range.end, deletion.limit))
+        }
         MutationKind::Replace { value } => append_variant(buffer, 6, (get_value_tag(value), value.as_bytes())),
     }
 }

@@ -211,7 +211,7 @@ fn get_preparable_mutations(submission: &Submission) -> Option<&[Mutation]> {
         Operation::Insert(_) => Some(&[]),
         Operation::Transaction(transaction) => {
             let has_only_row_checks = transaction.checks.iter().all(|check| matches!(check, Check::Row { .. }));
-            (has_only_row_checks && !transaction.has_allocation()).then_some(&transaction.mutations)
+            (has_only_row_checks && !transaction.has_unnamed_rows()).then_some(&transaction.mutations)
         }
         _ => None,
     }

@@ -88,7 +88,7 @@ impl<'a> ProbeGroup<'a> {
         match &submission.intent.operation {
             Operation::Insert(insert) => self.add_rows([(&*insert.table, &insert.key.as_bytes()[..])]),
             Operation::Transaction(transaction)
-                if transaction.mutations.len() <= MAX_PROBED_MUTATIONS && !transaction.has_allocation() =>
+                if transaction.mutations.len() <= MAX_PROBED_MUTATIONS && !transaction.has_unnamed_rows() =>
             {
                 let mutations = transaction.mutations.iter();
                 self.add_rows(mutations.map(|mutation| (&*mutation.table, &mutation.key.as_bytes()[..])));

@@ -11,14 +11,15 @@ use slotdb_format::limits::{MAX_EVALUATED_BYTES, MAX_INTENT_BYTES, MAX_READ_ROW_
 use slotdb_format::log::{Effect, StateKey, StoredValue};
 use slotdb_format::model::json::EditFailure;
 use slotdb_format::model::{
-    Check, Condition, FailureReason, InvalidInput, Key, Mutation, MutationKind, MutationResult, Name, Transaction,
-    Value,
+    Check, Condition, FailureReason, InvalidInput, Key, Mutation, MutationKind, MutationResult, Name, RangeDeletion,
+    Transaction, Value,
 };
 use slotdb_format::time::Timestamp;
 
 use super::allocation::allocate_keys;
 use super::field_cache::FieldId;
 use super::range::{check_range, request_range};
+use super::range_deletion::{find_deleted_rows, request_deleted_keys};
 use super::rows::{
     RowWrite, RowWrites, check_effect_bytes, check_written_bytes, create_effects, create_removed_value, is_indexed,
 };
@@ -40,6 +41,8 @@ struct Evaluation<'a> {
     compared_bytes: usize,
     /// The total size of the stored values that were needed.
     read_bytes: usize,
+    /// The rows that range deletions have removed.
+    deleted_row_count: usize,
     /// One for each mutation, once evaluation has reached one that keeps its row's value.
     links: Vec<MutationLink>,
     /// The earliest known failure of an update or increment, with the index of its mutation.
@@ -110,10 +113,10 @@ pub(super) fn request_transaction_rows(view: &mut View<'_, '_>, transaction: &Tr
     }
     let mut requested_keys: HashSet<StateKey> = HashSet::default();
     for (mutation_index, mutation) in transaction.mutations.iter().enumerate() {
-        if !matches!(mutation.kind, MutationKind::Allocate(_))
-            && let Ok(table) = evaluation.get_table(view, &mutation.table)
-            && requested_keys.insert(table.create_row_key(&mutation.key))
-        {
+        let Ok(table) = evaluation.get_table(view, &mutation.table) else { continue };
+        if let MutationKind::DeleteRange(deletion) = &mutation.kind {
+            request_deleted_keys(view, table, deletion);
+        } else if mutation.kind.has_key() && requested_keys.insert(table.create_row_key(&mutation.key)) {
             let need = evaluation.get_mutation_need(table, mutation_index, view.time);
             _ = view.get_written_row(&table.create_row_key(&mutation.key), need);
         }
@@ -178,11 +181,19 @@ impl<'a> Evaluation<'a> {
                 self.results.push((mutation_index, MutationResult::Keys(keys)));
                 continue;
             }
+            if let MutationKind::DeleteRange(deletion) = &mutation.kind {
+                let row_count = self.delete_range(view, table, deletion, &mut rows)?;
+                self.results.push((mutation_index, MutationResult::Counter(row_count as i64)));
+                continue;
+            }
             let key = table.create_row_key(&mutation.key);
             let write_index = rows.find_index(&key);
             let current = match write_index {
                 Some(index) => rows.writes[index].new.clone().map(|value| Record { version: view.position, value }),
-                None => self.read_mutated_row(view, table, mutation_index, &key)?,
+                None => {
+                    let need = self.get_mutation_need(table, mutation_index, view.time);
+                    self.read_mutated_row(view, &key, need)?
+                }
             };
             if mutation.kind == MutationKind::Delete && get_live_value(view, current.as_ref()).is_none() {
                 continue;
@@ -197,15 +208,39 @@ impl<'a> Evaluation<'a> {
         Ok(rows.writes)
     }
 
+    /// Returns the number of rows that it removes.
+    fn delete_range(
+        &mut self,
+        view: &mut View<'_, '_>,
+        table: &'a Table,
+        deletion: &RangeDeletion,
+        rows: &mut RowWrites<'a>,
+    ) -> Result<usize, Stop> {
+        let found_rows = find_deleted_rows(view, table, deletion, rows, self.deleted_row_count)?;
+        let (row_count, has_index, mut load_result) = (found_rows.len(), is_indexed(table), Ok(()));
+        for (key, mut old) in found_rows {
+            let write_index = rows.find_index(&key);
+            if has_index && write_index.is_none() {
+                // Evaluation continues past a missing value, so that one load reads all of them.
+                match self.read_mutated_row(view, &key, ValueNeed::ALWAYS) {
+                    Ok(record) => old = record.expect("a found row is stored").value,
+                    Err(Stop::Missing) => load_result = Err(Stop::Missing),
+                    Err(stop) => return Err(stop),
+                }
+            }
+            rows.set_write(write_index, RowWrite { table, key, old: Some(old), new: create_removed_value(table) });
+        }
+        self.deleted_row_count += row_count;
+        load_result.map(|()| row_count)
+    }
+
     /// The stored row, for its first mutation.
     fn read_mutated_row(
         &mut self,
         view: &mut View<'_, '_>,
-        table: &Table,
-        mutation_index: usize,
         key: &StateKey,
+        need: ValueNeed,
     ) -> Result<Option<Record>, Stop> {
-        let need = self.get_mutation_need(table, mutation_index, view.time);
         let Some(record) = view.get_written_row(key, need)? else { return Ok(None) };
         if !self.counted_rows.contains(key) {
             self.read_bytes += need.get_needed_bytes(&record.get_header()).unwrap_or(0);
@@ -253,7 +288,7 @@ impl<'a> Evaluation<'a> {
             (MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms }, _) => {
                 (value.clone(), view.compute_expiry(*ttl_ms))
             }
-            (MutationKind::Allocate(_), _) => unreachable!("an allocation names no row"),
+            (MutationKind::Allocate(_) | MutationKind::DeleteRange(_), _) => unreachable!("the mutation names no row"),
             (MutationKind::Delete, _) => return Ok(create_removed_value(table)),
             (MutationKind::Update(_) | MutationKind::SetExpiry { .. } | MutationKind::Replace { .. }, None) => {
                 return reject(view, FailureReason::RowAbsent);
@@ -312,7 +347,10 @@ fn link_mutations(mutations: &[Mutation]) -> Vec<MutationLink> {
     let mut links = vec![MutationLink { is_last_of_row: true, ..MutationLink::default() }; mutations.len()];
     let mut last_indexes: HashMap<(&Name, &Key), usize> = HashMap::default();
     for (index, Mutation { table, key, kind }) in mutations.iter().enumerate() {
-        if let Some(previous_index) = last_indexes.insert((table, key), index) {
+        if let MutationKind::DeleteRange(deletion) = kind {
+            // Its limit may or may not reach a row, so no link crosses it.
+            last_indexes.retain(|(other_table, key), _| *other_table != table || !deletion.range.contains(key));
+        } else if let Some(previous_index) = last_indexes.insert((table, key), index) {
             links[previous_index] =
                 MutationLink { next_index: (!is_replacement(kind)).then_some(index), ..MutationLink::default() };
         }

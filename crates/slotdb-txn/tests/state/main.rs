@@ -12,6 +12,7 @@ mod indexes;
 mod model;
 mod prepared;
 mod random_histories;
+mod range_deletion;
 mod ranges;
 mod reads;
 mod rows;

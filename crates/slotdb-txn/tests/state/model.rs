@@ -153,6 +153,12 @@ impl ModelState {
     }
 
     fn apply_mutation(&mut self, Mutation { table, key, kind }: &Mutation) -> Result<(), Outcome> {
+        if let MutationKind::DeleteRange(deletion) = kind {
+            let rows = self.scan(table, None, &deletion.range);
+            let rows = rows.into_iter().take(deletion.limit.map_or(usize::MAX, |limit| limit as usize));
+            self.rows.extend(rows.map(|row| ((table.clone(), row.key), None)));
+            return Ok(());
+        }
         let current = self.get_row(table, key);
         let reject = |reason| Err(self.create_rejection(table, key, reason));
         let get_expiry = |ttl_ms: &Option<u64>| ttl_ms.map(|ttl_ms| Timestamp(self.time.0 + ttl_ms));
@@ -164,6 +170,7 @@ impl ModelState {
                 Some((value.clone(), get_expiry(ttl_ms)))
             }
             (MutationKind::Allocate(_), _) => unreachable!("the simulation's oracle models allocation"),
+            (MutationKind::DeleteRange(_), _) => unreachable!("a range deletion names no row"),
             (MutationKind::Delete, None) => return Ok(()),
             (MutationKind::Delete, Some(_)) => None,
             (MutationKind::Update(_) | MutationKind::SetExpiry { .. } | MutationKind::Replace { .. }, None) => {

@@ -134,7 +134,11 @@ fn generate_mutation() -> impl Strategy<Value = Mutation> {
         1 => generate_ttl_ms().prop_map(|ttl_ms| MutationKind::SetExpiry { ttl_ms }),
         1 => generate_value().prop_map(|value| MutationKind::Replace { value }),
     ];
-    (generate_table(), generate_key(), kind).prop_map(|(table, key, kind)| Mutation { table, key, kind })
+    let range_deletion = (generate_range(), option::of(1..4u32)).prop_map(|(range, limit)| {
+        (Key::default(), MutationKind::DeleteRange(Box::new(RangeDeletion { range, limit })))
+    });
+    (generate_table(), prop_oneof![15 => (generate_key(), kind), 1 => range_deletion])
+        .prop_map(|(table, (key, kind))| Mutation { table, key, kind })
 }
 
 fn generate_query() -> impl Strategy<Value = Query> {

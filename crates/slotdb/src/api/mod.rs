@@ -19,7 +19,7 @@ pub use database::Database;
 pub use keyed_run::KeyedRun;
 pub use keys::KeyVerdict;
 pub use read::{Conflicts, Lookup};
-pub use scan::{Page, Pages, Scan, create_key_range};
+pub use scan::{Page, Pages, Scan, create_deleted_range, create_key_range};
 pub use schema::IndexDefinition;
 pub use serializable::ReadWriteTransaction;
 use slotdb_format::time::convert_to_ms;

@@ -21,6 +21,20 @@ pub fn create_key_range(prefix: Option<Key>, start: Option<Key>, end: Option<Key
     KeyRange { end: end.max(start.clone()), start }
 }
 
+/// As [`create_key_range`], but requires a bound, because a forgotten one would delete a whole table.
+pub fn create_deleted_range(
+    prefix: Option<Key>,
+    start: Option<Key>,
+    end: Option<Key>,
+) -> Result<KeyRange, InvalidInput> {
+    if prefix.is_none() && start.is_none() && end.is_none() {
+        return Err(InvalidInput::new(
+            "a range deletion needs a prefix, a start or an end; the empty prefix covers all rows",
+        ));
+    }
+    Ok(create_key_range(prefix, start, end))
+}
+
 /// Which rows to read, and in which order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use]

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use slotdb_format::model::{FieldUpdate, Mutation, MutationKind, Name, Operation, Transaction};
+use slotdb_format::model::{FieldUpdate, Mutation, MutationKind, Name, Operation, RangeDeletion, Transaction};
 
 use super::{Database, Lookup, Verdict, convert_to_ms};
 use crate::value::encode_text;
-use crate::{Allocation, Check, Comparison, Condition, Consistency, InvalidInput, Key, Position, Result, Value};
+use crate::{
+    Allocation, Check, Comparison, Condition, Consistency, InvalidInput, Key, KeyRange, Position, Result, Value,
+};
 
 /// Checks see the state before the transaction. Mutations apply in order, all or none.
 #[derive(Clone, Debug)]
@@ -105,6 +107,12 @@ impl TransactionBuilder {
         self.add_mutation(table, key, MutationKind::Delete)
     }
 
+    /// Deletes the rows of `range`, or only the first `limit` of them. The verdict has their number.
+    /// The transaction is invalid if it would delete more than [`crate::limits::MAX_RANGE_DELETED_ROWS`] that way.
+    pub fn delete_range(self, table: &str, range: KeyRange, limit: Option<u32>) -> Self {
+        self.add_mutation(table, Key::default(), MutationKind::DeleteRange(Box::new(RangeDeletion { range, limit })))
+    }
+
     /// Sets one field of a JSON object. Rejects the transaction if the row is absent.
     pub fn set_field(mut self, table: &str, key: impl Into<Key>, path: &str, value: impl Serialize) -> Self {
         let update = FieldUpdate { path: path.to_owned(), value: Some(self.encode_field("value", path, &value)) };
@@ -158,8 +166,8 @@ impl TransactionBuilder {
         if !self.unfolded_reads.is_empty() {
             Box::pin(self.check_unfolded_reads()).await?;
         }
-        if self.transaction.has_allocation() {
-            Box::pin(self.database.require_current_nodes("`allocate`")).await?;
+        if self.transaction.has_unnamed_rows() {
+            Box::pin(self.database.require_current_nodes("`allocate` or `delete_range`")).await?;
         }
         self.database.commit_operation(Operation::Transaction(self.transaction)).await
     }

@@ -33,7 +33,7 @@ impl Verdict {
         }
     }
 
-    /// The value after the transaction's first increment.
+    /// The first integer result: the value after an increment, or the number of rows that a range deletion removed.
     pub fn get_counter(&self) -> Option<i64> {
         self.results
             .iter()

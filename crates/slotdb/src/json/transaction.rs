@@ -11,9 +11,10 @@ use serde_json::value::RawValue;
 
 use super::allocation::{JsonRange, parse_ranges};
 use super::{JsonKey, decode_base64, decode_range_token};
-use crate::model::{FieldUpdate, MutationKind, Name};
+use crate::model::{FieldUpdate, MutationKind, Name, RangeDeletion};
 use crate::{
     Allocation, Check, Comparison, Condition, Database, InvalidInput, Key, Position, TransactionBuilder, Value,
+    create_deleted_range,
 };
 
 #[derive(Debug, Deserialize)]
@@ -118,7 +119,14 @@ struct JsonMutation {
     floor: Option<i64>,
     ceiling: Option<i64>,
     pool: Option<Name>,
+    // A bound that is `null` is an error, because it would widen the range.
+    #[serde(default, deserialize_with = "deserialize_present")]
     prefix: Option<JsonKey>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    start: Option<JsonKey>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    end: Option<JsonKey>,
+    limit: Option<u32>,
     ranges: Option<Vec<JsonRange>>,
     count: Option<u32>,
     adjacent: Option<bool>,
@@ -134,12 +142,13 @@ enum MutationName {
     Increment,
     SetExpiry,
     Allocate,
+    DeleteRange,
 }
 
 impl JsonMutation {
     fn take_fields(&mut self) -> Result<(Key, MutationKind), InvalidInput> {
         let key = match self.op {
-            MutationName::Allocate => Key::default(),
+            MutationName::Allocate | MutationName::DeleteRange => Key::default(),
             _ => take_field(&mut self.key, "key")?.0,
         };
         let mut take_value = || parse_value_fields(self.value.take(), self.value_base64.take());
@@ -147,6 +156,14 @@ impl JsonMutation {
             MutationName::Create => MutationKind::Create { value: take_value()?, ttl_ms: self.ttl_ms.take() },
             MutationName::Put => MutationKind::Put { value: take_value()?, ttl_ms: self.ttl_ms.take() },
             MutationName::Delete => MutationKind::Delete,
+            MutationName::DeleteRange => {
+                let bounds = [&mut self.prefix, &mut self.start, &mut self.end].map(|bound| Some(bound.take()?.0));
+                let [prefix, start, end] = bounds;
+                MutationKind::DeleteRange(Box::new(RangeDeletion {
+                    range: create_deleted_range(prefix, start, end)?,
+                    limit: self.limit.take(),
+                }))
+            }
             MutationName::Update => {
                 let sets = self.set.take().into_iter().flatten().map(|(path, value)| (path, Some(value)));
                 let removals = self.remove.take().into_iter().flatten().map(|path| (path, None));
@@ -183,6 +200,9 @@ impl JsonMutation {
             ("ceiling", self.ceiling.is_some()),
             ("pool", self.pool.is_some()),
             ("prefix", self.prefix.is_some()),
+            ("start", self.start.is_some()),
+            ("end", self.end.is_some()),
+            ("limit", self.limit.is_some()),
             ("ranges", self.ranges.is_some()),
             ("count", self.count.is_some()),
             ("adjacent", self.adjacent.is_some()),
@@ -201,7 +221,9 @@ pub fn parse_value_fields(value: Option<Box<RawValue>>, value_base64: Option<Str
 }
 
 /// For `deserialize_with` on a field with a default, so that `null` differs from an absent field.
-pub fn deserialize_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Box<RawValue>>, D::Error> {
+pub fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
     Deserialize::deserialize(deserializer).map(Some)
 }
 

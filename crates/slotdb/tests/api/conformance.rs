@@ -44,6 +44,13 @@ async fn execute_call(
             database.lookup_key(get_text(&call["idempotency_key"])).await?.map_or(Json::Null, format_verdict)
         }
         "allocate" => format_verdict(allocate_keys(database, table, call).await?),
+        "delete_range" => {
+            let [prefix, start, end] =
+                ["prefix", "start", "end"].map(|name| call["options"].get(name).map(parse_key).transpose());
+            let range = slotdb::create_deleted_range(prefix?, start?, end?)?;
+            let limit = call["options"]["limit"].as_u64().map(|limit| limit as u32);
+            format_verdict(database.transaction().delete_range(table, range, limit).commit().await?)
+        }
         "watch_claims" => {
             let mut watch = database.watch(&format!("{table}_claims"), KeyRange::all(), start);
             for _ in 0..call["count"].as_u64().unwrap() {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use slotdb_format::log::{Origin, StoredOutcome, StoredReason};
 use slotdb_format::model::{
     Allocation, Check, Comparison, Condition, Conflict, FailedCheck, FailureReason, Insert, InvalidInput, Key, KeyPart,
-    Mutation, MutationKind, MutationResult, Name, Operation, Outcome, Row, Transaction, Verdict,
+    Mutation, MutationKind, MutationResult, Name, Operation, Outcome, RangeDeletion, Row, Transaction, Verdict,
 };
 use slotdb_format::time::Timestamp;
 
@@ -166,6 +166,10 @@ impl Evaluator {
                 self.allocate_keys(table, allocation, &mut writes)?;
                 continue;
             }
+            if let MutationKind::DeleteRange(deletion) = kind {
+                self.delete_range(table, deletion, &mut writes);
+                continue;
+            }
             let index = writes.iter().position(|write| write.0 == *table && write.1 == *key);
             let old = index.map_or_else(|| self.tables.get_row(table, key, position), |index| writes[index].2.clone());
             let new = self.evaluate_mutation(mutation, old.as_ref())?;
@@ -181,6 +185,20 @@ impl Evaluator {
         // A row that the transaction creates and deletes again is no change.
         writes.retain(|(table, key, row)| row.is_some() || self.tables.get_row(table, key, position).is_some());
         self.commit_writes(writes)
+    }
+
+    fn delete_range(&mut self, table: &Name, RangeDeletion { range, limit }: &RangeDeletion, writes: &mut Writes) {
+        let position = self.tables.get_position();
+        let stored_keys = self.tables.tables[table].versions.keys();
+        let mut is_live: BTreeMap<Key, bool> =
+            stored_keys.map(|key| (key.clone(), self.tables.get_row(table, key, position).is_some())).collect();
+        is_live
+            .extend(writes.iter().filter(|write| write.0 == *table).map(|(_, key, row)| (key.clone(), row.is_some())));
+        is_live.retain(|key, is_live| *is_live && range.contains(key));
+        let keys: Vec<Key> = is_live.into_keys().take(limit.map_or(usize::MAX, |limit| limit as usize)).collect();
+        self.results.push(MutationResult::Counter(keys.len() as i64));
+        writes.retain(|write| write.0 != *table || !keys.contains(&write.1));
+        writes.extend(keys.into_iter().map(|key| (table.clone(), key, None)));
     }
 
     /// Tries every key of every range. The keys of the workload's pools all have the same number of parts.
@@ -255,7 +273,7 @@ impl Evaluator {
         let mut document = old.map(|row| parse_document(&row.value)).unwrap_or_default();
         let old_expiry = old.and_then(|row| row.expires_at);
         let (value, expires_at) = match (kind, old) {
-            (MutationKind::Allocate(_), _) => unreachable!("an allocation names no row"),
+            (MutationKind::Allocate(_) | MutationKind::DeleteRange(_), _) => unreachable!("the mutation names no row"),
             (MutationKind::Delete, _) => return Ok(None),
             (MutationKind::Create { .. }, Some(_)) => return reject(FailureReason::RowExists),
             (MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms }, _) => {

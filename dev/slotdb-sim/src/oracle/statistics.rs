@@ -1,6 +1,6 @@
 //! Counts of what happened in a run, which show that the checks had something to check.
 
-use slotdb_format::model::{MutationResult, Operation, Outcome, QueryResult, Verdict};
+use slotdb_format::model::{MutationKind, MutationResult, Operation, Outcome, QueryResult, Verdict};
 use slotdb_format::wire::ClientResponse;
 
 macro_rules! define_statistics {
@@ -38,6 +38,7 @@ define_statistics! {
     serializable_commit_count,
     allocation_count,
     exhausted_allocation_count,
+    range_deleted_row_count,
     /// Committed attempts of closures with an idempotency key.
     keyed_attempt_count,
     /// Results that nodes have read from the bucket, for a repeated verdict and for a lookup.
@@ -104,6 +105,12 @@ impl Statistics {
     pub fn count_allocations(&mut self, operation: &Operation, verdict: &Verdict) {
         let allocations = verdict.results.iter().filter(|result| matches!(result, MutationResult::Keys(_)));
         self.allocation_count += allocations.count() as u64;
+        let mutations = operation.get_transaction().into_iter().flat_map(|transaction| &transaction.mutations);
+        for (mutation, result) in mutations.filter(|mutation| mutation.kind.has_result()).zip(&verdict.results) {
+            if let (MutationKind::DeleteRange(_), MutationResult::Counter(row_count)) = (&mutation.kind, result) {
+                self.range_deleted_row_count += *row_count as u64;
+            }
+        }
         match (operation, &verdict.outcome) {
             (Operation::Attempt(_), Outcome::Committed) => self.keyed_attempt_count += 1,
             (_, Outcome::Rejected(check)) if check.is_exhausted() => self.exhausted_allocation_count += 1,

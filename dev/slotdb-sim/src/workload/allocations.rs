@@ -1,15 +1,16 @@
-//! Random allocations of seats from a pool that changes, and other uses of the idempotency keys.
+//! Random allocations of seats from a pool that changes, range deletions, and other uses of the idempotency keys.
 
 use slotdb_client::Request;
 use slotdb_format::model::{
-    Allocation, Consistency, Key, KeyRange, Mutation, MutationKind, Operation, Query, TableOptions, Transaction,
+    Allocation, Consistency, Key, KeyRange, Mutation, MutationKind, Operation, Query, RangeDeletion, TableOptions,
+    Transaction,
 };
 
 use super::operations::{
     IDEMPOTENCY_KEY_COUNT, create_increment, create_mutation, create_read, create_transaction, create_value,
     create_write, draw_seat,
 };
-use super::schema::SEATS;
+use super::schema::{BADGES, ORDERS, SEATS};
 use super::{Continuation, Step};
 use crate::environment::Random;
 
@@ -51,7 +52,7 @@ pub fn draw_allocation_operation(random: &mut Random) -> Step {
 }
 
 fn draw_mutations(random: &mut Random) -> Vec<Mutation> {
-    let draw_mutation = |random: &mut Random| match random.draw_index(12) {
+    let draw_mutation = |random: &mut Random| match random.draw_index(14) {
         0..3 => create_mutation(SEATS, draw_seat(random), MutationKind::Delete),
         3 => create_mutation(VENUE, draw_seat(random), MutationKind::Delete),
         4 | 5 => {
@@ -59,6 +60,7 @@ fn draw_mutations(random: &mut Random) -> Vec<Mutation> {
             create_mutation(VENUE, draw_seat(random), MutationKind::Put { value: create_value([]), ttl_ms })
         }
         6 => create_increment(random.draw_signed(0..=1), random.draw_signed(-3..=3)),
+        7 | 8 => draw_range_deletion(random),
         _ => create_allocation(Allocation {
             pool: VENUE.into(),
             ranges: (0..=random.draw_index(3)).map(|_| draw_range(random)).collect(),
@@ -69,6 +71,19 @@ fn draw_mutations(random: &mut Random) -> Vec<Mutation> {
         }),
     };
     (0..random.choose(&[1, 1, 2, 4])).map(|_| draw_mutation(random)).collect()
+}
+
+/// `ORDERS` is direct, and `BADGES` has a unique index.
+fn draw_range_deletion(random: &mut Random) -> Mutation {
+    let first_order = random.draw_signed(0..=140);
+    let (table, range) = match random.draw_index(8) {
+        0..4 => (SEATS, draw_range(random)),
+        4 => (VENUE, KeyRange::prefix(draw_seat(random))),
+        5 => (BADGES, KeyRange::between(random.draw_signed(0..=2), 4)),
+        _ => (ORDERS, KeyRange::between(first_order, first_order + 15)),
+    };
+    let limit = random.draw_bool(0.5).then(|| random.draw_integer(1..=3) as u32);
+    create_mutation(table, Key::default(), MutationKind::DeleteRange(Box::new(RangeDeletion { range, limit })))
 }
 
 fn draw_range(random: &mut Random) -> KeyRange {
