@@ -157,7 +157,8 @@ impl Advisor {
             self.shares = None;
         }
         let queueing_delay = self.shares.as_ref().map_or(self.queueing.get_delay(), Shares::get_queueing_delay);
-        self.send_interval = select_send_interval(self.send_interval, queueing_delay, put_latency);
+        self.send_interval =
+            select_send_interval(self.send_interval, queueing_delay, put_latency, self.advised_intervals.len());
         self.advise_surplus(now, effects);
         (!view.is_local).then_some(PeerMessage::ReportLoad(LoadReport { client_count, sent_at: now, queueing_delay }))
     }

@@ -16,6 +16,9 @@ const FALL_DIVISOR: u32 = 64;
 const INTERVAL_FACTOR: u32 = 2;
 /// It is at most this fraction of the hedge delay of a PUT.
 const MAX_INTERVAL_DIVISOR: u32 = 8;
+/// It also leaves the clients of a node this many messages a second. Fewer would gain nothing, since a queue that
+/// remains then consists of bytes.
+const MIN_MESSAGE_RATE: u32 = 8000;
 
 #[derive(Default)]
 pub(super) struct QueueingDelay {
@@ -45,11 +48,18 @@ impl QueueingDelay {
 }
 
 /// `put_latency` is the hedge delay of a PUT. Every change costs a message to each client, so a small one is not made.
-pub(super) fn select_send_interval(current: Duration, queueing_delay: Duration, put_latency: Duration) -> Duration {
+pub(super) fn select_send_interval(
+    current: Duration,
+    queueing_delay: Duration,
+    put_latency: Duration,
+    client_count: usize,
+) -> Duration {
     let min_delay = if current.is_zero() { QUEUE_THRESHOLD * 2 } else { QUEUE_THRESHOLD };
     if queueing_delay < min_delay {
         return Duration::ZERO;
     }
-    let interval = (queueing_delay * INTERVAL_FACTOR).min(put_latency / MAX_INTERVAL_DIVISOR);
+    let max_interval =
+        (put_latency / MAX_INTERVAL_DIVISOR).min(Duration::from_secs(client_count as u64) / MIN_MESSAGE_RATE);
+    let interval = (queueing_delay * INTERVAL_FACTOR).min(max_interval);
     if interval.abs_diff(current) < current / 4 { current } else { interval }
 }

@@ -106,7 +106,7 @@ fn clients_use_the_leader_and_send_at_once_unless_messages_queue() {
     assert_eq!((cluster.run_seconds(5), list_intervals_ms(&cluster)), ([48, 0, 0], [0; 3]));
     cluster.queueing_delay = Duration::from_millis(40);
     assert!(cluster.run_seconds(3).iter().all(|count| (14..=17).contains(count)));
-    assert!(list_intervals_ms(&cluster).iter().all(|interval_ms| (12..=16).contains(interval_ms)));
+    assert!(list_intervals_ms(&cluster).iter().all(|interval_ms| (1..=2).contains(interval_ms)));
     cluster.queueing_delay = Duration::ZERO;
     assert_eq!((cluster.run_seconds(15), list_intervals_ms(&cluster)), ([48, 0, 0], [0; 3]));
 }
@@ -142,4 +142,11 @@ fn new_send_interval_is_advised_once_when_a_subscriber_writes() {
 fn leader_gathers_at_most_64_clients() {
     assert!((60..=64).contains(&Cluster::new([40, 40, 40]).run_seconds(10)[0]));
     assert_eq!(Cluster::new([134, 133, 133]).run_seconds(10), [134, 133, 133]);
+}
+
+#[test]
+fn send_interval_of_many_clients_is_limited_by_the_put_latency() {
+    let mut cluster = Cluster { queueing_delay: Duration::from_millis(40), ..Cluster::new([400; 3]) };
+    cluster.run_seconds(2);
+    assert!(cluster.advisors.iter().all(|advisor| (12..=16).contains(&advisor.send_interval.as_millis())));
 }
