@@ -60,6 +60,9 @@ A client sends at the [advised interval](../docs/placement.md#how-often-to-send)
 - **A wrong guess:** that the repeats cause the queue at peak load. With a limit of 20 MB/s the queueing delay stayed at 2 to 3, and holds took 59 / 82 against 50 / 71.
 - **An interval from the load alone** was not built. It would cost 15 ms at 300,000 writes/s on one machine, where packets are cheap. With the measured delay, alternating runs on
   one machine were no slower: p99 84-108 against 117-125 at 100,000/s, and 93-151 against 114-251 at 150,000/s, together with [placement](placement.md).
+- **On links of 200 Mbit/s** the queue consists of bytes, and an interval of 16 raised the median at peak load from 70-74 to 77-81. So a node now leaves its clients 8,000 messages a second,
+  which is an interval of 4 there. That limit was not timed; it does not bind with 133 clients a node. With neither grouping nor gathering, p99 there was 154-258, against 133-232 before credits
+  and the latest slot policy; the cause was not isolated. At 60,000/s offered those links answer 49,000-53,000/s, against 47,000-48,000.
 - **Nagle's algorithm** was not tried. It groups by the round trip, which is too short here, and stalls on delayed acknowledgements.
 
 ## What is left
@@ -69,4 +72,5 @@ A client sends at the [advised interval](../docs/placement.md#how-often-to-send)
 - In two runs one follower received only 9 and 30 MB/s from the leader, fell behind and lost its clients. Both had the same pair of machines; the cause was not isolated.
 - Compressing forwarded writes would save the leader a third of its input, and relaying the stream through the standby a third of its output. Neither was built: the first costs CPU on every
   network, the second a round trip for a third of the clients, and runs here vary by more than either could gain.
+- With a node on each of the 60 worker machines, peak load gave 55-61 / 89-97 in three runs, against 55-56 / 87-91 before placement and credits.
 - At peak load, a hold that takes over 50 ms makes its client ping, which adds a fifth to its packets. That ping is what detects a paused node.
