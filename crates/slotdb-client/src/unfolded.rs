@@ -125,6 +125,7 @@ impl UnfoldedInserts {
                 .take_while(|(_, insert)| range.contains(&insert.key))
                 .collect(),
             Query::Tables
+            | Query::IndexBuilds
             | Query::Retention
             | Query::TableCreation { .. }
             | Query::Conflicts { .. }

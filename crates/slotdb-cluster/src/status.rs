@@ -25,6 +25,11 @@ impl Node {
         if let Role::Leader(leader) = &self.role { leader.get_zonal_status() } else { None }
     }
 
+    /// While this is set, the node is not ready: the scans of an index wait for its rebuild from format 1.
+    pub fn has_rebuilding_index(&self) -> bool {
+        self.replica.state.get_catalog().has_rebuilding_index()
+    }
+
     pub fn get_flow_status(&self) -> FlowStatus {
         self.ingress.get_flow_status()
     }

@@ -35,6 +35,7 @@ impl KeyFilter {
             }
             Query::Conflicts { .. } => ranges.push((CONFLICTS, None)),
             Query::Tables
+            | Query::IndexBuilds
             | Query::Retention
             | Query::TableCreation { .. }
             | Query::Results { .. }

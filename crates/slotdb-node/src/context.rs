@@ -42,6 +42,7 @@ pub struct Context {
     pub log_position: AtomicU64,
     /// See `Node::get_older_format`.
     pub older_format: Mutex<Option<OlderFormat>>,
+    pub has_rebuilding_index: AtomicBool,
     pub flow_status: Mutex<FlowStatus>,
     /// Tasks that deliver outputs. They get a short time to finish after the node's thread has ended.
     pub output_tasks: TaskTracker,
@@ -70,6 +71,7 @@ impl Context {
             is_potential_standby: AtomicBool::new(true),
             takeover_request_count: AtomicUsize::new(0),
             log_position: AtomicU64::new(0),
+            has_rebuilding_index: AtomicBool::new(true),
             older_format: Mutex::default(),
             flow_status: Mutex::default(),
             output_tasks: TaskTracker::new(),

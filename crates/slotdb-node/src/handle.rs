@@ -163,6 +163,11 @@ impl NodeHandle {
         *self.owner.0.older_format.lock()
     }
 
+    /// Whether the scans of an index wait for its rebuild from format 1.
+    pub fn has_rebuilding_index(&self) -> bool {
+        self.owner.0.has_rebuilding_index.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     pub fn get_security(&self) -> Option<&Security> {
         self.owner.0.options.security.as_ref()
     }

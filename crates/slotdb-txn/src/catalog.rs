@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::MAX_TABLES;
 use slotdb_format::log::{Effect, StateKey};
-use slotdb_format::model::{Conflict, Insert, InvalidInput, Key, Name, TableInfo, TableOptions};
+use slotdb_format::model::{Conflict, IndexBuildInfo, Insert, InvalidInput, Key, Name, TableInfo, TableOptions};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_lsm::RangeTombstones;
 
@@ -132,6 +132,16 @@ impl Catalog {
     pub fn is_index_rebuilding(&self, table: &Name, index: &Name) -> bool {
         let is_rebuilding = |candidate: &Index| candidate.name == *index && candidate.is_rebuilding();
         self.get_table(table).is_ok_and(|table| table.indexes.iter().any(is_rebuilding))
+    }
+
+    /// Whether [`Self::is_index_rebuilding`] holds for any index.
+    pub fn has_rebuilding_index(&self) -> bool {
+        self.iter_unfinished_tables().flat_map(|table| &table.indexes).any(Index::is_rebuilding)
+    }
+
+    pub fn list_index_builds(&self) -> Vec<IndexBuildInfo> {
+        let tables = self.iter_unfinished_tables();
+        tables.flat_map(|table| table.indexes.iter().filter_map(|index| index.to_build_info(&table.name))).collect()
     }
 
     pub fn list_tables(&self) -> Vec<TableInfo> {

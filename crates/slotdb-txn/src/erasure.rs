@@ -7,7 +7,6 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use slotdb_format::codec::get_encoded_size;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::StoredValue;
 
@@ -46,6 +45,5 @@ pub(super) fn erase_copies(
 
 /// Decoding a `T` drops the copies of earlier formats. `None` if `stored` has none.
 fn encode_again<T: Serialize + DeserializeOwned>(stored: &StoredValue) -> Option<StoredValue> {
-    let value: T = decode_stored_value(stored);
-    (get_encoded_size(&value) != stored.get_value_bytes()).then(|| encode_stored_value(&value))
+    Some(encode_stored_value(&decode_stored_value::<T>(stored))).filter(|encoded| encoded != stored)
 }

@@ -8,11 +8,16 @@
 //! is the empty byte string in an ordinary index, and is invalid under a unique one.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use slotdb_format::ids::KeyspaceId;
-use slotdb_format::log::{StateKey, StoredValue, deserialize_message};
-use slotdb_format::model::{IndexInfo, InvalidInput, Name, Value, encode_entry_key};
+use slotdb_format::log::{StateKey, StoredValue};
+use slotdb_format::model::{IndexBuildInfo, IndexInfo, InvalidInput, Name, Value, encode_entry_key};
 use slotdb_format::time::Timestamp;
+
+/// The two errors of a build. Every token may read them and no purge erases them, so they name no row.
+pub(super) const DUPLICATE_ERROR: &str = "some rows have the same indexed values";
+pub(super) const UNINDEXABLE_ERROR: &str =
+    "the indexed values of some rows are too long, or are arrays or objects under a unique index";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Index {
@@ -30,17 +35,31 @@ pub(super) enum IndexStatus {
         next_key: Bytes,
     },
     Format1Ready,
-    /// The message names rows by their keys alone.
-    Failed(#[serde(deserialize_with = "deserialize_message")] String),
-    /// Rows below `next_key`, and rows written since the build started, have their entries.
+    /// [`DUPLICATE_ERROR`] or [`UNINDEXABLE_ERROR`].
+    Failed(#[serde(deserialize_with = "deserialize_build_error")] String),
+    /// `Scanning` in format 2.
     Building {
         next_key: Bytes,
     },
     Ready,
-    /// As `Building`, for an index that was ready in format 1. Programs use it already, so its scans wait.
+    /// `Scanning` with `is_rebuild` in format 2.
     Rebuilding {
         next_key: Bytes,
     },
+    /// The `row_count` rows below `next_key`, and the rows written since the build started, have their entries.
+    Scanning {
+        next_key: Bytes,
+        row_count: u64,
+        /// The index was ready in format 1. Programs use it already, so its scans wait.
+        is_rebuild: bool,
+    },
+}
+
+/// The messages of formats 1 and 2 named rows and indexed values.
+fn deserialize_build_error<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let message = String::deserialize(deserializer)?;
+    let is_duplicate = message == DUPLICATE_ERROR || message.starts_with("rows ");
+    Ok(if is_duplicate { DUPLICATE_ERROR } else { UNINDEXABLE_ERROR }.to_owned())
 }
 
 impl Index {
@@ -51,25 +70,42 @@ impl Index {
 
     /// Whether the index was ready in format 1 and is not ready yet.
     pub fn is_rebuilding(&self) -> bool {
-        matches!(self.status, IndexStatus::Format1Ready | IndexStatus::Rebuilding { .. }) && !self.is_ready()
+        match self.status {
+            IndexStatus::Format1Ready | IndexStatus::Rebuilding { .. } => !self.is_ready(),
+            IndexStatus::Scanning { is_rebuild, .. } => is_rebuild,
+            _ => false,
+        }
     }
 
     /// The row key at which the next build step starts. `None` if the index is ready or its build has failed.
     pub fn get_next_build_key(&self) -> Option<Bytes> {
         match &self.status {
-            IndexStatus::Building { next_key } | IndexStatus::Rebuilding { next_key } => Some(next_key.clone()),
+            IndexStatus::Building { next_key }
+            | IndexStatus::Rebuilding { next_key }
+            | IndexStatus::Scanning { next_key, .. } => Some(next_key.clone()),
             IndexStatus::Format1Building { .. } | IndexStatus::Format1Ready if !self.is_ready() => Some(Bytes::new()),
             _ => None,
         }
     }
 
-    /// The status once the build has reached `next_key`, or the end of the table.
-    pub fn create_build_status(&self, next_key: Option<Bytes>) -> IndexStatus {
-        match next_key {
-            Some(next_key) if self.is_rebuilding() => IndexStatus::Rebuilding { next_key },
-            Some(next_key) => IndexStatus::Building { next_key },
-            None => IndexStatus::Ready,
-        }
+    /// The status once the build has reached `next_key`, or the end of the table, after `row_count` rows.
+    pub fn create_build_status(&self, next_key: Option<Bytes>, row_count: u64) -> IndexStatus {
+        let is_rebuild = self.is_rebuilding();
+        next_key.map_or(IndexStatus::Ready, |next_key| IndexStatus::Scanning { next_key, row_count, is_rebuild })
+    }
+
+    pub fn get_scanned_row_count(&self) -> u64 {
+        if let IndexStatus::Scanning { row_count, .. } = self.status { row_count } else { 0 }
+    }
+
+    /// `None` if the index is ready or its build has failed.
+    pub fn to_build_info(&self, table: &Name) -> Option<IndexBuildInfo> {
+        self.get_next_build_key().map(|_| IndexBuildInfo {
+            table: table.clone(),
+            index: self.name.clone(),
+            is_migration: self.is_rebuilding(),
+            scanned_row_count: self.get_scanned_row_count(),
+        })
     }
 
     pub fn to_info(&self) -> IndexInfo {

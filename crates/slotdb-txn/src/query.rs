@@ -66,6 +66,7 @@ impl Snapshot {
             Query::Results { .. } => return Err(InvalidInput::new("results cannot be read from a snapshot").into()),
             Query::Retention => return Err(InvalidInput::new("the retention cannot be read from a snapshot").into()),
             Query::Tables => QueryResult::Tables(self.catalog.list_tables()),
+            Query::IndexBuilds => QueryResult::IndexBuilds(self.catalog.list_index_builds()),
             Query::TableCreation { table } => {
                 QueryResult::TableCreation(get_creation_position(self.catalog.get_table(table)?.keyspace))
             }

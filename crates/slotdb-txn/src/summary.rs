@@ -56,7 +56,11 @@ impl WriteSummary {
     fn affects_known_tables(&self, state: &State, query: &Query) -> Result<bool, InvalidInput> {
         let catalog = state.get_catalog();
         let (keyspace, range) = match query {
-            Query::Tables | Query::Retention | Query::TableCreation { .. } | Query::Results { .. } => return Ok(false),
+            Query::Tables
+            | Query::IndexBuilds
+            | Query::Retention
+            | Query::TableCreation { .. }
+            | Query::Results { .. } => return Ok(false),
             // A summary omits the keyspace of idempotency keys.
             Query::KeyVerdict { .. } => return Ok(true),
             Query::Conflicts { .. } => return Ok(self.keyspaces.contains_key(&CONFLICTS)),

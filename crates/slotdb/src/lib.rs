@@ -9,9 +9,9 @@ mod runtime;
 mod value;
 
 pub use api::{
-    Conflicts, CursorPage, Database, IndexDefinition, InsertReceipt, KeyVerdict, KeyedRun, Lookup, Page, Pages,
-    ReadWriteTransaction, Scan, TransactionBuilder, Verdict, Watch, WatchItem, WatchOptions, WriteReport,
-    create_deleted_range, create_key_range,
+    Conflicts, CursorPage, Database, DuplicateGroup, IndexDefinition, IndexViolations, InsertReceipt, KeyVerdict,
+    KeyedRun, Lookup, Page, Pages, ReadWriteTransaction, Scan, TransactionBuilder, Verdict, Watch, WatchItem,
+    WatchOptions, WriteReport, create_deleted_range, create_key_range,
 };
 pub use runtime::ConnectOptions;
 #[cfg(feature = "host")]
@@ -20,8 +20,8 @@ pub use slotdb_client::{Acknowledgement, ClientError as Error, ClientLimits, Ref
 pub use slotdb_format::ids::{DatabaseId, IntentId, Position};
 pub use slotdb_format::model::{
     Allocation, Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal,
-    FailedCheck, FailureReason, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, MutationResult, Outcome,
-    RetentionStatus, Route, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo, TableOptions, Value,
+    FailedCheck, FailureReason, IndexBuildInfo, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, MutationResult,
+    Outcome, RetentionStatus, Route, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo, TableOptions, Value,
 };
 pub use slotdb_format::time::Timestamp;
 pub use slotdb_format::wire::{FlowStatus, NodeRole, NodeStatus, WriteLimit, ZonalBucketStatus, ZonalNodeStatus};

@@ -2,6 +2,7 @@
 
 mod connect;
 mod history;
+mod indexes;
 pub mod output;
 pub mod read;
 mod schema;
@@ -31,6 +32,8 @@ pub enum DataCommand {
     DropIndex(Invocation<schema::DropIndexArgs>),
     /// Set how long history and idempotency keys are kept.
     SetRetention(Invocation<schema::RetentionArgs>),
+    /// List the rows that keep an index from being built, such as the duplicates under a unique one.
+    IndexViolations(Invocation<indexes::ViolationArgs>),
     /// Show the retention settings, the oldest readable time and the size of the history.
     Retention(Invocation<NoArgs>),
     /// Give up the history, and wait until every deleted or overwritten value is erased.
@@ -98,6 +101,7 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::DropTable(invocation) => invocation.run(schema::drop_table).await,
         DataCommand::DropIndex(invocation) => invocation.run(schema::drop_index).await,
         DataCommand::SetRetention(invocation) => invocation.run(schema::set_retention).await,
+        DataCommand::IndexViolations(invocation) => invocation.run(indexes::list_violations).await,
         DataCommand::Retention(invocation) => invocation.run(history::show_retention).await,
         DataCommand::Purge(Invocation { args, json, connection }) => {
             history::purge_history(args, &connection, &mut Printer::new(json)).await

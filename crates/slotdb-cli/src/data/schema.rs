@@ -8,6 +8,7 @@ use serde_json::json;
 use slotdb::{Database, IndexDefinition, TableInfo, TableOptions};
 
 use super::NoArgs;
+use super::indexes::report_build_progress;
 use super::output::{Printer, escape_controls};
 use crate::confirmation::ConfirmationArgs;
 
@@ -81,7 +82,11 @@ pub async fn create_index(
     printer: &mut Printer,
 ) -> anyhow::Result<ExitCode> {
     let definition = IndexDefinition::new(&args.index, args.paths);
-    database.create_index(&args.table, if args.unique { definition.unique() } else { definition }).await?;
+    let creation = database.create_index(&args.table, if args.unique { definition.unique() } else { definition });
+    tokio::select! {
+        result = creation => result?,
+        never = report_build_progress(database, &args.table, &args.index) => match never {},
+    }
     let result = json!({ "table": args.table, "index": args.index });
     printer.print_item(&result, |_| format!("index {} is ready", args.index))?;
     Ok(ExitCode::SUCCESS)

@@ -101,6 +101,10 @@ fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
     }
     put_row(&leader, &["users", "indexed", &json!({ "email": create_secret("indexed") }).to_string()]);
     put_row(&leader, &["dropped", "1", &quote("dropped")]);
+    let duplicate_keys = [create_secret("deleted"), create_secret("overwritten")];
+    duplicate_keys.iter().for_each(|key| _ = put_row(&leader, &["users", key, r#"{"n":1}"#]));
+    leader.run_client(&["create-index", "users", "by_n", "n", "--unique"]).expect_error(&duplicate_keys[0]);
+    duplicate_keys.iter().for_each(|key| _ = run_client(&leader, &["delete", "users", key]));
     let check = json!({ "condition": "exists", "table": "users", "key": create_secret("rejected") });
     let rejected = json!({ "idempotency_key": "once", "checks": [check], "mutations": [] });
     let verdict = commit_transaction(&leader, &rejected);

@@ -12,6 +12,7 @@ mod export_destination;
 mod history;
 mod identity;
 mod import_dialects;
+mod indexes;
 mod maintenance;
 mod process;
 mod providers;

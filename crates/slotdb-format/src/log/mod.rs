@@ -19,7 +19,7 @@ pub use effect_ref::{EffectRef, KeyHash};
 pub use entries::{EffectLocation, Entries, EntriesBuilder, EntryBuffer, EntryRef};
 pub use entry::{Effect, Entry, Origin, StateKey};
 pub use insert_ref::InsertRef;
-pub use outcome::{StoredOutcome, StoredReason, StoredRejection, StoredVerdict, deserialize_message};
+pub use outcome::{StoredOutcome, StoredReason, StoredRejection, StoredVerdict};
 pub use slot::{DatabaseSeal, EpochHeader, Slot};
 pub use slot_codec::FENCE_OBJECT;
 pub use zonal::{ZonalBucketId, ZonalQuorum};

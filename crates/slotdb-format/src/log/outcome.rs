@@ -158,7 +158,7 @@ impl From<StoredReason> for FailureReason {
 }
 
 /// Decodes a stored error message. In formats 1 and 2, that of a failed index build ended with a row's indexed values.
-pub fn deserialize_message<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+fn deserialize_message<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
     let message = String::deserialize(deserializer)?;
     Ok(match message.split_once(") both have the indexed values (") {
         Some((start, _)) => format!("{start}) have the same indexed values"),

@@ -23,8 +23,8 @@ pub use intent::{Intent, Operation, Route, Submission, TableOptions};
 pub use key::split_parts;
 pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
 pub use query::{
-    Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexInfo, Query, QueryResult, ReadRequest, ReadResponse,
-    ReadTimeouts, TableInfo,
+    Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexBuildInfo, IndexInfo, Query, QueryResult, ReadRequest,
+    ReadResponse, ReadTimeouts, TableInfo,
 };
 pub use retention::RetentionStatus;
 pub use transaction::{

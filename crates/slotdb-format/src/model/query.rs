@@ -98,6 +98,8 @@ pub enum Query {
     },
     /// The retention settings, and the extent and size of the history. No snapshot answers it.
     Retention,
+    /// The indexes that are being built or wait for that.
+    IndexBuilds,
 }
 
 impl Query {
@@ -166,6 +168,7 @@ pub enum QueryResult {
     },
     Results(Vec<MutationResult>),
     Retention(Box<RetentionStatus>),
+    IndexBuilds(Vec<IndexBuildInfo>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,8 +184,18 @@ pub struct IndexInfo {
     pub paths: Vec<String>,
     pub is_unique: bool,
     pub is_ready: bool,
-    /// Why the build stopped: for example, two existing rows violate uniqueness.
+    /// Why the build stopped. Every token may read it, so it names no row.
     pub build_error: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexBuildInfo {
+    pub table: Name,
+    pub index: Name,
+    /// The index is being migrated from format 1. Its scans wait, and no node is ready.
+    pub is_migration: bool,
+    /// The rows that the build has read, as of about a second ago. Indexes are built one at a time.
+    pub scanned_row_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

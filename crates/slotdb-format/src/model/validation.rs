@@ -121,7 +121,7 @@ impl ReadRequest {
             }
             Query::Tables | Query::Results { .. } => Ok(()),
             Query::KeyVerdict { idempotency_key } => validate_idempotency_key(idempotency_key),
-            Query::Retention => Ok(()),
+            Query::Retention | Query::IndexBuilds => Ok(()),
             Query::TableCreation { table } => validate_table_name(table),
             query if *query == Query::FEATURE_PROBE => Ok(()),
             Query::Conflicts { limit, .. } => {

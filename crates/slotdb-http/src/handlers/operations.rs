@@ -36,6 +36,9 @@ pub async fn get_readiness(call: Call) -> CallResult {
         return Err(ApiError::for_unavailability(older_format.to_string()));
     }
     match staleness_ms {
+        Some(..=MAX_READY_STALENESS_MS) if call.context.node.has_rebuilding_index() => Err(
+            ApiError::for_unavailability("indexes are being rebuilt from format 1; `slotdb status` shows the progress"),
+        ),
         Some(..=MAX_READY_STALENESS_MS) => Ok(Json(json!({ "status": "ok" })).into_response()),
         Some(age_ms) => Err(ApiError::for_unavailability(format!("the node was last current {age_ms} ms ago"))),
         None => Err(ApiError::for_unavailability("the node has not caught up with the log yet")),

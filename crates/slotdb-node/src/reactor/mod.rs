@@ -116,6 +116,7 @@ impl Reactor {
             self.context.identity.seal.get_or_init(|| seal.clone());
         }
         *self.context.older_format.lock() = self.node.get_older_format();
+        self.context.has_rebuilding_index.store(self.node.has_rebuilding_index(), Ordering::Relaxed);
         *self.context.flow_status.lock() = self.node.get_flow_status();
         *self.context.zonal.leader_status.lock() = self.node.get_zonal_status();
         self.outputs.dispatch_outputs(&mut self.node);

@@ -147,7 +147,7 @@ impl Access {
                 query.iter_watched_ranges().try_for_each(|(table, _)| check_read(table))
             }
             Query::KeyVerdict { .. } | Query::Results { .. } => self.check_key_resolution(),
-            Query::Tables | Query::Retention | Query::TableCreation { .. } => Ok(()),
+            Query::Tables | Query::IndexBuilds | Query::Retention | Query::TableCreation { .. } => Ok(()),
             Query::Conflicts { .. } if *query == Query::FEATURE_PROBE => Ok(()),
             Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".to_owned()),
         }

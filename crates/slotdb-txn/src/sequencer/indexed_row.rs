@@ -4,10 +4,10 @@ use bytes::Bytes;
 use slotdb_format::block::Record;
 use slotdb_format::collections::HashMap;
 use slotdb_format::log::{Effect, StateKey, StoredValue};
-use slotdb_format::model::{InvalidInput, Key};
+use slotdb_format::model::InvalidInput;
 use slotdb_format::time::Timestamp;
 
-use crate::index::{Index, create_entry_value};
+use crate::index::{DUPLICATE_ERROR, Index, UNINDEXABLE_ERROR, create_entry_value};
 
 /// A row that the index does not omit.
 pub(super) struct IndexedRow {
@@ -46,14 +46,13 @@ pub(super) fn create_entry_effects(
             effects.extend(entry_key.ok().filter(|_| !index.is_unique).map(|key| Effect { key, value: None }));
             continue;
         }
-        let entry_key = entry_key?;
+        let entry_key = entry_key.map_err(|_| InvalidInput::new(UNINDEXABLE_ERROR))?;
         if index.is_unique {
             let entry = get_later_write(&entry_key).map_or(stored_entry, |record| Some(record?.value));
             let stored_owner = entry.and_then(|entry| Some(entry.get_live_value(time)?.as_bytes().clone()));
             let owner = owners.insert(entry_key.key.clone(), key.key.clone()).or(stored_owner);
-            if let Some(owner) = owner.filter(|owner| *owner != key.key) {
-                let [first, second] = [owner, key.key].map(Key::from_encoded);
-                return Err(InvalidInput(format!("rows {first} and {second} have the same indexed values")));
+            if owner.is_some_and(|owner| owner != key.key) {
+                return Err(InvalidInput::new(DUPLICATE_ERROR));
             }
         }
         effects.push(Effect { key: entry_key, value: Some(create_entry_value(&key.key, expires_at)) });

@@ -86,8 +86,10 @@ pub(super) fn create_index(
             format!("the table has the limit of {MAX_INDEXES_PER_TABLE} indexes")
         }
         None => {
-            let (keyspace, status) =
-                (allocate_keyspace(view.position), IndexStatus::Building { next_key: Bytes::new() });
+            let (keyspace, status) = (
+                allocate_keyspace(view.position),
+                IndexStatus::Scanning { next_key: Bytes::new(), row_count: 0, is_rebuild: false },
+            );
             let index_number = table.indexes.len();
             table.indexes.push(Index { name: name.clone(), keyspace, paths: paths.to_vec(), is_unique, status });
             return Ok(start_build(view, table, index_number)?);
@@ -102,16 +104,18 @@ fn start_build(view: &mut View<'_, '_>, table: Table, index_number: usize) -> Re
     let mut run = view.scan(table.keyspace, &Bytes::new(), MAX_FIRST_STEP_ROWS)?;
     run.truncate(MAX_FIRST_STEP_ROWS);
     let (mut next_key, mut rows, mut step_bytes) = (run.last_key.as_deref().map(get_successor), Vec::new(), 0);
+    let mut row_count = 0;
     for (key, record) in run.into_present_records() {
         step_bytes += key.len() + record.value.get_value_bytes() * index.paths.len();
         if step_bytes > MAX_FIRST_STEP_BYTES {
             next_key = Some(key);
             break;
         }
+        row_count += 1;
         rows.extend(IndexedRow::new(index, StateKey { keyspace: table.keyspace, key }, &record.value));
     }
     let (mut effects, status) = match create_entry_effects(index, rows, view.time, |_| None) {
-        Ok(effects) => (effects, index.create_build_status(next_key)),
+        Ok(effects) => (effects, index.create_build_status(next_key, row_count)),
         Err(error) => (Vec::new(), IndexStatus::Failed(error.0)),
     };
     effects.extend(create_status_effects(view.catalog, table, index_number, status, view.position));

@@ -87,7 +87,7 @@ fn a_unique_build_fails_on_a_duplicate_that_is_written_after_its_snapshot() {
     database.submit(write_rows([create_numbered_seat(-1, 29, None)]));
     database.finish_background_work();
     let error = database.execute_query(&create_scan("seats", Some("n"), KeyRange::all())).unwrap_err();
-    assert!(error.to_string().contains("rows (-1) and (29) have the same"), "{error}");
+    assert!(error.to_string().contains("some rows have the same indexed values"), "{error}");
 }
 
 #[test]

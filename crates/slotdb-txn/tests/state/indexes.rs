@@ -96,14 +96,33 @@ fn a_live_build_includes_concurrent_writes_and_survives_failover() {
 }
 
 #[test]
-fn a_failed_build_reports_the_rows_is_deleted_and_can_be_repeated() {
+fn a_build_counts_each_row_once_across_failovers() {
+    let mut database = TestDatabase::new();
+    database.commit(write_rows((0..31).map(|key| put_number(key, 0))));
+    database.flush_to_checkpoint();
+    database.commit(create_index("seats", "n", false));
+    let mut counts = Vec::new();
+    while let [build] = &database.state.get_catalog().list_index_builds()[..] {
+        if counts.last() != Some(&build.scanned_row_count) {
+            counts.push(build.scanned_row_count);
+            database.replace_leader();
+        }
+        database.run_background_step();
+        database.commit_all();
+    }
+    assert_eq!(counts, Vec::from_iter((3..=30).step_by(3)));
+    assert!(!database.state.get_catalog().has_rebuilding_index());
+}
+
+#[test]
+fn a_failed_build_names_no_row_is_deleted_and_can_be_repeated() {
     let mut database = TestDatabase::new();
     database.commit(write_rows((0..20).map(|key| put_number(key, key % 19))));
     database.flush_to_checkpoint();
     let keyspaces = database.collect_user_keyspaces();
     database.commit(create_index("seats", "n", true));
     database.finish_background_work();
-    assert_eq!(get_index_info(&database).build_error.unwrap(), "rows (0) and (19) have the same indexed values");
+    assert_eq!(get_index_info(&database).build_error.unwrap(), "some rows have the same indexed values");
     database.flush_to_checkpoint();
     assert_eq!(database.collect_user_keyspaces(), keyspaces);
     database.commit(write_rows([put_number(19, 19)]));
@@ -269,6 +288,8 @@ fn a_format_1_index_is_rebuilt_across_a_failover_and_never_scanned_incomplete() 
             assert!(database.execute_query(&scan).is_err());
             let is_rebuilding = database.state.get_catalog().is_index_rebuilding(&"seats".into(), &"n".into());
             assert_eq!(is_rebuilding, status == ready_status);
+            assert_eq!(database.state.get_catalog().has_rebuilding_index(), is_rebuilding);
+            assert_eq!(database.state.get_catalog().list_index_builds()[0].is_migration, is_rebuilding);
             if is_rebuilding {
                 let (range, position) = (KeyRange::all(), database.state.get_position());
                 let check = Check::RangeUnchanged { table: "seats".into(), index: Some("n".into()), range, position };

@@ -4,6 +4,7 @@ pub(crate) mod cursor;
 mod database;
 #[cfg(feature = "embedded")]
 mod embedded;
+mod index_violations;
 mod keyed_run;
 mod keys;
 mod read;
@@ -16,6 +17,7 @@ mod write;
 
 pub use cursor::CursorPage;
 pub use database::Database;
+pub use index_violations::{DuplicateGroup, IndexViolations};
 pub use keyed_run::KeyedRun;
 pub use keys::KeyVerdict;
 pub use read::{Conflicts, Lookup};

@@ -5,11 +5,16 @@ use std::time::Duration;
 use slotdb_format::model::{Name, Operation, Query, QueryResult};
 
 use super::{Database, convert_to_ms, create_mismatch_error};
-use crate::{Consistency, IndexInfo, InvalidInput, Position, Result, RetentionStatus, TableInfo, TableOptions};
+use crate::{
+    Consistency, IndexBuildInfo, IndexInfo, InvalidInput, Position, Result, RetentionStatus, TableInfo, TableOptions,
+};
 
 /// The interval between checks of an index doubles from the first to the second.
 const MIN_INDEX_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INDEX_POLL_INTERVAL: Duration = Duration::from_millis(16);
+
+/// The most duplicated values, and the most rows of each, in the error of a failed build.
+const MAX_LISTED_VIOLATIONS: usize = 20;
 
 /// A secondary index on JSON fields.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +44,7 @@ impl Database {
 
     /// Builds an index on a live table and waits until it is ready, however long the build takes.
     /// If the wait fails or is dropped, the build continues, and the same call waits again.
+    /// The error of a failed build lists the first results of [`Self::find_index_violations`].
     pub async fn create_index(&self, table: &str, index: IndexDefinition) -> Result<()> {
         let IndexDefinition { name, paths, is_unique } = index;
         self.change_schema(Operation::CreateIndex { table: table.into(), name: name.clone(), paths, is_unique })
@@ -48,7 +54,12 @@ impl Database {
         loop {
             match database.get_index(table, &name).await? {
                 IndexInfo { build_error: Some(cause), .. } => {
-                    return Err(InvalidInput(format!("index {name:?} cannot be built: {cause}")).into());
+                    let mut message = format!("index {name:?} cannot be built: {cause}");
+                    match self.find_index_violations(table, &name, MAX_LISTED_VIOLATIONS).await {
+                        Ok(violations) => message += &violations.to_string(),
+                        Err(error) => message += &format!("; the scan for those rows failed: {error}"),
+                    }
+                    return Err(InvalidInput(message).into());
                 }
                 IndexInfo { is_ready: true, .. } => return Ok(()),
                 _ => tokio::time::sleep(interval).await,
@@ -71,6 +82,15 @@ impl Database {
     pub async fn list_tables(&self) -> Result<Vec<TableInfo>> {
         match self.query(Query::Tables).await?.result {
             QueryResult::Tables(tables) => Ok(tables),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// The progress of the indexes that are being built, or migrated from format 1.
+    pub async fn list_index_builds(&self) -> Result<Vec<IndexBuildInfo>> {
+        self.require_current_nodes("the query for index builds").await?;
+        match self.query(Query::IndexBuilds).await?.result {
+            QueryResult::IndexBuilds(builds) => Ok(builds),
             _ => Err(create_mismatch_error()),
         }
     }

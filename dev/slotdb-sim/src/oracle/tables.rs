@@ -132,6 +132,7 @@ impl Tables {
             }
             Query::Results { .. }
             | Query::Tables
+            | Query::IndexBuilds
             | Query::Retention
             | Query::TableCreation { .. }
             | Query::Changes { .. }

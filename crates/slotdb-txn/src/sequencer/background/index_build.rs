@@ -27,12 +27,16 @@ pub(super) struct IndexBuild {
     pub index: Index,
     /// Where the next job starts. `None` once a job has reached the end of the table.
     unscanned_key: Option<Bytes>,
+    /// The rows of the appended chunks, and those before them.
+    row_count: u64,
     progress_due_at: Timestamp,
     pub pipeline: Pipeline<BuildChunk>,
 }
 
 pub(super) struct BuildChunk {
     pub rows: Vec<IndexedRow>,
+    /// Includes the rows that the index omits.
+    pub row_count: u64,
     /// `None` in the last chunk of the table.
     pub next_key: Option<Bytes>,
 }
@@ -47,6 +51,7 @@ impl IndexBuild {
                 unscanned_key: Some(index.get_next_build_key()?),
                 table_keyspace: table.keyspace,
                 index: index.clone(),
+                row_count: index.get_scanned_row_count(),
                 progress_due_at: Timestamp(0),
                 pipeline: Pipeline::default(),
             })
@@ -78,13 +83,14 @@ impl IndexBuild {
         ))
     }
 
-    /// The status to record, if any, in the entry at `time` that indexes the rows below `next_key`.
-    pub fn advance_status(&mut self, next_key: Option<Bytes>, time: Timestamp) -> Option<IndexStatus> {
+    /// The status to record, if any, in the entry at `time` that indexes `row_count` more rows, up to `next_key`.
+    pub fn advance_status(&mut self, next_key: Option<Bytes>, row_count: u64, time: Timestamp) -> Option<IndexStatus> {
+        self.row_count += row_count;
         if next_key.is_some() && time < self.progress_due_at {
             return None;
         }
         self.progress_due_at = Timestamp(time.0 + PROGRESS_INTERVAL_MS);
-        Some(self.index.create_build_status(next_key))
+        Some(self.index.create_build_status(next_key, self.row_count))
     }
 }
 
@@ -96,10 +102,11 @@ async fn prepare_chunks(snapshot: Snapshot, index: Index, start: StateKey) -> Re
     let (mut scanner, mut budget, mut chunks) =
         (snapshot.create_scanner(&request), JobBudget::new(&snapshot), Vec::new());
     loop {
-        let mut rows = Vec::new();
+        let (mut rows, mut row_count) = (Vec::new(), 0);
         let visit = |block: &RowBlock, row_index| {
             budget.add_read_bytes(ROW_OVERHEAD_BYTES);
             if let Some(Record { value, .. }) = block.get_record(row_index) {
+                row_count += 1;
                 budget.add_read_bytes(value.get_value_bytes() * index.paths.len());
                 // A shared key would keep the block, with its values, in memory.
                 let key = StateKey { keyspace, key: Bytes::copy_from_slice(block.get_key(row_index)) };
@@ -116,7 +123,7 @@ async fn prepare_chunks(snapshot: Snapshot, index: Index, start: StateKey) -> Re
         }
         budget.finish_chunk();
         let is_last = next_key.is_none() || budget.is_job_full();
-        chunks.push(BuildChunk { rows, next_key });
+        chunks.push(BuildChunk { rows, row_count, next_key });
         if is_last {
             return Ok(chunks);
         }

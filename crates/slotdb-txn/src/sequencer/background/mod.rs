@@ -158,7 +158,7 @@ impl Sequencer {
             let (later_writes, entry_time) = (self.get_later_writes(position), self.get_batch_time(time));
             let result = create_entry_effects(&build.index, chunk.rows, entry_time, |key| later_writes.get_write(key));
             let (mut effects, status) = match result {
-                Ok(effects) => (effects, build.advance_status(chunk.next_key, entry_time)),
+                Ok(effects) => (effects, build.advance_status(chunk.next_key, chunk.row_count, entry_time)),
                 Err(error) => (Vec::new(), Some(IndexStatus::Failed(error.0))),
             };
             if let Some((status, (table, index_number))) = status.zip(build.find_index(&self.catalog)) {
