@@ -5,7 +5,7 @@ use std::time::Duration;
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
 use slotdb_format::limits::MAX_UNFOLDED_BYTES;
 use slotdb_format::model::{Consistency, Insert, Operation, Query, ReadResponse, Route, Verdict};
-use slotdb_format::wire::{NodeStatus, ZonalNodeStatus};
+use slotdb_format::wire::{NodeStatistics, NodeStatus, ZonalNodeStatus};
 
 use super::{ClientError, RefusalReason};
 
@@ -60,6 +60,10 @@ pub enum Request {
     },
     Status,
     ZonalStatus,
+    /// See [`slotdb_format::wire::ClientRequest::Statistics`].
+    Statistics {
+        writer_hashes: Vec<u64>,
+    },
     /// Completes with [`Reply::Folded`] when every insert acknowledged so far is in the log.
     WaitUntilFolded,
 }
@@ -74,6 +78,7 @@ pub enum Reply {
     },
     Status(Box<NodeStatus>),
     ZonalStatus(Box<ZonalNodeStatus>),
+    Statistics(Box<NodeStatistics>),
     /// The client's last position.
     Folded(Position),
 }

@@ -328,6 +328,7 @@ impl Client {
                 Ok((Body::Read { request: Box::new(request), selects_unfolded }, size_bytes))
             }
             Request::Status => Ok((Body::Status, 0)),
+            Request::Statistics { writer_hashes } => Ok((Body::Statistics { writer_hashes }, 0)),
             Request::ZonalStatus => Ok((Body::ZonalStatus, 0)),
             Request::WaitUntilFolded => Ok((Body::WaitUntilFolded(self.unfolded.get_newest_request()), 0)),
         }
@@ -374,6 +375,9 @@ impl Client {
                 (ClientRequest::Read { request_id, request: ReadRequest::clone(request) }, size_bytes + attached_bytes)
             }
             Body::Status => (ClientRequest::Status { request_id }, 0),
+            Body::Statistics { writer_hashes } => {
+                (ClientRequest::Statistics { request_id, writer_hashes: writer_hashes.clone() }, 0)
+            }
             Body::ZonalStatus => (ClientRequest::ZonalStatus { request_id }, 0),
             Body::WaitUntilFolded(_) => unreachable!("a fold waiter expires before it is queued"),
         }

@@ -35,6 +35,9 @@ pub(super) enum Body {
     },
     Status,
     ZonalStatus,
+    Statistics {
+        writer_hashes: Vec<u64>,
+    },
     /// Never sent. Waits for the unfolded inserts up to this request.
     WaitUntilFolded(Option<RequestId>),
 }

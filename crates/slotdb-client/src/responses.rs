@@ -47,6 +47,11 @@ impl Client {
                     self.complete_request(request_id, Reply::ZonalStatus(status));
                 }
             }
+            ClientResponse::Statistics { request_id, statistics } => {
+                if self.remove_request(request_id).is_some() {
+                    self.complete_request(request_id, Reply::Statistics(statistics));
+                }
+            }
             ClientResponse::CreditLimit(limit) => {
                 self.pending.send_queue.credit_limit = limit.try_into().unwrap_or(usize::MAX)
             }

@@ -100,7 +100,9 @@ impl Node {
                 let status = Box::new(self.get_status(now));
                 self.effects.respond(connection_id, ClientResponse::Status { request_id, status });
             }
-            ClientRequest::ZonalStatus { .. } => unreachable!("the driver has the buckets and answers it"),
+            ClientRequest::ZonalStatus { .. } | ClientRequest::Statistics { .. } => {
+                unreachable!("the driver answers it")
+            }
             ClientRequest::Subscribe { is_movable } => self.advisor.add_subscriber(connection_id, is_movable, effects),
             ClientRequest::Ping => effects.respond(connection_id, ClientResponse::Pong),
         }

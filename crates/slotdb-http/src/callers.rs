@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use axum::http::HeaderMap;
 use parking_lot::Mutex;
 use slotdb::{ConnectOptions, Database};
-use slotdb_node::{Access, NodeHandle};
+use slotdb_node::{Access, ClientLabel, NodeHandle, Permission};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -56,6 +56,9 @@ pub struct Caller {
     pub write_budget: ByteBudget,
     json_threads: [Arc<Semaphore>; 2],
     json_runtime: Handle,
+    /// It names the first address and token that used this share. `first_user` is their hash and the token's level.
+    label: Arc<ClientLabel>,
+    first_user: (u64, Permission),
 }
 
 pub struct DirectInserts {
@@ -87,7 +90,8 @@ impl Callers {
         let create_caller = || {
             let [request_budget, response_budget, write_budget] = self.budgets.each_ref().map(ByteBudget::create_share);
             let json_threads = [Arc::new(Semaphore::new(MAX_JSON_THREADS_PER_CALLER)), self.json_threads.clone()];
-            let database = Database::from_node(group.node.clone(), ConnectOptions::default());
+            let label = ClientLabel::new(format_caller(source_address, forwarded_address), access.get_name());
+            let database = Database::from_node(group.node.with_local_label(label.clone()), ConnectOptions::default());
             let direct_inserts = group.direct_inserts.clone();
             Arc::new(Caller {
                 database,
@@ -96,10 +100,16 @@ impl Callers {
                 response_budget,
                 write_budget,
                 json_threads,
+                label,
+                first_user: (hash, access.get_level()),
                 json_runtime: self.default_group.node.get_read_runtime(),
             })
         };
-        group.shares[hash as usize % SHARE_COUNT].get_or_init(create_caller).clone()
+        let caller = group.shares[hash as usize % SHARE_COUNT].get_or_init(create_caller);
+        if caller.first_user != (hash, access.get_level()) {
+            caller.label.mark_as_shared();
+        }
+        caller.clone()
     }
 
     /// Creates the group on the first request of a named token, and again when its rights have changed.
@@ -113,9 +123,19 @@ impl Callers {
     }
 }
 
+/// A forwarded address is shown only if it is one, since any caller can set the header.
+fn format_caller(source_address: Option<IpAddr>, forwarded_address: Option<&[u8]>) -> String {
+    let source = source_address.map_or("an unknown address".to_owned(), |address| address.to_string());
+    match forwarded_address.and_then(|bytes| str::from_utf8(bytes.trim_ascii()).ok()?.parse::<IpAddr>().ok()) {
+        Some(address) => format!("{address} (HTTP, through {source})"),
+        None => format!("{source} (HTTP)"),
+    }
+}
+
 impl CallerGroup {
     fn new(node: &NodeHandle, access: Access) -> Self {
-        let node = node.with_local_access(access.clone());
+        let label = ClientLabel::new("direct inserts (HTTP)".to_owned(), access.get_name());
+        let node = node.with_local_access(access.clone()).with_local_label(label);
         let direct_inserts = Arc::new(DirectInserts {
             database: Database::from_node(node.clone(), ConnectOptions::default()),
             stored_count: AtomicU64::new(0),

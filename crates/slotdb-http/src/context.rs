@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::callers::Callers;
 use crate::metrics::Metrics;
+use crate::request_log::RequestLog;
 
 pub(crate) struct Context {
     pub node: NodeHandle,
@@ -17,5 +18,6 @@ pub(crate) struct Context {
     pub keep_alive_interval: Duration,
     pub watches: Arc<Semaphore>,
     pub metrics: Metrics,
+    pub request_log: RequestLog,
     pub shutdown: CancellationToken,
 }

@@ -21,6 +21,7 @@ use crate::context::Context;
 use crate::error::ApiError;
 use crate::handlers::{operations, read, schema, watch, write};
 use crate::identity::{check_expected_database, check_serving};
+use crate::request_log::OperationName;
 
 struct Endpoint {
     method: Method,
@@ -95,6 +96,7 @@ pub fn create_router(context: &Arc<Context>) -> Router {
             let start = Instant::now();
             let mut response = run_endpoint(context, endpoint, request).await.into_response();
             metrics.record_response(response.status(), start.elapsed());
+            response.extensions_mut().insert(OperationName(endpoint.name));
             response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
             response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
             response

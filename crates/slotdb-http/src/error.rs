@@ -7,6 +7,8 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use slotdb::{Error, InvalidInput, Position, RefusalReason};
 
+use crate::request_log::LoggedError;
+
 #[derive(Debug, Serialize)]
 pub struct ApiError {
     #[serde(skip)]
@@ -89,6 +91,7 @@ impl From<serde_json::Error> for ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let mut response = (self.status, Json(&self)).into_response();
+        response.extensions_mut().insert(LoggedError { kind: self.error, intent_id: self.intent_id });
         let mut set_header = |name, value| response.headers_mut().insert(name, HeaderValue::from_static(value));
         match self.status {
             StatusCode::SERVICE_UNAVAILABLE => _ = set_header(RETRY_AFTER, "1"),

@@ -15,6 +15,7 @@ mod handlers;
 mod identity;
 mod metrics;
 mod representation;
+mod request_log;
 mod server;
 
 pub use server::{HttpOptions, HttpServer};

@@ -68,15 +68,11 @@ impl Metrics {
         }
     }
 
-    pub fn encode_text(
-        &self,
-        status: &NodeStatus,
-        flow: FlowStatus,
-        zonal: &ZonalNodeStatus,
-    ) -> prometheus::Result<String> {
+    pub fn encode_text(&self, status: &NodeStatus, node: &NodeHandle) -> prometheus::Result<String> {
         let mut families = convert_status(status)?.gather();
-        families.extend(convert_flow_status(flow)?.gather());
-        families.extend(convert_zonal_status(zonal)?.gather());
+        families.extend(convert_flow_status(node.get_flow_status())?.gather());
+        families.extend(convert_zonal_status(&node.get_zonal_status())?.gather());
+        families.extend(node.gather_statistics()?);
         families.extend(self.registry.gather());
         TextEncoder::new().encode_to_string(&families)
     }

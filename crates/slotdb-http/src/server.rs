@@ -14,6 +14,7 @@ use axum::http::HeaderValue;
 use axum::http::header::CONNECTION;
 use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
+use futures::TryFutureExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -32,6 +33,7 @@ use crate::context::Context;
 use crate::endpoints::create_router;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
+use crate::request_log::{LoggedRequest, RequestLog};
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -93,6 +95,7 @@ impl HttpServer {
         let context = Arc::new(Context {
             callers: Callers::new(&node, options.max_buffered_bytes),
             metrics: Metrics::new(&node),
+            request_log: RequestLog::default(),
             node,
             stall_timeout: options.stall_timeout,
             keep_alive_interval: options.keep_alive_interval,
@@ -205,7 +208,11 @@ async fn serve_stream(
         if let Some(reached_limit) = &reached_limit {
             request.extensions_mut().insert(reached_limit.clone());
         }
-        router.call(request)
+        let logged_request = LoggedRequest::new(request.headers(), source_address);
+        router.call(request).map_ok(|mut response| {
+            context.request_log.finish_request(logged_request, &mut response);
+            response
+        })
     });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())

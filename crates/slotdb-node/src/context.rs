@@ -10,7 +10,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use slotdb_cluster::OlderFormat;
 use slotdb_format::ids::{ConnectionId, DatabaseId};
-use slotdb_format::wire::{FlowStatus, NodeStatus};
+use slotdb_format::wire::{FlowStatus, NodeStatistics, NodeStatus};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -20,8 +20,9 @@ use crate::clients::ClientRegistry;
 use crate::identity::Identity;
 use crate::inputs::InputQueue;
 use crate::read_executor::ReadExecutor;
+use crate::statistics::{Statistics, convert_histogram};
 use crate::zonal::Zonal;
-use crate::{NodeError, NodeOptions, Runtimes};
+use crate::{Access, NodeError, NodeOptions, Runtimes};
 
 pub struct Context {
     pub options: NodeOptions,
@@ -33,6 +34,7 @@ pub struct Context {
     pub inputs: InputQueue,
     pub clients: ClientRegistry,
     pub reads: ReadExecutor,
+    pub statistics: Arc<Statistics>,
     /// See [`NodeOptions::peer_block_file`].
     pub are_peers_blocked: watch::Sender<bool>,
     /// See `Node::is_potential_standby`.
@@ -65,6 +67,7 @@ impl Context {
             identity: Identity::new(database_id, &options),
             watched_addresses: Mutex::default(),
             zonal,
+            statistics: Arc::default(),
             options,
             runtimes,
             are_peers_blocked: watch::Sender::new(false),
@@ -116,6 +119,13 @@ impl Context {
                 context.stop(Err(NodeError::Internal(format!("the {name} task panicked"))));
             }
         });
+    }
+
+    /// It does not wait for the node's thread.
+    pub fn get_statistics(&self, access: &Access, writer_hashes: &[u64]) -> NodeStatistics {
+        let report = self.statistics.create_report(self.options.bucket.get_request_counts(), access, writer_hashes);
+        let write_durations = convert_histogram(&self.clients.write_durations);
+        NodeStatistics { flow: *self.flow_status.lock(), write_durations, ..report }
     }
 
     /// Adds what the state machine cannot see: the database id, checkpoint requests, local reads and early refusals.

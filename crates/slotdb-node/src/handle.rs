@@ -21,7 +21,7 @@ use crate::inputs::Event;
 use crate::reactor::Reactor;
 use crate::warming::{keep_connections_warm, keep_zonal_buckets_warm};
 use crate::zonal::Zonal;
-use crate::{Access, NodeError, NodeOptions, Runtimes, Security, connections};
+use crate::{Access, ClientLabel, NodeError, NodeOptions, Runtimes, Security, connections};
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the last messages and store requests may take after the state machine has stopped.
@@ -63,6 +63,9 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes) -> Result<NodeHandl
         let _runtime = context.runtimes.client.enter();
         connections::bind_listener(context.options.listen_address)?
     };
+    let collector = context.statistics.clone().collect_windows(checkpoints.service.clone());
+    context.spawn_essential_task(&context.runtimes.background, "statistics", collector);
+    context.spawn_client_task(context.statistics.clone().probe_scheduling_delay());
     let clock = Clock::new(context.options.clock_offset_ms);
     let config = NodeConfig {
         node_id: NodeId(rand::random()),
@@ -98,7 +101,9 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes) -> Result<NodeHandl
     if let Some(security) = &context.options.security {
         context.spawn_task(&runtimes.background, security.clone().follow_directory());
     }
-    let handle = NodeHandle { address, local_access: Access::ADMIN, owner: Arc::new(Owner(context.clone())) };
+    let local_label = ClientLabel::new("in-process".to_owned(), Access::ADMIN.get_name());
+    let handle =
+        NodeHandle { address, local_access: Access::ADMIN, local_label, owner: Arc::new(Owner(context.clone())) };
     if context.identity.accepts_notices {
         // Callers over HTTP cannot compare database ids, so a cluster that watches this address gets to speak first.
         tokio::time::sleep(2 * connections::WATCH_INTERVAL).await;
@@ -121,6 +126,7 @@ fn drain_tasks(context: Arc<Context>) {
 pub struct NodeHandle {
     address: SocketAddr,
     local_access: Access,
+    local_label: Arc<ClientLabel>,
     owner: Arc<Owner>,
 }
 
@@ -182,11 +188,17 @@ impl NodeHandle {
         Self { local_access, ..self.clone() }
     }
 
+    /// A handle whose in-process connections appear in the statistics as `local_label`.
+    pub fn with_local_label(&self, local_label: Arc<ClientLabel>) -> Self {
+        Self { local_label, ..self.clone() }
+    }
+
     /// An in-process client connection. It starts with the usual hello, and needs neither TLS nor a token.
     pub fn connect_local(&self) -> DuplexStream {
         let context = &self.owner.0;
         let (client_end, node_end) = tokio::io::duplex(LOCAL_BUFFER_BYTES);
-        context.spawn_client_task(connections::serve_local(context.clone(), node_end, self.local_access.clone()));
+        let (access, label) = (self.local_access.clone(), self.local_label.clone());
+        context.spawn_client_task(connections::serve_local(context.clone(), node_end, access, label));
         client_end
     }
 
@@ -194,6 +206,12 @@ impl NodeHandle {
         let (sender, receiver) = oneshot::channel();
         self.owner.0.inputs.push_completion(Event::GetStatus(sender));
         receiver.await.map_err(|_| NodeError::Stopped)
+    }
+
+    /// The node's statistics as Prometheus metrics. They hold no key and no address.
+    pub fn gather_statistics(&self) -> prometheus::Result<Vec<prometheus::proto::MetricFamily>> {
+        let context = &self.owner.0;
+        context.statistics.create_metrics(&context.get_statistics(&Access::ADMIN, &[]))
     }
 
     pub fn get_zonal_status(&self) -> ZonalNodeStatus {

@@ -21,6 +21,7 @@ mod reactor;
 mod read_executor;
 mod reads;
 pub mod security;
+mod statistics;
 mod warming;
 mod zonal;
 
@@ -34,3 +35,4 @@ pub use security::{Access, Permission, Security, check_listen_address};
 pub use slotdb_cluster::NodeTuning;
 pub use slotdb_net::NetError;
 pub use slotdb_store::{Bucket, BucketError, BucketOptions, StorageConfig, ZonalOptions};
+pub use statistics::ClientLabel;

@@ -13,6 +13,7 @@ mod object_client;
 mod read_budgets;
 mod seal;
 mod service;
+mod sizes;
 mod tables;
 mod zonal;
 
@@ -25,6 +26,7 @@ pub use history::{HistoryScanner, LogScanner, recover_state};
 pub use object_client::ObjectClient;
 pub use seal::seal_database;
 pub use service::CheckpointService;
+pub use sizes::estimate_sizes;
 pub use slotdb_checkpoint::StorageError;
 pub use slotdb_history::{UncopiedBatches, read_complete_below};
 pub use tables::create_table_cache;

@@ -25,6 +25,7 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::bucket::counters::RequestCounters;
 use crate::bucket::rate_limits::{RateLimits, RequestClass};
 use crate::bucket::retry::{Access, Backoff, attempt_put, retry_transient_errors};
 use crate::bucket::to_stored_object;
@@ -44,6 +45,7 @@ pub struct ObjectClient {
     read_budgets: Arc<ReadBudgets>,
     hedger: Arc<GetHedger>,
     rate_limits: Arc<RateLimits>,
+    pub(crate) counters: Arc<RequestCounters>,
     /// Without it, every request to a zonal bucket fails.
     zonal_buckets: Option<ZonalBuckets>,
     /// See [`Self::ignore_zonal_buckets`].
@@ -61,6 +63,7 @@ impl ObjectClient {
             read_budgets: Arc::default(),
             hedger: Arc::default(),
             rate_limits: Arc::default(),
+            counters: Arc::default(),
             zonal_buckets: None,
             is_regional_only: false,
             floor_due_at: None,
@@ -71,7 +74,8 @@ impl ObjectClient {
     /// database's zonal buckets.
     pub fn from_bucket(bucket: &Bucket) -> Self {
         let zonal_buckets = Some(ZonalBuckets::new(bucket.clone()));
-        Self { rate_limits: bucket.rate_limits.clone(), zonal_buckets, ..Self::new(bucket.get_object_store()) }
+        let (rate_limits, counters) = (bucket.rate_limits.clone(), bucket.counters.clone());
+        Self { rate_limits, counters, zonal_buckets, ..Self::new(bucket.get_object_store()) }
     }
 
     /// Makes the tasks of [`crate::maintenance`] read the regional bucket alone, which lacks the latest zonal commits.

@@ -110,6 +110,10 @@ impl CheckpointService {
         self.shared.write_requested.notify_one();
     }
 
+    pub fn get_newest_record(&self) -> Arc<CheckpointRecord> {
+        self.shared.newest.borrow().clone()
+    }
+
     /// Records how far the node has applied the log.
     pub fn record_position(&self, position: Position) {
         self.shared.applied_position.store(position.0, Ordering::Relaxed);

@@ -24,7 +24,10 @@ pub use slotdb_format::model::{
     Outcome, RetentionStatus, Route, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo, TableOptions, Value,
 };
 pub use slotdb_format::time::Timestamp;
-pub use slotdb_format::wire::{FlowStatus, NodeRole, NodeStatus, WriteLimit, ZonalBucketStatus, ZonalNodeStatus};
+pub use slotdb_format::wire::{
+    AccessCounts, ClientActivity, ClientUsage, DurationHistogram, FlowStatus, NodeRole, NodeStatistics, NodeStatus,
+    RecentActivity, StoreOperationStatistics, StoredSizes, WriteLimit, WriteStages, ZonalBucketStatus, ZonalNodeStatus,
+};
 pub use slotdb_format::{limits, model};
 #[cfg(feature = "embedded")]
 pub use slotdb_node::{Bucket, BucketOptions, NodeError, NodeHandle, NodeOptions, ZonalOptions};

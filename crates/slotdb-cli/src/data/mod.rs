@@ -1,5 +1,6 @@
 //! The commands that act as a client of running nodes.
 
+mod activity;
 mod connect;
 mod history;
 mod indexes;
@@ -62,7 +63,7 @@ pub enum DataCommand {
     Import(Invocation<transfer::ImportArgs>),
     /// Write one snapshot of a table as JSON Lines or CSV.
     Export(Invocation<transfer::ExportArgs>),
-    /// Show each node's role and lag, writes per PUT, and the cost of requests and of the history.
+    /// Show each node's role and lag, where time goes, the bill, and the cause of slow requests.
     Status(Invocation<status::StatusArgs>),
 }
 

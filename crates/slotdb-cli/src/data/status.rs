@@ -9,10 +9,13 @@ use serde::Serialize;
 use slotdb::{ConnectOptions, Consistency, Database, NodeRole, NodeStatus, RetentionStatus};
 
 use super::ConnectArgs;
+use super::activity::{
+    ActivityReport, Finding, diagnose_activity, format_activity, format_diagnosis, sample_statistics,
+};
 use super::history::format_history;
 use super::output::Printer;
 use super::zonal_status::{ZonalReport, sample_zonal_status};
-use crate::bill::{Prices, RequestUsage, Usage};
+use crate::bill::{Bill, Prices, RequestUsage, Usage};
 
 /// One silent node must not hold up the report.
 const DEFAULT_NODE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -45,6 +48,12 @@ struct Report {
     /// `None` if no node has described it.
     history: Option<HistoryReport>,
     nodes: Vec<NodeReport>,
+    /// `None` if no node has sent its statistics.
+    activity: Option<ActivityReport>,
+    /// At the sampled rates, for the nodes that answered.
+    dollars_per_month: Bill,
+    /// The likeliest cause is first.
+    diagnosis: Vec<Finding>,
 }
 
 #[derive(Serialize)]
@@ -76,16 +85,18 @@ pub async fn show_status(
         options.timeout = DEFAULT_NODE_TIMEOUT;
     }
     let interval = Duration::from_millis(args.sample_ms.into());
-    let (samples, zonal_samples) = tokio::join!(
+    let (samples, zonal_samples, statistics) = tokio::join!(
         join_all(connection.nodes.iter().map(|address| sample_node(address, options.clone(), interval))),
         join_all(connection.nodes.iter().map(|address| sample_zonal_status(address, options.clone(), interval))),
+        sample_statistics(&connection.nodes, &options, interval),
     );
     let zonal = ZonalReport::new(&args.prices, &Vec::from_iter(zonal_samples.into_iter().flatten()));
-    let mut report = create_report(&args, &connection.nodes, samples, zonal);
     // The query reads the bucket, so it follows the samples.
-    if let Some(node) = report.nodes.iter().find(|node| node.status.is_some()) {
-        report.history = read_history(&node.address, options, args.prices.storage_price).await.ok();
-    }
+    let history = match connection.nodes.iter().zip(&samples).find(|(_, samples)| samples.is_ok()) {
+        Some((address, _)) => read_history(address, options, args.prices.storage_price).await.ok(),
+        None => None,
+    };
+    let report = create_report(&args, &connection.nodes, samples, zonal, history, ActivityReport::new(&statistics));
     printer.print_item(&report, format_report)?;
     printer.flush()?;
     let is_healthy = report.database_id.is_some()
@@ -108,7 +119,14 @@ async fn sample_node(address: &str, options: ConnectOptions, interval: Duration)
     Ok([first, database.get_status().await?])
 }
 
-fn create_report(args: &StatusArgs, addresses: &[String], samples: Vec<Samples>, zonal: Option<ZonalReport>) -> Report {
+fn create_report(
+    args: &StatusArgs,
+    addresses: &[String],
+    samples: Vec<Samples>,
+    zonal: Option<ZonalReport>,
+    history: Option<HistoryReport>,
+    activity: Option<ActivityReport>,
+) -> Report {
     let get_rates = |get_count: fn(&NodeStatus) -> u64| {
         samples.iter().flatten().map(move |[first, last]| {
             let elapsed_ms = last.uptime_ms.saturating_sub(first.uptime_ms).max(1);
@@ -137,25 +155,60 @@ fn create_report(args: &StatusArgs, addresses: &[String], samples: Vec<Samples>,
         status: samples.as_ref().ok().map(|[_, last]| last.clone()),
         error: samples.as_ref().err().map(ToString::to_string),
     });
+    let upload_byte_rate = get_rates(|status| status.put_bytes).fold(0.0, |sum, rate| sum + rate);
+    let get_activity = |get_value: fn(&ActivityReport) -> f64| activity.as_ref().map_or(0.0, get_value);
+    let download_byte_rate = get_activity(|activity| activity.downloaded_bytes_per_second);
+    let history_bytes =
+        history.as_ref().map_or(0, |history| history.retention.archive_bytes + history.retention.checkpoint_bytes);
     let usage = Usage {
-        regional: RequestUsage { put_rate, get_rate, ..RequestUsage::default() },
+        regional: RequestUsage { put_rate, get_rate, upload_byte_rate, download_byte_rate },
         zonal: zonal.as_ref().map(|zonal| zonal.usage).unwrap_or_default(),
-        ..Usage::default()
+        stored_bytes: get_activity(|activity| activity.checkpoint_bytes as f64) + history_bytes as f64,
+        client_byte_rate: get_activity(|activity| activity.client_bytes_per_second),
+        peer_byte_rate: get_activity(|activity| activity.peer_bytes_per_second),
+        node_count: statuses().count(),
     };
+    let bill = args.prices.compute_bill(&usage);
     let total_put_rate = put_rate + usage.zonal.put_rate;
     Report {
         database_id,
         leader_address,
         writes_per_second,
         put_requests_per_second: put_rate,
-        put_megabytes_per_second: get_rates(|status| status.put_bytes).fold(0.0, |sum, rate| sum + rate) / 1e6,
+        put_megabytes_per_second: upload_byte_rate / 1e6,
         get_requests_per_second: get_rate,
         writes_per_put: if total_put_rate > 0.0 { writes_per_second / total_put_rate } else { 0.0 },
-        request_dollars_per_hour: args.prices.compute_bill(&usage).get_request_dollars_per_hour(),
+        request_dollars_per_hour: bill.get_request_dollars_per_hour(),
         zonal,
-        history: None,
+        history,
         nodes: nodes.collect(),
+        dollars_per_month: bill,
+        diagnosis: activity.as_ref().map(diagnose_activity).unwrap_or_default(),
+        activity,
     }
+}
+
+/// What keeps the diagnosis from being complete.
+fn list_omissions(report: &Report) -> Vec<String> {
+    let has_statistics =
+        |address: &str| report.activity.iter().flat_map(|activity| &activity.nodes).any(|node| node.address == address);
+    let nodes = report.nodes.iter().filter_map(|node| match &node.status {
+        None => Some(format!("The node {} does not answer.", node.address)),
+        Some(status) if status.role == NodeRole::Detached => {
+            Some(format!("The node {} cannot reach a leader, so its requests go through the bucket.", node.address))
+        }
+        Some(_) if !has_statistics(&node.address) => {
+            Some(format!("The node {} has sent no statistics. A node before version 0.3 has none.", node.address))
+        }
+        Some(_) => None,
+    });
+    let has_leader = report.nodes.iter().flat_map(|node| &node.status).any(|status| status.role == NodeRole::Leader);
+    let leader = match &report.leader_address {
+        _ if has_leader => None,
+        Some(address) => Some(format!("The leader was not sampled. Add {address} and the other nodes to --nodes.")),
+        None => Some("No node leads, so no transaction can commit.".to_owned()),
+    };
+    nodes.chain(leader).collect()
 }
 
 fn format_report(report: &Report) -> String {
@@ -189,6 +242,7 @@ fn format_report(report: &Report) -> String {
     if let Some(zonal) = &report.zonal {
         text += &(zonal.format_table() + "\n");
     }
+    text.extend(report.activity.as_ref().map(format_activity));
     match &report.database_id {
         Some(database_id) => text += &format!("database: {database_id}\n"),
         None => statuses.for_each(|(address, status)| {
@@ -209,5 +263,6 @@ fn format_report(report: &Report) -> String {
     if let Some(HistoryReport { retention, storage_dollars_per_month }) = &report.history {
         let _ = write!(text, "\n{}, ${storage_dollars_per_month:.2} per month", format_history(retention));
     }
-    text
+    let diagnosis = format_diagnosis(&report.diagnosis, &list_omissions(report));
+    format!("{text}\n\n{}\n{diagnosis}", report.dollars_per_month.format_table())
 }

@@ -19,13 +19,13 @@ fn run_security(command: &str, directory: &Path, arguments: &[&str]) -> Output {
 }
 
 /// Also saves the token as `NAME.token`.
-fn add_token(directory: &Path, arguments: &[&str]) -> String {
+pub fn add_token(directory: &Path, arguments: &[&str]) -> String {
     let token = run_security("add-token", directory, arguments).expect_exit_code(0).stdout.trim().to_owned();
     std::fs::write(directory.join(format!("{}.token", arguments[0])), &token).unwrap();
     token
 }
 
-fn create_http_client(authorities: &str) -> reqwest::Client {
+pub fn create_http_client(authorities: &str) -> reqwest::Client {
     let authorities = reqwest::Certificate::from_pem_bundle(authorities.as_bytes()).unwrap();
     reqwest::Client::builder().no_proxy().tls_certs_only(authorities).build().unwrap()
 }

@@ -7,6 +7,7 @@ mod confirmation;
 mod data;
 #[cfg(target_os = "linux")]
 mod descriptors;
+mod diagnosis;
 mod doctor;
 mod export_destination;
 mod history;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 
-use super::{EncodedSubmission, WriteLimit};
+use super::{EncodedSubmission, NodeStatistics, WriteLimit};
 use crate::codec::{DecodeError, decode_value, take_value};
 use crate::ids::{IntentId, KeyspaceId, Position, RequestId};
 use crate::log::DatabaseSeal;
@@ -42,6 +42,12 @@ pub enum ClientRequest {
         timeout_ms: u32,
         route: Route,
         submission: Arc<Submission>,
+    },
+    /// A node before version 0.3 closes the connection instead of answering.
+    Statistics {
+        request_id: RequestId,
+        /// The response also describes the clients of these writers.
+        writer_hashes: Vec<u64>,
     },
 }
 
@@ -117,6 +123,10 @@ pub enum ClientResponse {
         intent_id: IntentId,
         position: Position,
         results: Vec<MutationResult>,
+    },
+    Statistics {
+        request_id: RequestId,
+        statistics: Box<NodeStatistics>,
     },
 }
 

@@ -6,6 +6,7 @@
 mod client;
 mod credit;
 mod page;
+mod statistics;
 mod submission;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,10 @@ pub use credit::{
 };
 pub use page::EncodedPage;
 pub use page::{EncodedResponse, decode_client_response};
+pub use statistics::{
+    AccessCounts, ClientActivity, ClientUsage, DurationHistogram, MAX_REPORTED_WRITERS, NodeStatistics, RecentActivity,
+    StoreOperationStatistics, StoredSizes, WriteStages,
+};
 pub use submission::{EncodedSubmission, SubmissionGroup, get_timeout_ms};
 
 use crate::ids::DatabaseId;

@@ -64,6 +64,15 @@ impl EncodedResponse {
     pub fn new(request_id: RequestId, result: Result<ReadResponse, RequestError>) -> Self {
         Self { request_id, bytes: encode_value(&ClientResponse::Read { request_id, result }) }
     }
+
+    /// `None` for a result, which is not decoded.
+    pub fn decode_error(&self) -> Option<RequestError> {
+        const ERROR_VARIANT: u32 = 1;
+        match take_value::<(u32, RequestId, u32)>(&self.bytes).ok()? {
+            ((_, _, ERROR_VARIANT), error) => decode_value(error).ok(),
+            _ => None,
+        }
+    }
 }
 
 impl EncodedPage {

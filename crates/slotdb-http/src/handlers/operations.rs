@@ -51,7 +51,7 @@ pub async fn get_status(call: Call) -> CallResult {
 
 pub async fn get_metrics(call: Call) -> CallResult {
     let (status, node) = (read_status(&call).await?, &call.context.node);
-    let text = call.context.metrics.encode_text(&status, node.get_flow_status(), &node.get_zonal_status());
+    let text = call.context.metrics.encode_text(&status, node);
     let text = text.map_err(|error| ApiError::for_unavailability(format!("cannot encode the metrics: {error}")))?;
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response())
 }

@@ -17,6 +17,7 @@ pub use self::latency::LATENCY_BUCKETS_SECONDS;
 use self::latency::create_write_histogram;
 pub use self::output::{ClientOutput, ReadAdmission};
 use crate::budget::Budget;
+use crate::statistics::ResponseMeter;
 
 const MAX_SHARDS: usize = 8;
 const BUFFER_BUDGET_BYTES: usize = 512 << 20;
@@ -50,8 +51,14 @@ impl ClientRegistry {
     }
 
     /// `waker` wakes the connection's task, which must then call [`ClientOutput::flush`].
-    pub fn add_client(&self, connection_id: ConnectionId, writer: FrameWriter, waker: Waker) -> SharedOutput {
-        let output = Arc::new(Mutex::new(ClientOutput::new(writer, waker, self)));
+    pub fn add_client(
+        &self,
+        connection_id: ConnectionId,
+        writer: FrameWriter,
+        waker: Waker,
+        meter: ResponseMeter,
+    ) -> SharedOutput {
+        let output = Arc::new(Mutex::new(ClientOutput::new(writer, waker, meter, self)));
         self.shards[self.get_shard_index(connection_id)].lock().insert(connection_id, output.clone());
         output
     }

@@ -19,6 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::ClientRegistry;
 use crate::budget::{Reservation, get_metered_bytes};
 use crate::read_executor::ReadQueue;
+use crate::statistics::ResponseMeter;
 
 /// A connection with more unsent output is backlogged: its requests are not read, and its
 /// finished reads keep their permits, so that no further read starts.
@@ -38,6 +39,7 @@ const READ_OVERHEAD_BYTES: usize = 4 << 10;
 pub struct ClientOutput {
     writer: FrameWriter,
     waker: Waker,
+    meter: ResponseMeter,
     is_failed: bool,
     /// A response was queued after the last flush.
     is_dirty: bool,
@@ -60,10 +62,11 @@ pub enum ReadAdmission {
 }
 
 impl ClientOutput {
-    pub fn new(writer: FrameWriter, waker: Waker, registry: &ClientRegistry) -> Self {
+    pub fn new(writer: FrameWriter, waker: Waker, meter: ResponseMeter, registry: &ClientRegistry) -> Self {
         Self {
             writer,
             waker,
+            meter,
             is_failed: false,
             is_dirty: false,
             sent_bytes: 0,
@@ -132,6 +135,7 @@ impl ClientOutput {
         }
         self.release_read(request_id);
         self.is_dirty = true;
+        self.meter.record_read_response(response);
         self.writer.queue_frame_body(&response.bytes);
         if self.is_backlogged() {
             self.backlogged_permits.extend(permit);
@@ -167,6 +171,7 @@ impl ClientOutput {
             return;
         }
         self.is_dirty = true;
+        self.meter.record_response(response);
         if self.writer.queue_message(response).is_err() || self.get_queued_bytes() > MAX_OUTPUT_BYTES + BACKLOG_BYTES {
             self.mark_failed();
         }
@@ -207,6 +212,7 @@ impl ClientOutput {
         let result = self.writer.poll_flush(&mut task::Context::from_waker(&self.waker));
         let queued_bytes = self.get_queued_bytes();
         self.sent_bytes += (previous_bytes - queued_bytes) as u64;
+        self.meter.record_sent_bytes(previous_bytes - queued_bytes);
         if !self.is_backlogged() {
             self.backlogged_permits.clear();
             if previous_bytes > BACKLOG_BYTES {

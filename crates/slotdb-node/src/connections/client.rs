@@ -26,6 +26,7 @@ use crate::clients::{ReadAdmission, SharedOutput};
 use crate::context::Context;
 use crate::inputs::{Event, InputQuota, SizedEvent};
 use crate::reads::start_inline_read;
+use crate::statistics::{ClientLabel, RequestMeter};
 
 /// After handling this much, the task lets the other connections of its thread run.
 const YIELD_BYTES: usize = 32 << 10;
@@ -47,7 +48,8 @@ enum CloseReason {
     Overloaded,
 }
 
-pub async fn serve_client(context: &Arc<Context>, connection: Connection, access: Access) {
+pub async fn serve_client(context: &Arc<Context>, connection: Connection, access: Access, label: Arc<ClientLabel>) {
+    let (meter, response_meter) = context.statistics.create_meters(label);
     let connection_id = context.allocate_connection_id();
     let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
     let mut stall_timer = tokio::time::interval_at(Instant::now() + STALL_TIMEOUT, STALL_TIMEOUT);
@@ -57,10 +59,11 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, access
         connection_id,
         checker: SubmissionChecker::new(access.clone(), context.runtimes.client.clone()),
         access,
+        meter,
         accepts_credit: false,
         quota: InputQuota::new(waker.clone(), context.clients.buffer_budget.clone()),
         reader: connection.reader,
-        output: context.clients.add_client(connection_id, connection.writer, waker),
+        output: context.clients.add_client(connection_id, connection.writer, waker, response_meter),
         input_reservation: Reservation::new(context.clients.buffer_budget.clone()),
         events: Vec::new(),
         first_read_at: None,
@@ -76,6 +79,7 @@ struct Session<'a> {
     context: &'a Arc<Context>,
     connection_id: ConnectionId,
     access: Access,
+    meter: RequestMeter,
     checker: SubmissionChecker,
     accepts_credit: bool,
     quota: Arc<InputQuota>,
@@ -146,7 +150,8 @@ impl Session<'_> {
             match frame {
                 RequestFrame::Submit { submission, route, accepts_credit } => {
                     self.accepts_credit |= accepts_credit;
-                    self.checker.add_submission(submission, route)
+                    let sample = self.meter.record_write(submission.get_id().writer_id);
+                    self.checker.add_submission(submission, route, sample)
                 }
                 RequestFrame::Other(request) => {
                     self.handle_request(request, buffered_bytes - self.reader.get_buffered_bytes())?
@@ -166,7 +171,9 @@ impl Session<'_> {
         if !self.events.is_empty() {
             self.context.inputs.push_client_events(self.events.drain(..));
         }
-        Ok(initial_bytes - self.reader.get_buffered_bytes())
+        let handled_bytes = initial_bytes - self.reader.get_buffered_bytes();
+        self.meter.finish_frames(handled_bytes);
+        Ok(handled_bytes)
     }
 
     fn handle_request(&mut self, request: ClientRequest, frame_bytes: usize) -> Result<(), CloseReason> {
@@ -180,11 +187,24 @@ impl Session<'_> {
                 self.output.lock().queue_response(&ClientResponse::ZonalStatus { request_id, status });
                 return Ok(());
             }
+            // A response is far larger than its request, so a client must read them.
+            ClientRequest::Statistics { .. } if self.output.lock().is_backlogged() => {
+                return Err(CloseReason::Overloaded);
+            }
+            ClientRequest::Statistics { request_id, writer_hashes } => {
+                let statistics = Box::new(self.context.get_statistics(&self.access, writer_hashes));
+                self.output.lock().queue_response(&ClientResponse::Statistics { request_id: *request_id, statistics });
+                return Ok(());
+            }
             ClientRequest::Subscribe { .. } => return self.dispatch_request(request, frame_bytes),
             ClientRequest::Submit { .. } | ClientRequest::SubmitWithTimeout { .. } => {
                 unreachable!("decode_request_frame returns a submission as bytes")
             }
-            ClientRequest::Read { request_id, request } => (*request_id, self.check_read(request)),
+            ClientRequest::Read { request_id, request } => {
+                let result = self.check_read(request);
+                self.meter.record_read(result.is_ok().then_some(&request.query));
+                (*request_id, result)
+            }
             ClientRequest::Status { request_id } => (*request_id, Ok(())),
         };
         let admission = self.output.lock().admit_read(request_id, frame_bytes);

@@ -33,7 +33,7 @@ pub use watch::WATCH_INTERVAL;
 
 use crate::context::Context;
 use crate::security::Grant;
-use crate::{Access, DescriptorBudget, DescriptorPermit, NodeError, Security};
+use crate::{Access, ClientLabel, DescriptorBudget, DescriptorPermit, NodeError, Security};
 
 /// The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -115,10 +115,10 @@ pub async fn accept_connections(context: Arc<Context>, listener: TcpListener) {
     }
 }
 
-pub async fn serve_local(context: Arc<Context>, stream: DuplexStream, access: Access) {
+pub async fn serve_local(context: Arc<Context>, stream: DuplexStream, access: Access, label: Arc<ClientLabel>) {
     let mut connection = Connection::from_stream(stream);
     if connection.receive_hello(context.identity.database_id, |_| context.identity.check_serving()).await.is_ok() {
-        client::serve_client(&context, connection, access).await;
+        client::serve_client(&context, connection, access, label).await;
     }
 }
 
@@ -141,8 +141,10 @@ async fn serve_socket(
         }
         Ok(Ok((connection, admission))) => {
             let Grant { access, revocation } = admission.grant;
+            let label = ClientLabel::new(remote_address.to_string(), access.get_name());
+            let session = client::serve_client(&context, connection, access, label);
             // A token that all connections poll would make them contend for its lock.
-            revocation.child_token().run_until_cancelled(client::serve_client(&context, connection, access)).await;
+            revocation.child_token().run_until_cancelled(session).await;
         }
         // Anyone who reaches the port can cause these, so they must not fill the log by default.
         Ok(Err(error)) => tracing::debug!(%remote_address, %error, "a handshake failed"),
@@ -167,8 +169,10 @@ async fn run_handshake(
                 hello.database_id.into_iter().for_each(|expected_id| identity.record_notice(expected_id));
             }
         }
-        admit_connection(context, limits, hello.is_peer, grant)
-            .inspect_err(|_| _ = context.clients.refusal_count.fetch_add(1, Relaxed))
+        admit_connection(context, limits, hello.is_peer, grant).inspect_err(|_| {
+            context.clients.refusal_count.fetch_add(1, Relaxed);
+            context.statistics.outcomes.record_refused_connection();
+        })
     };
     let admission = connection.receive_hello(identity.database_id, admit_hello).await?;
     Ok((connection, admission))

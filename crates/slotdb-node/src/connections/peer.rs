@@ -5,6 +5,7 @@
 //! Groups with a large submission are the exception; see [`super::link_frames`].
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotdb_cluster::wire::PeerMessage;
@@ -162,6 +163,7 @@ async fn receive_messages(mut peer: PeerAddress<'_>, link: PeerLink, mut reader:
             continue;
         };
         let frame_bytes = buffered_bytes - reader.get_buffered_bytes();
+        context.statistics.peer_received_bytes.fetch_add(frame_bytes as u64, Relaxed);
         let Some((message, message_bytes)) = joiner.add_frame(frame, frame_bytes).map_err(NetError::from)? else {
             continue;
         };

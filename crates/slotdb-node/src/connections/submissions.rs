@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::Access;
+use crate::statistics::Sample;
 
 /// JSON of this size takes about 0.3 ms.
 const MAX_INLINE_BYTES: usize = 128 << 10;
@@ -34,7 +35,7 @@ pub(super) struct SubmissionChecker {
     checked: CheckedSubmissions,
     decode_error: Option<DecodeError>,
     /// Those above `MAX_INLINE_BYTES`. `job` checks the first.
-    unchecked: VecDeque<(EncodedSubmission, Route)>,
+    unchecked: VecDeque<(EncodedSubmission, Route, Option<Sample>)>,
     unchecked_bytes: usize,
     job: Option<JoinHandle<CheckResult>>,
 }
@@ -54,26 +55,26 @@ impl SubmissionChecker {
         self.unchecked_bytes > MAX_FRAME_BYTES
     }
 
-    pub fn add_submission(&mut self, submission: EncodedSubmission, route: Route) {
+    pub fn add_submission(&mut self, submission: EncodedSubmission, route: Route, sample: Option<Sample>) {
         if submission.get_byte_count() > MAX_INLINE_BYTES {
             self.unchecked_bytes += submission.get_byte_count();
-            self.unchecked.push_back((submission, route));
+            self.unchecked.push_back((submission, route, sample));
         } else {
-            let result = check_encoded(&submission, &self.access);
+            let result = check_encoded(&submission, &self.access, sample);
             self.record_result(submission, route, result);
         }
     }
 
     /// Returns the submissions checked since the last call. `task` is woken when there are more.
     pub fn poll_checked(&mut self, task: &mut task::Context<'_>) -> Result<CheckedSubmissions, DecodeError> {
-        while let Some((submission, _)) = self.unchecked.front() {
+        while let Some((submission, _, sample)) = self.unchecked.front_mut() {
             let job = self.job.get_or_insert_with(|| {
-                let (submission, access) = (submission.clone(), self.access.clone());
-                self.runtime.spawn_blocking(move || check_encoded(&submission, &access))
+                let (submission, access, sample) = (submission.clone(), self.access.clone(), sample.take());
+                self.runtime.spawn_blocking(move || check_encoded(&submission, &access, sample))
             });
             let Poll::Ready(result) = job.poll_unpin(task) else { break };
             self.job = None;
-            let (submission, route) = self.unchecked.pop_front().expect("the job checked the first element");
+            let (submission, route, _) = self.unchecked.pop_front().expect("the job checked the first element");
             self.unchecked_bytes -= submission.get_byte_count();
             let result = result.unwrap_or_else(|error| Ok(Err(Refusal::Unavailable(error.to_string()).into())));
             self.record_result(submission, route, result);
@@ -90,8 +91,13 @@ impl SubmissionChecker {
     }
 }
 
-fn check_encoded(submission: &EncodedSubmission, access: &Access) -> CheckResult {
-    submission.decode().map(|decoded| check_submission(&decoded, access))
+fn check_encoded(submission: &EncodedSubmission, access: &Access, sample: Option<Sample>) -> CheckResult {
+    let decoded = submission.decode()?;
+    let result = check_submission(&decoded, access);
+    if let (Ok(()), Some(sample)) = (&result, sample) {
+        sample.record_operation(&decoded.intent.operation);
+    }
+    Ok(result)
 }
 
 fn check_submission(submission: &Submission, access: &Access) -> Result<(), RequestError> {

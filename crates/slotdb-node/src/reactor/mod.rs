@@ -51,6 +51,7 @@ impl Reactor {
         let mut lanes = Lanes::default();
         let mut deadline = self.advance_node();
         while self.context.inputs.take_events(&mut lanes, self.clock.convert_deadline(deadline)) {
+            let woken_at = std::time::Instant::now();
             self.handle_lane(&mut lanes.completions);
             self.handle_lane(&mut lanes.peers);
             if lanes.clients.len() > CLOCK_INTERVAL_EVENTS {
@@ -65,6 +66,7 @@ impl Reactor {
             self.context.takeover_request_count.store(request_count, Ordering::Relaxed);
             self.context.log_position.store(self.node.get_log_head().position.0, Ordering::Relaxed);
             self.handle_role_change();
+            self.context.statistics.node_thread_busy.add_duration(woken_at.elapsed());
         }
     }
 

@@ -111,7 +111,7 @@ impl Outputs {
     fn start_store_request(&self, operation_id: OperationId, request: StoreRequest) {
         let context = self.context.clone();
         let task = self.context.output_tasks.track_future(async move {
-            let response = context.zonal.buckets.execute(request).await;
+            let response = context.statistics.store_requests.execute_request(&context.zonal.buckets, request).await;
             context.inputs.push_completion(Event::Input(Input::Store { operation_id, response }));
         });
         self.context.spawn_essential_task(&self.context.runtimes.commit, "store request", task);

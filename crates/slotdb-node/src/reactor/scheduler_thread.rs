@@ -11,6 +11,7 @@ use crate::NodeError;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::inputs::Event;
+use crate::statistics::StageMeter;
 
 /// Dropping it ends the thread, which frees the scheduler.
 pub struct SchedulerThread(Arc<Channels>);
@@ -59,13 +60,19 @@ impl Channels {
     ) {
         let origin = std::time::Instant::now();
         scheduler.set_cost_clock(CostClock::new(move || origin.elapsed()));
+        let (counters, mut meter, mut busy_since) = (&self.context.statistics.stages, StageMeter::default(), origin);
         loop {
             let deadline = clock.convert_deadline(scheduler.run_step(clock.get_now().instant));
             while let Some(output) = scheduler.poll_output() {
                 self.dispatch_output(output);
             }
-            let timeout = deadline.saturating_duration_since(std::time::Instant::now());
+            let now = std::time::Instant::now();
+            scheduler.get_pipeline_status().into_iter().for_each(|status| meter.record_step(now, status, counters));
+            counters.record_writer_costs(scheduler.drain_writer_costs());
+            counters.sequencer_busy.add_duration(now - busy_since);
+            let timeout = deadline.saturating_duration_since(now);
             let first_input = if timeout.is_zero() { None } else { inputs.recv_timeout(timeout).ok() };
+            busy_since = if timeout.is_zero() { now } else { std::time::Instant::now() };
             for input in first_input.into_iter().chain(inputs.try_iter()) {
                 let Some(input) = input else { return };
                 scheduler.handle_input(clock.get_now().instant, input);
@@ -82,9 +89,13 @@ impl Channels {
                 drop(context.runtimes.commit.spawn_blocking(move || channels.run_job(job)))
             }
             SchedulerOutput::Load(load) => {
-                let runtime = if load.is_background() { &context.runtimes.read } else { &context.runtimes.client };
+                let (is_background, started_at) = (load.is_background(), std::time::Instant::now());
+                let runtime = if is_background { &context.runtimes.read } else { &context.runtimes.client };
                 context.spawn_essential_task(runtime, "load", async move {
                     channels.send_input(SchedulerInput::Completion(load.execute().await));
+                    if !is_background {
+                        channels.context.statistics.stages.load.add_duration(started_at.elapsed());
+                    }
                 })
             }
         }

@@ -21,16 +21,23 @@ pub struct RequestCounts {
     pub delete_count: u64,
     /// Log, inbox and lease requests that ended in an error or a timeout.
     pub error_count: u64,
+    pub downloaded_bytes: u64,
+    /// Reads of table objects that a client's request waited for, and their time.
+    pub cache_miss_count: u64,
+    pub cache_miss_duration: Duration,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct RequestCounters {
+pub(crate) struct RequestCounters {
     put_count: AtomicU64,
     put_bytes: AtomicU64,
     get_count: AtomicU64,
     list_count: AtomicU64,
     delete_count: AtomicU64,
     error_count: AtomicU64,
+    downloaded_bytes: AtomicU64,
+    cache_miss_count: AtomicU64,
+    cache_miss_us: AtomicU64,
     failure_logged_at: Mutex<Option<Instant>>,
 }
 
@@ -43,7 +50,19 @@ impl RequestCounters {
             list_count: self.list_count.load(Relaxed),
             delete_count: self.delete_count.load(Relaxed),
             error_count: self.error_count.load(Relaxed),
+            downloaded_bytes: self.downloaded_bytes.load(Relaxed),
+            cache_miss_count: self.cache_miss_count.load(Relaxed),
+            cache_miss_duration: Duration::from_micros(self.cache_miss_us.load(Relaxed)),
         }
+    }
+
+    pub fn count_download(&self, byte_count: usize) {
+        self.downloaded_bytes.fetch_add(byte_count as u64, Relaxed);
+    }
+
+    pub fn count_cache_miss(&self, duration: Duration) {
+        self.cache_miss_count.fetch_add(1, Relaxed);
+        self.cache_miss_us.fetch_add(duration.as_micros() as u64, Relaxed);
     }
 
     /// Logs at most one warning in each `FAILURE_LOG_INTERVAL`.

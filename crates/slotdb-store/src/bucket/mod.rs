@@ -5,7 +5,7 @@
 //! exists". The other client serves [`crate::ObjectClient`], which retries, and its large transfers
 //! never occupy the log's connections.
 
-mod counters;
+pub(crate) mod counters;
 mod credentials;
 mod federation;
 mod measurement;
@@ -55,7 +55,7 @@ pub struct Bucket {
     class: BucketClass,
     log_store: Arc<dyn ObjectStore>,
     bulk_store: Arc<dyn ObjectStore>,
-    counters: Arc<RequestCounters>,
+    pub(crate) counters: Arc<RequestCounters>,
     pub(crate) rate_limits: Arc<RateLimits>,
     request_timeout: Duration,
 }

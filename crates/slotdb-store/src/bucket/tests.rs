@@ -62,9 +62,19 @@ async fn listing_stays_within_the_prefix_and_is_counted() {
     assert_eq!(bucket.execute(StoreRequest::ListInbox).await, StoreResponse::Listed(vec![own_name]));
     bucket.warm_connections(4).await;
     bucket.get_object_store().delete(&to_path(ObjectName::Inbox(own_name))).await.unwrap();
-    let expected =
-        RequestCounts { put_count: 1, put_bytes: 3, get_count: 4, list_count: 1, delete_count: 1, error_count: 0 };
-    assert_eq!(bucket.get_request_counts(), expected);
+    let counts = bucket.get_request_counts();
+    // The listing is downloaded.
+    assert!(counts.downloaded_bytes > 0);
+    let expected = RequestCounts {
+        put_count: 1,
+        put_bytes: 3,
+        get_count: 4,
+        list_count: 1,
+        delete_count: 1,
+        downloaded_bytes: counts.downloaded_bytes,
+        ..RequestCounts::default()
+    };
+    assert_eq!(counts, expected);
 }
 
 #[tokio::test]

@@ -49,15 +49,19 @@ impl HttpService for Service {
         let may_report_absence = matches!(request.method().as_str(), "GET" | "DELETE" | "POST");
         let upload_time = Duration::from_secs_f64(request.body().content_length() as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
         let response = run_with_timeout(*stall_timeout + upload_time, self.client.execute(request)).await??;
-        let response = redact_response(response.map(|body| limit_stalls(body, *stall_timeout))).await?;
+        let response = redact_response(response.map(|body| read_body(body, self.connector.clone()))).await?;
         if may_report_absence { check_not_found(response).await } else { Ok(response) }
     }
 }
 
-fn limit_stalls(body: HttpResponseBody, timeout: Duration) -> HttpResponseBody {
-    HttpResponseBody::new(StreamBody::new(stream::try_unfold(body, move |mut body| async move {
-        let frame = run_with_timeout(timeout, body.frame()).await?.transpose()?;
-        Ok(frame.map(|frame| (frame, body)))
+/// Counts the bytes of `body`, and fails it if it stalls.
+fn read_body(body: HttpResponseBody, connector: Connector) -> HttpResponseBody {
+    HttpResponseBody::new(StreamBody::new(stream::try_unfold((body, connector), |(mut body, connector)| async move {
+        let Some(frame) = run_with_timeout(connector.stall_timeout, body.frame()).await?.transpose()? else {
+            return Ok(None);
+        };
+        connector.counters.count_download(frame.data_ref().map_or(0, |bytes| bytes.len()));
+        Ok(Some((frame, (body, connector))))
     })))
 }
 

@@ -1,6 +1,7 @@
 //! Tables in the bucket.
 
 use std::ops::Range;
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -67,8 +68,13 @@ pub async fn read_available_bytes(
     };
     let read_part = |start: u64| async move {
         let end = range.end.min(start + MAX_REQUEST_BYTES);
+        let started_at = Instant::now();
         let _permit = budget.reserve_bytes(end - start).await;
-        client.get_object_range(path, start..end, class).await.map_err(|error| to_table_error(name, error))
+        let result = client.get_object_range(path, start..end, class).await;
+        if matches!(class, RequestClass::Foreground) {
+            client.counters.count_cache_miss(started_at.elapsed());
+        }
+        result.map_err(|error| to_table_error(name, error))
     };
     if byte_count <= MAX_REQUEST_BYTES {
         return read_part(range.start).await;

@@ -19,8 +19,9 @@ mod preparation;
 mod progress;
 mod queued;
 mod queues;
+mod usage;
 
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{Position, WriterId};
 use slotdb_format::time::Instant;
 
 pub use self::background_share::BACKGROUND_INTERVAL;
@@ -31,6 +32,7 @@ pub use self::io::{
 };
 pub use self::limits::SchedulerLimits;
 use self::queues::Queues;
+pub use self::usage::PipelineStatus;
 use crate::Sequencer;
 
 pub struct Scheduler {
@@ -71,6 +73,20 @@ impl Scheduler {
     /// The sequencer keeps every entry after this position in memory.
     pub fn get_released_position(&self) -> Option<Position> {
         self.sequencer.as_ref().map(|sequencer| sequencer.get_released_position())
+    }
+
+    /// `None` until [`Command::Start`].
+    pub fn get_pipeline_status(&self) -> Option<PipelineStatus> {
+        self.sequencer.as_ref().map(|sequencer| PipelineStatus {
+            committed_position: sequencer.get_committed_position(),
+            last_position: sequencer.get_last_position(),
+            has_open_batch: sequencer.get_open_bytes() > 0,
+        })
+    }
+
+    /// The writer and the measured cost of each submission above the base class since the last call.
+    pub fn drain_writer_costs(&mut self) -> impl ExactSizeIterator<Item = (WriterId, usize)> {
+        self.queues.writer_costs.0.drain(..)
     }
 
     /// Returns the counts since the last call.

@@ -198,6 +198,10 @@ impl Sequencer {
         Position(self.overlay.get_next_position().0 - 1)
     }
 
+    pub(crate) fn get_committed_position(&self) -> Position {
+        self.state.get_position()
+    }
+
     /// The `probed_position` of [`Self::advance_state`] that keeps everything that is kept now.
     pub(crate) fn get_released_position(&self) -> Position {
         self.overlay.get_released_position()

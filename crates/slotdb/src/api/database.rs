@@ -8,7 +8,7 @@ use slotdb_client::{Reply, Request};
 
 use super::create_mismatch_error;
 use crate::runtime::{Completion, Connector, Sessions};
-use crate::{ConnectOptions, Consistency, NodeStatus, Position, Result, Route, ZonalNodeStatus};
+use crate::{ConnectOptions, Consistency, NodeStatistics, NodeStatus, Position, Result, Route, ZonalNodeStatus};
 
 /// A client with any number of requests in flight. Clones, and the handles that the `with_*`
 /// methods return, share one connection and read each other's writes.
@@ -124,6 +124,16 @@ impl Database {
     pub async fn get_zonal_status(&self) -> Result<ZonalNodeStatus> {
         match self.execute_request(Request::ZonalStatus).await.result? {
             Reply::ZonalStatus(status) => Ok(*status),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// Where that node's time goes. The result also describes the clients of the first 16 `writer_hashes`, which come
+    /// from the leader's result.
+    pub async fn get_statistics(&self, mut writer_hashes: Vec<u64>) -> Result<NodeStatistics> {
+        writer_hashes.truncate(slotdb_format::wire::MAX_REPORTED_WRITERS);
+        match self.execute_request(Request::Statistics { writer_hashes }).await.result? {
+            Reply::Statistics(statistics) => Ok(*statistics),
             _ => Err(create_mismatch_error()),
         }
     }

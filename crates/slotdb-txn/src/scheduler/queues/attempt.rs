@@ -151,6 +151,9 @@ impl Queues {
         match result {
             Ok(()) => {
                 self.history.record_cost(queued.get_kind_hash(&self.limits), queued.known_cost, queued.measured_cost);
+                if !is_base_class {
+                    self.writer_costs.record_cost(queued.submission.intent.id.writer_id, queued.measured_cost);
+                }
                 let is_small = is_base_class && queued.load_permit.is_none();
                 for mut attempt in self.finish_submission(&mut queued) {
                     attempt.mark_as_repeat();

@@ -23,6 +23,7 @@ use super::log_share::LogShare;
 use super::preparation::{Arrival, Item, Source};
 use super::progress::ProgressTracker;
 use super::queued::QueuedSubmission;
+use super::usage::WriterCosts;
 use crate::Sequencer;
 use crate::sequencer::JsonMemo;
 
@@ -54,6 +55,7 @@ pub(super) struct Queues {
     limits: SchedulerLimits,
     pub clock: CostClock,
     pub counters: SchedulerCounters,
+    pub writer_costs: WriterCosts,
     pub outputs: VecDeque<SchedulerOutput>,
 }
 
@@ -78,6 +80,7 @@ impl Queues {
             limits,
             clock: CostClock::new(|| Duration::ZERO),
             counters: SchedulerCounters::default(),
+            writer_costs: WriterCosts::default(),
             outputs: VecDeque::new(),
         }
     }

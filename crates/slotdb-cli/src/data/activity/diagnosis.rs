@@ -1,0 +1,151 @@
+//! The rules that name the causes of slow requests. `docs/monitoring.md` lists them; no node acts on them.
+
+use serde::Serialize;
+use slotdb_format::wire::MAX_CREDIT_LIMIT;
+
+use super::report::{ActivityReport, ClientReport, NodeActivity};
+use crate::data::output::format_key;
+
+/// Twice the usual median of a regional PUT.
+const SLOW_STORE_MS: f64 = 150.0;
+const STALLED_STORE_MS: f64 = 2000.0;
+const FAILURE_SHARE: f64 = 0.05;
+/// The timer then runs 8 ms late on average.
+const STARVED_SHARE: f64 = 0.25;
+const SATURATED_SHARE: f64 = 0.9;
+/// A new leader also has a low credit limit, but its writes do not queue.
+const QUEUED_MS: f64 = 20.0;
+/// Of all writes, or of all requests for cache misses.
+const AFFECTED_SHARE: f64 = 0.1;
+/// Fewer events than this are no pattern.
+const MIN_EVENT_COUNT: f64 = 3.0;
+/// 16 times the highest cost of the base class.
+const COSTLY_REQUEST_BYTES: f64 = 65_536.0;
+const COSTLY_CLIENT_BYTES_PER_SECOND: f64 = 1e6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    StarvedNode,
+    Store,
+    ColdCache,
+    CostlyClient,
+    HotKey,
+    Overload,
+}
+
+#[derive(Serialize)]
+pub struct Finding {
+    pub cause: Cause,
+    pub message: String,
+}
+
+pub fn diagnose_activity(report: &ActivityReport) -> Vec<Finding> {
+    // A starved node measures everything as slow.
+    let (starved_nodes, nodes): (Vec<_>, Vec<_>) =
+        report.nodes.iter().partition(|node| node.scheduling_delay_share >= STARVED_SHARE);
+    let overload = describe_overload(report, &nodes);
+    let starved_messages = starved_nodes.iter().map(|node| {
+        let percent = node.scheduling_delay_share * 100.0;
+        format!(
+            "The node {} is starved of CPU: its threads were kept waiting {percent:.0}% of the time. \
+             Check its CPU limit and the other processes of its machine.",
+            node.address
+        )
+    });
+    let findings = starved_messages.map(|message| (Cause::StarvedNode, Some(message))).chain([
+        (Cause::Store, nodes.iter().find_map(|node| describe_store(node))),
+        (Cause::ColdCache, describe_cold_cache(report)),
+        (Cause::CostlyClient, describe_costly_client(report, overload.is_some())),
+        (Cause::HotKey, describe_hot_key(report)),
+        (Cause::Overload, overload),
+    ]);
+    findings.filter_map(|(cause, message)| Some(Finding { cause, message: message? })).collect()
+}
+
+fn describe_store(node: &NodeActivity) -> Option<String> {
+    // No request waits for a DELETE, and a LIST is slower than the others on any store.
+    let mut operations = node.store.iter().filter(|(operation, _)| !matches!(operation.as_str(), "delete" | "list"));
+    let symptom = operations.find_map(|(operation, store)| {
+        let (count, failure_count, name) = (store.latency.count, store.failure_count, operation.to_uppercase());
+        if failure_count as f64 >= MIN_EVENT_COUNT.max(FAILURE_SHARE * count as f64) {
+            return Some(format!("{failure_count} of {count} {name} requests failed"));
+        }
+        let is_slow = store.latency.p50_bound_ms.is_none_or(|bound_ms| bound_ms > SLOW_STORE_MS);
+        let mean_ms = store.latency.mean_ms;
+        (is_slow && count as f64 >= MIN_EVENT_COUNT).then(|| format!("a {name} takes {mean_ms:.0} ms"))
+    });
+    let age_ms = node.oldest_store_request_ms;
+    let symptom = symptom.or((age_ms >= STALLED_STORE_MS).then(|| format!("a request has waited {age_ms:.0} ms")))?;
+    Some(format!(
+        "The store is slow or failing: {symptom} on {}. The node's log has any errors, and `slotdb doctor` measures \
+         the bucket.",
+        node.address
+    ))
+}
+
+fn describe_cold_cache(report: &ActivityReport) -> Option<String> {
+    let miss_rate: f64 = report.nodes.iter().map(|node| node.cache_misses_per_second).sum();
+    let request_rate = report.writes_per_second + report.reads_per_second;
+    let node = report.nodes.iter().max_by(|a, b| a.cache_misses_per_second.total_cmp(&b.cache_misses_per_second))?;
+    (miss_rate >= MIN_EVENT_COUNT.max(AFFECTED_SHARE * request_rate)).then(|| {
+        format!(
+            "The cache of {} is cold: {miss_rate:.0} reads/s of the bucket, of {:.0} ms each, delay {request_rate:.0} \
+             requests/s. If it does not warm up, raise --cache-mib or set --cache-directory.",
+            node.address, node.cache_miss_mean_ms
+        )
+    })
+}
+
+/// A client with cheap requests is named only in an overload, and only if it has more than half of the cost.
+fn describe_costly_client(report: &ActivityReport, is_overloaded: bool) -> Option<String> {
+    let get_request_cost =
+        |client: &ClientReport| client.cost_bytes_per_second / (client.writes_per_second + client.reads_per_second);
+    let costly = report.clients.iter().filter(|client| get_request_cost(client) >= COSTLY_REQUEST_BYTES);
+    let (share, rate) = costly
+        .clone()
+        .fold((0.0, 0.0), |(share, rate), client| (share + client.cost_share, rate + client.cost_bytes_per_second));
+    let client = match share > 0.5 && rate >= COSTLY_CLIENT_BYTES_PER_SECOND {
+        true => costly.clone().next()?,
+        false => report.clients.first().filter(|client| is_overloaded && client.cost_share > 0.5)?,
+    };
+    Some(format!(
+        "The client {} with the token {:?} is costly: it causes {:.0}% of the work, with {:.0} requests/s of {:.1} kB \
+         each. Slow it down or make its requests smaller.",
+        client.address,
+        client.token_name,
+        client.cost_share * 100.0,
+        client.writes_per_second + client.reads_per_second,
+        get_request_cost(client) / 1e3,
+    ))
+}
+
+/// Writes to one key take no lock, so a key slows its callers only by rejecting them.
+fn describe_hot_key(report: &ActivityReport) -> Option<String> {
+    let min_rate = MIN_EVENT_COUNT.max(AFFECTED_SHARE * report.writes_per_second);
+    let key = report.hot_keys.iter().find(|key| key.rates.rejections_per_second >= min_rate)?;
+    Some(format!(
+        "The key {} of the table {:?} is hot: it rejects {:.0} of all {:.0} writes/s, which their callers must retry. \
+         An increment or an allocation needs no retry.",
+        format_key(&key.key),
+        key.table,
+        key.rates.rejections_per_second,
+        report.writes_per_second,
+    ))
+}
+
+fn describe_overload(report: &ActivityReport, nodes: &[&NodeActivity]) -> Option<String> {
+    let causes = ["overloaded", "pending_count", "pending_bytes", "state_memory", "connection_limit"];
+    let refusal_rate: f64 = causes.iter().filter_map(|cause| report.refusals_per_second.get(*cause)).sum();
+    let queue_ms = report.write_stages.as_ref().map_or(0.0, |stages| stages.queue_ms + stages.slot_wait_ms);
+    let symptom = nodes.iter().find_map(|node| {
+        let threads = [("sequencer", node.sequencer_busy_share), ("main thread", node.node_thread_busy_share)];
+        let (thread, share) = threads.into_iter().find(|(_, share)| *share >= SATURATED_SHARE)?;
+        Some(format!("the {thread} of {} is {:.0}% busy", node.address, share * 100.0))
+    });
+    let is_limited = nodes.iter().any(|node| node.credit_limit_bytes < MAX_CREDIT_LIMIT as u64 / 64);
+    let symptom = symptom
+        .or((refusal_rate >= MIN_EVENT_COUNT).then(|| format!("nodes refuse {refusal_rate:.0} requests/s")))
+        .or((is_limited && queue_ms >= QUEUED_MS).then(|| "writes wait in their clients for credit".to_owned()))?;
+    Some(format!("The cluster is at its capacity: {symptom}. Reduce the load, or use larger machines."))
+}
