@@ -10,6 +10,7 @@ mod ports;
 mod reads;
 mod replays;
 mod retry;
+mod scan_part;
 mod scanner;
 mod source;
 

@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedTables, StorageError};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{LogHead, LogPoint};
-use slotdb_format::model::{Consistency, InvalidInput, Query, QueryResult, ReadRequest, ReadResponse};
+use slotdb_format::model::{Consistency, InvalidInput, KeyRange, Query, QueryResult, ReadRequest, ReadResponse};
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::table::TableCache;
 use slotdb_txn::Snapshot;
 
 use crate::changes::read_changes;
 use crate::ports::HistoryBucket;
-use crate::replays::Replays;
+use crate::replays::{PastSnapshot, Replays};
 use crate::retry::{MAX_ATTEMPTS, retry_if_collected};
 use crate::source::HistorySource;
 
@@ -38,6 +39,13 @@ impl<B: HistoryBucket> History<B> {
         Self { source, replays, step_bytes, retained_tables: Default::default() }
     }
 
+    /// Limits the memory of one replay, by default to 1 GiB.
+    #[must_use]
+    pub fn with_max_replay_bytes(mut self, max_replay_bytes: usize) -> Self {
+        self.replays.max_replay_bytes = max_replay_bytes;
+        self
+    }
+
     /// Takes note of a published checkpoint. Without this call, history that has been given up may stay readable.
     pub fn observe_checkpoint(&self, record: Arc<CheckpointRecord>) {
         self.source.observe_checkpoint(record);
@@ -61,7 +69,7 @@ impl<B: HistoryBucket> History<B> {
         if let Some(after) = query.get_watch_position() {
             let page = read_changes(&self.source, query, after, self.step_bytes).await.map_err(to_request_error)??;
             let Some(position) = page.get_previous_position() else { return Ok(page.into_response()) };
-            let load_previous = |snapshot: Snapshot| {
+            let load_previous = |snapshot: Snapshot, _| {
                 let mut page = page.clone();
                 async move { page.load_previous(&snapshot, &mut |_| true).await.map(|()| page.into_response()) }
             };
@@ -75,8 +83,7 @@ impl<B: HistoryBucket> History<B> {
             Consistency::AtTime(time) => LogPoint::Time(time),
             _ => return Err(InvalidInput::new("a read of history needs a position or a time").into()),
         };
-        self.read_at(point, query, |snapshot| async move { snapshot.execute_query(query, &request.unfolded).await })
-            .await
+        self.read_at(point, query, |snapshot, scan_end| execute_query(snapshot, scan_end, request)).await
     }
 
     /// The newest checkpoint, and the size of its history.
@@ -110,14 +117,16 @@ impl<B: HistoryBucket> History<B> {
         &self,
         point: LogPoint,
         query: &Query,
-        read: impl Fn(Snapshot) -> F,
+        read: impl Fn(Snapshot, Option<Bytes>) -> F,
     ) -> Result<ReadResponse, RequestError> {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
             let known_number = self.source.get_newest().number;
             let (result, checkpoint) = match self.replays.create_snapshot(&self.source, point, query).await {
-                Ok((snapshot, checkpoint)) => (read(snapshot).await, Some(checkpoint)),
+                Ok(PastSnapshot { snapshot, checkpoint, scan_end }) => {
+                    (read(snapshot, scan_end).await, Some(checkpoint))
+                }
                 // A later checkpoint may retain `point`, although the start of its replay is given up.
                 Err(error @ (StorageError::Missing { .. } | StorageError::NotRetained { .. })) => {
                     (Err(to_request_error(error)), None)
@@ -137,6 +146,23 @@ impl<B: HistoryBucket> History<B> {
             }
         }
     }
+}
+
+/// The page of a scan ends at `scan_end` at the latest, and has the rest of its range as remaining.
+async fn execute_query(
+    snapshot: Snapshot,
+    scan_end: Option<Bytes>,
+    request: &ReadRequest,
+) -> Result<ReadResponse, RequestError> {
+    let Some(scan_end) = scan_end else { return snapshot.execute_query(&request.query, &request.unfolded).await };
+    let mut query = request.query.clone();
+    let Query::Scan { range, .. } = &mut query else { unreachable!("only a scan is answered in parts") };
+    let end = std::mem::replace(&mut range.end, scan_end.clone());
+    let mut response = snapshot.execute_query(&query, &request.unfolded).await?;
+    if let QueryResult::Page { remaining, .. } = &mut response.result {
+        *remaining = Some(KeyRange { start: remaining.take().map_or(scan_end, |range| range.start), end });
+    }
+    Ok(response)
 }
 
 fn to_request_error(error: StorageError) -> RequestError {

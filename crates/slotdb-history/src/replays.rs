@@ -3,9 +3,11 @@
 //! A snapshot is the last retained checkpoint before its position, plus the later entries that write what the query
 //! reads. The archive's index finds those, so the writes of other tables cost nothing. A replay is kept and extended,
 //! so the pages of a scan or of a watch share one, and a cancelled read keeps its progress.
+//! A forward scan of a table whose replay grows too large is answered in parts.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedCheckpoint, StorageError};
 use slotdb_format::log::{Batch, LogHead, LogPoint};
@@ -20,6 +22,7 @@ use tokio::sync::Semaphore;
 use crate::cache::RecentItems;
 use crate::key_filter::KeyFilter;
 use crate::ports::HistoryBucket;
+use crate::scan_part::ScanPart;
 use crate::source::HistorySource;
 
 /// The most recently used replay is kept even if it is larger.
@@ -27,12 +30,24 @@ const MAX_CACHED_BYTES: usize = 512 << 20;
 /// One replay at a time grows past this size. A shorter log is replayed for whole tables, which more reads can share.
 const MAX_SMALL_BYTES: usize = 64 << 20;
 const MAX_REPLAY_BYTES: usize = 1 << 30;
+/// Each has at most half the size of a replay.
+const MAX_SCAN_PARTS: usize = 2;
 
 pub(crate) struct Replays {
     cache: Arc<TableCache>,
     points: RecentItems<ResolvedPoint>,
     replays: RecentItems<Replay>,
+    scan_parts: RecentItems<ScanPart>,
     large_replay_permit: Semaphore,
+    pub max_replay_bytes: usize,
+}
+
+pub(crate) struct PastSnapshot {
+    pub snapshot: Snapshot,
+    /// The snapshot reads its tables.
+    pub checkpoint: RetainedCheckpoint,
+    /// The snapshot answers a scan only up to this key.
+    pub scan_end: Option<Bytes>,
 }
 
 struct ResolvedPoint {
@@ -52,22 +67,96 @@ struct Replay {
 
 impl Replays {
     pub fn new(cache: Arc<TableCache>) -> Self {
-        Self { cache, points: RecentItems::new(), replays: RecentItems::new(), large_replay_permit: Semaphore::new(1) }
+        Self {
+            cache,
+            points: RecentItems::new(),
+            replays: RecentItems::new(),
+            scan_parts: RecentItems::new(),
+            large_replay_permit: Semaphore::new(1),
+            max_replay_bytes: MAX_REPLAY_BYTES,
+        }
     }
 
-    /// A snapshot that answers `query` at `point`, and the checkpoint whose tables it reads.
+    /// A snapshot that answers `query` at `point`.
     pub async fn create_snapshot<B: HistoryBucket>(
         &self,
         source: &HistorySource<B>,
         point: LogPoint,
         query: &Query,
-    ) -> Result<(Snapshot, RetainedCheckpoint), StorageError> {
+    ) -> Result<PastSnapshot, StorageError> {
         let newest = source.find_newest(point).await?;
         let checkpoint = newest.find_checkpoint(point)?;
         let resolved = match self.points.find_item(|resolved| resolved.point == point) {
             Some(resolved) => resolved,
             None => self.points.insert_item(resolve_point(source, checkpoint, point).await?),
         };
+        let scanned = match query {
+            Query::Scan { table, index: None, range, is_reverse: false, .. } if !range.is_empty() => {
+                resolved.catalog.find_keyspace(table, None).map(|keyspace| (keyspace, range))
+            }
+            _ => None,
+        };
+        let has_start = |part: &ScanPart| {
+            scanned.is_some_and(|(keyspace, range)| part.contains_key(keyspace, &range.start, resolved.head.position))
+        };
+        if self.scan_parts.find_item(has_start).is_none()
+            && let Some(snapshot) = self.replay_log(source, (&newest, checkpoint), &resolved, query).await?
+        {
+            return Ok(snapshot);
+        }
+        let Some((keyspace, range)) = scanned else {
+            return Err(StorageError::InvalidArgument(format!(
+                "the rows that this read covers changed by more than {} bytes after the last retained checkpoint \
+                 before it, at position {}; scan the table forwards, or restore the table",
+                self.max_replay_bytes, checkpoint.cursor.head.position
+            )));
+        };
+        // A part that another scan has started may come to end before `range`.
+        loop {
+            let part = match self.scan_parts.find_item(has_start) {
+                Some(part) => part,
+                None => {
+                    let state = self.open_state(source, checkpoint).await?;
+                    let part = ScanPart::new(checkpoint, state, (keyspace, range.clone()), resolved.head);
+                    self.scan_parts.find_item(has_start).unwrap_or_else(|| self.insert_part(part, &range.start))
+                }
+            };
+            let snapshot = part.create_snapshot(source, resolved.catalog.clone(), self.max_replay_bytes / 2).await?;
+            if has_start(&part) {
+                let scan_end = Some(part.get_end()).filter(|end| *end < range.end);
+                return Ok(PastSnapshot { snapshot, checkpoint: part.checkpoint, scan_end });
+            }
+        }
+    }
+
+    /// Evicts the part that ends at `start`, which its scan has left, and then the least recently used.
+    fn insert_part(&self, part: ScanPart, start: &Bytes) -> Arc<ScanPart> {
+        let mut kept_count = 1;
+        self.scan_parts.evict_items(|other| {
+            let is_evicted = other.get_end() == start || kept_count == MAX_SCAN_PARTS;
+            kept_count += usize::from(!is_evicted);
+            is_evicted
+        });
+        self.scan_parts.insert_item(part)
+    }
+
+    async fn open_state<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        checkpoint: RetainedCheckpoint,
+    ) -> Result<PartialState, StorageError> {
+        let record = source.read_record(checkpoint).await?;
+        Ok(PartialState::new(record.to_checkpoint(record.open_reader(&self.cache)?)))
+    }
+
+    /// `None` if the replay passes its size limit.
+    async fn replay_log<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        (newest, checkpoint): (&CheckpointRecord, RetainedCheckpoint),
+        resolved: &ResolvedPoint,
+        query: &Query,
+    ) -> Result<Option<PastSnapshot>, StorageError> {
         let (head, filter) = (resolved.head, KeyFilter::new(query, &resolved.catalog));
         let is_usable = |replay: &Replay| {
             replay.checkpoint.cursor.head.position <= head.position
@@ -77,47 +166,54 @@ impl Replays {
         let replay = match self.replays.find_item(is_usable) {
             Some(replay) => replay,
             None => {
-                let record = source.read_record(checkpoint).await?;
-                let state = PartialState::new(record.to_checkpoint(record.open_reader(&self.cache)?)).into();
-                let is_short = measure_interval(&newest, &checkpoint) <= MAX_SMALL_BYTES as u64;
+                let state = self.open_state(source, checkpoint).await?.into();
+                let is_short = measure_interval(newest, &checkpoint) <= MAX_SMALL_BYTES as u64;
                 let filter = if is_short { filter.clone().widen() } else { filter.clone() };
-                let replay = Replay { checkpoint, filter, state, progress: Mutex::new((record.cursor.head, 0)) };
+                let replay = Replay { checkpoint, filter, state, progress: Mutex::new((checkpoint.cursor.head, 0)) };
                 self.replays.find_item(is_usable).unwrap_or_else(|| self.replays.insert_item(replay))
             }
         };
         let mut state = replay.state.lock().await;
-        self.extend_replay(source, &replay, &mut state, head).await?;
+        if !self.extend_replay(source, &replay, &mut state, head).await? {
+            // Otherwise it would fail the reads of smaller ranges too.
+            self.replays.evict_items(|other| std::ptr::eq(other, &*replay));
+            return Ok(None);
+        }
         let end = replay.progress.lock().0;
         let head = if is_planted(PlantedBug::HistoryReadsEndOfReplay) { end } else { head };
-        Ok((state.to_snapshot(head, resolved.catalog.clone()), replay.checkpoint))
+        let snapshot = state.to_snapshot(head, resolved.catalog.clone());
+        Ok(Some(PastSnapshot { snapshot, checkpoint: replay.checkpoint, scan_end: None }))
     }
 
     /// A replay of a checkpoint that is not retained any more still works as long as its tables exist.
     pub fn evict_checkpoints(&self, is_evicted: impl Fn(&RetainedCheckpoint) -> bool) {
         self.replays.evict_items(|replay| is_evicted(&replay.checkpoint));
+        self.scan_parts.evict_items(|part| is_evicted(&part.checkpoint));
     }
 
     pub fn evict_unused(&self, now: Instant) {
         self.points.evict_unused(now);
         self.replays.evict_unused(now);
+        self.scan_parts.evict_unused(now);
     }
 
+    /// Returns `false` if the replay passes its size limit before `end`.
     async fn extend_replay<B: HistoryBucket>(
         &self,
         source: &HistorySource<B>,
         replay: &Replay,
         state: &mut PartialState,
         end: LogHead,
-    ) -> Result<(), StorageError> {
+    ) -> Result<bool, StorageError> {
         let (start, keyspaces) = (replay.progress.lock().0, replay.filter.list_keyspaces());
         if start.position >= end.position || keyspaces.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let end = Some(LogPoint::Position(end.position));
         let mut scanner =
             source.create_scanner(start, BatchFilter { keyspaces: Some(keyspaces), end, ..Default::default() });
         let mut large_permit = None;
-        while state.get_memory_bytes() <= MAX_REPLAY_BYTES
+        while state.get_memory_bytes() <= self.max_replay_bytes
             && let Some(batch) = scanner.read_batch().await?
         {
             state.apply_entries(&batch.batch, |keyspace, key| replay.filter.contains_key(keyspace, key));
@@ -129,14 +225,7 @@ impl Replays {
             tokio::task::coop::consume_budget().await;
         }
         self.limit_memory();
-        if scanner.has_reached_end() {
-            return Ok(());
-        }
-        Err(StorageError::InvalidArgument(format!(
-            "the rows that this read covers changed by more than {MAX_REPLAY_BYTES} bytes after the last retained \
-             checkpoint before it, at position {}; read a smaller key range, or restore the position",
-            replay.checkpoint.cursor.head.position
-        )))
+        Ok(scanner.has_reached_end())
     }
 
     fn limit_memory(&self) {

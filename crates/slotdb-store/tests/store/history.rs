@@ -185,3 +185,37 @@ async fn an_unanswered_get_does_not_block_a_read() {
     assert_eq!(&recover_rows(&store).await.1, database.history.last().unwrap());
     assert!(faults.into_iter().all(|fault| emulator.get_fault_status(fault).unwrap().injected_count == 1));
 }
+
+#[tokio::test]
+async fn a_scan_whose_replay_is_too_large_is_answered_in_parts() {
+    let mut database = TestDatabase::create().await;
+    database.run_rounds(2).await;
+    database.write_batches(30).await;
+    let create_history = || {
+        let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
+        History::new(database.client.clone(), cache, 1)
+    };
+    let (whole, limited) = (create_history(), create_history().with_max_replay_bytes(2000));
+    let last_position = database.cursor.head.position.0;
+    for (position, limit) in [(last_position, 10_000), (last_position - 1, 2), (last_position - 40, 10_000)] {
+        let scan = async |history: &History<ObjectClient>, is_reverse| {
+            let (mut remaining, mut rows, mut page_count) = (Some(KeyRange::all()), Vec::new(), 0);
+            while let Some(range) = remaining {
+                let query = Query::Scan { table: TABLE.into(), index: None, range, is_reverse, limit };
+                let response =
+                    history.execute_read(&create_request(query, Consistency::AtPosition(Position(position)))).await?;
+                let QueryResult::Page { rows: page_rows, remaining: next } = response.result else {
+                    panic!("expected a page")
+                };
+                rows.extend(page_rows);
+                (remaining, page_count) = (next, page_count + 1);
+            }
+            Ok::<_, RequestError>((rows, page_count))
+        };
+        let (rows, page_count) = scan(&limited, false).await.unwrap();
+        assert!(page_count > 3, "{page_count} pages at position {position}");
+        assert_eq!(rows, scan(&whole, false).await.unwrap().0);
+        assert_eq!(rows.len(), database.history[position as usize].len());
+        assert!(matches!(scan(&limited, true).await, Err(RequestError::Invalid(_))));
+    }
+}
