@@ -37,6 +37,8 @@ pub enum DataCommand {
     IndexViolations(Invocation<indexes::ViolationArgs>),
     /// Show the retention settings, the oldest readable time and the size of the history.
     Retention(Invocation<NoArgs>),
+    /// Copy a table as of a past position or time, even a dropped one, into a new table. Run it again to continue.
+    RestoreTable(Invocation<transfer::RestoreTableArgs>),
     /// Give up the history, and wait until every deleted or overwritten value is erased.
     Purge(Invocation<history::PurgeArgs>),
     /// Read one row.
@@ -107,6 +109,7 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::Purge(Invocation { args, json, connection }) => {
             history::purge_history(args, &connection, &mut Printer::new(json)).await
         }
+        DataCommand::RestoreTable(invocation) => invocation.run(transfer::restore_table).await,
         DataCommand::Get(invocation) => invocation.run(read::get_row).await,
         DataCommand::Scan(invocation) => invocation.run(read::scan_rows).await,
         DataCommand::Watch(invocation) => invocation.run(read::watch_changes).await,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Key, KeyRange, Name, Value};
 use crate::ids::Position;
-use crate::time::convert_to_ms;
+use crate::time::{Timestamp, convert_to_ms};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -99,6 +99,11 @@ pub enum MutationKind {
     },
     Allocate(Box<Allocation>),
     DeleteRange(Box<RangeDeletion>),
+    /// As `Create`, with an expiry in log time. If that has passed, it creates no row.
+    CreateUntil {
+        value: Value,
+        expires_at: Timestamp,
+    },
 }
 
 /// Deletes each row of `range`, as [`MutationKind::Delete`] would.

@@ -163,6 +163,10 @@ fn validate_mutation(Mutation { table, key, kind }: &Mutation) -> Result<(), Inv
             value.validate()
         }
         MutationKind::DeleteRange(deletion) => validate_range_deletion(table, key, deletion),
+        MutationKind::CreateUntil { value, expires_at } => {
+            validate_count("expires_at", expires_at.0, 0, i64::MAX as u64)?;
+            value.validate()
+        }
         MutationKind::Delete => Ok(()),
         MutationKind::Replace { value } => value.validate(),
         MutationKind::Update(updates) => {

@@ -49,7 +49,9 @@ impl TableOperation {
 
     fn list_required(mutation: &MutationKind) -> &'static [Self] {
         match mutation {
-            MutationKind::Create { .. } | MutationKind::Allocate(_) => &[Self::Insert],
+            MutationKind::Create { .. } | MutationKind::CreateUntil { .. } | MutationKind::Allocate(_) => {
+                &[Self::Insert]
+            }
             MutationKind::Put { .. } | MutationKind::Increment { .. } => &[Self::Insert, Self::Update],
             MutationKind::Update(_) | MutationKind::Replace { .. } | MutationKind::SetExpiry { .. } => &[Self::Update],
             MutationKind::Delete | MutationKind::DeleteRange(_) => &[Self::Delete],

@@ -75,6 +75,9 @@ fn append_mutation(buffer: Vec<u8>, Mutation { table, key, kind }: &Mutation) ->
         MutationKind::DeleteRange(deletion) => {
             append_variant(buffer, 8, (&deletion.range.start, &deletion.range.end, deletion.limit))
         }
+        MutationKind::CreateUntil { value, expires_at } => {
+            append_variant(buffer, 9, (get_value_tag(value), value.as_bytes(), expires_at.0))
+        }
         MutationKind::Replace { value } => append_variant(buffer, 6, (get_value_tag(value), value.as_bytes())),
     }
 }

@@ -195,7 +195,7 @@ impl<'a> Evaluation<'a> {
                     self.read_mutated_row(view, &key, need)?
                 }
             };
-            if mutation.kind == MutationKind::Delete && get_live_value(view, current.as_ref()).is_none() {
+            if leaves_no_row(&mutation.kind, view.time) && get_live_value(view, current.as_ref()).is_none() {
                 continue;
             }
             let new = self.apply_mutation(view, table, mutation_index, current.as_ref())?;
@@ -284,7 +284,10 @@ impl<'a> Evaluation<'a> {
             |view: &View<'_, '_>, reason| Err(view.create_rejection(table, key.as_bytes(), reason, current.cloned()));
         let live_value = get_live_value(view, current);
         let (value, expires_at) = match (kind, live_value) {
-            (MutationKind::Create { .. }, Some(_)) => return reject(view, FailureReason::RowExists),
+            (MutationKind::Create { .. } | MutationKind::CreateUntil { .. }, Some(_)) => {
+                return reject(view, FailureReason::RowExists);
+            }
+            (MutationKind::CreateUntil { value, expires_at }, None) => (value.clone(), Some(*expires_at)),
             (MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms }, _) => {
                 (value.clone(), view.compute_expiry(*ttl_ms))
             }
@@ -371,8 +374,16 @@ fn get_check_need(condition: &Condition, time: Timestamp) -> ValueNeed {
 fn is_replacement(kind: &MutationKind) -> bool {
     matches!(
         kind,
-        MutationKind::Create { .. } | MutationKind::Put { .. } | MutationKind::Replace { .. } | MutationKind::Delete
+        MutationKind::Create { .. }
+            | MutationKind::CreateUntil { .. }
+            | MutationKind::Put { .. }
+            | MutationKind::Replace { .. }
+            | MutationKind::Delete
     )
+}
+
+fn leaves_no_row(kind: &MutationKind, time: Timestamp) -> bool {
+    *kind == MutationKind::Delete || matches!(kind, MutationKind::CreateUntil { expires_at, .. } if *expires_at <= time)
 }
 
 fn has_field_edit(kind: &MutationKind) -> bool {

@@ -165,7 +165,11 @@ impl ModelState {
         let mut fields = current.as_ref().map(parse_fields).unwrap_or_default();
         let encode_fields = |fields| Value::Json(serde_json::to_vec(&fields).unwrap().into());
         let new = match (kind, current) {
-            (MutationKind::Create { .. }, Some(_)) => return reject(FailureReason::RowExists),
+            (MutationKind::Create { .. } | MutationKind::CreateUntil { .. }, Some(_)) => {
+                return reject(FailureReason::RowExists);
+            }
+            (MutationKind::CreateUntil { expires_at, .. }, None) if *expires_at <= self.time => return Ok(()),
+            (MutationKind::CreateUntil { value, expires_at }, None) => Some((value.clone(), Some(*expires_at))),
             (MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms }, _) => {
                 Some((value.clone(), get_expiry(ttl_ms)))
             }

@@ -117,6 +117,11 @@ impl History {
 
     fn resolve_positions(&self, mut operation: Operation) -> Operation {
         let Operation::Transaction(transaction) = &mut operation else { return operation };
+        for mutation in &mut transaction.mutations {
+            if let MutationKind::CreateUntil { expires_at, .. } = &mut mutation.kind {
+                expires_at.0 += self.database.time.0 - 10;
+            }
+        }
         for check in &mut transaction.checks {
             if let Check::RangeUnchanged { position, .. } | Check::Row { condition: Condition::Version(position), .. } =
                 check

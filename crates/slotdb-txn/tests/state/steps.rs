@@ -5,12 +5,13 @@ use proptest::prelude::*;
 use proptest::{option, sample};
 use slotdb_format::ids::Position;
 use slotdb_format::model::*;
+use slotdb_format::time::Timestamp;
 
 use crate::harness::{create_index, create_json};
 
 #[derive(Clone, Debug)]
 pub enum Step {
-    /// Positions in checks are offsets back from the committed position.
+    /// Positions in checks are offsets back from the committed position, and expiries are offsets from 10 ms ago.
     Submit {
         writer: u128,
         skipped_count: u64,
@@ -126,6 +127,7 @@ fn generate_mutation() -> impl Strategy<Value = Mutation> {
     let kind = prop_oneof![
         2 => (generate_value(), generate_ttl_ms()).prop_map(|(value, ttl_ms)| MutationKind::Create { value, ttl_ms }),
         6 => (generate_value(), generate_ttl_ms()).prop_map(|(value, ttl_ms)| MutationKind::Put { value, ttl_ms }),
+        1 => (generate_value(), 0..40u64).prop_map(|(value, offset)| MutationKind::CreateUntil { value, expires_at: Timestamp(offset) }),
         3 => Just(MutationKind::Delete),
         1 => option::of(generate_number_text()).prop_map(|number| {
             MutationKind::Update(vec![FieldUpdate { path: "u".into(), value: number.map(Into::into) }])

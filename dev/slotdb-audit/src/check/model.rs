@@ -180,8 +180,8 @@ fn apply_mutation(
 ) -> Result<Option<ModelRow>, FailureReason> {
     let compute_expiry = |ttl_ms: &Option<u64>| ttl_ms.map(|ttl_ms| time.add_ms(ttl_ms));
     let (value, expiry) = match (kind, row) {
-        (MutationKind::Allocate(_) | MutationKind::DeleteRange(_), _) => {
-            unreachable!("each mutation of the audit's workload names a row")
+        (MutationKind::Allocate(_) | MutationKind::DeleteRange(_) | MutationKind::CreateUntil { .. }, _) => {
+            unreachable!("the audit's workload has no such mutation")
         }
         (MutationKind::Delete, _) => return Ok(None),
         (MutationKind::Create { .. }, Some(_)) => return Err(FailureReason::RowExists),

@@ -274,6 +274,7 @@ impl Evaluator {
         let old_expiry = old.and_then(|row| row.expires_at);
         let (value, expires_at) = match (kind, old) {
             (MutationKind::Allocate(_) | MutationKind::DeleteRange(_), _) => unreachable!("the mutation names no row"),
+            (MutationKind::CreateUntil { .. }, _) => unreachable!("the random histories of the state model it"),
             (MutationKind::Delete, _) => return Ok(None),
             (MutationKind::Create { .. }, Some(_)) => return reject(FailureReason::RowExists),
             (MutationKind::Create { value, ttl_ms } | MutationKind::Put { value, ttl_ms }, _) => {

@@ -29,7 +29,7 @@ use super::source::{Source, SourceArgs};
 use crate::data::output::{Printer, format_key};
 
 /// A batch ends with the row that takes it to this size.
-const BATCH_BYTES: usize = 256 << 10;
+pub(super) const BATCH_BYTES: usize = 256 << 10;
 /// How often a batch is sent again after an unknown outcome.
 const MAX_UNKNOWN_RETRY_COUNT: u32 = 5;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -252,7 +252,7 @@ impl Writer<'_> {
 
 /// The idempotency key makes a repeat safe, even after an unknown outcome. An overloaded node is making
 /// progress and has applied nothing of a refused batch, so refusals for overload are retried without a limit.
-async fn commit_with_retries<T, F>(mut commit: impl FnMut() -> F) -> Result<T, Error>
+pub(super) async fn commit_with_retries<T, F>(mut commit: impl FnMut() -> F) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>>,
 {

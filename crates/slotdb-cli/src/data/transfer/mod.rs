@@ -1,4 +1,4 @@
-//! `slotdb import` and `slotdb export`.
+//! `slotdb import`, `slotdb export` and `slotdb restore-table`.
 //!
 //! `source` turns a file into rows: `decode` gives text, which `jsonl` reads, or `csv` with `header`,
 //! `records`, `inference` and `cell`. `import` checks and commits the rows, and `attempts` finds what
@@ -21,6 +21,7 @@ mod mysql;
 mod notation;
 mod number;
 mod records;
+mod restore_table;
 mod row;
 mod source;
 
@@ -31,6 +32,7 @@ use anyhow::bail;
 pub use export::{ExportArgs, export_rows};
 pub use import::{ImportArgs, import_rows};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+pub use restore_table::{RestoreTableArgs, restore_table};
 
 /// The columns of an exported CSV file. `key` and `value` hold JSON text.
 const EXPORT_COLUMNS: [&str; 4] = ["key", "value", "value_base64", "expires_at_ms"];

@@ -1,0 +1,74 @@
+//! `slotdb restore-table`. The recovery test interrupts it and kills its leader.
+
+use serde_json::{Value, json};
+
+use crate::process::Server;
+use crate::store::*;
+
+fn scan_rows(node: &Server, arguments: &[&str]) -> Vec<Value> {
+    let rows = run_client(node, &[&["scan"], arguments].concat());
+    rows.iter().map(|row| json!([row["key"], row["value"], row["value_base64"], row["expires_at_ms"]])).collect()
+}
+
+#[test]
+fn a_dropped_table_returns_with_its_options_indexes_and_exact_expiries() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "orders", "--direct"]);
+    run_client(&node, &["create-index", "orders", "by_cart", "cart"]);
+    put_row(&node, &["orders", "1", r#"{"cart":"b"}"#]);
+    put_row(&node, &["orders", "2", r#"{"cart":"a"}"#, "--ttl-ms", "3600000"]);
+    put_row(&node, &["orders", "3", "raw", "--bytes"]);
+    let (expected, tables) = (scan_rows(&node, &["orders"]), run_client(&node, &["tables"]));
+    assert!(expected[1][3].is_u64());
+    let position = put_row(&node, &["orders", "4", "{}", "--ttl-ms", "1"]).to_string();
+    store.wait_for_checkpoint(&run_client(&node, &["drop-table", "orders"])[0]["position"]);
+
+    let arguments = ["restore-table", "orders", "--as", "undone", "--at-position", &position];
+    let summary = run_client(&node, &arguments).remove(0);
+    assert_eq!([&summary["row_count"], &summary["resumed_count"], &summary["index_count"]], [4, 0, 1]);
+    assert_eq!(scan_rows(&node, &["undone"]), expected);
+    assert_eq!(scan_values(&node, &["undone", "--index", "by_cart"]), json!([{"cart": "a"}, {"cart": "b"}]));
+    assert_eq!(
+        json!(run_client(&node, &["tables"])).to_string(),
+        json!(tables).to_string().replace("orders", "undone")
+    );
+
+    // A repeat changes nothing, even where the copy has been written since.
+    run_client(&node, &["delete", "undone", "1"]);
+    assert_eq!(run_client(&node, &arguments)[0]["resumed_count"], 4);
+    assert_eq!(scan_rows(&node, &["undone"]), expected[1..]);
+    run_client(&node, &["drop-table", "undone"]);
+    assert_eq!(run_client(&node, &arguments)[0]["resumed_count"], 0);
+    assert_eq!(scan_rows(&node, &["undone"]), expected);
+}
+
+#[test]
+fn a_time_selects_the_rows_and_no_existing_table_is_written() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    let position = run_client(&node, &["create-table", "empty"])[0]["position"].to_string();
+    run_client(&node, &["create-table", "rows"]);
+    let after = put_row(&node, &["rows", "0", "0"]).to_string();
+    put_row(&node, &["rows", "1", "1"]);
+    let time_ms =
+        run_client(&node, &["watch", "rows", "--after", &after, "--limit", "1"])[0]["time_ms"].as_i64().unwrap();
+    let time = chrono::DateTime::from_timestamp_millis(time_ms).unwrap().to_rfc3339();
+    // This read waits until the log has passed that time.
+    run_client(&node, &["scan", "rows", "--at-time", &time]);
+    let last_position = put_row(&node, &["rows", "1", "2"]).to_string();
+    run_client(&node, &["restore-table", "rows", "--as", "copy", "--at-time", &time]);
+
+    for destination in ["rows", "empty", "copy"] {
+        node.run_client(&["restore-table", "rows", "--as", destination, "--at-position", &last_position])
+            .expect_error("exists, and is not a copy");
+    }
+    node.run_client(&["restore-table", "rows", "--as", "early", "--at-position", &position])
+        .expect_error("\"rows\" does not exist");
+    node.run_client(&["restore-table", "rows", "--as", "now"]).expect_error("--at-position");
+    assert_eq!(
+        ["copy", "empty", "rows"].map(|table| scan_values(&node, &[table])),
+        [json!([0, 1]), json!([]), json!([0, 2])]
+    );
+    assert_eq!(run_client(&node, &["tables"]).len(), 3);
+}
