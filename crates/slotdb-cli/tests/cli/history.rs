@@ -20,7 +20,7 @@ const BACKUP: &str = "s3://test/backup";
 const KINDS: [&str; 7] = ["deleted", "overwritten", "indexed", "dropped", "conflict", "rejected", "retained"];
 
 /// It has no repetition, so compression leaves it readable in a disk cache.
-fn create_secret(kind: &str) -> String {
+pub fn create_secret(kind: &str) -> String {
     format!("{:032x}", xxhash_rust::xxh3::xxh3_128(kind.as_bytes()))
 }
 
@@ -35,7 +35,7 @@ fn read_cache(directory: &Path) -> BTreeSet<&'static str> {
 
 /// The kinds of secrets in the objects under `url`, raw or decoded.
 /// A table that no retained checkpoint has cannot be decoded, so its path is returned.
-fn read_objects(store: &Store, url: &str) -> (BTreeSet<&'static str>, Vec<String>) {
+pub fn read_objects(store: &Store, url: &str) -> (BTreeSet<&'static str>, Vec<String>) {
     let client = store.open_client(url);
     store.runtime.block_on(async {
         let objects: Vec<_> = client.list_objects("", None).try_collect().await.unwrap();

@@ -17,6 +17,7 @@ mod indexes;
 mod maintenance;
 mod process;
 mod providers;
+mod recovery;
 mod restore_table;
 mod round_trip;
 mod security;
