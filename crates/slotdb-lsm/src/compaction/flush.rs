@@ -23,8 +23,6 @@ const SAMPLES_PER_PARTITION: u64 = 512;
 const PREFIX_KEY_BYTES: usize = size_of::<KeyPrefix>() - 1;
 /// The rows whose cache misses overlap before they are copied.
 const PREFETCH_ROWS: usize = 32;
-const CACHE_LINE_BYTES: usize = 64;
-const MAX_PREFETCH_BYTES: usize = 1024;
 
 /// A write of one key. `None` removes it.
 pub type Change = (StateKey, Option<Record>);
@@ -39,6 +37,9 @@ pub trait RowSource: Send + Sync {
     fn get_key(&self, index: usize) -> KeyRef<'_>;
 
     fn get_record(&self, index: usize) -> RecordRef<'_>;
+
+    /// Loads the row into the cache, without a branch that depends on its bytes.
+    fn prefetch_row(&self, _index: usize) {}
 
     /// `true` only if this source or a later one has a later write of the same key.
     fn is_overwritten(&self, _index: usize) -> bool {
@@ -163,15 +164,10 @@ async fn write_partition(
     let mut output = RunOutput::new(context.clone(), context.head.time);
     let mut entries = Vec::with_capacity(PREFETCH_ROWS);
     for rows in newest_rows.chunks(PREFETCH_ROWS) {
-        // Rows are scattered in memory. Separate short loops let the processor overlap their cache misses.
-        let locate_row =
-            |&(source_index, row_index): &(u32, u32)| (&sources[source_index as usize], row_index as usize);
-        entries.extend(rows.iter().map(locate_row).map(|(source, index)| (source.get_key(index), RecordRef::Removed)));
-        entries.iter().for_each(|((_, key), _)| crate::prefetch_bytes(key));
-        for ((_, record), (source, index)) in entries.iter_mut().zip(rows.iter().map(locate_row)) {
-            *record = source.get_record(index);
-        }
-        entries.iter().for_each(|(_, record)| prefetch_value(get_value(*record)));
+        // Rows are scattered in memory. A short loop that decodes nothing lets the processor overlap their cache misses.
+        let rows = rows.iter().map(|&(source_index, row_index)| (&sources[source_index as usize], row_index as usize));
+        rows.clone().for_each(|(source, index)| source.prefetch_row(index));
+        entries.extend(rows.map(|(source, index)| (source.get_key(index), source.get_record(index))));
         drop_needless_removals(&mut entries, &parent);
         for (key, record) in entries.drain(..) {
             if !context.is_deleted(key, record) {
@@ -224,11 +220,6 @@ fn get_value(record: RecordRef<'_>) -> &[u8] {
     }
 }
 
-fn prefetch_value(value: &[u8]) {
-    let lines = value[..value.len().min(MAX_PREFETCH_BYTES)].iter().step_by(CACHE_LINE_BYTES);
-    std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
-}
-
 impl RowSource for Vec<Change> {
     fn get_row_count(&self) -> usize {
         self.len()
@@ -263,6 +254,10 @@ impl RowSource for LayerBatch {
     fn get_record(&self, index: usize) -> RecordRef<'_> {
         let (version, effect) = self.get_effect(index);
         effect.to_record_ref(version)
+    }
+
+    fn prefetch_row(&self, index: usize) {
+        Self::prefetch_row(self, index)
     }
 
     fn is_overwritten(&self, index: usize) -> bool {

@@ -28,6 +28,9 @@ use self::rows::{BatchSpan, Row, RowId, Rows};
 const KEYS_PER_GROUP: usize = 128;
 /// A row is prefetched up to this offset.
 const TYPICAL_KEY_BYTES: usize = 24;
+const CACHE_LINE_BYTES: usize = 64;
+/// The processor prefetches the rest of a longer row itself.
+const MAX_PREFETCH_BYTES: usize = 1024;
 /// Bounds on the capacity of one hash index. The upper one bounds the time that allocating it takes.
 const MIN_INDEX_KEYS: usize = 24;
 const MAX_INDEX_KEYS: usize = 1 << 20;
@@ -231,6 +234,15 @@ impl LayerBatch {
     #[inline]
     pub fn get_key(&self, index: usize) -> (KeyspaceId, &[u8]) {
         EffectRef::decode_key(self.get_row(index).get_bytes())
+    }
+
+    /// Loads the row's bytes into the cache.
+    #[inline]
+    pub fn prefetch_row(&self, index: usize) {
+        let bytes = self.get_row(index).get_bytes();
+        let later_bytes = if index + 1 < self.span.row_count { self.get_row(index + 1).get_bytes().len() } else { 0 };
+        let bytes = &bytes[..(bytes.len() - later_bytes).min(MAX_PREFETCH_BYTES)];
+        black_box(bytes.iter().step_by(CACHE_LINE_BYTES).chain(bytes.last()).fold(0, |sum, byte| sum ^ byte));
     }
 
     /// The row's version and its effect.
