@@ -134,7 +134,7 @@ impl State {
         if layer.start_position == self.view.head.position {
             return;
         }
-        let next_layer = Arc::new(Layer::new(self.view.head.position, layer.get_key_count()));
+        let next_layer = Arc::new(layer.create_successor(self.view.head.position));
         let writers = self.writers.collect_changed(layer.start_position);
         let catalog = self.view.head.catalog.clone();
         let batches = std::mem::take(&mut self.unsealed_batches);

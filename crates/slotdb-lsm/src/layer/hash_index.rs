@@ -21,10 +21,17 @@ const HIGH_BITS: u64 = u64::from_le_bytes([0x80; 8]);
 
 pub(super) struct HashIndex {
     /// For each bucket, with the first slot's in the low byte. An empty slot has tag 0.
-    tags: Box<[AtomicU64]>,
-    buckets: Box<[Bucket]>,
+    tags: Vec<AtomicU64>,
+    buckets: Vec<Bucket>,
     /// Odd, and different in each layer, so that keys which collide in one layer do not in the next.
     multiplier: u64,
+}
+
+/// The memory of an index that has no key yet.
+#[derive(Default)]
+pub(super) struct EmptyIndex {
+    tags: Vec<AtomicU64>,
+    buckets: Vec<Bucket>,
 }
 
 #[derive(Default)]
@@ -48,13 +55,30 @@ pub(super) struct Slot<'a> {
     slot_index: usize,
 }
 
-impl HashIndex {
-    /// The caller adds at most `capacity` keys, which is at least 1.
-    pub fn new(capacity: usize, seed: u64) -> Self {
+impl EmptyIndex {
+    pub fn get_capacity(&self) -> usize {
+        self.buckets.len() * KEYS_PER_BUCKET
+    }
+
+    /// Initializes the memory for at least `capacity` keys. No later call with up to `max_capacity` keys moves it.
+    pub fn extend_to(&mut self, capacity: usize, max_capacity: usize) {
         let bucket_count = capacity.div_ceil(KEYS_PER_BUCKET);
+        if bucket_count > self.buckets.len() {
+            let reserved_count = max_capacity.max(capacity).div_ceil(KEYS_PER_BUCKET) - self.buckets.len();
+            self.tags.reserve_exact(reserved_count);
+            self.tags.resize_with(bucket_count, AtomicU64::default);
+            self.buckets.reserve_exact(reserved_count);
+            self.buckets.resize_with(bucket_count, Bucket::default);
+        }
+    }
+}
+
+impl HashIndex {
+    /// The caller adds at most the capacity of `memory`, which is at least 1.
+    pub fn new(memory: EmptyIndex, seed: u64) -> Self {
         Self {
-            tags: std::iter::repeat_with(AtomicU64::default).take(bucket_count).collect(),
-            buckets: std::iter::repeat_with(Bucket::default).take(bucket_count).collect(),
+            tags: memory.tags,
+            buckets: memory.buckets,
             multiplier: xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()) | 1,
         }
     }

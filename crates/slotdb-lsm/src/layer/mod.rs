@@ -19,7 +19,7 @@ use slotdb_format::block::Record;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{Batch, EffectLocation, EffectRef, KeyHash, StateKey};
 
-use self::hash_index::HashIndex;
+use self::hash_index::{EmptyIndex, HashIndex};
 use self::ranges::KeyOrders;
 pub use self::ranges::Unsorted;
 use self::rows::{BatchSpan, Row, RowId, Rows};
@@ -31,9 +31,14 @@ const TYPICAL_KEY_BYTES: usize = 24;
 const CACHE_LINE_BYTES: usize = 64;
 /// The processor prefetches the rest of a longer row itself.
 const MAX_PREFETCH_BYTES: usize = 1024;
-/// Bounds on the capacity of one hash index. The upper one bounds the time that allocating it takes.
+/// Bounds on the capacity of one hash index.
 const MIN_INDEX_KEYS: usize = 24;
 const MAX_INDEX_KEYS: usize = 1 << 20;
+/// An index of this capacity has 0.8 MB. A larger one is initialized in steps before it is needed, since the first
+/// touch of a page takes up to 40 µs on a virtual machine, and the appending thread also sends the heartbeats.
+const MAX_IMMEDIATE_INDEX_KEYS: usize = 1 << 16;
+/// The capacity that each appended row adds to the next index, at most.
+const INDEX_KEYS_PER_ROW: usize = 3;
 
 pub struct Layer {
     /// The layer holds the positions after this one.
@@ -61,6 +66,8 @@ struct KeyCounts {
     used: usize,
     /// The total capacity of the indexes.
     capacity: usize,
+    /// The next index of this layer or of its successor.
+    next_index: EmptyIndex,
 }
 
 impl Layer {
@@ -75,6 +82,14 @@ impl Layer {
             key_counts: Mutex::default(),
             orders: RwLock::default(),
         }
+    }
+
+    /// The layer that follows this one, to which nothing more is appended.
+    pub fn create_successor(&self, start_position: Position) -> Self {
+        let mut key_counts = self.key_counts.lock();
+        let mut successor = Self::new(start_position, key_counts.used);
+        successor.key_counts.get_mut().next_index = std::mem::take(&mut key_counts.next_index);
+        successor
     }
 
     /// The batches' buffers, the row locations, the hash indexes, and what scans have sorted and cached.
@@ -99,7 +114,7 @@ impl Layer {
         let mut first_id = RowId::new(batch_index, 0);
         while !effects.is_empty() {
             if key_counts.used == key_counts.capacity {
-                key_counts.capacity += self.add_index(key_counts.used);
+                self.add_index(&mut key_counts);
             }
             let group;
             (group, effects) =
@@ -108,6 +123,12 @@ impl Layer {
             first_id.0 += group.len() as u64;
         }
         self.end_row_id.store(RowId::new(batch_index + 1, 0).0, Release);
+        let KeyCounts { used, next_index, .. } = &mut *key_counts;
+        let capacity = (*used / 2 * 3).min(MAX_INDEX_KEYS);
+        if capacity > MAX_IMMEDIATE_INDEX_KEYS {
+            let step = INDEX_KEYS_PER_ROW * batch.entries.get_effect_locations().len();
+            next_index.extend_to(capacity.min(next_index.get_capacity() + step), MAX_INDEX_KEYS);
+        }
     }
 
     /// The state of `key` at `position`, or `None` if this layer does not write it by then. A small value is a copy.
@@ -151,14 +172,15 @@ impl Layer {
         RowId(self.end_row_id.load(Acquire))
     }
 
-    /// Returns the capacity of the new index. A layer that is like its predecessor needs only one.
-    fn add_index(&self, key_count: usize) -> usize {
-        let capacity = if key_count == 0 { self.expected_key_count / 2 * 3 } else { 3 * key_count };
-        let capacity = capacity.clamp(MIN_INDEX_KEYS, MAX_INDEX_KEYS);
-        let index = HashIndex::new(capacity, self.start_position.0);
+    /// A layer that is like its predecessor needs only one index.
+    fn add_index(&self, key_counts: &mut KeyCounts) {
+        let capacity = if key_counts.used == 0 { self.expected_key_count / 2 * 3 } else { 3 * key_counts.used };
+        let (mut memory, capacity) = (std::mem::take(&mut key_counts.next_index), capacity.max(MIN_INDEX_KEYS));
+        memory.extend_to(capacity.min(memory.get_capacity() + MAX_IMMEDIATE_INDEX_KEYS).min(MAX_INDEX_KEYS), 0);
+        key_counts.capacity += memory.get_capacity();
+        let index = HashIndex::new(memory, self.start_position.0);
         self.memory_bytes.fetch_add(index.get_memory_bytes(), Relaxed);
         self.indexes.push(index);
-        capacity
     }
 
     /// Indexes the rows of `effects`, whose ids start at `first_id`. Returns the number of new keys.

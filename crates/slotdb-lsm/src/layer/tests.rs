@@ -98,7 +98,9 @@ proptest! {
 
 #[test]
 fn keys_with_equal_fingerprints_stay_distinct() {
-    let (index, mut seen_keys) = (HashIndex::new(MIN_INDEX_KEYS, 0), BTreeMap::new());
+    let mut memory = EmptyIndex::default();
+    memory.extend_to(MIN_INDEX_KEYS, 0);
+    let (index, mut seen_keys) = (HashIndex::new(memory, 0), BTreeMap::new());
     let find_collision = |key: StateKey| {
         let other = seen_keys.insert(index.get_fingerprint(KeyHash::new(TABLE, &key.key)), key.clone())?;
         Some([other, key])
@@ -206,4 +208,32 @@ fn a_small_value_retains_its_batch_only_on_request() {
     assert!(shared == record && !buffer.is_unique());
     drop(shared);
     assert!(record.is_some() && buffer.is_unique());
+}
+
+#[test]
+fn no_batch_initializes_a_large_index_and_a_steady_layer_has_one() {
+    let count_slots = |layer: &Layer| {
+        let key_counts = layer.key_counts.lock();
+        key_counts.capacity + key_counts.next_index.get_capacity()
+    };
+    let (mut layer, mut position) = (Layer::new(Position(0), 0), Position(0));
+    for max_index_count in [10, 2, 1] {
+        for first_number in (0..300_000u32).step_by(1000) {
+            let create_key =
+                |number: u32| StateKey { keyspace: KeyspaceId(16), key: number.to_be_bytes().to_vec().into() };
+            let effects =
+                (first_number..first_number + 1000).map(|number| Effect { key: create_key(number), value: None });
+            let (entries, previous_count) =
+                ([Entry { origin: None, effects: effects.collect() }].into(), count_slots(&layer));
+            position = position.next();
+            layer.append_batch(&Batch { first_position: position, time: Timestamp(0), entries });
+            let added_count = count_slots(&layer) - previous_count;
+            assert!(
+                added_count < 2 * MAX_IMMEDIATE_INDEX_KEYS,
+                "one batch initialized the slots of {added_count} keys"
+            );
+        }
+        assert!(layer.indexes.count() <= max_index_count, "the layer has {} indexes", layer.indexes.count());
+        layer = layer.create_successor(position);
+    }
 }
