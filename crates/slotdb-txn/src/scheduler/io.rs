@@ -50,7 +50,7 @@ pub enum Command {
 }
 
 pub enum Report {
-    /// The batch with log time `time` that was closed at `closed_at`.
+    /// The batch with log time `time` that began to close at `closed_at`.
     Batch { closed_at: Instant, time: Timestamp, entries: CompressedEntries },
     /// Every intent of each of `objects` is applied once `position` has committed. One is sent for each closed batch.
     Progress { released_bytes: QueuedBytes, backlog: BacklogStatus, objects: Vec<InboxName>, position: Position },

@@ -62,7 +62,9 @@ impl Queues {
         self.background.record_closed_batch(now, sequencer);
         let is_offloaded = sequencer.get_open_bytes() >= self.limits.min_compressed_bytes;
         let (time, ranges) = sequencer.close_batch().expect("a due batch has an entry");
-        let compress = move || Report::Batch { closed_at: now, time, entries: ranges.join_entries().into() };
+        // The interval to the next slot counts from `closed_at`, so the wait for the stages does not lengthen it.
+        let closed_at = self.batch_awaited_at.take().unwrap_or(now);
+        let compress = move || Report::Batch { closed_at, time, entries: ranges.join_entries().into() };
         self.outputs.push_back(match is_offloaded {
             true => SchedulerOutput::Compute(Job::new(move || JobResult::Report(compress()))),
             false => SchedulerOutput::Report(compress()),

@@ -51,6 +51,8 @@ pub(super) struct Queues {
     progress: ProgressTracker,
     /// The open batch closes as soon as it has an entry.
     is_batch_requested: bool,
+    /// Since when the requested batch has waited for its stages.
+    batch_awaited_at: Option<Instant>,
     time: Timestamp,
     limits: SchedulerLimits,
     pub clock: CostClock,
@@ -76,6 +78,7 @@ impl Queues {
             background: BackgroundShare::default(),
             progress: ProgressTracker::default(),
             is_batch_requested: false,
+            batch_awaited_at: None,
             time: Timestamp(0),
             limits,
             clock: CostClock::new(|| Duration::ZERO),
@@ -160,6 +163,7 @@ impl Queues {
             }
             step_cost += self.run_turn(now, class, sequencer);
         }
+        self.batch_awaited_at = self.batch_awaited_at.or(self.is_batch_awaited(sequencer).then_some(now));
         if is_closing || self.is_batch_due(sequencer) {
             self.close_batch(now, sequencer);
         } else if self.has_batch_capacity(sequencer) {
