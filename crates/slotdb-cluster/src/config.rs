@@ -65,7 +65,7 @@ impl Default for NodeTuning {
             max_pending_bytes: 256 << 20,
             layer_bytes: 64 << 20,
             layer_age: Duration::from_secs(5),
-            max_memory_state_bytes: 1536 << 20,
+            max_memory_state_bytes: 2048 << 20,
             backlog_bytes: 128 << 20,
             apply_step_bytes: 2 << 20,
             max_staleness: Duration::from_millis(300),
