@@ -93,7 +93,7 @@ The median p99 was 79. 27 seeds were within 83, which is 30 above the holds alon
 
 `scheduler_benchmark` on 8 cores gives 0.49 µs for an insert and 0.75-1.1 µs a write for the on-sale mix. So a hold takes 2.5 to 4.5 µs, and holds are about half of the thread.
 The largest symbols are `append_prepared` and `Layer::find_row`. Writer records are under a tenth, so keeping only applied sets would gain little.
-Evaluating holds on workers is the step that would gain most. It needs a batch's time to be fixed before its groups are prepared, and was not built. **N1 is missed.**
+Evaluating holds on workers is the step that would gain most. It needs a batch's time to be fixed before its groups are prepared, and was built later; see `worker-evaluation.md`.
 
 ## Pacing by the tail
 
