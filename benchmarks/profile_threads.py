@@ -62,7 +62,7 @@ def main() -> int:
 def find_child_roles(process_id: int) -> dict[int, str]:
     children = subprocess.run(["pgrep", "-a", "-P", str(process_id)], capture_output=True, text=True, check=False)
     commands = [line.split() for line in children.stdout.splitlines()]
-    names = ["serve", "worker-process", "emulator"]
+    names = ["node", "worker-process", "emulator"]
     return {int(words[0]): next((name for name in names if name in words), "bench") for words in commands}
 
 
@@ -79,7 +79,7 @@ def group_samples(samples: list[Sample], roles: dict[int, str]) -> dict[str, lis
     groups: dict[str, list[Sample]] = {}
     for sample in samples:
         name = roles.get(sample.process_id)
-        if name == "serve":
+        if name == "node":
             role = "leader" if sample.process_id in leader_ids else "followers"
             name = f"{role}/{sample.thread_name.removeprefix('slotdb-')}"
         if name is not None:

@@ -37,7 +37,7 @@ def main() -> int:
     parser.add_argument("--duration", type=int, default=10, help="measured seconds")
     parser.add_argument("--alone", action="store_true", help="run the neighbour without the on-sale")
     parser.add_argument("--rows", help="number of rows that the neighbour loads")
-    parser.add_argument("--node-flags", default="", help="passed to every `slotdb serve`, as --node-flags='...'")
+    parser.add_argument("--node-flags", default="", help="passed to every node, as --node-flags='...'")
     parser.add_argument("--max-rss-mib", type=int, default=6144, help="a node with more memory is killed")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="slotdb-bench-") as directory, ExitStack() as processes:
@@ -64,7 +64,10 @@ def run_case(arguments: argparse.Namespace, directory: Path, processes: ExitStac
     emulator = start_process("emulator", [arguments.neighbour_binary, "emulator", "--listen", "127.0.0.1:0"])
     endpoint = read_line("emulator", emulator, "listening on ")
     bucket_flags = ["--bucket", "s3://bench/database", "--endpoint", endpoint]
-    serve = [arguments.binary, "serve", *bucket_flags, "--listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0"]
+    # Before version 0.3.0, `serve` took the flags of `bench node`.
+    probe = subprocess.run([arguments.binary, "bench", "node", "--help"], capture_output=True, check=False)
+    serve = [arguments.binary, *(["bench", "node"] if probe.returncode == 0 else ["serve"]), *bucket_flags]
+    serve += ["--listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0"]
     # The checker reads the whole log from the bucket.
     serve += ([] if arguments.alone else ["--history-retention-ms", "3600000"]) + arguments.node_flags.split()
     nodes = {f"node{index}": start_process(f"node{index}", serve) for index in range(NODE_COUNT)}

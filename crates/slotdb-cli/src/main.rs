@@ -52,7 +52,16 @@ enum Command {
     Emulator(slotdb_emulator::EmulatorArgs),
     /// Run benchmarks and the history checker.
     #[command(subcommand)]
-    Bench(slotdb_bench::BenchCommand<data::ConnectArgs, bucket_args::BucketArgs>),
+    Bench(BenchCommand),
+}
+
+#[derive(Subcommand)]
+enum BenchCommand {
+    #[command(flatten)]
+    Tool(Box<slotdb_bench::BenchCommand<data::ConnectArgs, bucket_args::BucketArgs>>),
+    /// Run one node as `serve` does, with further settings and injected faults.
+    #[command(hide = true)]
+    Node(Box<server::BenchNodeArgs>),
 }
 
 fn main() -> ExitCode {
@@ -72,7 +81,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Data(command) => return block_on(data::run_data_command(command))?,
         Command::Maintenance(command) => return maintenance::run_maintenance_command(command),
         Command::Emulator(args) => block_on(slotdb_emulator::run_emulator(args))??,
-        Command::Bench(command) => slotdb_bench::run_bench(command)?,
+        Command::Bench(BenchCommand::Tool(command)) => slotdb_bench::run_bench(*command)?,
+        Command::Bench(BenchCommand::Node(args)) => server::run_bench_node(*args)?,
     }
     Ok(ExitCode::SUCCESS)
 }

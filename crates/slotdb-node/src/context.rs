@@ -35,7 +35,7 @@ pub struct Context {
     pub clients: ClientRegistry,
     pub reads: ReadExecutor,
     pub statistics: Arc<Statistics>,
-    /// See [`NodeOptions::peer_block_file`].
+    /// See `InjectedFaults::peer_block_file`.
     pub are_peers_blocked: watch::Sender<bool>,
     /// See `Node::is_potential_standby`.
     pub is_potential_standby: AtomicBool,

@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use crate::checkpoints::Checkpoints;
 use crate::clock::Clock;
 use crate::context::Context;
+use crate::faults::{InjectedFaults, poll_peer_block_file};
 use crate::identity::{refuse_backup, select_database};
 use crate::inputs::Event;
 use crate::reactor::Reactor;
@@ -32,15 +33,20 @@ const LOCAL_BUFFER_BYTES: usize = 1 << 20;
 ///
 /// It returns before the node has caught up with the log; requests wait for that.
 pub async fn start_node(options: NodeOptions) -> Result<NodeHandle, NodeError> {
+    start_node_with_faults(options, InjectedFaults::default()).await
+}
+
+/// As [`start_node`], for benchmarks and tests.
+pub async fn start_node_with_faults(options: NodeOptions, faults: InjectedFaults) -> Result<NodeHandle, NodeError> {
     options.validate()?;
     let runtimes = options.runtimes.clone().unwrap_or_else(Runtimes::from_current);
     // A connection's task stays on the runtime that opened it, and these will carry the log.
     let commit_runtime = runtimes.commit.clone();
-    let startup = tokio_util::task::AbortOnDropHandle::new(commit_runtime.spawn(open_node(options, runtimes)));
+    let startup = tokio_util::task::AbortOnDropHandle::new(commit_runtime.spawn(open_node(options, runtimes, faults)));
     startup.await.map_err(|error| NodeError::Internal(error.to_string()))?
 }
 
-async fn open_node(options: NodeOptions, runtimes: Runtimes) -> Result<NodeHandle, NodeError> {
+async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFaults) -> Result<NodeHandle, NodeError> {
     let bucket = options.bucket.clone();
     let convert_error = |error: BucketError| NodeError::from_bucket(&bucket, &error);
     let probe = async { tokio::try_join!(bucket.probe_for_node(), bucket.read_database_id()) };
@@ -66,7 +72,7 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes) -> Result<NodeHandl
     let collector = context.statistics.clone().collect_windows(checkpoints.service.clone());
     context.spawn_essential_task(&context.runtimes.background, "statistics", collector);
     context.spawn_client_task(context.statistics.clone().probe_scheduling_delay());
-    let clock = Clock::new(context.options.clock_offset_ms);
+    let clock = Clock::new(faults.clock_offset_ms);
     let config = NodeConfig {
         node_id: NodeId(rand::random()),
         address: context.options.advertise_address.clone().unwrap_or_else(|| address.to_string()),
@@ -97,7 +103,9 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes) -> Result<NodeHandl
     context.spawn_client_task(connections::accept_connections(context.clone(), listener));
     context.spawn_task(&runtimes.commit, keep_connections_warm(context.clone()));
     context.spawn_task(&runtimes.commit, keep_zonal_buckets_warm(context.clone()));
-    context.spawn_task(&runtimes.commit, connections::poll_peer_block_file(context.clone()));
+    if let Some(path) = faults.peer_block_file {
+        context.spawn_task(&runtimes.commit, poll_peer_block_file(context.clone(), path));
+    }
     if let Some(security) = &context.options.security {
         context.spawn_task(&runtimes.background, security.clone().follow_directory());
     }

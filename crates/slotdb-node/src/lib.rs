@@ -13,6 +13,7 @@ mod connections;
 mod context;
 mod descriptors;
 mod error;
+mod faults;
 mod handle;
 mod identity;
 mod inputs;
@@ -36,3 +37,5 @@ pub use slotdb_cluster::NodeTuning;
 pub use slotdb_net::NetError;
 pub use slotdb_store::{Bucket, BucketError, BucketOptions, StorageConfig, ZonalOptions};
 pub use statistics::ClientLabel;
+#[cfg(feature = "fault-injection")]
+pub use {faults::InjectedFaults, handle::start_node_with_faults};

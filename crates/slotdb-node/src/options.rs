@@ -1,7 +1,6 @@
 //! Settings of a running node.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
 use std::time::Duration;
 
 use slotdb_cluster::NodeTuning;
@@ -42,10 +41,6 @@ pub struct NodeOptions {
     /// in every process that embeds a node. Set it on dedicated nodes, as `slotdb serve` does. See
     /// `journal/driver.md`.
     pub warm_connection_count: usize,
-    /// Added to the wall clock, for clock skew tests.
-    pub clock_offset_ms: i64,
-    /// While this file exists the node has no link to other nodes, for partition tests.
-    pub peer_block_file: Option<PathBuf>,
 }
 
 /// Separate runtimes keep commits from queueing behind client requests or checkpoint encoding.
@@ -90,8 +85,6 @@ impl NodeOptions {
             runtimes: None,
             max_connections: 16_384,
             warm_connection_count: 0,
-            clock_offset_ms: 0,
-            peer_block_file: None,
         }
     }
 

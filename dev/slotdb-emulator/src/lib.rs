@@ -25,4 +25,3 @@ pub use model::Operation;
 pub use model::counters::{Counters, OperationCounters};
 pub use model::fault::{Fault, FaultId, FaultKind, FaultStatus};
 pub use model::profile::StorageProfile;
-pub use server::reserve_descriptors;

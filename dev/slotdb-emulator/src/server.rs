@@ -22,7 +22,6 @@ use crate::s3::error::S3Error;
 
 /// The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
-const RESERVED_DESCRIPTORS: u64 = 16_384;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -32,18 +31,8 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     };
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    reserve_descriptors();
+    slotdb_descriptors::reserve_descriptors();
     socket.listen(LISTEN_BACKLOG)
-}
-
-/// Raises the open file limit and grows the descriptor table once. It is fastest before any thread starts.
-///
-/// In a multi-threaded process, Linux waits for an RCU grace period each time the table doubles,
-/// which would stall `accept` just when many clients connect.
-pub fn reserve_descriptors() {
-    let limit = rlimit::increase_nofile_limit(u64::MAX).unwrap_or(1);
-    let highest_descriptor = limit.min(RESERVED_DESCRIPTORS).saturating_sub(1);
-    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest_descriptor as i32);
 }
 
 pub async fn accept_connections(listener: TcpListener, listen_ip: IpAddr, pipeline: Arc<Pipeline>) {

@@ -1,5 +1,6 @@
 //! The commands that run nodes or prepare their files.
 
+mod bench_node;
 mod dev;
 mod http;
 mod named_tokens;
@@ -10,6 +11,7 @@ mod signals;
 mod tuning;
 mod zonal;
 
+pub use bench_node::{BenchNodeArgs, run_bench_node};
 pub use dev::{DevArgs, run_dev};
 pub use security::{SecurityCommand, run_security};
 pub use serve::{ServeArgs, run_serve};

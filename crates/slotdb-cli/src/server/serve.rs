@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use clap::builder::BoolishValueParser;
 use slotdb::DatabaseId;
-use slotdb_node::{NodeOptions, Security, check_listen_address, start_node};
+use slotdb_node::{NodeError, NodeHandle, NodeOptions, Security, check_listen_address, start_node};
 
 use super::tuning::TuningArgs;
 use super::zonal::ZonalArgs;
@@ -51,22 +51,21 @@ pub struct ServeArgs {
     threads: Option<NonZeroUsize>,
     #[command(flatten)]
     tuning: TuningArgs,
-    /// The most store connections that are kept open for a takeover.
-    #[arg(long, hide = true, default_value_t = WARM_CONNECTION_COUNT)]
-    warm_connections: usize,
-    /// Add this to the wall clock.
-    #[arg(long, hide = true, default_value_t = 0, allow_negative_numbers = true)]
-    clock_offset_ms: i64,
-    /// Keep no link to another node while this file exists.
-    #[arg(long, hide = true, value_name = "PATH")]
-    block_peers_while_exists: Option<PathBuf>,
     #[command(flatten)]
     log: LogArgs,
 }
 
 /// Prints `http on URL`, then `listening on ADDRESS` once ready.
 pub fn run_serve(args: ServeArgs) -> anyhow::Result<()> {
-    slotdb_emulator::reserve_descriptors();
+    run_node(args, start_node)
+}
+
+/// Runs the node that `start_node` starts from the options that `args` give.
+pub fn run_node(
+    args: ServeArgs,
+    start_node: impl AsyncFnOnce(NodeOptions) -> Result<NodeHandle, NodeError>,
+) -> anyhow::Result<()> {
+    slotdb_descriptors::reserve_descriptors();
     let _log_guard = args.log.start_logging()?;
     let mut options = NodeOptions {
         zonal: args.zonal.create_options()?,
@@ -74,9 +73,7 @@ pub fn run_serve(args: ServeArgs) -> anyhow::Result<()> {
         listen_address: args.listen,
         advertise_address: args.advertise,
         security: args.security_directory.as_deref().map(Security::load).transpose()?,
-        warm_connection_count: args.warm_connections,
-        clock_offset_ms: args.clock_offset_ms,
-        peer_block_file: args.block_peers_while_exists,
+        warm_connection_count: WARM_CONNECTION_COUNT,
         ..NodeOptions::new(args.bucket.open_bucket()?)
     };
     options.storage.cache_directory = args.cache_directory;

@@ -1,4 +1,4 @@
-//! Flags that override a node's default tuning. The hidden ones exist for benchmarks and tests.
+//! Flags that override a node's default tuning.
 
 use std::time::Duration;
 
@@ -33,40 +33,29 @@ pub struct TuningArgs {
     /// Further client connections are closed.
     #[arg(long, env = "SLOTDB_MAX_CONNECTIONS", value_name = "COUNT")]
     max_connections: Option<usize>,
-    #[arg(long, hide = true)]
-    window: Option<u32>,
-    #[arg(long, hide = true)]
-    max_pending_intents: Option<usize>,
-    #[arg(long, hide = true)]
+    /// Size at which the layer of recent writes in memory is sealed for a checkpoint.
+    #[arg(long, value_name = "BYTES")]
     layer_bytes: Option<usize>,
-    #[arg(long, hide = true, value_parser = parse_milliseconds)]
-    layer_age_ms: Option<Duration>,
-    #[arg(long, hide = true, value_parser = parse_milliseconds)]
-    history_retention_ms: Option<Duration>,
 }
 
 impl TuningArgs {
     pub fn apply_to(&self, options: &mut NodeOptions) {
         let NodeOptions { tuning, storage, max_connections, .. } = options;
         self.slot_interval.apply_to(&mut tuning.slot_policy);
-        override_setting(&mut tuning.slot_policy.window, self.window);
-        override_setting(&mut tuning.max_pending_intents, self.max_pending_intents);
         override_setting(&mut tuning.layer_bytes, self.layer_bytes);
-        override_setting(&mut tuning.layer_age, self.layer_age_ms);
         override_setting(&mut storage.cache_bytes, self.cache_mib.map(|mib| u64::from(mib) << 20));
         override_setting(&mut storage.disk_cache_bytes, self.disk_cache_mib.map(|mib| u64::from(mib) << 20));
-        override_setting(&mut storage.history_retention, self.history_retention_ms);
         override_setting(max_connections, self.max_connections);
     }
 }
 
-fn override_setting<T>(setting: &mut T, value: Option<T>) {
+pub fn override_setting<T>(setting: &mut T, value: Option<T>) {
     if let Some(value) = value {
         *setting = value;
     }
 }
 
-fn parse_milliseconds(text: &str) -> Result<Duration, String> {
+pub fn parse_milliseconds(text: &str) -> Result<Duration, String> {
     let milliseconds = text.parse::<f64>().ok().filter(|milliseconds| (0.0..=MAX_DURATION_MS).contains(milliseconds));
     milliseconds
         .map(|milliseconds| Duration::from_secs_f64(milliseconds / 1000.0))

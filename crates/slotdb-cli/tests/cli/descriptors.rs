@@ -1,6 +1,6 @@
 //! A node with more callers than its limit of file descriptors allows.
 
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use slotdb::{ConnectOptions, Database, Error, RefusalReason, TableOptions};
@@ -23,9 +23,9 @@ fn start_server(emulator: &Emulator) -> Server {
     let mut command = Command::new("/bin/sh");
     command.env_clear().envs(serve.get_envs().filter_map(|(name, value)| Some((name, value?))));
     command.args(["-c", &format!(r#"ulimit -Sn 256 && ulimit -Hn {HARD_LIMIT} && exec "$0" "$@""#)]);
-    command.arg(serve.get_program()).args(["serve", "--bucket", "s3://test/db", "--listen", "127.0.0.1:0"]);
+    command.arg(serve.get_program()).args(["bench", "node", "--bucket", "s3://test/db", "--listen", "127.0.0.1:0"]);
     command.args(["--warm-connections", "0", "--endpoint", &emulator.get_endpoint()]);
-    Server::start(command.stdout(Stdio::piped()))
+    Server::start(&mut command)
 }
 
 async fn connect_client(server: &Server) -> slotdb::Result<Database> {

@@ -41,7 +41,7 @@ impl Cluster {
         add_token(directory.path(), &["shop", "--allow", "orders=write", "--allow", "stock=write"]);
         add_token(directory.path(), &["reports", "--allow", "reports=write"]);
         let start_node = || {
-            let arguments = ["serve", "--listen", "127.0.0.1:0", "--cache-mib", "2", "--layer-age-ms", "1000"];
+            let arguments = ["bench", "node", "--listen", "127.0.0.1:0", "--cache-mib", "2", "--layer-age-ms", "1000"];
             Server::start(store.create_command(LIVE, &arguments).arg("--security-directory").arg(directory.path()))
         };
         let leader = start_node();

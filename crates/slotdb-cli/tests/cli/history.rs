@@ -85,7 +85,7 @@ fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
     let (store, directory) = (Store::start(), tempfile::tempdir().unwrap());
     let caches = ["leader", "running", "absent"].map(|name| directory.path().join(name));
     let start_node = |cache: &Path| {
-        let flags = ["serve", "--listen", "127.0.0.1:0", "--layer-age-ms", "100", "--disk-cache-mib", "4"];
+        let flags = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "100", "--disk-cache-mib", "4"];
         Server::start(store.create_command(LIVE, &flags).arg(create_zonal_flag()).arg("--cache-directory").arg(cache))
     };
     let mut leader = start_node(&caches[0]);

@@ -138,7 +138,7 @@ fn a_node_refuses_to_start_on_a_backup_and_leaves_it_unchanged() {
     let objects = read_objects();
     store.run_command(LIVE, &["backup", "--to", "s3://test/second"]).expect_exit_code(0);
     for url in [LIVE, "s3://test/second"] {
-        let output = store.run_command(url, &[&["serve"], &ISOLATION[..]].concat());
+        let output = store.run_command(url, &[&["bench", "node"], &ISOLATION[..]].concat());
         output.expect_error(&format!("slotdb restore --bucket {url}"));
     }
     assert_eq!(read_objects(), objects);

@@ -1,17 +1,20 @@
 //! Starts `slotdb` with a clean environment and dummy credentials.
 
-use std::io::{BufRead, BufReader, Read, Seek, Write};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::io::Write;
+use std::process::{Command, ExitStatus, Stdio};
+use std::time::Duration;
 
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use parking_lot::Mutex;
 use serde_json::Value;
+pub use slotdb_testkit::SECRET_ACCESS_KEY;
+use slotdb_testkit::{ServerAddresses, ServerProcess, Signal, set_credentials};
 
-pub const SECRET_ACCESS_KEY: &str = "dummy-secret-access-key";
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub fn create_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_slotdb"));
     command.args(arguments).env_clear().stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-    command.env("AWS_ACCESS_KEY_ID", "dummy").env("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY);
+    set_credentials(&mut command, "dummy");
     command.env("SLOTDB_TIMEOUT_MS", "60000");
     command
 }
@@ -56,8 +59,8 @@ impl Output {
 
 /// A `serve` or `dev` process, which is killed on drop.
 pub struct Server {
-    child: Child,
-    log: std::fs::File,
+    process: Mutex<ServerProcess>,
+    _log_directory: tempfile::TempDir,
     /// What follows `listening on`.
     pub addresses: String,
     /// What follows `http on`.
@@ -66,14 +69,14 @@ pub struct Server {
 
 impl Server {
     pub fn start(command: &mut Command) -> Self {
-        let log = tempfile::tempfile().unwrap();
-        let mut child = command.stderr(log.try_clone().unwrap()).spawn().unwrap();
-        let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines().map_while(Result::ok);
-        let mut find_line = |prefix| lines.find_map(|line| line.strip_prefix(prefix).map(str::to_owned));
-        let (http_urls, addresses) = (find_line("http on ").unwrap_or_default(), find_line("listening on "));
-        let mut server = Self { child, log, addresses: addresses.unwrap_or_default(), http_urls };
-        assert!(!server.addresses.is_empty(), "the server did not start: {}", server.read_log());
-        server
+        let log_directory = tempfile::tempdir().unwrap();
+        let mut process = ServerProcess::spawn(command, &log_directory.path().join("server.log")).unwrap();
+        loop {
+            if let Some(ServerAddresses { addresses, http_urls }) = process.poll_addresses().unwrap() {
+                return Self { process: Mutex::new(process), _log_directory: log_directory, addresses, http_urls };
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
     }
 
     pub fn start_dev(data_directory: &std::path::Path) -> Self {
@@ -92,34 +95,23 @@ impl Server {
 
     #[cfg(target_os = "linux")]
     pub fn count_descriptors(&self) -> usize {
-        std::fs::read_dir(format!("/proc/{}/fd", self.child.id())).unwrap().count()
+        std::fs::read_dir(format!("/proc/{}/fd", self.process.lock().get_id())).unwrap().count()
     }
 
     pub fn send_signal(&self, signal: Signal) {
-        let process_id = Pid::from_child(&self.child);
-        kill_process(process_id, signal).unwrap();
-        // The other threads keep running until the one that takes the signal is scheduled.
+        let mut process = self.process.lock();
+        process.send_signal(signal).unwrap();
         if signal == Signal::STOP {
-            waitid(WaitId::Pid(process_id), WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT).unwrap();
+            process.wait_until_stopped().unwrap();
         }
     }
 
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
         self.send_signal(signal);
-        self.child.wait().unwrap()
+        self.process.get_mut().wait_for_exit().unwrap()
     }
 
-    /// Call it after the process has ended, because the two share a file offset.
     pub fn read_log(&mut self) -> String {
-        let mut text = String::new();
-        self.log.rewind().and_then(|()| self.log.read_to_string(&mut text)).unwrap();
-        text
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
+        self.process.get_mut().read_log()
     }
 }

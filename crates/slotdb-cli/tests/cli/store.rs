@@ -51,7 +51,7 @@ impl Store {
     }
 
     pub fn start_node(&self, url: &str, layer_age_ms: &str) -> Server {
-        Server::start(self.create_command(url, &["serve", "--layer-age-ms", layer_age_ms]).args(ISOLATION))
+        Server::start(self.create_command(url, &["bench", "node", "--layer-age-ms", layer_age_ms]).args(ISOLATION))
     }
 
     pub fn read_object(&self, path: &str) -> Vec<u8> {

@@ -84,7 +84,8 @@ fn upload_fixture(name: &str) -> Store {
 fn run_upgrade_until_write(store: &Store, write_limit: usize) -> bool {
     let write_count = Arc::new(AtomicUsize::new(0));
     let endpoint = format!("http://{}", start_proxy(store.emulator.get_address(), write_limit, write_count.clone()));
-    let mut command = create_command(&["serve", "--bucket", LIVE, "--endpoint", &endpoint, "--layer-age-ms", "100"]);
+    let mut command =
+        create_command(&["bench", "node", "--bucket", LIVE, "--endpoint", &endpoint, "--layer-age-ms", "100"]);
     let mut node = command.args(ISOLATION).args(["--window", "2", "--log", "error"]).spawn().unwrap();
     let is_at_limit = || write_count.load(Ordering::Relaxed) > write_limit;
     let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {

@@ -22,7 +22,7 @@ pub fn create_zonal_flag() -> String {
 }
 
 fn start_node(store: &Store, arguments: &[&str]) -> Server {
-    Server::start(store.create_command(LIVE, &["serve", "--listen", "127.0.0.1:0"]).args(arguments))
+    Server::start(store.create_command(LIVE, &["bench", "node", "--listen", "127.0.0.1:0"]).args(arguments))
 }
 
 fn read_zonal_status(node: &Server) -> Value {

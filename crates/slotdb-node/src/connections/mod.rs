@@ -26,7 +26,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-pub use peer::{connect_peer, poll_peer_block_file};
+pub use peer::connect_peer;
 pub use responses::ResponseBatcher;
 pub use verdicts::start_verdict_job;
 pub use watch::WATCH_INTERVAL;

@@ -32,7 +32,6 @@ const RECEIVE_QUOTA_BYTES: usize = 16 << 20;
 const MESSAGE_OVERHEAD_BYTES: usize = 256;
 /// How long a link that this node closed waits for the other side to close too.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
-const BLOCK_FILE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, thiserror::Error)]
 enum LinkError {
@@ -82,15 +81,6 @@ pub fn accept_peer(
         let exchange = exchange_messages(&task_context, link, None, connection, receiver);
         revocation.run_until_cancelled(exchange).await.unwrap_or(Err(LinkError::Revoked))
     });
-}
-
-pub async fn poll_peer_block_file(context: Arc<Context>) {
-    let Some(path) = &context.options.peer_block_file else { return };
-    loop {
-        let is_blocked = path.exists();
-        context.are_peers_blocked.send_if_modified(|current| std::mem::replace(current, is_blocked) != is_blocked);
-        tokio::time::sleep(BLOCK_FILE_POLL_INTERVAL).await;
-    }
 }
 
 fn spawn_link(

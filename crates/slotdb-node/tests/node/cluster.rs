@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use slotdb::{KeyRange, Route, Scan};
 use slotdb_emulator::{Fault, FaultKind, Operation};
+use slotdb_node::{InjectedFaults, start_node_with_faults};
 
 use super::*;
 
@@ -70,8 +71,8 @@ async fn a_node_without_peer_links_works_through_the_bucket() {
     let mut nodes = start_nodes(&emulator, 2).await;
     wait_for_leader(&nodes).await;
     let block_file = tempfile::NamedTempFile::new().unwrap();
-    let options = NodeOptions { peer_block_file: Some(block_file.path().to_owned()), ..create_options(&emulator) };
-    nodes.push(start_node(options).await.unwrap());
+    let faults = InjectedFaults { peer_block_file: Some(block_file.path().to_owned()), ..Default::default() };
+    nodes.push(start_node_with_faults(create_options(&emulator), faults).await.unwrap());
 
     let database = connect_client(&nodes[2..]).await.with_route(Route::Log);
     insert_rows(&database, 0..50).await;
@@ -88,8 +89,8 @@ async fn a_client_that_waits_for_one_write_leaves_a_node_without_peer_links() {
     wait_for_leader(&nodes).await;
     let directory = tempfile::tempdir().unwrap();
     let block_path = directory.path().join("block");
-    let options = NodeOptions { peer_block_file: Some(block_path.clone()), ..create_options(&emulator) };
-    nodes.push(start_node(options).await.unwrap());
+    let faults = InjectedFaults { peer_block_file: Some(block_path.clone()), ..Default::default() };
+    nodes.push(start_node_with_faults(create_options(&emulator), faults).await.unwrap());
     wait_for_leader(&nodes).await;
     // A client picks its node at random.
     let mut database = connect_client(&nodes).await;

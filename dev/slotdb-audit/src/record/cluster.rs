@@ -1,8 +1,7 @@
 //! The emulator and the node processes. Each node has its own access key id, which storage faults select.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,9 +9,9 @@ use anyhow::Context;
 use futures::StreamExt;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
 use slotdb::{Bucket, BucketOptions, ConnectOptions, Database, NodeOptions, NodeRole, Position, ZonalOptions};
 use slotdb_emulator::{Emulator, EmulatorConfig, create_s3_builder};
+use slotdb_testkit::{SECRET_ACCESS_KEY, ServerProcess, Signal, create_command, create_node_command, set_credentials};
 
 use super::client::Recorder;
 use super::{HEALTHY_TIMEOUT, RecordOptions};
@@ -21,11 +20,8 @@ const BUCKET: &str = "audit";
 pub const ZONAL_BUCKETS: [&str; 3] = ["audit--az1--x-s3", "audit--az2--x-s3", "audit--az3--x-s3"];
 pub const LIVE_PREFIX: &str = "db";
 const SECURITY_DIRECTORY_NAME: &str = "security";
-const SECRET_ACCESS_KEY: &str = "dummy";
 /// Keeps the end of a restored log readable.
 const RESTORED_RETENTION_MS: u64 = 3_600_000;
-const HTTP_PREFIX: &str = "http on ";
-const READY_PREFIX: &str = "listening on ";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Cluster {
@@ -42,26 +38,7 @@ struct Node {
     /// The same for HTTP.
     http_address: String,
     clock_offset_ms: i64,
-    process: Option<Process>,
-}
-
-struct Process {
-    child: Child,
-    log_path: PathBuf,
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        _ = self.child.kill();
-        _ = self.child.wait();
-    }
-}
-
-impl Process {
-    fn read_line_after(&self, prefix: &str) -> Option<String> {
-        let log = std::fs::read_to_string(&self.log_path).ok()?;
-        Some(log.split_once(prefix)?.1.split_once('\n')?.0.to_owned())
-    }
+    process: Option<ServerProcess>,
 }
 
 /// With `options.tls`, creates the certificates and tokens in `directory`. Returns what clients connect with.
@@ -69,8 +46,8 @@ pub fn prepare_security(options: &RecordOptions, directory: &Path) -> anyhow::Re
     if !options.tls {
         return Ok(ConnectOptions::default());
     }
-    let (path, mut command) = (directory.join(SECURITY_DIRECTORY_NAME), Command::new(&options.binary));
-    let output = command.env_clear().args(["security", "init"]).arg(&path).args(["--host", &get_host()]).output()?;
+    let (path, mut command) = (directory.join(SECURITY_DIRECTORY_NAME), create_command(&options.binary));
+    let output = command.args(["security", "init"]).arg(&path).args(["--host", &get_host()]).output()?;
     anyhow::ensure!(output.status.success(), "security init failed: {}", String::from_utf8_lossy(&output.stderr));
     Ok(ConnectOptions {
         token: Some(std::fs::read_to_string(path.join("admin.token"))?.trim().to_owned()),
@@ -151,9 +128,8 @@ impl Cluster {
     }
 
     pub fn send_signal(&self, index: usize, signal: Signal) {
-        // The id of a process is valid until it is waited for, which only `stop_process` does.
-        if let Some(process) = &self.nodes[index].lock().process {
-            _ = kill_process(Pid::from_child(&process.child), signal);
+        if let Some(process) = &mut self.nodes[index].lock().process {
+            _ = process.send_signal(signal);
         }
     }
 
@@ -164,13 +140,15 @@ impl Cluster {
     /// Also for a node that was sent SIGTERM, whose exit is expected.
     pub fn stop_process(&self, index: usize, is_exit_expected: bool) {
         let Some(mut process) = self.nodes[index].lock().process.take() else { return };
-        let exit_status = process.child.try_wait().ok().flatten();
-        let log = std::fs::read_to_string(&process.log_path).unwrap_or_default();
+        let exit_status = process.get_exit_status().ok().flatten();
+        let log = process.read_log();
         // A node may refuse to start during a storage fault.
-        if log.contains("panicked at") || (exit_status.is_some() && !is_exit_expected && log.contains(READY_PREFIX)) {
+        if log.contains("panicked at")
+            || (exit_status.is_some() && !is_exit_expected && process.read_addresses().is_some())
+        {
             let cause = log.find("panicked at").map_or(log.lines().last().unwrap_or_default(), |start| &log[start..]);
             let status = exit_status.map_or("still running".to_owned(), |status| status.to_string());
-            let path = process.log_path.display();
+            let path = process.get_log_path().display();
             self.recorder.add_failure(format!("node crashed ({status}), see {path}: {cause:.600}"));
         }
     }
@@ -196,7 +174,7 @@ impl Cluster {
     /// Acts as a supervisor: replaces the processes that have exited.
     pub fn start_missing_nodes(&self) -> anyhow::Result<()> {
         for (index, node) in self.nodes.iter().enumerate() {
-            if !node.lock().process.as_mut().is_some_and(|process| matches!(process.child.try_wait(), Ok(None))) {
+            if !node.lock().process.as_mut().is_some_and(|process| matches!(process.get_exit_status(), Ok(None))) {
                 self.kill_node(index);
                 self.start_node(index, LIVE_PREFIX)?;
             }
@@ -232,7 +210,9 @@ impl Cluster {
         source: &str,
         destination: &str,
     ) -> anyhow::Result<CopyPositions> {
-        let mut command = tokio::process::Command::from(self.create_command(subcommand, subcommand, source));
+        let mut command = create_command(&self.options.binary);
+        self.select_bucket(command.arg(subcommand), subcommand, source);
+        let mut command = tokio::process::Command::from(command);
         command.args(["--to", &format_bucket_url(destination), "--json"]).kill_on_drop(true);
         let output = tokio::time::timeout(HEALTHY_TIMEOUT, command.output()).await;
         let output = output.with_context(|| format!("{subcommand} did not end"))??;
@@ -253,8 +233,8 @@ impl Cluster {
     fn start_node(&self, index: usize, prefix: &str) -> anyhow::Result<()> {
         let mut node = self.nodes[index].lock();
         let log_path = self.get_node_path(index, &format!("{:09}us.log", self.recorder.get_time_us()));
-        let log = File::options().create(true).append(true).open(&log_path)?;
-        let mut command = self.create_command("serve", &Self::get_access_key_id(index), prefix);
+        let mut command = create_node_command(&self.options.binary)?;
+        self.select_bucket(&mut command, &Self::get_access_key_id(index), prefix);
         command.args(["--listen", &node.address, "--http-listen", &node.http_address, "--threads", "2"]);
         if let Some(path) = self.get_security_directory() {
             command.arg("--security-directory").arg(path);
@@ -269,18 +249,13 @@ impl Cluster {
         command.args(["--layer-age-ms", &self.options.layer_age_ms.to_string()]);
         command.arg("--cache-directory").arg(self.get_node_path(index, "cache"));
         command.arg("--block-peers-while-exists").arg(self.get_node_path(index, "blocked"));
-        command.args(&self.options.node_arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = command.spawn().with_context(|| format!("cannot run {}", self.options.binary.display()))?;
-        node.process = Some(Process { child, log_path });
+        node.process = Some(ServerProcess::spawn(command.args(&self.options.node_arguments), &log_path)?);
         Ok(())
     }
 
-    fn create_command(&self, subcommand: &str, access_key_id: &str, prefix: &str) -> Command {
-        let mut command = Command::new(&self.options.binary);
-        command.env_clear().env("AWS_ACCESS_KEY_ID", access_key_id).env("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY);
-        command.envs(std::env::vars().filter(|(name, _)| name == "SLOTDB_LOG"));
-        command.args([subcommand, "--bucket", &format_bucket_url(prefix), "--endpoint", &self.emulator.get_endpoint()]);
-        command
+    fn select_bucket(&self, command: &mut Command, access_key_id: &str, prefix: &str) {
+        command.args(["--bucket", &format_bucket_url(prefix), "--endpoint", &self.emulator.get_endpoint()]);
+        set_credentials(command, access_key_id);
     }
 
     async fn wait_until_listening(&self, index: usize) -> anyhow::Result<String> {
@@ -289,15 +264,16 @@ impl Cluster {
             tokio::time::sleep(POLL_INTERVAL).await;
             let mut node = self.nodes[index].lock();
             let process = node.process.as_mut().context("the node was not started")?;
-            if let Some(address) = process.read_line_after(READY_PREFIX) {
-                let url = process.read_line_after(HTTP_PREFIX).context("the node printed no HTTP address")?;
-                node.http_address = url.rsplit('/').next().unwrap_or_default().to_owned();
-                node.address.clone_from(&address);
-                return Ok(address);
+            if let Some(ready) = process.poll_addresses().with_context(|| format!("node {index}"))? {
+                node.http_address = ready.http_urls.rsplit('/').next().unwrap_or_default().to_owned();
+                node.address.clone_from(&ready.addresses);
+                return Ok(ready.addresses);
             }
-            if process.child.try_wait()?.is_some() || tokio::time::Instant::now() > deadline {
-                anyhow::bail!("node {index} did not start: {}", std::fs::read_to_string(&process.log_path)?);
-            }
+            anyhow::ensure!(
+                tokio::time::Instant::now() < deadline,
+                "node {index} did not start: {}",
+                process.read_log()
+            );
         }
     }
 

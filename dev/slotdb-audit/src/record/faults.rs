@@ -7,8 +7,8 @@ use clap::ValueEnum;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use rustix::process::Signal;
 use slotdb_emulator::{Fault, FaultKind};
+use slotdb_testkit::Signal;
 use tokio::time::{Instant, sleep};
 
 use super::client::Recorder;

@@ -2,7 +2,6 @@
 
 mod monitor;
 mod node;
-mod process;
 mod proxy;
 
 use std::path::{Path, PathBuf};
@@ -13,10 +12,10 @@ use futures::future::{join_all, try_join_all};
 use slotdb_emulator::{EmulatorClient, StorageProfile};
 use slotdb_format::wire::NodeRole;
 use slotdb_store::BucketOptions;
+use slotdb_testkit::{ChildProcess, SECRET_ACCESS_KEY, create_command, get_running_binary};
 
 pub use monitor::{ResourceSample, sample_resources};
 pub use node::Node;
-pub use process::ChildProcess;
 pub use proxy::Blocking;
 
 const BUCKET_URL: &str = "s3://bench/database";
@@ -24,7 +23,6 @@ const BUCKET_URL: &str = "s3://bench/database";
 pub const BUCKET_PREFIX: &str = "database";
 /// The nodes commit to these if the storage profile has zonal buckets.
 pub const ZONAL_BUCKETS: [&str; 3] = ["bench--az1--x-s3", "bench--az2--x-s3", "bench--az3--x-s3"];
-const SECRET_ACCESS_KEY: &str = "emulator";
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -57,7 +55,7 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once the nodes, if there are any, have elected a leader.
     pub async fn start(options: &ClusterOptions, directory: &Path) -> anyhow::Result<Self> {
-        let mut command = ChildProcess::create_command()?;
+        let mut command = create_command(&get_running_binary()?);
         command.args(["emulator", "--listen", "127.0.0.1:0", "--seed", &options.seed.to_string()]);
         command.args(["--storage-profile", &options.storage_profile.to_string()]);
         let mut emulator_process = ChildProcess::spawn("the emulator".to_owned(), command)?;

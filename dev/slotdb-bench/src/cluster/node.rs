@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use rustix::process::Signal;
 use slotdb_format::model::Route;
 use slotdb_format::wire::NodeStatus;
+use slotdb_testkit::{ChildProcess, Signal, create_node_command, get_running_binary, set_credentials};
 use tokio::net::TcpSocket;
 
 use super::proxy::{Blocking, Proxy};
-use super::{BUCKET_PREFIX, BUCKET_URL, ChildProcess, ClusterOptions, SECRET_ACCESS_KEY, ZONAL_BUCKETS};
+use super::{BUCKET_PREFIX, BUCKET_URL, ClusterOptions, ZONAL_BUCKETS};
 use crate::worker::Target;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -91,16 +91,13 @@ impl Node {
     }
 
     pub async fn start(&self) -> anyhow::Result<()> {
-        let mut command = match &self.binary {
-            Some(binary) => ChildProcess::create_command_for(binary),
-            None => ChildProcess::create_command()?,
-        };
-        command.args(["serve", "--listen", &self.listen_address.to_string(), "--advertise", &self.get_address()]);
+        let mut command = create_node_command(&self.binary.clone().map_or_else(get_running_binary, Ok)?)?;
+        command.args(["--listen", &self.listen_address.to_string(), "--advertise", &self.get_address()]);
         if self.has_disk_cache {
             command.arg("--cache-directory").arg(self.get_disk_path());
         }
         command.arg("--block-peers-while-exists").arg(self.get_block_path()).args(&self.arguments);
-        command.env("AWS_ACCESS_KEY_ID", &self.name).env("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY);
+        set_credentials(&mut command, &self.name);
         command.stderr(File::options().create(true).append(true).open(self.get_log_path())?);
         let mut process = ChildProcess::spawn(self.name.clone(), command)?;
         let result = process.wait_for_line("listening on ", START_TIMEOUT).await;

@@ -61,7 +61,7 @@ pub struct OnsaleArgs {
     /// Run the nodes from this build of slotdb, to compare it under the same workers, emulator and checker.
     #[arg(long, value_name = "PATH")]
     pub node_binary: Option<PathBuf>,
-    /// Passed to every `slotdb serve`.
+    /// Passed to every node: the flags of `slotdb serve`, and those of `slotdb bench node --help`.
     #[arg(last = true, value_name = "NODE_ARGUMENTS")]
     pub node_arguments: Vec<String>,
 }

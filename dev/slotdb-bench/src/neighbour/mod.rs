@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
+use slotdb_testkit::{ChildProcess, create_command, get_running_binary};
 
 use self::client::Client;
-use crate::cluster::ChildProcess;
 use crate::history::Schedule;
 use crate::worker::{lower_priority, read_message};
 
@@ -135,7 +135,7 @@ pub struct NeighbourProcess(ChildProcess);
 impl NeighbourProcess {
     /// Returns once the neighbour has loaded its rows.
     pub async fn start(args: NeighbourArgs) -> anyhow::Result<Self> {
-        let mut command = ChildProcess::create_command()?;
+        let mut command = create_command(&get_running_binary()?);
         let kind = args.kind.to_possible_value().expect("no kind is skipped");
         command.args(["bench", "neighbour", kind.get_name(), "--url", &args.url, "--endpoint", &args.endpoint]);
         command.arg(format!("--seed={}", args.seed));

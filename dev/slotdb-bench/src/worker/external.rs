@@ -16,9 +16,9 @@ use anyhow::{bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 use slotdb_format::ids::Position;
+use slotdb_testkit::ChildProcess;
 
 use super::{OBSERVER_GRACE_PERIOD, RouteName, Target, WorkerConfig, read_message};
-use crate::cluster::ChildProcess;
 use crate::history::{
     ClientInfo, Event, Schedule, Table, TableNames, Timing, UnixMicros, Write, WriteRecord, WriteResult,
     write_history_file,
@@ -54,7 +54,7 @@ pub async fn run_external_buyer(command_line: &str, config: &WorkerConfig) -> an
         "writes": writes.iter().map(|(offset, write)| describe_write(*offset, write, &tables)).collect::<Vec<_>>(),
     });
 
-    let mut command = tokio::process::Command::new("sh");
+    let mut command = std::process::Command::new("sh");
     command.args(["-c", &format!("exec {command_line}")]);
     let mut program = ChildProcess::spawn(format!("{command_line:?}"), command)?;
     program.send_message(&plan).await?;

@@ -7,9 +7,9 @@ use anyhow::Context;
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use serde::Serialize;
+use slotdb_testkit::{ChildProcess, create_command, get_running_binary};
 
 use super::{LoadArgs, Role, Target, WorkerConfig};
-use crate::cluster::ChildProcess;
 use crate::history::{Clock, Schedule, UnixMicros};
 
 /// Observers over all machines. Each picks its node at random.
@@ -66,7 +66,7 @@ impl Fleet {
         for batch in configs.chunks(START_BATCH_SIZE) {
             let first_index = processes.len();
             for config in batch {
-                let mut command = ChildProcess::create_command()?;
+                let mut command = create_command(&get_running_binary()?);
                 // Huge pages would multiply the memory of a process this small.
                 command.args(["bench", subcommand]).env("MIMALLOC_ALLOW_THP", "0");
                 let mut process = ChildProcess::spawn(format!("worker {}", processes.len()), command)?;

@@ -1,7 +1,6 @@
-//! Child processes of this binary. None outlives its owner: each is killed on drop and, on Linux,
+//! Child processes that talk over pipes. None outlives its owner: each is killed on drop and, on Linux,
 //! also when the parent is killed.
 
-use std::path::Path;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
@@ -19,27 +18,9 @@ pub struct ChildProcess {
 }
 
 impl ChildProcess {
-    /// A command that runs this binary without the user's database and storage settings.
-    pub fn create_command() -> anyhow::Result<Command> {
-        let path = std::env::current_exe().context("cannot find the running binary")?;
-        // On Linux the second path stays valid when a build replaces the binary during the run.
-        Ok(Self::create_command_for(if path.exists() { &path } else { Path::new("/proc/self/exe") }))
-    }
-
-    /// As [`Self::create_command`], for another build of slotdb.
-    pub fn create_command_for(binary: &Path) -> Command {
-        let mut command = Command::new(binary);
-        for (name, _) in std::env::vars_os() {
-            let text = name.to_string_lossy();
-            if text.starts_with("AWS_") || (text.starts_with("SLOTDB_") && text != "SLOTDB_LOG") {
-                command.env_remove(&name);
-            }
-        }
-        command
-    }
-
     /// Call it on the main thread: the parent-death signal is tied to the thread that forks.
-    pub fn spawn(name: String, mut command: Command) -> anyhow::Result<Self> {
+    pub fn spawn(name: String, command: std::process::Command) -> anyhow::Result<Self> {
+        let mut command = Command::from(command);
         // In its own process group the child does not get the terminal's Ctrl-C, which the parent handles.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0).kill_on_drop(true);
         #[cfg(target_os = "linux")]

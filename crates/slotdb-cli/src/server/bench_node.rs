@@ -1,0 +1,49 @@
+//! `slotdb bench node`: `slotdb serve` with the settings and faults that only benchmarks and tests need.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use slotdb_node::{InjectedFaults, start_node_with_faults};
+
+use super::serve::{ServeArgs, run_node};
+use super::tuning::{override_setting, parse_milliseconds};
+
+#[derive(clap::Args)]
+pub struct BenchNodeArgs {
+    #[command(flatten)]
+    serve: ServeArgs,
+    /// The most slots in flight.
+    #[arg(long)]
+    window: Option<u32>,
+    /// The most intents that may wait for a verdict on this node.
+    #[arg(long)]
+    max_pending_intents: Option<usize>,
+    /// Age at which the layer of recent writes is sealed for a checkpoint.
+    #[arg(long, value_parser = parse_milliseconds)]
+    layer_age_ms: Option<Duration>,
+    /// How long slots stay in the bucket after their checkpoint.
+    #[arg(long, value_parser = parse_milliseconds)]
+    history_retention_ms: Option<Duration>,
+    /// The most store connections that are kept open for a takeover.
+    #[arg(long)]
+    warm_connections: Option<usize>,
+    /// Add this to the wall clock.
+    #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
+    clock_offset_ms: i64,
+    /// Keep no link to another node while this file exists.
+    #[arg(long, value_name = "PATH")]
+    block_peers_while_exists: Option<PathBuf>,
+}
+
+pub fn run_bench_node(args: BenchNodeArgs) -> anyhow::Result<()> {
+    let faults =
+        InjectedFaults { clock_offset_ms: args.clock_offset_ms, peer_block_file: args.block_peers_while_exists };
+    run_node(args.serve, async move |mut options| {
+        override_setting(&mut options.tuning.slot_policy.window, args.window);
+        override_setting(&mut options.tuning.max_pending_intents, args.max_pending_intents);
+        override_setting(&mut options.tuning.layer_age, args.layer_age_ms);
+        override_setting(&mut options.storage.history_retention, args.history_retention_ms);
+        override_setting(&mut options.warm_connection_count, args.warm_connections);
+        start_node_with_faults(options, faults).await
+    })
+}
