@@ -13,9 +13,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use slotdb_format::store::StoreResponse;
+use slotdb_format::stored::lease::{ClockReading, decode_clock_reading};
 use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, Now, StoreClockSample, Timestamp};
 
-use super::lease::{ClockReading, decode_clock_reading};
 use crate::wire::PeerMessage;
 
 /// Ordinary skew. Log time closes a difference of up to this size in one step. It steps forward only as far as

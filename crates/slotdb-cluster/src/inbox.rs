@@ -1,4 +1,4 @@
-//! Inbox objects, and the writer that packs a node's submissions into them.
+//! The writer that packs a node's submissions into inbox objects.
 //!
 //! Every attempt uses a new name, so an ambiguous PUT needs no read and no object is overwritten.
 //! A duplicate is folded as a no-op.
@@ -10,9 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use slotdb_format::codec::{DecodeError, ObjectKind, decode_object, get_format_version};
 use slotdb_format::ids::{IntentId, NodeId};
-use slotdb_format::model::Submission;
 use slotdb_format::store::{InboxName, ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
@@ -30,15 +28,6 @@ const MAX_OBJECTS_IN_FLIGHT: usize = 32;
 const MAX_OBJECTS_PER_PUT_LATENCY: u32 = 8;
 /// An inbox object or a forwarded message ends before the submission that would exceed this size.
 const GROUP_BYTES: usize = 1 << 20;
-
-/// Omits the aborts of a format 1 object. Its writer took later formats for empty objects, so it may have missed
-/// an acknowledged insert. No abort is acknowledged before it is logged, so none is lost.
-pub(super) fn decode_inbox_object(bytes: &[u8]) -> Result<SubmissionGroup, DecodeError> {
-    let submissions: Vec<Submission> = decode_object(ObjectKind::Inbox, bytes)?;
-    let has_valid_aborts = get_format_version(bytes)? > 1;
-    let encoded = submissions.iter().map(EncodedSubmission::from);
-    Ok(encoded.filter(|submission| has_valid_aborts || !submission.is_abort()).collect())
-}
 
 /// Submissions in arrival order, taken in groups of bounded size.
 #[derive(Default)]
@@ -148,39 +137,5 @@ impl InboxWriter {
         self.unlisted.retain(|(_, group)| has_pending(group));
         self.listed.0.retain(has_pending);
         self.unstored.retain(|_, object| has_pending(&object.submissions));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use xxhash_rust::xxh3::xxh3_64;
-
-    use super::*;
-    use slotdb_format::codec::encode_object;
-    use slotdb_format::ids::{Sequence, WriterId};
-    use slotdb_format::model::{self, Insert, Intent};
-
-    #[test]
-    fn abort_in_a_format_1_object_is_omitted() {
-        let insert = model::Operation::Insert(Insert {
-            table: "orders".into(),
-            table_id: None,
-            key: 1.into(),
-            value: vec![1].into(),
-        });
-        let operations = [model::Operation::Abort, insert];
-        let submissions = operations.clone().map(|operation| {
-            let id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
-            Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } }
-        });
-        for (version, expected) in [(1, &operations[1..]), (2, &operations[..])] {
-            let mut bytes = encode_object(ObjectKind::Inbox, &submissions.to_vec()).to_vec();
-            bytes.truncate(bytes.len() - 8);
-            bytes[4] = version;
-            bytes.extend(xxh3_64(&bytes).to_le_bytes());
-            let decoded = decode_inbox_object(&bytes).unwrap();
-            let operations = decoded.iter().map(|submission| submission.decode().unwrap().intent.operation);
-            assert_eq!(Vec::from_iter(operations), expected, "format {version}");
-        }
     }
 }

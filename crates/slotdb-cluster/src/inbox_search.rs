@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 
 use slotdb_format::ids::NodeId;
 use slotdb_format::store::{InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, StoreRequest, StoreResponse};
+use slotdb_format::stored::inbox::decode_inbox_object;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::SubmissionGroup;
 use slotdb_log::{Backoff, LogError};
 
 use super::effects::Effects;
-use super::inbox::decode_inbox_object;
 use crate::operation::{Operation, SearchTag};
 
 const MAX_CONCURRENT_READS: usize = 64;

@@ -20,7 +20,6 @@ mod inputs;
 mod io;
 mod leader;
 mod leader_view;
-mod lease;
 mod older_format;
 mod operation;
 mod pacing;
@@ -55,7 +54,6 @@ pub use abort_list::create_closing_request;
 pub use config::{NodeConfig, NodeTuning};
 pub use decode_job::{DecodeJob, DecodeResult};
 pub use io::{CloseCause, Input, OperationId, Output, PeerLink};
-pub use lease::{decode_complete_below, encode_vacant_lease};
 pub use older_format::OlderFormat;
 pub use read_job::{ReadJob, ReadOutcome, ReadRetry};
 pub use read_view::{LocalSnapshot, ReadView};
@@ -123,7 +121,7 @@ impl Node {
     }
 
     /// Makes a missing slot below `slot_number` stop the node before it answers anything. The
-    /// driver calls this at start-up with [`decode_complete_below`] of the lease.
+    /// driver calls this at start-up with `decode_complete_below` of the lease.
     pub fn expect_slots_below(&mut self, slot_number: SlotNumber) {
         self.replica.reader.tail.expect_slots_below(slot_number);
     }

@@ -15,6 +15,7 @@ pub mod log;
 pub mod model;
 pub mod planted_bugs;
 pub mod store;
+pub mod stored;
 mod stored_value;
 pub mod time;
 pub mod wire;

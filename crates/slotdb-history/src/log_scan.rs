@@ -7,11 +7,11 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use slotdb_checkpoint::{CheckpointBucket, SlotStep, StorageError, UnarchivedLog, read_newest};
-use slotdb_cluster::decode_complete_below;
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::latency::LatencyEstimator;
 use slotdb_format::log::{BatchHeader, EncodedBatch, LogCursor, SealedBatch, ZonalBucketId};
 use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
+use slotdb_format::stored::lease::decode_complete_below;
 use slotdb_format::time::Instant;
 use slotdb_log::{LogError, LogReader, LogTail, ReaderEvent, ReaderTag};
 

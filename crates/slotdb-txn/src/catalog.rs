@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::MAX_TABLES;
 use slotdb_format::log::{Effect, StateKey};
-use slotdb_format::model::{Conflict, IndexBuildInfo, Insert, InvalidInput, Key, Name, TableInfo, TableOptions};
+use slotdb_format::model::{IndexBuildInfo, Insert, InvalidInput, Key, Name, TableInfo};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::stored::state::{StoredConflict, StoredTableOptions};
 use slotdb_lsm::RangeTombstones;
 
 use super::index::{Index, IndexStatus};
@@ -88,7 +89,7 @@ pub(super) struct Retention {
 pub(super) struct Table {
     pub name: Name,
     pub keyspace: KeyspaceId,
-    pub options: TableOptions,
+    pub options: StoredTableOptions,
     pub indexes: Vec<Index>,
     /// Keyspaces of failed index builds that a leader of format 1 had not finished deleting.
     pub obsolete_keyspaces: Vec<(KeyspaceId, Bytes)>,
@@ -147,7 +148,7 @@ impl Catalog {
     pub fn list_tables(&self) -> Vec<TableInfo> {
         let describe_table = |table: &Table| TableInfo {
             name: table.name.clone(),
-            options: table.options,
+            options: table.options.into(),
             indexes: table.indexes.iter().map(Index::to_info).collect(),
         };
         self.iter_tables().map(describe_table).collect()
@@ -204,8 +205,8 @@ impl Catalog {
     }
 
     /// Whether no purge has passed `conflict`, and its table exists. That is the table that had its name at its position.
-    pub(super) fn retains_conflict(&self, conflict: &Conflict) -> bool {
-        let table = self.tables.get(&conflict.insert.table).filter(|_| conflict.position > self.purge_position);
+    pub(super) fn retains_conflict(&self, conflict: &StoredConflict) -> bool {
+        let table = self.tables.get(&conflict.table).filter(|_| conflict.position > self.purge_position);
         table.is_some_and(|table| get_creation_position(table.keyspace) < conflict.position)
     }
 
@@ -381,7 +382,7 @@ mod tests {
 
     fn create_table(number: u64) -> Table {
         let (name, keyspace) = (format!("table{number}").into(), allocate_keyspace(Position(number)));
-        let options = TableOptions { direct: false };
+        let options = StoredTableOptions { direct: false };
         Table { name, keyspace, options, indexes: Vec::new(), obsolete_keyspaces: Vec::new() }
     }
 

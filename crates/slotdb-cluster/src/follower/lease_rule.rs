@@ -3,10 +3,10 @@
 //! The log must have had no new slot for a takeover timeout, and the lease must have missed a renewal. The
 //! conditional PUT then picks one of the nodes that try.
 
+use slotdb_format::stored::lease::{Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::Instant;
 
 use super::lease_watch::LeaseWatch;
-use crate::lease::{Lease, RENEWAL_INTERVAL};
 use crate::timeouts::Timeouts;
 
 /// What a node has observed of leaders that it does not hear.

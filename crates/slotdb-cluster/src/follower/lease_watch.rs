@@ -5,11 +5,11 @@ use std::time::Duration;
 use slotdb_format::ids::NodeId;
 use slotdb_format::log::LogCursor;
 use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::stored::lease::{ClockReading, Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::Instant;
 
 use crate::clock::LogClock;
 use crate::effects::Effects;
-use crate::lease::{ClockReading, Lease, RENEWAL_INTERVAL};
 use crate::operation::{LeaseTag, Operation};
 use crate::store_access::StoreSilence;
 
@@ -153,9 +153,9 @@ impl LeaseWatch {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::encode_vacant_lease;
     use slotdb_format::ids::SlotNumber;
     use slotdb_format::store::StoredObject;
+    use slotdb_format::stored::lease::encode_lease_without_holder;
     use slotdb_format::time::{Now, StoreClockSample, Timestamp};
 
     #[test]
@@ -163,7 +163,7 @@ mod tests {
         let now = Now { instant: Instant(1), wall_clock: Timestamp(1) };
         let sample = StoreClockSample { sent_at: now.instant, answered_at: now.instant, modified_at: now.wall_clock };
         let (mut watch, clock) = (LeaseWatch::new(NodeId(1), now.instant), LogClock::new(now, sample, Timestamp(0)));
-        let intact = encode_vacant_lease(SlotNumber(7), None);
+        let intact = encode_lease_without_holder(SlotNumber(7), None);
         for (bytes, is_replaceable) in [(intact.clone(), true), (intact.slice(1..), false), (intact, true)] {
             let object = StoredObject { bytes, version: ObjectVersion::default(), modified_at: Timestamp(0) };
             watch.handle_response(

@@ -6,12 +6,12 @@ use std::time::Duration;
 use slotdb_format::ids::{NodeId, SlotNumber};
 use slotdb_format::log::Slot;
 use slotdb_format::store::{PutCondition, StoreRequest};
+use slotdb_format::stored::lease::Lease;
 use slotdb_format::time::Instant;
 use slotdb_log::LogTail;
 
 use super::lease_rule::{LeaderActivity, get_acquisition_time, get_upgrade_time};
 use super::lease_watch::LeaseWatch;
-use crate::lease::Lease;
 use crate::older_format::OlderFormat;
 use crate::timeouts::Timeouts;
 

@@ -9,12 +9,12 @@ use slotdb_format::ids::{ConnectionId, EpochId, IntentId, NodeId, Sequence, Slot
 use slotdb_format::log::{LiveEpoch, LogCursor, LogHead};
 use slotdb_format::model::{Intent, Operation, Route, Submission};
 use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse, StoredObject};
+use slotdb_format::stored::lease::Lease;
 use slotdb_format::time::{Instant, Now, Timestamp};
 use slotdb_format::wire::{ClientRequest, ClientResponse, NodeRole};
 use slotdb_txn::Checkpoint;
 use slotdb_txn::scheduler::Report;
 
-use crate::lease::Lease;
 use crate::wire::{Heartbeat, PeerMessage};
 use crate::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink};
 

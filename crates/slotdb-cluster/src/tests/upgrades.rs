@@ -6,12 +6,12 @@ use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
 use slotdb_format::log::{LogCursor, LogHead, Slot};
 use slotdb_format::model::Operation;
 use slotdb_format::store::ObjectName;
+use slotdb_format::stored::lease::{ClockReading, Lease};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, NodeRole, Refusal, RequestError};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::script::{LEADER, Peer, Script, encode_lease};
-use crate::lease::{ClockReading, Lease};
 
 const OLD_WINDOW: u32 = 4;
 

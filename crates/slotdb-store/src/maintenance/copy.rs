@@ -12,10 +12,10 @@ use slotdb_checkpoint::{
     CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, RetainedHistory, StorageError, TABLE_DIRECTORY,
     publish_record, read_floor,
 };
-use slotdb_cluster::encode_vacant_lease;
 use slotdb_format::ids::{CheckpointNumber, Position, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor};
 use slotdb_format::store::{INBOX_DIRECTORY, ObjectName, PutCondition};
+use slotdb_format::stored::lease::encode_lease_without_holder;
 
 use crate::ObjectClient;
 
@@ -149,7 +149,7 @@ impl<'a> DatabaseCopy<'a> {
         // The lease keeps log time from jumping to real time.
         let lease_path = ObjectName::Lease.to_string();
         let source_lease = self.source.get_object(&lease_path).await?;
-        let lease = encode_vacant_lease(SlotNumber(0), source_lease.as_ref().map(|object| &object.bytes[..]));
+        let lease = encode_lease_without_holder(SlotNumber(0), source_lease.as_ref().map(|object| &object.bytes[..]));
         self.destination.put_object(&lease_path, lease, PutCondition::Overwrite).await?;
         let cursor = LogCursor { head: record.cursor.head, ..LogCursor::default() };
         let record = CheckpointRecord {

@@ -7,12 +7,12 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 use slotdb_checkpoint::{get_checkpoint_path, read_newest};
-use slotdb_cluster::encode_vacant_lease;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind};
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{CheckpointNumber, IntentId, Position, Sequence};
 use slotdb_format::model::Submission;
 use slotdb_format::store::ObjectName;
+use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_format::time::Timestamp;
 use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database, scan_log, verify_database};
 use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageError, recover_state};
@@ -218,7 +218,7 @@ async fn verification_and_backup_notice_that_the_end_of_the_log_is_missing() {
     database.write_batches(3).await;
     let (backup_store, backup) = create_destination();
     back_up_database(&database.client, &backup, None, &drop).await.unwrap();
-    let lease = encode_vacant_lease(database.cursor.resume_slot, None);
+    let lease = encode_lease_without_holder(database.cursor.resume_slot, None);
     database.store.put(&"lease".into(), lease.into()).await.unwrap();
 
     for (store, client, directory) in [(&database.store, &database.client, "log"), (&backup_store, &backup, "archive")]

@@ -29,7 +29,7 @@ impl Snapshot {
             let Some(conflict) = conflict.filter(|conflict| self.catalog.retains_conflict(conflict)) else {
                 return ControlFlow::Continue(());
             };
-            conflicts.push(conflict);
+            conflicts.push(conflict.into());
             page_bytes += block.get_encoded_entry(index).len();
             is_reserved = reserve_bytes(page_bytes);
             break_if(!is_reserved || conflicts.len() >= limit || page_bytes > MAX_PAGE_BYTES)

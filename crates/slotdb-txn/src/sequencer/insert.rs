@@ -5,7 +5,8 @@
 
 use slotdb_format::ids::IntentId;
 use slotdb_format::log::{Effect, StateKey, StoredValue};
-use slotdb_format::model::{Conflict, FailureReason, Insert, Outcome};
+use slotdb_format::model::{FailureReason, Insert, Outcome};
+use slotdb_format::stored::state::StoredConflict;
 use slotdb_format::time::Timestamp;
 
 use super::Decision;
@@ -33,8 +34,7 @@ pub(super) fn evaluate_insert(
     };
     if may_be_acknowledged && !matches!(decision.outcome, Outcome::Committed) {
         let key = StateKey { keyspace: CONFLICTS, key: create_ordered_key(view.position.0, &[]) };
-        let conflict =
-            Conflict { position: view.position, intent_id, insert: Insert { table_id: None, ..insert.clone() } };
+        let conflict = StoredConflict::new(view.position, intent_id, insert.clone());
         decision.effects.push(create_effect(key, &conflict));
     }
     Ok(decision)

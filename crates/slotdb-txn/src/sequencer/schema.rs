@@ -19,6 +19,7 @@ const MAX_FIRST_STEP_ROWS: usize = 512;
 const MAX_FIRST_STEP_BYTES: usize = 512 << 10;
 
 pub(super) fn create_table(view: &View<'_, '_>, name: &Name, options: TableOptions) -> Result<Vec<Effect>, Stop> {
+    let options = options.into();
     match view.catalog.get_table(name) {
         Ok(table) if table.options == options => Ok(Vec::new()),
         Ok(table) => Err(InvalidInput(format!("table {name:?} exists with direct = {}", table.options.direct)).into()),

@@ -5,21 +5,21 @@
 
 use std::time::Duration;
 
+use crate::codec::{DecodeError, FORMAT_VERSION, ObjectKind, decode_object, encode_object, get_format_version};
+use crate::ids::{NodeId, SlotNumber};
+use crate::log::LogCursor;
+use crate::store::{ObjectName, PutCondition, StoreRequest};
+use crate::time::{Instant, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use slotdb_format::codec::{DecodeError, FORMAT_VERSION, ObjectKind, decode_object, encode_object, get_format_version};
-use slotdb_format::ids::{NodeId, SlotNumber};
-use slotdb_format::log::LogCursor;
-use slotdb_format::store::{ObjectName, PutCondition, StoreRequest};
-use slotdb_format::time::{Instant, Timestamp};
 
 /// Some stores refuse to overwrite an object more often.
-pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The same while the log has had no write for this long, and two standbys can replace the leader without the lease.
-pub(super) const IDLE_RENEWAL_INTERVAL: Duration = RENEWAL_INTERVAL.saturating_mul(3);
+pub const IDLE_RENEWAL_INTERVAL: Duration = RENEWAL_INTERVAL.saturating_mul(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Lease {
+pub struct Lease {
     pub node_id: NodeId,
     pub address: String,
     /// The holder's monotonic clock. It makes each renewal a different object.
@@ -34,7 +34,7 @@ pub(super) struct Lease {
 
 /// What the log, one node's wall clock and the store's clock read at the same moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct ClockReading {
+pub struct ClockReading {
     pub log_time: Timestamp,
     pub wall_clock: Timestamp,
     /// A lower bound.
@@ -48,12 +48,12 @@ pub fn decode_complete_below(bytes: &[u8]) -> Result<SlotNumber, DecodeError> {
 
 /// A lease without a holder, for a copy of a database. It records that every slot below `resume_slot` has
 /// landed, and continues the log time of `source_lease`.
-pub fn encode_vacant_lease(resume_slot: SlotNumber, source_lease: Option<&[u8]>) -> Bytes {
+pub fn encode_lease_without_holder(resume_slot: SlotNumber, source_lease: Option<&[u8]>) -> Bytes {
     Lease::new_without_holder(resume_slot).encode(source_lease.and_then(decode_clock_reading))
 }
 
 /// The reading from which log time continues after a restart of all nodes.
-pub(super) fn decode_clock_reading(bytes: &[u8]) -> Option<ClockReading> {
+pub fn decode_clock_reading(bytes: &[u8]) -> Option<ClockReading> {
     decode_body(bytes).ok()?.1
 }
 

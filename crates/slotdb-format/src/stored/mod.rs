@@ -1,0 +1,7 @@
+//! The layouts of the stored objects beside the log and the checkpoints, and of state that the API also returns.
+//!
+//! A change of a field here is a change of the stored format. Each needs a format version and a migration.
+
+pub mod inbox;
+pub mod lease;
+pub mod state;
