@@ -27,7 +27,7 @@ struct Cluster<'a> {
 
 impl<'a> Cluster<'a> {
     fn start(store: &'a Store, url: &str, node_count: usize) -> Self {
-        let flags = ["serve", "--listen", "127.0.0.1:0", "--layer-age-ms", "200"];
+        let flags = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "200"];
         let nodes: Vec<_> = (0..node_count).map(|_| Server::start(&mut store.create_command(url, &flags))).collect();
         let database = store.runtime.block_on(load::connect(nodes.iter().map(|node| &node.addresses)));
         Self { store, nodes, database }
