@@ -71,3 +71,14 @@ One machine with 8 cores, alternating runs.
 | PUT / LIST / GET of three idle nodes in 245 s | 87 / 359 / 1,246 | 86 / 359 / 1,247 |
 
 Tables were 1.02 times the live data once a mass deletion had left a retention of 60 s, and 1.36 times for the minute after the next compaction by age.
+
+`history_benchmark 8 1` writes eight days of log time, with one write a second to 20,000 rows and a checkpoint every 5 s. Each GET of its reads takes 25 ms.
+A week at peak load would be 1.3 TB of archive, by calculation, and was not run.
+
+| Measure | Result |
+|---|---|
+| Archive | 37.0 MB in 114 objects, for 44.3 MB of compressed batches |
+| Older checkpoints | 21, with 14.0 MB of tables beside 1.1 MB of live ones. The newest checkpoint has 6 kB |
+| Opening the newest checkpoint | 84 ms |
+| A get from 1 to 167 hours ago, with cold caches | 169 to 296 ms |
+| A watch of the whole history: the busy table / a table with one write an hour | 615,600 changes in 2.0 s / 171 in 0.6 s |
