@@ -10,7 +10,7 @@ from typing import Self
 
 ROOT = Path(__file__).resolve().parents[2]
 SLOTDB = str(ROOT / "target/release/slotdb")
-RUST_RUNNER = str(ROOT / "target/interface-benchmark/release/feature-runner")
+RUST_RUNNER = str(ROOT / "target/release/feature-runner")
 PYTHON_PROGRAMS = ROOT / "bindings/python/benchmarks"
 NODE_PROGRAMS = ROOT / "bindings/node/benchmarks"
 BUCKET = "s3://bench/database"
