@@ -37,7 +37,7 @@ pub use collect::{CollectionProgress, Collector, is_full_listing_due};
 pub use collect_zonal::ZonalCollector;
 pub use engine::{Engine, REPLAY_STEP_BYTES};
 pub use ports::{ArchiveStore, CheckpointBucket, ListedObject, StorageError};
-pub use publish::{Publication, publish_record};
+pub use publish::{Publication, publish_own_record, publish_record};
 pub use read::{Newest, read_checkpoint_before, read_floor, read_newest, read_retained};
 pub use record::{CheckpointRecord, EngineState, INCOMPLETE_COPY};
 pub use retained::{

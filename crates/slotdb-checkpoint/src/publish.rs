@@ -16,17 +16,45 @@ pub struct Publication {
 }
 
 /// Creates the object of `record` and moves the floor to it. If the object exists, its writer may
-/// have died, so that checkpoint is published instead.
+/// have died, so that checkpoint is published instead. Every writer must derive number `n + 1` from number `n`.
 pub async fn publish_record(
     bucket: &impl CheckpointBucket,
-    mut record: CheckpointRecord,
+    record: CheckpointRecord,
     floor_condition: PutCondition,
 ) -> Result<Option<Publication>, StorageError> {
-    match bucket.put_object(&get_checkpoint_path(record.number), record.encode(), PutCondition::CreateOnly).await {
-        Err(StorageError::ConditionFailed { .. }) if is_planted(PlantedBug::IgnoreRejectedCheckpointPut) => {}
-        Err(StorageError::ConditionFailed { .. }) => record = read_record(bucket, record.number).await?,
-        result => result?,
+    move_floor(bucket, create_record(bucket, record).await?, floor_condition).await
+}
+
+/// As [`publish_record`], but returns `None` if the object holds another checkpoint. Where numbers may be skipped,
+/// that one may be derived from an older parent than `record` is.
+pub async fn publish_own_record(
+    bucket: &impl CheckpointBucket,
+    record: CheckpointRecord,
+    floor_condition: PutCondition,
+) -> Result<Option<Publication>, StorageError> {
+    match create_record(bucket, record.clone()).await?.encode() == record.encode() {
+        true => move_floor(bucket, record, floor_condition).await,
+        false => Ok(None),
     }
+}
+
+/// Returns the checkpoint that the object of `record` holds afterwards.
+async fn create_record(
+    bucket: &impl CheckpointBucket,
+    record: CheckpointRecord,
+) -> Result<CheckpointRecord, StorageError> {
+    match bucket.put_object(&get_checkpoint_path(record.number), record.encode(), PutCondition::CreateOnly).await {
+        Err(StorageError::ConditionFailed { .. }) if is_planted(PlantedBug::IgnoreRejectedCheckpointPut) => Ok(record),
+        Err(StorageError::ConditionFailed { .. }) => read_record(bucket, record.number).await,
+        result => result.map(|()| record),
+    }
+}
+
+async fn move_floor(
+    bucket: &impl CheckpointBucket,
+    record: CheckpointRecord,
+    floor_condition: PutCondition,
+) -> Result<Option<Publication>, StorageError> {
     // A floor that names `record` shows that no later floor has landed. No object read or written
     // since `floor_condition` was read can therefore have been deleted and created again.
     let (floor, floor_path) = (record.to_floor(), ObjectName::Floor.to_string());

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
     CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, RetainedHistory, StorageError, TABLE_DIRECTORY,
-    publish_record, read_floor,
+    publish_own_record, read_floor,
 };
 use slotdb_format::ids::{CheckpointNumber, Position, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor};
@@ -160,9 +160,8 @@ impl<'a> DatabaseCopy<'a> {
             history: RetainedHistory { floor_cursor: cursor, ..record.history },
             ..record
         };
-        let publication = publish_record(self.destination, record.clone(), floor_condition).await?;
-        if publication.is_none_or(|publication| publication.record.encode() != record.encode()) {
-            return Err(StorageError::Unavailable("another process changed the destination's floor".to_owned()));
+        if publish_own_record(self.destination, record.clone(), floor_condition).await?.is_none() {
+            return Err(StorageError::Unavailable("another process is writing to the destination".to_owned()));
         }
         let copied_bytes = *self.copied_bytes.lock();
         let (first_position, last_position) =

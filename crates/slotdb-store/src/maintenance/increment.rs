@@ -64,10 +64,12 @@ pub async fn extend_backup(
         Ok((CheckpointRecord { history, ..record }, replaced_names, scanner.get_unconfirmed_after()))
     })
     .await?;
-    verify_log_after(destination, &record.history, previous_end.position).await?;
+    // A merge has also written the entries of the objects that it replaces.
+    let written_after = replaced_names.iter().map(|name| name.position).fold(previous_end.position, Position::min);
+    verify_log_after(destination, &record.history, written_after).await?;
 
     // A checkpoint's number is at least the generations of its tables. An interrupted run may have taken the next one.
-    record.number = record.number.max(find_last_number(destination).await?.next());
+    record.number = record.number.max(find_last_number(destination).await?.max(previous.number).next());
     if record.history.checkpoints.len() == previous.history.checkpoints.len() {
         obsolete_paths.push(get_checkpoint_path(previous.number));
     }

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
-use slotdb_checkpoint::{Retention, read_newest};
+use slotdb_checkpoint::{CheckpointRecord, Retention, get_checkpoint_path, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
 use slotdb_format::codec::{ObjectKind, encode_object};
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::model::{Operation, Submission};
 use slotdb_store::ObjectClient;
 use slotdb_store::maintenance::{LogPoint, back_up_database, extend_backup, restore_database, verify_database};
 
 use crate::database::*;
-use crate::proxy::{Failure, Proxy, open_bucket};
+use crate::proxy::{Failure, Proxy, Request, open_bucket};
 use crate::retries::create_client;
 use crate::statuses::fail_first_put;
 
@@ -104,4 +104,67 @@ async fn an_increment_that_fails_at_any_write_leaves_a_backup_that_the_next_one_
         assert_eq!(recover_rows(&store).await, recover_rows(&database.store).await);
         assert_eq!(verify_database(&backup).await.unwrap().problems, []);
     }
+}
+
+/// Overwrites an object of the database at `prefix` before it returns, for the callback of a [`Proxy`].
+fn put_blocking(endpoint: &str, prefix: &str, path: &str, bytes: bytes::Bytes) {
+    let put = async { open_bucket(endpoint, prefix).get_object_store().put(&path.into(), bytes.into()).await };
+    let run_put = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(put);
+    std::thread::scope(|scope| scope.spawn(run_put).join().unwrap().unwrap());
+}
+
+#[tokio::test]
+async fn an_increment_does_not_publish_the_late_checkpoint_of_an_older_run() {
+    let emulator = Emulator::start(EmulatorConfig { profile: StorageProfile::None, ..Default::default() }).unwrap();
+    let (mut database, endpoint) = (create_source().await, emulator.get_endpoint());
+    let store = open_bucket(&endpoint, "backup").get_object_store();
+    let backup = ObjectClient::new(store.clone());
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    let stale_record = read_newest(&backup).await.unwrap().record;
+    database.write_batches(3).await;
+    extend_backup(&database.client, &backup, &drop).await.unwrap();
+    let expected = recover_rows(&store).await;
+
+    // The older run has listed the same checkpoints, so it takes the same number.
+    let put_stale_record = move |_, request: &Request| {
+        let (_, name) = request.path.split_once("/checkpoints/").filter(|_| request.method == "PUT")?;
+        let record = CheckpointRecord { number: CheckpointNumber(name.parse().unwrap()), ..stale_record.clone() };
+        put_blocking(&endpoint, "backup", &get_checkpoint_path(record.number), record.encode());
+        None
+    };
+    let proxy = Proxy::start(&emulator, put_stale_record).await;
+    extend_backup(&database.client, &create_client(&proxy.open_bucket("backup")), &drop).await.unwrap_err();
+    assert_eq!(recover_rows(&store).await, expected);
+    extend_backup(&database.client, &backup, &drop).await.unwrap();
+    assert_eq!(verify_database(&backup).await.unwrap().problems, []);
+}
+
+#[tokio::test]
+async fn an_increment_reads_a_merged_object_back_before_it_deletes_the_parts() {
+    let emulator = Emulator::start(EmulatorConfig { profile: StorageProfile::None, ..Default::default() }).unwrap();
+    let (mut database, endpoint) = (TestDatabase::create().await, emulator.get_endpoint());
+    let store = open_bucket(&endpoint, "backup").get_object_store();
+    let backup = ObjectClient::new(store.clone());
+    // The first block of the merged object ends before the entries of the last run.
+    database.write_batches(2000).await;
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    database.publish_and_collect().await;
+    for _ in 0..14 {
+        database.write_batches(1).await;
+        extend_backup(&database.client, &backup, &drop).await.unwrap();
+    }
+    let old_paths = list_paths(&store, "archive").await;
+
+    let mut merged_path = None;
+    let fail_first_block = move |_, request: &Request| {
+        let is_merged = request.method == "PUT" && request.path.contains("/archive/00000000000000000000-");
+        merged_path = merged_path.take().or(is_merged.then(|| request.path.clone()));
+        let is_first_block = request.range.as_ref().is_some_and(|range| range.starts_with("bytes=0-"));
+        (is_first_block && merged_path.as_ref() == Some(&request.path)).then_some(Failure::Status(404))
+    };
+    let proxy = Proxy::start(&emulator, fail_first_block).await;
+    database.write_batches(1).await;
+    extend_backup(&database.client, &create_client(&proxy.open_bucket("backup")), &drop).await.unwrap_err();
+    let paths = list_paths(&store, "archive").await;
+    assert!(old_paths.iter().all(|path| paths.contains(path)));
 }

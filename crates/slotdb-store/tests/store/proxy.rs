@@ -24,6 +24,7 @@ pub enum Failure {
 pub struct Request {
     pub method: String,
     pub path: String,
+    pub range: Option<String>,
 }
 
 pub struct Proxy {
@@ -98,6 +99,7 @@ async fn read_request(client: &mut BufReader<TcpStream>) -> std::io::Result<(Req
     let mut body = vec![0; content_length.map_or(0, |length| length.parse().unwrap())];
     client.read_exact(&mut body).await?;
     let mut words = head.split(' ').map(str::to_owned);
-    let request = Request { method: words.next().unwrap(), path: words.next().unwrap() };
+    let range = head.lines().find_map(|line| line.strip_prefix("range: ")).map(str::to_owned);
+    let request = Request { method: words.next().unwrap(), path: words.next().unwrap(), range };
     Ok((request, [head.trim_end().as_bytes(), b"\r\nconnection: close\r\n\r\n", &body].concat()))
 }
