@@ -149,7 +149,7 @@ impl Replays {
         Ok(PartialState::new(record.to_checkpoint(record.open_reader(&self.cache)?)))
     }
 
-    /// `None` if the replay passes its size limit.
+    /// `None` if even a replay of only what `query` needs passes the size limit.
     async fn replay_log<B: HistoryBucket>(
         &self,
         source: &HistorySource<B>,
@@ -158,31 +158,40 @@ impl Replays {
         query: &Query,
     ) -> Result<Option<PastSnapshot>, StorageError> {
         let (head, filter) = (resolved.head, KeyFilter::new(query, &resolved.catalog));
-        let is_usable = |replay: &Replay| {
-            replay.checkpoint.cursor.head.position <= head.position
-                && replay.progress.lock().0.position >= checkpoint.cursor.head.position
-                && replay.filter.covers(&filter)
-        };
-        let replay = match self.replays.find_item(is_usable) {
-            Some(replay) => replay,
-            None => {
-                let state = self.open_state(source, checkpoint).await?.into();
-                let is_short = measure_interval(newest, &checkpoint) <= MAX_SMALL_BYTES as u64;
-                let filter = if is_short { filter.clone().widen() } else { filter.clone() };
-                let replay = Replay { checkpoint, filter, state, progress: Mutex::new((checkpoint.cursor.head, 0)) };
-                self.replays.find_item(is_usable).unwrap_or_else(|| self.replays.insert_item(replay))
+        let is_minimal = |replay: &Replay| replay.checkpoint == checkpoint && replay.filter == filter;
+        // A shared replay may pass the limit because it has more keys or an older checkpoint than this read needs.
+        let mut is_shared = true;
+        loop {
+            let is_usable = |replay: &Replay| {
+                replay.checkpoint.cursor.head.position <= head.position
+                    && replay.progress.lock().0.position >= checkpoint.cursor.head.position
+                    && replay.filter.covers(&filter)
+                    && (is_shared || is_minimal(replay))
+            };
+            let replay = match self.replays.find_item(is_usable) {
+                Some(replay) => replay,
+                None => {
+                    let state = self.open_state(source, checkpoint).await?.into();
+                    let is_short = measure_interval(newest, &checkpoint) <= MAX_SMALL_BYTES as u64;
+                    let filter = if is_shared && is_short { filter.clone().widen() } else { filter.clone() };
+                    let replay =
+                        Replay { checkpoint, filter, state, progress: Mutex::new((checkpoint.cursor.head, 0)) };
+                    self.replays.find_item(is_usable).unwrap_or_else(|| self.replays.insert_item(replay))
+                }
+            };
+            let mut state = replay.state.lock().await;
+            if self.extend_replay(source, &replay, &mut state, head).await? {
+                let end = replay.progress.lock().0;
+                let head = if is_planted(PlantedBug::HistoryReadsEndOfReplay) { end } else { head };
+                let snapshot = state.to_snapshot(head, resolved.catalog.clone());
+                return Ok(Some(PastSnapshot { snapshot, checkpoint: replay.checkpoint, scan_end: None }));
             }
-        };
-        let mut state = replay.state.lock().await;
-        if !self.extend_replay(source, &replay, &mut state, head).await? {
-            // Otherwise it would fail the reads of smaller ranges too.
             self.replays.evict_items(|other| std::ptr::eq(other, &*replay));
-            return Ok(None);
+            if is_minimal(&replay) {
+                return Ok(None);
+            }
+            is_shared = false;
         }
-        let end = replay.progress.lock().0;
-        let head = if is_planted(PlantedBug::HistoryReadsEndOfReplay) { end } else { head };
-        let snapshot = state.to_snapshot(head, resolved.catalog.clone());
-        Ok(Some(PastSnapshot { snapshot, checkpoint: replay.checkpoint, scan_end: None }))
     }
 
     /// A replay of a checkpoint that is not retained any more still works as long as its tables exist.

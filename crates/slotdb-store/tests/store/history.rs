@@ -219,3 +219,29 @@ async fn a_scan_whose_replay_is_too_large_is_answered_in_parts() {
         assert!(matches!(scan(&limited, true).await, Err(RequestError::Invalid(_))));
     }
 }
+
+#[tokio::test]
+async fn a_read_is_not_refused_for_the_size_of_a_replay_that_other_reads_have_built() {
+    let mut database = TestDatabase::create().await;
+    let retention = slotdb_checkpoint::Retention { default_ms: 1_000_000, recent_ms: 1_000_000, ..RETENTION };
+    database.checkpointer = create_checkpointer(&database.client, TreeConfig::default(), retention);
+    database.run_rounds(60).await;
+    database.write_batches(300).await;
+    let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
+    let history = History::new(database.client.clone(), cache, 1).with_max_replay_bytes(30_000);
+    let read = async |query, position| {
+        history.execute_read(&create_request(query, Consistency::AtPosition(Position(position)))).await
+    };
+    // As the previous rows of a watch do, these reads extend one replay past many checkpoints.
+    let scan = Query::Scan { table: TABLE.into(), index: None, range: KeyRange::all(), is_reverse: true, limit: 100 };
+    for position in 2..=541 {
+        assert_eq!(read(scan.clone(), position).await.map(to_rows), Ok(database.history[position as usize].clone()));
+    }
+    // The replay of the whole table is too large, and that of one row is not.
+    let position = database.cursor.head.position.0;
+    assert!(matches!(read(scan, position).await, Err(RequestError::Invalid(_))));
+    let (key, value) = database.history.last().unwrap().first_key_value().unwrap();
+    let response = read(Query::Get { keys: vec![(TABLE.into(), key.clone())] }, position).await.unwrap();
+    let QueryResult::Rows(rows) = response.result else { panic!("expected rows") };
+    assert_eq!(rows[0].as_ref().map(|row| &row.value), Some(value));
+}
