@@ -53,4 +53,11 @@ Three mistakes were found while building it:
 - A collector that skipped a missing retained checkpoint could delete tables that a base shares with it. It now fails, and the next collection succeeds.
 - A slot above the floor repeats earlier batches, so the floor must pass a batch after the first clean checkpoint.
 
+A review found two more, each shown by a test:
+
+- A later purge restarted the running one. With a purge in every checkpoint, none of 200 finished, and no history expired meanwhile. A later one now waits,
+  unless the running one has failed to write its base: the later one may not need the damaged object.
+- No roots of the archive were combined during a purge, so each checkpoint grew by one (76 after 70 checkpoints) and the first one afterwards combined them all. Only those
+  up to the purge's position are now left alone.
+
 A conflict holds a value that was never applied, and nothing says whether its owner wants it gone, so a purge removes all of them up to its position.

@@ -39,6 +39,8 @@ pub struct Checkpointer {
     archive_writer: ArchiveWriter,
     retention: Retention,
     base_job: Option<BaseJob>,
+    /// The position of the last purge for which this writer has failed to write a base.
+    failed_purge_position: Option<Position>,
 }
 
 /// The first batches of [`RetainedHistory::unarchived`], read from slots.
@@ -50,7 +52,15 @@ pub struct SlotStep {
 
 impl Checkpointer {
     pub fn new(engine: Engine, archive_writer: ArchiveWriter, retention: Retention) -> Self {
-        Self { engine, collected: Default::default(), slot_step: None, archive_writer, retention, base_job: None }
+        Self {
+            engine,
+            collected: Default::default(),
+            slot_step: None,
+            archive_writer,
+            retention,
+            base_job: None,
+            failed_purge_position: None,
+        }
     }
 
     /// Publishes a checkpoint of those `layers` that the newest checkpoint lacks. Returns `None` if it
@@ -72,9 +82,9 @@ impl Checkpointer {
 
         let mut history = parent.history.clone();
         history.checkpoints.push(parent.to_retained());
-        history.log_bytes += batches.iter().map(|batch| batch.get_byte_count() as u64).sum::<u64>();
+        history.log_bytes += sum_log_bytes(&batches);
         history.purge.observe_collection(self.collected.purge_position);
-        history.purge.start_purge(catalog.get_purge_position());
+        history.purge.start_purge(catalog.get_purge_position(), self.failed_purge_position);
         let history_ms = self.retention.get_history_ms(&catalog);
         let recent = self.retention.select_checkpoints(&mut history, cursor.head, history_ms);
 
@@ -128,10 +138,15 @@ impl Checkpointer {
         record: &CheckpointRecord,
     ) -> Result<(), StorageError> {
         let compaction_result = self.engine.start_compactions(record);
-        let base_result = self.base_job.as_mut().and_then(BaseJob::poll_result).transpose().map(drop);
-        self.base_job.take_if(|job| job.is_obsolete(record) || base_result.is_err());
-        if self.base_job.is_none() {
-            self.base_job = BaseJob::start(bucket, record, &self.engine, &self.archive_writer).await?;
+        self.base_job.take_if(|job| job.is_obsolete(record));
+        let mut base_result = self.base_job.as_mut().and_then(BaseJob::poll_result).transpose().map(drop);
+        if self.base_job.is_none() || base_result.is_err() {
+            self.base_job = None;
+            let started = BaseJob::start(bucket, record, &self.engine, &self.archive_writer).await;
+            base_result = base_result.and(started.map(|job| self.base_job = job));
+        }
+        if base_result.is_err() {
+            self.failed_purge_position = Some(record.history.purge.position);
         }
         compaction_result.and(base_result)
     }
@@ -150,15 +165,24 @@ async fn maintain_archive(
     {
         history.archive.insert_spans(writer.write_batches(step.start.head, &step.batches).await?);
         unarchived.start = step.end;
+        let step_bytes = sum_log_bytes(&step.batches);
+        history.log_bytes += step_bytes;
+        let checkpoints = history.checkpoints.iter_mut();
+        checkpoints
+            .filter(|later| later.cursor.head.position >= unarchived.end)
+            .for_each(|later| later.log_bytes += step_bytes);
         history.unarchived.take_if(|unarchived| unarchived.start.head.position >= unarchived.end);
     }
-    // The base of a purge replaces one data object, which must stay as it is.
-    if !history.purge.needs_source() {
-        let boundaries: Vec<_> = history.checkpoints.iter().map(|checkpoint| checkpoint.cursor.head.position).collect();
-        let names = writer.combine_roots(&mut history.archive, end, &boundaries).await?;
-        history.replaced_objects.extend(names.into_iter().map(|name| (parent.number.next(), name)));
-    }
+    // The base of a purge reads the objects up to its position and replaces the last, so those must stay as they are.
+    let start = if history.purge.needs_source() { history.purge.position } else { Position(0) };
+    let boundaries: Vec<_> = history.checkpoints.iter().map(|checkpoint| checkpoint.cursor.head.position).collect();
+    let names = writer.combine_roots(&mut history.archive, start..end, &boundaries).await?;
+    history.replaced_objects.extend(names.into_iter().map(|name| (parent.number.next(), name)));
     Ok(())
+}
+
+fn sum_log_bytes(batches: &[CommittedBatch]) -> u64 {
+    batches.iter().map(|batch| batch.get_byte_count() as u64).sum()
 }
 
 /// The batches of `layers` from `start` to `end`.

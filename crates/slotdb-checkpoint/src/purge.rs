@@ -34,9 +34,10 @@ pub(crate) struct Base {
 }
 
 impl PurgeProgress {
-    /// Starts the purge at `position`, unless that is the current one.
-    pub(crate) fn start_purge(&mut self, position: Position) {
-        if position > self.position {
+    /// Starts the purge at `position` once the current one has finished, since frequent purges would otherwise let none
+    /// finish. It does not wait for the one at `failed_position`, which may need a damaged object that this one does not.
+    pub(crate) fn start_purge(&mut self, position: Position, failed_position: Option<Position>) {
+        if position > self.position && (self.stage == PurgeStage::Finished || failed_position == Some(self.position)) {
             (self.position, self.stage) = (position, PurgeStage::Sweeping);
         }
     }

@@ -56,7 +56,7 @@ pub struct UnarchivedLog {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PurgeProgress {
-    /// The catalog's purge position, to which `stage` refers.
+    /// The purge to which `stage` refers. The catalog may have a later one, which waits for it.
     pub position: Position,
     pub stage: PurgeStage,
     /// No object holds a value that was deleted or overwritten at or before this position.

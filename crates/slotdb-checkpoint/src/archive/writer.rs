@@ -1,5 +1,6 @@
 //! Writes batches to archive objects, and combines the roots so that their number grows only with the logarithm of the log.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -58,18 +59,20 @@ impl ArchiveWriter {
         try_join_all(tasks).await
     }
 
-    /// Combines the roots of `archive` that end at or before `end`. No merged object continues past one of `boundaries`,
+    /// Combines the roots of `archive` that lie within `positions`. No merged object continues past one of `boundaries`,
     /// which are in ascending order. Returns the objects that a merge has replaced.
     pub async fn combine_roots(
         &self,
         archive: &mut Archive,
-        end: Position,
+        positions: Range<Position>,
         boundaries: &[Position],
     ) -> Result<Vec<ArchiveName>, StorageError> {
         let is_group = |roots: &[Root]| {
             let is_continued =
                 |[left, right]: &[Root; 2]| left.level == right.level && left.span.end == right.span.start;
-            roots.array_windows().all(is_continued) && roots[roots.len() - 1].span.end.position <= end
+            roots.array_windows().all(is_continued)
+                && roots[0].span.start.position >= positions.start
+                && roots[roots.len() - 1].span.end.position <= positions.end
         };
         let max_merged_bytes = self.config.object_bytes / self.config.group_width as u64;
         let is_small = |span: &Span| span.kind != SpanKind::Group && span.log_bytes <= max_merged_bytes;

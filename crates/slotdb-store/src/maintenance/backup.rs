@@ -10,6 +10,7 @@ use slotdb_checkpoint::{
     ARCHIVE_DIRECTORY, Archive, ArchiveConfig, ArchiveName, ArchiveWriter, CheckpointBucket, REPLAY_STEP_BYTES,
     RetainedHistory, StorageError, read_checkpoint_before, read_newest,
 };
+use slotdb_format::ids::Position;
 use slotdb_format::log::LogPoint;
 use slotdb_format::store::PutCondition;
 use slotdb_history::{UncopiedBatches, retry_if_collected};
@@ -74,7 +75,7 @@ pub(super) async fn copy_log(
         let spans = writer.write_batches(start, &batches).await?;
         spans.iter().for_each(|span| copy.record_object(span.name.to_string(), span.stored_bytes));
         archive.insert_spans(spans);
-        replaced_names.extend(writer.combine_roots(archive, scanner.get_head().position, &[]).await?);
+        replaced_names.extend(writer.combine_roots(archive, Position(0)..scanner.get_head().position, &[]).await?);
         if batches.iter().map(|batch| batch.get_byte_count()).sum::<usize>() < REPLAY_STEP_BYTES {
             return Ok(replaced_names);
         }

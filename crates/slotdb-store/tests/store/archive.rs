@@ -6,14 +6,16 @@ use std::sync::Arc;
 use futures::future::join_all;
 use object_store::ObjectStore;
 use slotdb_checkpoint::{
-    CheckpointBucket, CheckpointRecord, PurgeStage, Retention, decode_block, read_newest, read_retained,
+    CheckpointBucket, CheckpointRecord, PurgeStage, Retention, UnarchivedLog, decode_block, get_checkpoint_path,
+    read_newest, read_retained,
 };
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
 use slotdb_format::ids::Position;
 use slotdb_format::model::{Consistency, KeyRange, Operation, Query, QueryResult, TableOptions, Value};
+use slotdb_format::store::PutCondition;
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
-use slotdb_history::{History, HistorySize};
+use slotdb_history::{History, HistorySize, read_slot_step};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{TableCursor, TableStore};
 use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database};
@@ -107,7 +109,7 @@ async fn readers_share_each_block_and_skip_those_of_other_tables() {
     let client = ObjectClient::new(Bucket::open(&options).unwrap().get_object_store());
     for path in list_paths(&database.store, "").await.into_iter().filter(|path| !path.starts_with("log")) {
         let bytes = database.client.get_object(&path).await.unwrap().unwrap().bytes;
-        client.put_object(&path, bytes, slotdb_format::store::PutCondition::Overwrite).await.unwrap();
+        client.put_object(&path, bytes, PutCondition::Overwrite).await.unwrap();
     }
     let (end, archive_bytes) = (database.cursor.head.position, sum_sizes(&client, "archive").await);
     let get_read_bytes =
@@ -203,7 +205,7 @@ async fn run_purge(database: &mut TestDatabase, position: Position, restart_roun
         }
         database.run_rounds(1).await;
         let purge = read_record(database).await.history.purge;
-        if purge.stage == PurgeStage::Finished {
+        if purge.stage == PurgeStage::Finished && purge.position >= position {
             assert_eq!(purge.finished_position, position);
             return;
         }
@@ -243,4 +245,83 @@ async fn a_purge_starts_from_the_base_of_an_earlier_one() {
     assert!(oldest_position >= Position(150));
     assert_eq!(find_values(&database.client, &database.store).await, list_live_values(&database, oldest_position));
     assert_history(&database, oldest_position).await;
+}
+
+#[tokio::test]
+async fn a_purge_finishes_although_each_checkpoint_has_a_later_one() {
+    let mut database = create_database(8).await;
+    let first_position = database.cursor.head.position;
+    for round in 0.. {
+        assert!(round < 200, "no purge has finished");
+        database.commit_operation(Operation::Purge { position: Some(database.cursor.head.position) }).await;
+        database.run_rounds(1).await;
+        if read_record(&database).await.history.purge.finished_position >= first_position {
+            break;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+    let position = database.cursor.head.position;
+    run_purge(&mut database, position, usize::MAX).await;
+    let oldest_position = read_record(&database).await.get_oldest_head().position;
+    assert_eq!(find_values(&database.client, &database.store).await, list_live_values(&database, oldest_position));
+    assert_history(&database, oldest_position).await;
+}
+
+#[tokio::test]
+async fn a_later_purge_replaces_one_that_needs_a_damaged_object() {
+    let mut database = create_database(24).await;
+    let path = list_paths(&database.store, "archive").await.remove(0);
+    database.flip_bit(&path, 20).await;
+    database.commit_operation(Operation::Purge { position: Some(Position(3)) }).await;
+    let client = database.client.clone();
+    loop {
+        database.write_batches(1).await;
+        let record = database.publish_through(&client).await.unwrap().unwrap().record;
+        if database.checkpointer.start_background_work(&client, &record).await.is_err() {
+            break;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+    let position = database.cursor.head.position;
+    run_purge(&mut database, position, usize::MAX).await;
+    database.assert_recoverable().await;
+}
+
+#[tokio::test]
+async fn the_archive_keeps_few_roots_during_a_long_purge() {
+    let mut database = create_database(24).await;
+    database.commit_operation(Operation::Purge { position: Some(Position(182)) }).await;
+    // Without background work, the purge has no base.
+    let client = database.client.clone();
+    for _ in 0..70 {
+        database.write_batches(3).await;
+        database.publish_through(&client).await.unwrap();
+    }
+    let root_count = read_record(&database).await.history.archive.iter_roots().count();
+    assert!(root_count < 20, "{root_count} roots");
+    run_purge(&mut database, Position(182), usize::MAX).await;
+    let oldest_position = read_record(&database).await.get_oldest_head().position;
+    assert_eq!(find_values(&database.client, &database.store).await, list_live_values(&database, oldest_position));
+    assert_history(&database, oldest_position).await;
+}
+
+#[tokio::test]
+async fn a_purge_may_lie_in_the_log_that_an_earlier_format_has_retained() {
+    let mut database = create_database(0).await;
+    let (client, retention) = (database.client.clone(), Retention { default_ms: 10_000_000, ..LONG_RETENTION });
+    database.checkpointer = create_checkpointer(&client, TreeConfig::default(), retention);
+    database.write_batches(200).await;
+    // The record as one of format 2 is decoded.
+    let mut record = database.publish_through(&client).await.unwrap().unwrap().record;
+    let unarchived = UnarchivedLog { start: Default::default(), end: record.cursor.head.position };
+    (record.history.archive, record.history.log_bytes) = Default::default();
+    record.history.unarchived = Some(unarchived);
+    client.put_object(&get_checkpoint_path(record.number), record.encode(), PutCondition::Overwrite).await.unwrap();
+    database.checkpointer.slot_step = Some(read_slot_step(&client, unarchived).await.unwrap());
+
+    run_purge(&mut database, Position(590), usize::MAX).await;
+    database.run_rounds(8).await;
+    let log_bytes = Vec::from_iter(read_record(&database).await.iter_retained().map(|retained| retained.log_bytes));
+    assert!(log_bytes.is_sorted(), "{log_bytes:?}");
+    assert_history(&database, Position(590)).await;
 }
