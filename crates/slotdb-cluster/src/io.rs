@@ -139,10 +139,9 @@ pub enum Output {
         /// The node's own. `Query::Retention` reads its settings.
         catalog: std::sync::Arc<slotdb_txn::Catalog>,
     },
-    /// This node has checkpoint duty, and these are all its sealed layers over `base`. Emitted on
-    /// each seal, and again each second while layers remain. Several nodes may have the duty at once.
+    /// This node is the checkpointer, and these are all its sealed layers. Emitted on
+    /// each seal, and again each second while layers remain. Several nodes may be checkpointers at once.
     WriteCheckpoint {
-        base: Checkpoint,
         layers: Vec<Arc<SealedLayer>>,
     },
     /// The floor has passed this node, or a load has failed. Open the newest checkpoint and give it as

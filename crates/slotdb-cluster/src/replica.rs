@@ -26,7 +26,7 @@ const MAX_QUEUED_BATCHES: usize = 16_384;
 const MAX_LAYER_GROWTH: usize = 4;
 const WARMING_INTERVAL: Duration = Duration::from_secs(1);
 const RELOAD_INTERVAL: Duration = Duration::from_millis(100);
-const CHECKPOINT_REMINDER_INTERVAL: Duration = Duration::from_secs(1);
+const CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Consecutive batches, of which the oldest are dropped past a size limit.
 #[derive(Default)]
@@ -325,21 +325,21 @@ impl Replica {
         if self.state.get_position() == self.sealed_position {
             self.layer_started_at = now;
         }
-        let is_reminding = now - self.checkpoint_requested_at >= CHECKPOINT_REMINDER_INTERVAL;
+        let is_repeat = now - self.checkpoint_requested_at >= CHECKPOINT_REQUEST_INTERVAL;
         let is_unrequested = self.sealed_position > self.requested_position;
-        if has_checkpoint_duty && self.needs_checkpoint() && (is_unrequested || is_reminding) {
-            self.request_checkpoint(now, is_reminding, effects);
+        if has_checkpoint_duty && self.needs_checkpoint() && (is_unrequested || is_repeat) {
+            self.request_checkpoint(now, is_repeat, effects);
         }
     }
 
     /// A layer waits until the regional log has its batches, so that the regional bucket alone is always a valid database.
-    fn request_checkpoint(&mut self, now: Instant, is_reminding: bool, effects: &mut Effects) {
+    fn request_checkpoint(&mut self, now: Instant, is_repeat: bool, effects: &mut Effects) {
         let (mut layers, regional_position) = (self.state.get_sealed_layers(), self.get_regional_position());
         layers.retain(|layer| layer.get_cursor().head.position <= regional_position);
         let Some(end_position) = layers.last().map(|layer| layer.get_cursor().head.position) else { return };
-        if end_position > self.requested_position || is_reminding {
+        if end_position > self.requested_position || is_repeat {
             (self.checkpoint_requested_at, self.requested_position) = (now, end_position);
-            effects.push(Output::WriteCheckpoint { base: self.state.get_checkpoint().clone(), layers });
+            effects.push(Output::WriteCheckpoint { layers });
         }
     }
 }

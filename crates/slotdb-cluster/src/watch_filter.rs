@@ -31,14 +31,14 @@ impl<'a> WatchFilter<'a> {
     /// Leaves every other query unchanged.
     pub fn advance_watch(&mut self, query: &mut Query) {
         let is_unaffected = query.get_watch_position().is_some_and(|after| after >= self.start)
-            && query.iter_watched_ranges().all(|(table, range)| self.is_unwritten(table, range));
+            && query.iter_watched_ranges().all(|(table, range)| self.check_unwritten(table, range));
         if is_unaffected && let Some(last_batch) = self.batches.as_deref().and_then(<[_]>::last) {
             query.advance_watch(last_batch.get_batch().get_last_position());
         }
     }
 
     /// `false` if that is not known.
-    fn is_unwritten(&mut self, table: &Name, range: &KeyRange) -> bool {
+    fn check_unwritten(&mut self, table: &Name, range: &KeyRange) -> bool {
         let (replica, start) = (self.replica, self.start);
         let Some(keyspace) = replica.state.get_catalog().find_keyspace(table, None) else { return false };
         let batches = self.batches.get_or_insert_with(|| collect_batches(replica, start));

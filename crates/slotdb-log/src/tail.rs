@@ -167,13 +167,6 @@ impl LogTail {
         }
     }
 
-    /// One past the highest held slot of a valid epoch. No claim below it can become valid that is not valid now.
-    pub fn get_valid_end_slot(&self) -> SlotNumber {
-        let end_slot = self.seal.as_ref().map_or(SlotNumber(u64::MAX), |(slot_number, _)| *slot_number);
-        let last_valid = self.slots.range(..end_slot).rev().find(|(_, held)| self.is_of_valid_epoch(held));
-        last_valid.map_or(self.cursor.resume_slot, |(slot_number, _)| slot_number.next())
-    }
-
     fn classify_slots(&mut self) {
         let (mut classifier, mut expected) = (SlotClassifier::new(&self.cursor), self.cursor.resume_slot);
         for (&slot_number, HeldSlot { slot, check_count, class }) in &mut self.slots {

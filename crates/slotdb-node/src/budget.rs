@@ -10,12 +10,12 @@ pub fn get_metered_bytes(buffered_bytes: usize) -> usize {
     buffered_bytes.saturating_sub(UNMETERED_BUFFER_BYTES)
 }
 
-pub struct Budget {
+pub struct BufferBudget {
     used_bytes: AtomicUsize,
     limit_bytes: usize,
 }
 
-impl Budget {
+impl BufferBudget {
     pub fn new(limit_bytes: usize) -> Arc<Self> {
         Arc::new(Self { used_bytes: AtomicUsize::new(0), limit_bytes })
     }
@@ -23,12 +23,12 @@ impl Budget {
 
 /// A part of a budget, which is returned on drop.
 pub struct Reservation {
-    budget: Arc<Budget>,
+    budget: Arc<BufferBudget>,
     size_bytes: usize,
 }
 
 impl Reservation {
-    pub fn new(budget: Arc<Budget>) -> Self {
+    pub fn new(budget: Arc<BufferBudget>) -> Self {
         Self { budget, size_bytes: 0 }
     }
 
@@ -38,7 +38,7 @@ impl Reservation {
 
     /// Returns `false` and changes nothing if growing would exceed the budget.
     pub fn resize(&mut self, size_bytes: usize) -> bool {
-        let Budget { used_bytes, limit_bytes } = &*self.budget;
+        let BufferBudget { used_bytes, limit_bytes } = &*self.budget;
         if size_bytes > self.size_bytes {
             let growth_bytes = size_bytes - self.size_bytes;
             let add_growth = |used_bytes: usize| Some(used_bytes + growth_bytes).filter(|sum| sum <= limit_bytes);

@@ -40,7 +40,7 @@ async fn delete_batch(store: &dyn ObjectStore, mut paths: Vec<Path>, limiter: &R
     let mut backoff = Backoff::new(Access::Write);
     let mut is_first_attempt = true;
     loop {
-        limiter.wait_for_turn().await;
+        limiter.acquire_permit().await;
         let mut results = store.delete_stream(stream::iter(paths.clone()).map(Ok).boxed());
         let (mut deleted_paths, mut first_error) = (HashSet::new(), None);
         while let Some(result) = results.next().await {

@@ -50,7 +50,7 @@ impl GetHedger {
             }
             // In the end the transport's own timeout is the shorter one, and fails the request.
             stall_timeout *= 2;
-            limiter.wait_for_turn().await;
+            limiter.acquire_permit().await;
         }
         Ok(join_chunks(chunks))
     }
@@ -83,7 +83,7 @@ fn join_chunks(chunks: Vec<Bytes>) -> Bytes {
 async fn race_attempts<F: Future>(delay: Duration, limiter: &RateLimiter, start_attempt: impl Fn() -> F) -> F::Output {
     let wait_for_hedge = |delay: Duration| async move {
         tokio::time::sleep(delay.min(MAX_HEDGE_DELAY)).await;
-        limiter.wait_for_turn().await;
+        limiter.acquire_permit().await;
     };
     // The first attempts are kept, since on a slow store they are the ones that finish.
     let mut early_attempts = FuturesUnordered::new();
@@ -147,7 +147,7 @@ mod tests {
             std::future::pending::<()>()
         };
         let requests = (0..200).map(|_| async {
-            limiter.wait_for_turn().await;
+            limiter.acquire_permit().await;
             race_attempts(Duration::from_millis(20), &limiter, start_attempt).await
         });
         tokio::time::timeout(Duration::from_secs(10), futures::future::join_all(requests)).await.unwrap_err();

@@ -8,15 +8,15 @@ const MAX_INTERACTIVE_BYTES: u64 = 256 << 10;
 
 #[derive(Debug)]
 pub(crate) struct ReadBudgets {
-    small_write: Budget,
-    interactive: Budget,
-    bulk: Budget,
-    warming: Budget,
-    background: Budget,
+    small_write: ReadBudget,
+    interactive: ReadBudget,
+    bulk: ReadBudget,
+    warming: ReadBudget,
+    background: ReadBudget,
 }
 
 #[derive(Debug)]
-pub(crate) struct Budget {
+pub(crate) struct ReadBudget {
     bytes: Semaphore,
     /// What the shortest request is charged, which bounds the number of requests.
     min_request_bytes: u64,
@@ -25,17 +25,17 @@ pub(crate) struct Budget {
 impl Default for ReadBudgets {
     fn default() -> Self {
         Self {
-            small_write: Budget::new(64 << 20, 512),
-            interactive: Budget::new(64 << 20, 512),
-            bulk: Budget::new(32 << 20, 256),
-            warming: Budget::new(64 << 20, 64),
-            background: Budget::new(128 << 20, 128),
+            small_write: ReadBudget::new(64 << 20, 512),
+            interactive: ReadBudget::new(64 << 20, 512),
+            bulk: ReadBudget::new(32 << 20, 256),
+            warming: ReadBudget::new(64 << 20, 64),
+            background: ReadBudget::new(128 << 20, 128),
         }
     }
 }
 
 impl ReadBudgets {
-    pub fn get_budget(&self, priority: ReadPriority, byte_count: u64) -> &Budget {
+    pub fn get_budget(&self, priority: ReadPriority, byte_count: u64) -> &ReadBudget {
         match priority {
             ReadPriority::SmallWrite if byte_count <= MAX_INTERACTIVE_BYTES => &self.small_write,
             ReadPriority::Interactive if byte_count <= MAX_INTERACTIVE_BYTES => &self.interactive,
@@ -46,7 +46,7 @@ impl ReadBudgets {
     }
 }
 
-impl Budget {
+impl ReadBudget {
     fn new(max_bytes: u64, max_request_count: u64) -> Self {
         Self { bytes: Semaphore::new(max_bytes as usize), min_request_bytes: max_bytes / max_request_count }
     }

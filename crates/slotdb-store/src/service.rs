@@ -1,7 +1,7 @@
 //! The node driver's interface to checkpoints: following them, writing them and reading history.
 //!
 //! One task follows the floor and hands each new checkpoint to the node once it is warm. Another
-//! writes checkpoints while the node has that duty, and others collect garbage behind it.
+//! writes checkpoints while the node is the checkpointer, and others collect garbage behind it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -104,8 +104,8 @@ impl CheckpointService {
     }
 
     /// Handles `Output::WriteCheckpoint` without blocking. The layers are written over the newest
-    /// published checkpoint, which is `_base` or a later one.
-    pub fn write_checkpoint(&self, _base: Checkpoint, layers: Vec<Arc<SealedLayer>>) {
+    /// published checkpoint.
+    pub fn write_checkpoint(&self, layers: Vec<Arc<SealedLayer>>) {
         *self.shared.pending_layers.lock() = layers;
         self.shared.write_requested.notify_one();
     }
@@ -221,7 +221,7 @@ async fn warm_reader(reader: &Arc<TableReader>, duration: Duration) {
     }
 }
 
-/// A node that never has checkpoint duty starts no thread.
+/// A node that is never the checkpointer starts no thread.
 async fn run_writer(shared: Arc<Shared>, publications: watch::Sender<Option<Publication>>) {
     loop {
         shared.write_requested.notified().await;

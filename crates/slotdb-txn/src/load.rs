@@ -259,9 +259,10 @@ impl LoadRequest {
             let used_keys: HashSet<StateKey> = used_keys.into_iter().collect();
             data.records.retain(|key, loaded| loaded.get_value_bytes() == 0 || used_keys.contains(key));
         }
-        let room_bytes = byte_limit.saturating_sub(data.count_value_bytes()).max(byte_limit.min(MIN_PROGRESS_BYTES));
+        let remaining_bytes =
+            byte_limit.saturating_sub(data.count_value_bytes()).max(byte_limit.min(MIN_PROGRESS_BYTES));
         let pages = futures::future::try_join_all(missing_scans.iter().map(|request| scan_records(reader, request)));
-        let records = read_records(reader, &missing_keys, watch, room_bytes, &mut data.records);
+        let records = read_records(reader, &missing_keys, watch, remaining_bytes, &mut data.records);
         let listings = futures::future::try_join_all(listings.into_iter().map(ListingRequest::execute));
         let (unread_bytes, pages, next_expiries, listings) =
             futures::future::try_join4(records, pages, execute_searches(expiry_searches), listings).await?;

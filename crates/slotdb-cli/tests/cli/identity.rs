@@ -123,15 +123,16 @@ async fn a_node_of_another_database_at_a_peers_address_refuses_clients_until_the
     })
     .await;
     follower.stop(Signal::TERM);
-    let stranger = store.start_node(NEW, &follower.addresses, &[]);
-    wait_until("the node refuses HTTP requests", async || send_get(&stranger, "/v1/tables", None).await.0 == 421).await;
-    assert_eq!(send_get(&stranger, "/readyz", None).await.0, 503);
-    stranger.run_client(&["create-table", "seats"]).expect_error(&get_database_id(&leader));
-    run_client(&[&leader, &stranger], &["put", "seats", "1", "{}"]).expect_exit_code(0);
-    run_client(&[&leader, &stranger], &["status", "--sample-ms", "10"]).expect_exit_code(1);
+    let foreign_node = store.start_node(NEW, &follower.addresses, &[]);
+    wait_until("the node refuses HTTP requests", async || send_get(&foreign_node, "/v1/tables", None).await.0 == 421)
+        .await;
+    assert_eq!(send_get(&foreign_node, "/readyz", None).await.0, 503);
+    foreign_node.run_client(&["create-table", "seats"]).expect_error(&get_database_id(&leader));
+    run_client(&[&leader, &foreign_node], &["put", "seats", "1", "{}"]).expect_exit_code(0);
+    run_client(&[&leader, &foreign_node], &["status", "--sample-ms", "10"]).expect_exit_code(1);
 
     store.run_command(OLD, &["seal", "--successor", NEW]).expect_exit_code(0);
-    wait_until("the node is ready", async || send_get(&stranger, "/readyz", None).await.0 == 200).await;
+    wait_until("the node is ready", async || send_get(&foreign_node, "/readyz", None).await.0 == 200).await;
 }
 
 #[test]

@@ -156,9 +156,11 @@ impl Follower {
         if let Some((leader_address, silence)) = leader.filter(|_| self.get_responsive_session().is_none()) {
             self.links.add_address(&leader_address);
             // The sender may only have a longer timeout, and have heard no more of the leader than this node.
-            let heard_at = now - silence;
-            self.search.iter_mut().for_each(|search| search.activity.seen_at = search.activity.seen_at.max(heard_at));
-            if heard_at - self.silence_started_at >= timeouts.get_takeover_timeout() {
+            let last_message_at = now - silence;
+            self.search
+                .iter_mut()
+                .for_each(|search| search.activity.seen_at = search.activity.seen_at.max(last_message_at));
+            if last_message_at - self.silence_started_at >= timeouts.get_takeover_timeout() {
                 self.is_partitioned = true;
                 self.discard_rank();
             }

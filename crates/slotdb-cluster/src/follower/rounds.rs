@@ -61,7 +61,11 @@ impl Rounds {
         // Reading costs a slow node more than waiting for the stream, but a node that is cut off gets no stream.
         let interval =
             ROUND_INTERVAL + if inputs.is_partitioned { Duration::ZERO } else { timeouts.get_detection_delay() };
-        if self.is_round_needed(now, inputs, timeouts, replica.state.get_position()) && !replica.reader.is_reading() {
+        let position = replica.state.get_position();
+        if position >= self.committed_position || position != self.progress.0 {
+            self.progress = (position, now);
+        }
+        if self.is_round_needed(now, inputs, timeouts, position) && !replica.reader.is_reading() {
             let acquisition_at = inputs.acquisition_at.filter(|time| self.started_at < Some(*time));
             let next_at = self.started_at.map_or(now, |started_at| started_at + interval);
             if effects.is_due(now, next_at.min(acquisition_at.unwrap_or(Instant::NEVER))) {
@@ -76,11 +80,8 @@ impl Rounds {
         }
     }
 
-    fn is_round_needed(&mut self, now: Instant, inputs: &RoundInputs, timeouts: &Timeouts, position: Position) -> bool {
+    fn is_round_needed(&self, now: Instant, inputs: &RoundInputs, timeouts: &Timeouts, position: Position) -> bool {
         let is_behind = position < self.committed_position;
-        if !is_behind || position != self.progress.0 {
-            self.progress = (position, now);
-        }
         let takeover_timeout = timeouts.get_takeover_timeout();
         if !inputs.is_relayed {
             let delay = if inputs.rank.is_some() {

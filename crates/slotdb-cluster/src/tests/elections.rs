@@ -66,7 +66,7 @@ fn standby_replaces_a_silent_leader_if_a_second_node_agrees() {
 fn standby_keeps_its_rank_while_a_second_node_with_a_longer_timeout_has_not_agreed() {
     let mut script = Script::new_follower(AS_STANDBY);
     script.fail_leader(Peer::Paused);
-    script.set_peer(OTHER, Peer::HeardAt(script.get_now().instant));
+    script.set_peer(OTHER, Peer::LastMessageAt(script.get_now().instant));
     assert_eq!(script.wait_for_takeover(700), None);
     script.set_peer(OTHER, Peer::Following);
     script.is_other_voting = true;
@@ -134,7 +134,7 @@ fn new_leader_gets_more_time_for_its_backlog_and_that_does_not_slow_the_next_fai
 
 #[test]
 fn standby_that_is_cut_off_deposes_nobody() {
-    for other in [Peer::Paused, Peer::Hearing] {
+    for other in [Peer::Paused, Peer::LeaderResponsive] {
         let mut script = Script::new_follower(AS_STANDBY);
         script.set_peer(LEADER, Peer::Paused);
         script.set_peer(OTHER, other);

@@ -33,9 +33,9 @@ pub enum Peer {
     /// Runs, does not lead, and hears no leader.
     Following,
     /// Hears `LEADER`.
-    Hearing,
+    LeaderResponsive,
     /// Last heard `LEADER` at this time, and its timeout has not passed.
-    HeardAt(Instant),
+    LastMessageAt(Instant),
     /// Has led and was replaced.
     Deposed,
     /// Accepts connections and sends nothing.
@@ -237,12 +237,12 @@ impl Script {
                     Some(Peer::Leading { followers }) => {
                         PeerMessage::Heartbeat(self.create_heartbeat(followers, sent_at).into())
                     }
-                    Some(Peer::HeardAt(heard_at)) => PeerMessage::NotLeader {
-                        leader: Some((LEADER.to_owned(), sent_at - heard_at)),
+                    Some(Peer::LastMessageAt(last_message_at)) => PeerMessage::NotLeader {
+                        leader: Some((LEADER.to_owned(), sent_at - last_message_at)),
                         is_deposed: false,
                     },
-                    Some(peer @ (Peer::Following | Peer::Hearing | Peer::Deposed)) => {
-                        let leader = (peer == Peer::Hearing).then(|| (LEADER.to_owned(), Duration::ZERO));
+                    Some(peer @ (Peer::Following | Peer::LeaderResponsive | Peer::Deposed)) => {
+                        let leader = (peer == Peer::LeaderResponsive).then(|| (LEADER.to_owned(), Duration::ZERO));
                         PeerMessage::NotLeader { leader, is_deposed: peer == Peer::Deposed }
                     }
                     _ => return,

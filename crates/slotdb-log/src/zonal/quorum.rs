@@ -53,7 +53,7 @@ struct PendingSlot {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct PendingProbe {
+struct PendingSlotProbe {
     stream_tag: StreamTag,
     awaited: BucketSet,
     missing_count: usize,
@@ -64,7 +64,7 @@ pub(crate) struct QuorumAdapter {
     epoch_id: EpochId,
     quorum: ZonalQuorum,
     slots: BTreeMap<SlotNumber, PendingSlot>,
-    probes: Vec<PendingProbe>,
+    probes: Vec<PendingSlotProbe>,
     put_health: BucketHealth,
     probe_health: BucketHealth,
     /// Limits the first PUTs to an unreachable bucket, each of which may hold a connection until it times out.
@@ -125,7 +125,7 @@ impl QuorumAdapter {
             }
             StoreRequest::Get(ObjectName::Slot(slot_number)) => {
                 let awaited = select_buckets(now, &self.probe_health, &mut self.probe_retries);
-                self.probes.push(PendingProbe { stream_tag, awaited, missing_count: 0 });
+                self.probes.push(PendingSlotProbe { stream_tag, awaited, missing_count: 0 });
                 iter_buckets(awaited)
                     .for_each(|index| self.send(now, slot_number, stream_tag, RequestKind::Probe, index));
                 self.answer_probes();
@@ -211,7 +211,7 @@ impl QuorumAdapter {
     }
 
     fn handle_probe_response(&mut self, stream_tag: StreamTag, bucket_index: usize, response: StoreResponse) {
-        let is_awaiting = |probe: &PendingProbe| probe.stream_tag == stream_tag && probe.awaited[bucket_index];
+        let is_awaiting = |probe: &PendingSlotProbe| probe.stream_tag == stream_tag && probe.awaited[bucket_index];
         let Some(index) = self.probes.iter().position(is_awaiting) else { return };
         if let StoreResponse::Found(_) = response {
             self.probes.remove(index);

@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 pub use self::latency::LATENCY_BUCKETS_SECONDS;
 use self::latency::create_write_histogram;
 pub use self::output::{ClientOutput, ReadAdmission};
-use crate::budget::Budget;
+use crate::budget::BufferBudget;
 use crate::statistics::ResponseMeter;
 
 const MAX_SHARDS: usize = 8;
@@ -29,10 +29,10 @@ pub type SharedOutput = Arc<Mutex<ClientOutput>>;
 pub struct ClientRegistry {
     shards: Box<[Mutex<HashMap<ConnectionId, SharedOutput>>]>,
     /// Incomplete input frames and unsent output.
-    pub buffer_budget: Arc<Budget>,
+    pub buffer_budget: Arc<BufferBudget>,
     /// Requests that the driver refused, unknown to the state machine.
     pub refusal_count: Arc<AtomicU64>,
-    pub read_budget: Arc<Budget>,
+    pub read_budget: Arc<BufferBudget>,
     /// One for each rejection whose row is being read or waits for `buffer_budget`.
     pub verdict_permits: Semaphore,
     pub write_durations: prometheus::Histogram,
@@ -42,11 +42,11 @@ impl ClientRegistry {
     pub fn new(worker_count: usize) -> Self {
         Self {
             shards: (0..worker_count.clamp(1, MAX_SHARDS)).map(|_| Mutex::default()).collect(),
-            buffer_budget: Budget::new(BUFFER_BUDGET_BYTES),
+            buffer_budget: BufferBudget::new(BUFFER_BUDGET_BYTES),
             refusal_count: Arc::default(),
             verdict_permits: Semaphore::new(NODE_VERDICT_PERMITS),
             write_durations: create_write_histogram(),
-            read_budget: Budget::new(READ_BUDGET_BYTES),
+            read_budget: BufferBudget::new(READ_BUDGET_BYTES),
         }
     }
 

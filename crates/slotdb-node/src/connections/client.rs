@@ -54,7 +54,7 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, access
     let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
     let mut stall_timer = tokio::time::interval_at(Instant::now() + STALL_TIMEOUT, STALL_TIMEOUT);
     stall_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut session = Session {
+    let mut client_connection = ClientConnection {
         context,
         connection_id,
         checker: SubmissionChecker::new(access.clone(), context.runtimes.client.clone()),
@@ -71,11 +71,11 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, access
         is_input_stalled: false,
         sent_bytes_when_blocked: None,
     };
-    let Err(reason) = poll_fn(|task| session.poll_session(task)).await;
+    let Err(reason) = poll_fn(|task| client_connection.poll_connection(task)).await;
     tracing::debug!(%connection_id, %reason, "a client connection closed");
 }
 
-struct Session<'a> {
+struct ClientConnection<'a> {
     context: &'a Arc<Context>,
     connection_id: ConnectionId,
     access: Access,
@@ -97,8 +97,8 @@ struct Session<'a> {
     sent_bytes_when_blocked: Option<u64>,
 }
 
-impl Session<'_> {
-    fn poll_session(&mut self, task: &mut task::Context<'_>) -> Poll<Result<std::convert::Infallible, CloseReason>> {
+impl ClientConnection<'_> {
+    fn poll_connection(&mut self, task: &mut task::Context<'_>) -> Poll<Result<std::convert::Infallible, CloseReason>> {
         while self.stall_timer.poll_tick(task).is_ready() {
             self.check_progress()?;
         }
@@ -256,7 +256,7 @@ impl Session<'_> {
     }
 }
 
-impl Drop for Session<'_> {
+impl Drop for ClientConnection<'_> {
     fn drop(&mut self) {
         self.context.clients.remove_client(self.connection_id);
         self.context

@@ -1,6 +1,6 @@
-//! The input queue of the node's thread: three FIFO lanes under one lock.
+//! The input of the node's thread: three FIFO queues under one lock.
 //!
-//! Each lane is bounded at its source. Completions are bounded by the operations that the node has
+//! Each queue is bounded at its source. Completions are bounded by the operations that the node has
 //! started, and peer messages and client requests by a byte quota for each connection.
 
 mod quota;
@@ -46,14 +46,14 @@ pub enum Event {
 pub type SizedEvent = (Event, usize);
 
 #[derive(Default)]
-pub struct Lanes {
+pub struct EventQueues {
     /// Results of store requests, loads and reads, and commands of the handle.
     pub completions: VecDeque<SizedEvent>,
     pub peers: VecDeque<SizedEvent>,
     pub clients: VecDeque<SizedEvent>,
 }
 
-impl Lanes {
+impl EventQueues {
     fn is_empty(&self) -> bool {
         self.completions.is_empty() && self.peers.is_empty() && self.clients.is_empty()
     }
@@ -67,7 +67,7 @@ pub struct InputQueue {
 
 #[derive(Default)]
 struct QueueState {
-    lanes: Lanes,
+    queues: EventQueues,
     /// When the thread will next collect submissions without being woken.
     poll_at: Option<Instant>,
     is_closed: bool,
@@ -75,19 +75,19 @@ struct QueueState {
 
 impl InputQueue {
     pub fn push_completion(&self, event: Event) {
-        self.push_event(event, |lanes| &mut lanes.completions);
+        self.push_event(event, |queues| &mut queues.completions);
     }
 
     /// For a completion that can wait for the next input or deadline.
     pub fn push_without_wake(&self, event: Event) {
         let mut state = self.state.lock();
         if !state.is_closed {
-            state.lanes.completions.push_back((event, 0));
+            state.queues.completions.push_back((event, 0));
         }
     }
 
     pub fn push_peer_event(&self, event: Event) {
-        self.push_event(event, |lanes| &mut lanes.peers);
+        self.push_event(event, |queues| &mut queues.peers);
     }
 
     /// A closed queue drops `events`. The connection then closes, and its client resends them.
@@ -97,33 +97,33 @@ impl InputQueue {
             return;
         }
         let mut needs_wake = state.poll_at.is_none();
-        state.lanes.clients.extend(events.inspect(|(event, _)| needs_wake |= !is_submission(event)));
+        state.queues.clients.extend(events.inspect(|(event, _)| needs_wake |= !is_submission(event)));
         drop(state);
         if needs_wake {
             self.has_input.notify_one();
         }
     }
 
-    /// Refills the empty lanes of `taken`, waiting until `deadline` if there is no input at all.
+    /// Refills the empty queues of `taken`, waiting until `deadline` if there is no input at all.
     /// Returns `false` once the queue is closed.
-    pub fn take_events(&self, taken: &mut Lanes, deadline: Instant) -> bool {
+    pub fn take_events(&self, taken: &mut EventQueues, deadline: Instant) -> bool {
         let mut guard = self.state.lock();
         if taken.is_empty() {
             let deadline = guard.poll_at.map_or(deadline, |poll_at| poll_at.min(deadline));
-            self.has_input.wait_while_until(&mut guard, |state| state.lanes.is_empty() && !state.is_closed, deadline);
+            self.has_input.wait_while_until(&mut guard, |state| state.queues.is_empty() && !state.is_closed, deadline);
         }
         let state = &mut *guard;
         let now = Instant::now();
-        state.poll_at = match state.lanes.clients.back() {
-            Some((event, _)) if is_submission(event) && state.lanes.clients.len() >= MIN_POLLED_EVENTS => {
+        state.poll_at = match state.queues.clients.back() {
+            Some((event, _)) if is_submission(event) && state.queues.clients.len() >= MIN_POLLED_EVENTS => {
                 Some(now + SUBMISSION_POLL_INTERVAL)
             }
             _ => state.poll_at.filter(|poll_at| *poll_at > now),
         };
         for (source, target) in [
-            (&mut state.lanes.completions, &mut taken.completions),
-            (&mut state.lanes.peers, &mut taken.peers),
-            (&mut state.lanes.clients, &mut taken.clients),
+            (&mut state.queues.completions, &mut taken.completions),
+            (&mut state.queues.peers, &mut taken.peers),
+            (&mut state.queues.clients, &mut taken.clients),
         ] {
             if target.is_empty() {
                 std::mem::swap(source, target);
@@ -136,16 +136,16 @@ impl InputQueue {
     pub fn close(&self) {
         let mut state = self.state.lock();
         state.is_closed = true;
-        let lanes = std::mem::take(&mut state.lanes);
+        let queues = std::mem::take(&mut state.queues);
         drop(state);
         self.has_input.notify_one();
-        drop(lanes);
+        drop(queues);
     }
 
-    fn push_event(&self, event: Event, select_lane: fn(&mut Lanes) -> &mut VecDeque<SizedEvent>) {
+    fn push_event(&self, event: Event, select_queue: fn(&mut EventQueues) -> &mut VecDeque<SizedEvent>) {
         let mut state = self.state.lock();
         if !state.is_closed {
-            select_lane(&mut state.lanes).push_back((event, 0));
+            select_queue(&mut state.queues).push_back((event, 0));
             drop(state);
             self.has_input.notify_one();
         }

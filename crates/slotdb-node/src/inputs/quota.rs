@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Waker;
 
-use crate::budget::{Budget, Reservation, get_metered_bytes};
+use crate::budget::{BufferBudget, Reservation, get_metered_bytes};
 
 /// About 0.4 ms of work for the node's thread, and more than one connection sends between two of its iterations.
 const QUOTA_BYTES: usize = 256 << 10;
@@ -13,7 +13,7 @@ pub struct InputQuota {
     used_bytes: AtomicUsize,
     /// Wakes the connection's task when the quota is no longer exhausted.
     waker: Waker,
-    node_budget: Arc<Budget>,
+    node_budget: Arc<BufferBudget>,
 }
 
 /// A part of a quota, which is returned on drop.
@@ -24,7 +24,7 @@ pub struct QuotaShare {
 }
 
 impl InputQuota {
-    pub fn new(waker: Waker, node_budget: Arc<Budget>) -> Arc<Self> {
+    pub fn new(waker: Waker, node_budget: Arc<BufferBudget>) -> Arc<Self> {
         Arc::new(Self { used_bytes: AtomicUsize::new(0), waker, node_budget })
     }
 

@@ -1,7 +1,7 @@
 //! The thread that owns the state machine.
 //!
-//! It never waits for I/O. Each iteration gives every input lane a bounded time slice, so a flood
-//! in one lane delays the others, and the node's deadlines, by at most that slice.
+//! It never waits for I/O. Each iteration gives every input queue a bounded time slice, so a flood
+//! in one queue delays the others, and the node's deadlines, by at most that slice.
 
 mod outputs;
 mod scheduler_thread;
@@ -18,7 +18,7 @@ use slotdb_format::wire::NodeRole;
 use crate::checkpoints::Checkpoints;
 use crate::clock::Clock;
 use crate::context::Context;
-use crate::inputs::{Event, Lanes, SizedEvent};
+use crate::inputs::{Event, EventQueues, SizedEvent};
 use outputs::Outputs;
 
 const LANE_SLICE: Duration = Duration::from_micros(400);
@@ -48,17 +48,17 @@ impl Reactor {
 
     /// Returns after [`Context::stop`].
     pub fn run(mut self) {
-        let mut lanes = Lanes::default();
+        let mut queues = EventQueues::default();
         let mut deadline = self.advance_node();
-        while self.context.inputs.take_events(&mut lanes, self.clock.convert_deadline(deadline)) {
+        while self.context.inputs.take_events(&mut queues, self.clock.convert_deadline(deadline)) {
             let woken_at = std::time::Instant::now();
-            self.handle_lane(&mut lanes.completions);
-            self.handle_lane(&mut lanes.peers);
-            if lanes.clients.len() > CLOCK_INTERVAL_EVENTS {
+            self.handle_queue(&mut queues.completions);
+            self.handle_queue(&mut queues.peers);
+            if queues.clients.len() > CLOCK_INTERVAL_EVENTS {
                 // Verdicts leave before a long run of new requests is evaluated.
                 self.outputs.dispatch_outputs(&mut self.node);
             }
-            self.handle_lane(&mut lanes.clients);
+            self.handle_queue(&mut queues.clients);
             deadline = self.advance_node();
             self.context.is_potential_standby.store(self.node.is_potential_standby(), Ordering::Relaxed);
             let is_standby = self.node.is_potential_standby() && self.role != NodeRole::Leader;
@@ -71,14 +71,14 @@ impl Reactor {
     }
 
     /// Handles events for one time slice.
-    fn handle_lane(&mut self, lane: &mut VecDeque<SizedEvent>) {
-        if lane.is_empty() {
+    fn handle_queue(&mut self, queue: &mut VecDeque<SizedEvent>) {
+        if queue.is_empty() {
             return;
         }
         let mut now = self.clock.get_now();
         let slice_end = now.instant + LANE_SLICE;
         let mut work_since_reading = 0;
-        while let Some((event, size_bytes)) = lane.pop_front() {
+        while let Some((event, size_bytes)) = queue.pop_front() {
             self.handle_event(now, event);
             // An event without a size may hold a whole batch.
             let min_work = CLOCK_INTERVAL_BYTES / if size_bytes == 0 { 1 } else { CLOCK_INTERVAL_EVENTS };

@@ -86,7 +86,7 @@ impl Outputs {
                 Output::ReadHistory { connection_id, request_id, request, catalog } => {
                     self.checkpoints.start_history_read(connection_id, request_id, request, catalog);
                 }
-                Output::WriteCheckpoint { base, layers } => self.checkpoints.service.write_checkpoint(base, layers),
+                Output::WriteCheckpoint { layers } => self.checkpoints.service.write_checkpoint(layers),
                 Output::ReloadCheckpoint => self.checkpoints.service.reload_checkpoint(),
                 Output::Release(memory) => drop(self.context.runtimes.background.spawn_blocking(move || drop(memory))),
                 Output::Stopped(result) => self.context.stop(result.map_err(Into::into)),

@@ -12,22 +12,22 @@ const MAX_BURST: Duration = Duration::from_millis(2);
 pub struct InlineBudget {
     origin: Instant,
     thread_count: u64,
-    repaid_at_ns: AtomicU64,
+    next_allowed_ns: AtomicU64,
 }
 
 impl InlineBudget {
     pub fn new(thread_count: usize) -> Self {
-        Self { origin: Instant::now(), thread_count: thread_count as u64, repaid_at_ns: AtomicU64::new(0) }
+        Self { origin: Instant::now(), thread_count: thread_count as u64, next_allowed_ns: AtomicU64::new(0) }
     }
 
     pub fn is_available(&self, now: Instant) -> bool {
-        self.repaid_at_ns.load(Relaxed) < self.convert_instant(now + MAX_BURST)
+        self.next_allowed_ns.load(Relaxed) < self.convert_instant(now + MAX_BURST)
     }
 
     pub fn charge_interval(&self, start: Instant, end: Instant) {
         let cost_ns = (end - start).as_nanos() as u64 * THREAD_SHARE_DIVISOR / self.thread_count;
-        self.repaid_at_ns.fetch_max(self.convert_instant(start), Relaxed);
-        self.repaid_at_ns.fetch_add(cost_ns, Relaxed);
+        self.next_allowed_ns.fetch_max(self.convert_instant(start), Relaxed);
+        self.next_allowed_ns.fetch_add(cost_ns, Relaxed);
     }
 
     fn convert_instant(&self, instant: Instant) -> u64 {

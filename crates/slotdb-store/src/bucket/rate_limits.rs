@@ -74,7 +74,7 @@ impl RateLimits {
         if let RequestClass::Background = class {
             self.wait_until_resumed().await;
         }
-        self.get_limiter(class).wait_for_turn().await;
+        self.get_limiter(class).acquire_permit().await;
         let result = attempt.await.map_err(Into::into);
         if let RequestClass::Foreground = class {
             self.foreground.record_response(result.as_ref().is_err_and(BucketError::is_throttled));
@@ -106,26 +106,26 @@ pub(crate) struct RateLimiter {
     steps: RateSteps,
     rate: Mutex<f64>,
     /// Its queue is that of the waiting requests, so a change of the rate applies to them too.
-    next_turn_at: tokio::sync::Mutex<Option<Instant>>,
+    next_allowed_at: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl RateLimiter {
     /// The rate starts at the high end of `rate_range`.
     pub fn new(rate_range: RangeInclusive<f64>, steps: RateSteps) -> Self {
-        Self { rate: Mutex::new(*rate_range.end()), rate_range, steps, next_turn_at: tokio::sync::Mutex::default() }
+        Self { rate: Mutex::new(*rate_range.end()), rate_range, steps, next_allowed_at: tokio::sync::Mutex::default() }
     }
 
-    pub async fn wait_for_turn(&self) {
+    pub async fn acquire_permit(&self) {
         if *self.rate.lock() >= UNLIMITED_RATE {
             return;
         }
-        let mut next_turn_at = self.next_turn_at.lock().await;
+        let mut next_allowed_at = self.next_allowed_at.lock().await;
         let now = Instant::now();
-        let turn_at = next_turn_at.filter(|turn_at| now < *turn_at + BURST_DURATION).unwrap_or(now);
-        if turn_at > now {
-            sleep_until(turn_at).await;
+        let allowed_at = next_allowed_at.filter(|allowed_at| now < *allowed_at + BURST_DURATION).unwrap_or(now);
+        if allowed_at > now {
+            sleep_until(allowed_at).await;
         }
-        *next_turn_at = Some(turn_at + Duration::from_secs_f64(self.rate.lock().recip()));
+        *next_allowed_at = Some(allowed_at + Duration::from_secs_f64(self.rate.lock().recip()));
     }
 
     pub fn record_response(&self, is_refused: bool) {
@@ -151,7 +151,7 @@ mod tests {
     async fn run_load<const N: usize>(limiters: [&RateLimiter; N], is_refused: impl Fn() -> bool) -> [[u32; 2]; N] {
         let (started_at, counts) = (Instant::now(), [(); N].map(|()| [Cell::new(0), Cell::new(0)]));
         let run_loop = async |index: usize| loop {
-            limiters[index].wait_for_turn().await;
+            limiters[index].acquire_permit().await;
             let is_refused = is_refused();
             sleep(LATENCY).await;
             limiters[index..].iter().for_each(|limiter| limiter.record_response(is_refused));

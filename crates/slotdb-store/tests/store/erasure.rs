@@ -85,14 +85,14 @@ fn create_operations(half: &str) -> (Vec<Operation>, Vec<Operation>) {
         mutate_row(table, key, MutationKind::Put { value, ttl_ms: Some(100 * ERASURE_LIMIT_MS) })
     };
     let mut writes = Vec::new();
-    for fate in ["erased", "retained"] {
-        let (table, key) = (Name::from(format!("{fate}_{half}")), Key::from(format!("{fate}-key-{half}")));
+    for outcome in ["erased", "retained"] {
+        let (table, key) = (Name::from(format!("{outcome}_{half}")), Key::from(format!("{outcome}-key-{half}")));
         writes.extend([
             create_table(&table, true),
             create_index(&table, "by_email", false),
-            put_row(&table, key, format!("{fate}-indexed")),
+            put_row(&table, key, format!("{outcome}-indexed")),
             put_row(&table, 0.into(), String::new()),
-            Operation::Insert(Insert::new(table, 0, json!(format!("{fate}-conflict-{half}")))),
+            Operation::Insert(Insert::new(table, 0, json!(format!("{outcome}-conflict-{half}")))),
         ]);
     }
     let table = Name::from(format!("users_{half}"));

@@ -42,7 +42,7 @@ async fn a_checkpoint_that_one_service_writes_reaches_another() {
         let checkpoint = tokio::time::timeout(Duration::from_secs(60), async {
             // A node repeats its request while layers remain.
             loop {
-                writer.write_checkpoint(database.state.get_checkpoint().clone(), database.state.get_sealed_layers());
+                writer.write_checkpoint(database.state.get_sealed_layers());
                 if let Ok(checkpoint) = tokio::time::timeout(Duration::from_secs(2), checkpoints.recv()).await {
                     break checkpoint.unwrap();
                 }

@@ -37,7 +37,7 @@ impl PausingBucket {
         }
     }
 
-    async fn wait_for_turn(&self) {
+    async fn acquire_permit(&self) {
         if self.remaining_request_count.replace(self.remaining_request_count.get() - 1) == 0 {
             self.paused.notify_one();
             self.resumed.notified().await;
@@ -47,12 +47,12 @@ impl PausingBucket {
 
 impl CheckpointBucket for PausingBucket {
     async fn get_object(&self, path: &str) -> Result<Option<StoredObject>, StorageError> {
-        self.wait_for_turn().await;
+        self.acquire_permit().await;
         self.client.get_object(path).await
     }
 
     async fn put_object(&self, path: &str, bytes: Bytes, condition: PutCondition) -> Result<(), StorageError> {
-        self.wait_for_turn().await;
+        self.acquire_permit().await;
         self.client.put_object(path, bytes, condition).await
     }
 
@@ -62,14 +62,14 @@ impl CheckpointBucket for PausingBucket {
         start_after: Option<String>,
     ) -> impl Stream<Item = Result<ListedObject, StorageError>> {
         let list = async {
-            self.wait_for_turn().await;
+            self.acquire_permit().await;
             stream::iter(self.client.list_objects(directory, start_after).collect::<Vec<_>>().await.into_iter().rev())
         };
         stream::once(list).flatten()
     }
 
     async fn delete_objects(&self, mut paths: Vec<String>) -> Result<(), StorageError> {
-        self.wait_for_turn().await;
+        self.acquire_permit().await;
         let locked_path = paths.extract_if(.., |path| Some(&*path) == self.locked_path.as_ref()).next();
         self.client.delete_objects(paths).await?;
         locked_path.map_or(Ok(()), |path| Err(StorageError::Unavailable(format!("{path} is locked"))))

@@ -41,13 +41,13 @@ pub(super) fn convert_header(header: Option<RecordHeader>, need: ValueNeed) -> O
     header.is_none_or(|header| need.get_needed_bytes(&header).is_none()).then(|| header.map(create_valueless_record))
 }
 
-/// Adds each of `keys` to `records`. Values are read in order until one does not fit in `room_bytes`.
+/// Adds each of `keys` to `records`. Values are read in order until one does not fit in `remaining_bytes`.
 /// Returns the size of that one, or 0.
 pub(super) async fn read_records(
     reader: &dyn BaseReader,
     keys: &[(StateKey, ValueNeed)],
     watch: Arc<KeyWatch>,
-    mut room_bytes: usize,
+    mut remaining_bytes: usize,
     records: &mut HashMap<StateKey, LoadedRecord>,
 ) -> Result<usize, LoadError> {
     let (priority, mut unread_bytes) = (select_load_priority(keys.len()), None);
@@ -57,11 +57,11 @@ pub(super) async fn read_records(
         let value_bytes = header.as_ref().ok().and_then(|header| need.get_needed_bytes(header.as_ref()?));
         // A writer's record can exceed every limit, so it is read once it is the first key.
         if let (0, Some(value_bytes)) = (key_index, value_bytes.filter(|value_bytes| *value_bytes > MAX_VALUE_BYTES)) {
-            room_bytes = room_bytes.max(value_bytes);
+            remaining_bytes = remaining_bytes.max(value_bytes);
         }
-        unread_bytes = unread_bytes.or(value_bytes.filter(|value_bytes| *value_bytes > room_bytes));
+        unread_bytes = unread_bytes.or(value_bytes.filter(|value_bytes| *value_bytes > remaining_bytes));
         let value_bytes = value_bytes.filter(|_| unread_bytes.is_none());
-        room_bytes -= value_bytes.unwrap_or(0);
+        remaining_bytes -= value_bytes.unwrap_or(0);
         let watch = watch.clone();
         async move {
             let record = if value_bytes.is_some() { reader.get_with_priority(key, priority).await? } else { None };

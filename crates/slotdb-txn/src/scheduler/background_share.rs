@@ -25,7 +25,7 @@ pub(super) struct BackgroundShare {
     open_cost: usize,
     opened_at: Instant,
     /// By how much the earlier batches exceeded their shares. One step can fill the share of many short batches.
-    debt_cost: usize,
+    carried_cost: usize,
     was_idle: bool,
 }
 
@@ -38,7 +38,7 @@ impl BackgroundShare {
         let rate_cost = ((now - self.opened_at).as_micros() * COST_PER_MICROSECOND).min(MAX_SHARE_COST) as usize;
         let other_cost = count_open_cost(sequencer) - self.open_cost;
         let share_cost = other_cost + rate_cost * if self.was_idle { IDLE_FACTOR } else { 1 };
-        (self.debt_cost + self.open_cost).saturating_sub(share_cost)
+        (self.carried_cost + self.open_cost).saturating_sub(share_cost)
     }
 
     /// Returns the jobs to start.
@@ -56,8 +56,8 @@ impl BackgroundShare {
 
     /// Call it before `sequencer` closes the batch.
     pub fn record_closed_batch(&mut self, now: Instant, sequencer: &Sequencer) {
-        // The next batch's share repays any debt, even if no other entry arrives.
-        self.debt_cost = self.count_excess_cost(now, sequencer).min(MAX_SHARE_COST as usize);
+        // The next batch's share is subtracted from `carried_cost`, even if no other entry arrives.
+        self.carried_cost = self.count_excess_cost(now, sequencer).min(MAX_SHARE_COST as usize);
         self.was_idle = count_open_cost(sequencer) == self.open_cost;
         (self.opened_at, self.open_cost) = (now, 0);
     }

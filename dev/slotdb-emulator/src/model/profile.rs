@@ -31,10 +31,10 @@ const NORMAL_P99: f64 = 2.326;
 /// The time in which the correlation of two latencies of the `correlated` profile falls to 1/e.
 const CORRELATION_SECONDS: f64 = 1.0;
 const SLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-const EPISODE_SECONDS: Range<f64> = 1.0..3.0;
-const EPISODE_GAP_SECONDS: Range<f64> = 5.0..15.0;
-const EPISODE_SLOWDOWN: f64 = 4.0;
-const EPISODE_FAILURE_PROBABILITY: f64 = 0.1;
+const DEGRADED_SECONDS: Range<f64> = 1.0..3.0;
+const DEGRADED_GAP_SECONDS: Range<f64> = 5.0..15.0;
+const DEGRADED_SLOWDOWN: f64 = 4.0;
+const DEGRADED_FAILURE_PROBABILITY: f64 = 0.1;
 
 /// Except with `slow` and `none`, GET takes 10-30 ms and LIST 20-60 ms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
@@ -92,9 +92,9 @@ struct ModelState {
     profile: StorageProfile,
     random: StdRng,
     /// Separate from `random`, so that the episode schedule does not depend on the traffic.
-    episode_random: StdRng,
+    period_random: StdRng,
     /// The current or next degraded episode.
-    episode: Range<Instant>,
+    degraded_period: Range<Instant>,
     /// The position of the random walk behind the `correlated` profile, and the time of its last step.
     walk: (f64, Instant),
     rate_limiter: RateLimiter,
@@ -103,12 +103,12 @@ struct ModelState {
 impl LatencyModel {
     pub fn new(profile: StorageProfile, seed: u64, now: Instant) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let episode_random = StdRng::from_rng(&mut random);
+        let period_random = StdRng::from_rng(&mut random);
         Self(Mutex::new(ModelState {
             profile,
             random,
-            episode_random,
-            episode: now..now,
+            period_random,
+            degraded_period: now..now,
             walk: (0.5, now),
             rate_limiter: RateLimiter::new(now),
         }))
@@ -138,9 +138,9 @@ impl LatencyModel {
             (Operation::List, _) => state.random.random_range(20.0..60.0),
             _ => state.sample_write_latency_ms(profile, request.body_bytes as f64, now),
         };
-        if profile == StorageProfile::Degraded && state.is_in_episode(now) {
-            latency_ms *= EPISODE_SLOWDOWN;
-            if state.random.random_bool(EPISODE_FAILURE_PROBABILITY) {
+        if profile == StorageProfile::Degraded && state.poll_degraded_period(now) {
+            latency_ms *= DEGRADED_SLOWDOWN;
+            if state.random.random_bool(DEGRADED_FAILURE_PROBABILITY) {
                 throttle = Some(Throttle::SlowDown);
             }
         }
@@ -211,13 +211,13 @@ impl ModelState {
         self.random.sample(StandardNormal)
     }
 
-    fn is_in_episode(&mut self, now: Instant) -> bool {
-        while self.episode.end <= now {
-            let mut sample_duration = |seconds| Duration::from_secs_f64(self.episode_random.random_range(seconds));
-            let start = self.episode.end + sample_duration(EPISODE_GAP_SECONDS);
-            self.episode = start..start + sample_duration(EPISODE_SECONDS);
+    fn poll_degraded_period(&mut self, now: Instant) -> bool {
+        while self.degraded_period.end <= now {
+            let mut sample_duration = |seconds| Duration::from_secs_f64(self.period_random.random_range(seconds));
+            let start = self.degraded_period.end + sample_duration(DEGRADED_GAP_SECONDS);
+            self.degraded_period = start..start + sample_duration(DEGRADED_SECONDS);
         }
-        self.episode.contains(&now)
+        self.degraded_period.contains(&now)
     }
 }
 

@@ -382,7 +382,7 @@ impl Process {
             Output::ReadHistory { connection_id, request_id, request, .. } => {
                 self.tasks.read_history(connection_id, request_id, request)
             }
-            Output::WriteCheckpoint { layers, .. } => self.tasks.write_checkpoint(layers),
+            Output::WriteCheckpoint { layers } => self.tasks.write_checkpoint(layers),
             Output::ReloadCheckpoint => {
                 context.oracle.statistics.reload_count += 1;
                 self.tasks.open_checkpoint();

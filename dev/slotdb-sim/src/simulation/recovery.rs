@@ -127,8 +127,8 @@ impl Simulation {
         })
     }
 
-    /// Runs until `find_obstacle` returns `None`.
-    fn wait_until(&mut self, find_obstacle: impl Fn(&Self) -> CheckResult<Option<String>>) -> CheckResult {
+    /// Runs until `find_wait_reason` returns `None`.
+    fn wait_until(&mut self, find_wait_reason: impl Fn(&Self) -> CheckResult<Option<String>>) -> CheckResult {
         // A node whose memory is full waits for checkpoint duty to pass each node that is cut off from the store.
         let disconnected_count = self.context.environment.store.disconnected_nodes.len() as u32;
         let default_limit = NodeTuning::default().max_memory_state_bytes;
@@ -136,9 +136,9 @@ impl Simulation {
         let rotation_count = if can_fill_memory { disconnected_count } else { 0 };
         let timeout = PROGRESS_TIMEOUT + CHECKPOINT_DUTY_TIMEOUT * rotation_count;
         let deadline = self.get_time() + timeout;
-        while let Some(obstacle) = find_obstacle(self)? {
+        while let Some(wait_reason) = find_wait_reason(self)? {
             if self.get_time() >= deadline {
-                fail!(Progress, "after {timeout:?} without new faults, {obstacle}");
+                fail!(Progress, "after {timeout:?} without new faults, {wait_reason}");
             }
             self.run_for(POLL_INTERVAL)?;
         }
