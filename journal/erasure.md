@@ -56,7 +56,7 @@ Three mistakes were found while building it:
 A review found two more, each shown by a test:
 
 - A later purge restarted the running one. With a purge in every checkpoint, none of 200 finished, and no history expired meanwhile. A later one now waits,
-  unless the running one has failed to write its base: the later one may not need the damaged object.
+  unless the running one has failed to write its base: the later one may not need the damaged object. The sweep restarted its passes likewise, and now finishes them.
 - No roots of the archive were combined during a purge, so each checkpoint grew by one (76 after 70 checkpoints) and the first one afterwards combined them all. Only those
   up to the purge's position are now left alone.
 

@@ -102,7 +102,7 @@ impl Checkpointer {
         }
         history.replaced_objects.retain(|(number, _)| *number > self.collected.number);
         history.replaced_objects.truncate(MAX_REPLACED_OBJECTS);
-        history.purge.observe_tables(cursor.head, written.is_sweep_pending, written.has_due_garbage);
+        history.purge.observe_tables(cursor.head, written.swept_position, written.has_due_garbage);
         let in_use = self.retention.raise_floor(&mut history, cursor.head);
         self.base_job.take_if(|job| job.is_obsolete(&parent));
         if let Some(job) = &mut self.base_job {

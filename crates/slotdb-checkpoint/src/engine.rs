@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use slotdb_format::ids::CheckpointNumber;
+use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::log::{CommittedBatch, LogCursor, LogHead};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::compaction::{RowSource, Spawner, TreeHead, TreeWriter, WrittenTree};
@@ -22,7 +22,8 @@ pub struct Engine {
 
 pub(crate) struct WrittenState {
     pub state: EngineState,
-    pub is_sweep_pending: bool,
+    /// If set, the sweep has finished its part of the purges up to this position.
+    pub swept_position: Option<Position>,
     /// A table may hold garbage from up to the erased time.
     pub has_due_garbage: bool,
 }
@@ -97,7 +98,7 @@ impl Engine {
         let tree_head = create_tree_head(parent.number.next(), head, &catalog, erased_time);
         let mut written = self.write_tree(parent, changes.sources, tree_head).await?;
         written.state.next_due_at = changes.is_sweep_pending.then_some(head.time).or(written.state.next_due_at);
-        Ok(WrittenState { is_sweep_pending: changes.is_sweep_pending, ..written })
+        Ok(WrittenState { swept_position: changes.swept_position, ..written })
     }
 
     /// The unpublished state of `record` after a whole sweep, in one run without garbage. Its number stays.
@@ -131,7 +132,7 @@ impl Engine {
         let WrittenTree { manifest, settled_below, compaction_due_at, has_due_garbage } =
             self.writer.write_tree(parent.decode_manifest()?, parent.engine.settled_below, changes, head).await?;
         let state = create_state(&manifest, settled_below, compaction_due_at);
-        Ok(WrittenState { state, is_sweep_pending: false, has_due_garbage })
+        Ok(WrittenState { state, swept_position: None, has_due_garbage })
     }
 }
 

@@ -48,9 +48,11 @@ impl PurgeProgress {
     }
 
     /// Advances by what the tables of the checkpoint at `head` show.
-    pub(crate) fn observe_tables(&mut self, head: LogHead, is_sweep_pending: bool, has_due_garbage: bool) {
+    pub(crate) fn observe_tables(&mut self, head: LogHead, swept_position: Option<Position>, has_due_garbage: bool) {
         match self.stage {
-            PurgeStage::Sweeping if !is_sweep_pending => self.stage = PurgeStage::Compacting(head.time),
+            PurgeStage::Sweeping if swept_position >= Some(self.position) => {
+                self.stage = PurgeStage::Compacting(head.time)
+            }
             PurgeStage::Compacting(_) if !has_due_garbage => self.stage = PurgeStage::Rebasing(head.position),
             _ => {}
         }

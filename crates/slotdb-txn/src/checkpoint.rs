@@ -87,6 +87,8 @@ pub struct CheckpointChanges {
     pub sources: Vec<Box<dyn RowSource>>,
     /// The sweep needs another checkpoint, even if that has no change.
     pub is_sweep_pending: bool,
+    /// If set, the sweep has finished its part of the purges up to this position.
+    pub swept_position: Option<Position>,
 }
 
 /// The writes that turn `base` into the state at the end of the last of `layers`.
@@ -108,13 +110,17 @@ pub async fn collect_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> 
     let mut sources: Vec<Box<dyn RowSource>> = vec![Box::new(sweep.changes)];
     sources.extend(batches.into_iter().map(|batch| Box::new(batch) as _));
     sources.extend([Box::new(erased_changes) as _, Box::new(writer_changes) as _]);
-    Ok(CheckpointChanges { sources, is_sweep_pending: sweep.is_pending })
+    Ok(CheckpointChanges { sources, is_sweep_pending: sweep.is_pending, swept_position: sweep.swept_position })
 }
 
 /// One step of the sweep over `base`, without any entry.
 pub async fn collect_sweep_changes(base: &Checkpoint) -> Result<CheckpointChanges, LoadError> {
     let sweep = sweep_records(&*base.reader, base.cursor.head, &base.catalog, true).await?;
-    Ok(CheckpointChanges { sources: vec![Box::new(sweep.changes)], is_sweep_pending: sweep.is_pending })
+    Ok(CheckpointChanges {
+        sources: vec![Box::new(sweep.changes)],
+        is_sweep_pending: sweep.is_pending,
+        swept_position: sweep.swept_position,
+    })
 }
 
 /// The results of [`erase_copies`] for the records that `batches` leave in the state, which the sweep does not read.

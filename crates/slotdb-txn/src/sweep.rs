@@ -63,6 +63,8 @@ pub(super) struct SweepStep {
     pub changes: Vec<Change>,
     /// A pass needs another step.
     pub is_pending: bool,
+    /// Unless a pass is running, the position of the last purge that the passes have covered.
+    pub swept_position: Option<Position>,
 }
 
 /// The next step on `reader`, for the checkpoint that ends at `head` with `catalog`. Without `has_intents`, a periodic
@@ -107,11 +109,16 @@ pub(super) async fn sweep_records(
     if progress != previous && (has_intents || !changes.is_empty() || !is_due_time_alone) {
         changes.push((PROGRESS_KEY, Some(Record { version: head.position, value: encode_stored_value(&progress) })));
     }
-    Ok(SweepStep { changes, is_pending })
+    let swept_position = match progress.erasure {
+        ErasurePass::Finished(covered) if progress.last_writer_key.is_empty() => Some(covered.purge_position),
+        _ => None,
+    };
+    Ok(SweepStep { changes, is_pending, swept_position })
 }
 
 impl Progress {
-    /// Starts a pass unless the last one has the `required` coverage. A drop waits for a running pass.
+    /// Starts a pass unless the last one has the `required` coverage. No running pass is restarted, or frequent
+    /// purges would let none finish.
     fn start_erasure(&mut self, required: Coverage) {
         match self.erasure {
             ErasurePass::Finished(covered) if covered.purge_position == required.purge_position => {
@@ -119,7 +126,8 @@ impl Progress {
                     self.erasure = ErasurePass::Running(required, FIRST_DROP_KEYSPACE);
                 }
             }
-            ErasurePass::Running(covered, _) if covered.purge_position == required.purge_position => {}
+            ErasurePass::Finished(_) if !self.last_writer_key.is_empty() => {}
+            ErasurePass::Running(..) => {}
             _ => *self = Self { erasure: ErasurePass::Running(required, ERASED_KEYSPACES[0]), ..Self::default() },
         }
     }

@@ -214,3 +214,22 @@ fn a_sweep_that_needs_several_checkpoints_asks_for_each() {
         assert_eq!((changes.unwrap().is_sweep_pending, database.find_stored_row().is_some()), (is_pending, is_pending));
     }
 }
+
+#[test]
+fn a_sweep_of_several_checkpoints_finishes_although_each_has_a_later_purge() {
+    let mut database = TestDatabase::new();
+    let first_position = database.commit(Operation::Insert(create_insert("orders", 1, "1")));
+    (0..5).for_each(|_| _ = database.commit(write_rows([])));
+    let large_insert = Operation::Insert(Insert::new("orders", 1, vec![0; 1 << 20]));
+    (0..100).for_each(|_| _ = database.submit(large_insert.clone()));
+    database.commit_all();
+    database.flush_to_checkpoint();
+    let swept_positions = [0, 1, 2, 3].map(|offset| {
+        database.commit(Operation::Purge { position: Some(first_position + offset) });
+        database.seal_layers(true);
+        let changes = block_on(collect_changes(database.state.get_checkpoint(), &database.state.get_sealed_layers()));
+        database.flush_to_checkpoint();
+        changes.unwrap().swept_position
+    });
+    assert_eq!(swept_positions, [None, Some(first_position), None, Some(first_position + 2)]);
+}
