@@ -12,6 +12,7 @@ from features import measure_features
 from files import measure_files
 from floor import measure_floor
 from load import measure_clients, measure_http
+from recovery import measure_recovery
 
 
 def main() -> None:
@@ -23,6 +24,8 @@ def main() -> None:
     features.add_argument("names", nargs="*", type=str.lower, help="only the cases whose names start like this")
     files = commands.add_parser("files", help="import, export, backup and restore")
     files.add_argument("row_counts", nargs="*", type=int, default=[100, 500_000])
+    recovery = commands.add_parser("recovery", help="range deletion and the restore of one table")
+    recovery.add_argument("row_counts", nargs="*", type=int, default=[20_000, 1_000_000], help="each above 10,101")
     commands.add_parser("floor", help="the decoding of a large read by Python and Node.js alone")
     commands.add_parser("http", help="HTTP with many connections; needs wrk")
     clients = commands.add_parser("clients", help="the on-sale at peak load through Rust, Python and Node.js")
@@ -37,6 +40,8 @@ def main() -> None:
     match arguments.command:
         case "files":
             measure_files(profile, generator, arguments.row_counts)
+        case "recovery":
+            measure_recovery(profile, generator, arguments.row_counts)
         case "floor":
             measure_floor(generator)
         case "clients":
