@@ -106,7 +106,9 @@ export class TransactionBuilder {
   /** Deletes the rows of a range, at most 10,000. The verdict's `results` have their number. */
   deleteRange(table: string, options: DeleteRangeOptions): this {
     const { limit, ...range } = wire.validateOptions(options, "prefix", "start", "end", "limit");
-    if (limit === undefined && "limit" in options) throw new InvalidInputError("limit must be an integer, not undefined");
+    if (limit === undefined && "limit" in options) {
+      throw new InvalidInputError("limit must be an integer, not undefined");
+    }
     return this.#addMutation({ op: "delete_range", table, ...wire.encodeRange(range), limit });
   }
 

@@ -121,7 +121,10 @@ pub async fn delete_range(
     let (mut range, mut row_count) = (args.range.into_range(false), 0);
     let position = loop {
         let verdict = database.transaction().delete_range(&args.table, range.clone(), args.batch_size).commit().await;
-        let verdict = verdict.with_context(|| format!("a transaction failed after {row_count} rows were deleted"))?;
+        let verdict = match row_count {
+            0 => verdict?,
+            _ => verdict.with_context(|| format!("a transaction failed after {row_count} rows were deleted"))?,
+        };
         let batch_count = verdict.get_counter().context("the verdict has no number of deleted rows")?;
         row_count += batch_count;
         if args.batch_size.is_none_or(|batch_size| batch_count < batch_size.into()) {

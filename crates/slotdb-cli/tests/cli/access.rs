@@ -62,6 +62,7 @@ async fn named_token_is_limited_to_its_tables_and_operations() {
         (&["put", "scans", "a", "{}"], r#"update on table "scans""#),
         (&["put", "tickets", "b", "{}"], r#"insert on table "tickets""#),
         (&["delete", "tickets", "a"], r#"delete on table "tickets""#),
+        (&["delete-range", "tickets", "--prefix", "a"], r#"delete on table "tickets""#),
         (&["conflicts"], "listing conflicts"),
         (&["resolve", "--idempotency-key", "checkout"], "resolving idempotency keys"),
         (&["drop-table", "tickets"], "schema changes"),

@@ -61,7 +61,8 @@ pub(super) fn find_deleted_rows(
     if found_rows.len() > allowed_count {
         return Err(InvalidInput(format!(
             "the transaction's range deletions cover more than the limit of {MAX_RANGE_DELETED_ROWS} rows, at table \
-             {:?}; set a limit, and repeat the deletion until it removes fewer rows than that",
+             {:?}; set a limit, and repeat the deletion until it removes fewer rows than that, as \
+             `slotdb delete-range --batch-size` does",
             table.name
         ))
         .into());

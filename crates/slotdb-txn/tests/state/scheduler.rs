@@ -407,6 +407,21 @@ fn write_waits_for_an_inbox_insert_of_its_key_that_waits_for_a_load() {
 }
 
 #[test]
+fn range_deletion_waits_for_an_inbox_insert_in_its_range_that_waits_for_a_load() {
+    let mut database = TestDatabase::new();
+    database.flush_to_checkpoint();
+    let mut scenario = Scenario::start(database);
+    let kind = MutationKind::DeleteRange(Box::new(RangeDeletion { range: KeyRange::between(0, 5), limit: None }));
+    let insert = Operation::Insert(create_insert("orders", 1, "1"));
+    scenario.finish_loads();
+    scenario.submit(Some(InboxName { node_id: NodeId(1), number: 1 }), [(1, 0, insert)]);
+    scenario.submit(None, [(2, 0, write_rows([Mutation { table: "orders".into(), key: Key::default(), kind }]))]);
+    assert_eq!(scenario.loads.len(), 1);
+    scenario.finish_loads();
+    assert_eq!(scenario.close_batch(), [1, 2]);
+}
+
+#[test]
 fn background_work_keeps_its_rate_in_short_batches_and_yields_to_other_writes() {
     let mut database = TestDatabase::new();
     for first_key in (0..40_000).step_by(1000) {
