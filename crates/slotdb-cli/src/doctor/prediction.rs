@@ -15,9 +15,9 @@ const WARM_UP_SECONDS: u64 = 3;
 /// What clients and nodes add to a write's time in the store, without a network.
 const PROCESSING_MS: f64 = 1.5;
 /// The log's bytes for each byte of a row, of which half is incompressible.
-const LOG_BYTES_PER_ROW_BYTE: f64 = 0.9;
+const LOG_BYTES_PER_ROW_BYTE: f64 = 0.65;
 /// A write's header and its verdict.
-const MESSAGE_OVERHEAD_BYTES: f64 = 90.0;
+const MESSAGE_OVERHEAD_BYTES: f64 = 100.0;
 /// Leases, checkpoints and collection of a busy cluster.
 const BACKGROUND_PUT_RATE: f64 = 5.0;
 const BACKGROUND_GET_RATE: f64 = 70.0;
@@ -98,6 +98,8 @@ impl Predictor<'_> {
         regional.get_rate += BACKGROUND_GET_RATE;
         // Each write is uploaded again in a checkpoint and in the archive.
         regional.upload_byte_rate += 2.0 * log_byte_rate;
+        // Compactions and caches read about as much.
+        regional.download_byte_rate += log_byte_rate;
         let follower_count = (NODE_COUNT - 1) as f64;
         let usage = Usage {
             regional,

@@ -134,7 +134,7 @@ impl Sample {
             if let Some(table_counts) = find_entry(&mut counts.tables, table.clone()) {
                 *table_counts += increment;
             }
-            // An allocation has an empty key.
+            // An allocation and a range deletion have an empty key.
             for key in group.iter().filter_map(|(_, key)| *key).filter(|key| !key.as_bytes().is_empty()) {
                 // The request's own key shares a buffer with its values.
                 let key = Key::from_encoded(Bytes::copy_from_slice(key.as_bytes()));
