@@ -100,6 +100,8 @@ impl From<RequestError> for ClientError {
             Refusal::LimitReached(limit) => RefusalReason::LimitReached(limit),
             Refusal::Unavailable(_) => RefusalReason::Unavailable(refusal.to_string()),
             Refusal::PermissionDenied(_) => RefusalReason::PermissionDenied(refusal.to_string()),
+            // A write that this refusal shows to be unapplied is sent again instead.
+            Refusal::WriterRetired { .. } => return InvalidInput(refusal.to_string()).into(),
             Refusal::Sealed(seal) => RefusalReason::Sealed(seal.to_string()),
             Refusal::NotRetained { oldest_position } => RefusalReason::NotRetained { oldest_position },
         })

@@ -5,6 +5,7 @@ use std::time::Duration;
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
 use slotdb_format::limits::MAX_UNFOLDED_BYTES;
 use slotdb_format::model::{Consistency, Insert, Operation, Query, ReadResponse, Route, Verdict};
+use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{NodeStatistics, NodeStatus, ZonalNodeStatus};
 
 use super::{ClientError, RefusalReason};
@@ -13,6 +14,8 @@ use super::{ClientError, RefusalReason};
 pub struct ClientConfig {
     /// Random, and new in each process. Determines the writer ids and the order of the nodes.
     pub seed: u128,
+    /// The wall clock at `Instant(0)`. It dates the writer ids.
+    pub origin_time: Timestamp,
     /// At least 1. The driver maps node indexes to addresses.
     pub node_count: usize,
     pub limits: ClientLimits,
@@ -100,6 +103,8 @@ pub enum ClientOutput {
     Disconnect(ConnectionId),
     /// Emitted exactly once for each request that was started.
     Complete { request_id: RequestId, result: Result<Reply, ClientError> },
+    /// The request's writer id is retired. No attempt of it was applied, so it continues as `intent_id`.
+    Reissued { request_id: RequestId, intent_id: IntentId },
     /// An insert that was acknowledged as `Stored` is now in the log.
     Folded { intent_id: IntentId, verdict: Verdict },
 }

@@ -10,11 +10,13 @@
 //! - An intent's `settled_below` is fixed when it is created, at or below every unsettled number
 //!   of its writer. After an unknown outcome that writer id gets no new intent, so the verdict of
 //!   the unknown one stays resolvable.
+//! - A write moves to another intent id only if its writer is retired and no attempt of it can have been applied.
 //! - An acknowledged insert is in the unfolded set or at or below the last position. A local read
 //!   takes both at the same moment, when it is transmitted. A strong read waits for the fold instead.
 
 mod coalescing;
 mod error;
+mod intent_ids;
 mod io;
 mod link;
 mod liveness;
@@ -33,6 +35,7 @@ use std::time::Duration;
 
 use coalescing::Coalescer;
 pub use error::{ClientError, RefusalReason};
+use intent_ids::IntentIds;
 pub use io::{
     Acknowledgement, ClientConfig, ClientLimits, ClientOutput, CloseReason, DEFAULT_TIMEOUT, Reply, Request,
     StartedRequest,
@@ -42,7 +45,7 @@ use pending::{Body, PendingRequest, PendingRequests, PendingWrite, Phase};
 use placement::Relocation;
 pub use sequential_map::SequentialMap;
 use slotdb_format::codec::get_encoded_size;
-use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, WriterId};
+use slotdb_format::ids::{ConnectionId, Position, RequestId, Sequence};
 use slotdb_format::limits::{MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS};
 use slotdb_format::model::{
     Consistency, Intent, InvalidInput, Operation, ReadRequest, ReadTimeouts, Route, Submission, Transaction,
@@ -50,7 +53,6 @@ use slotdb_format::model::{
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientRequest, WriteLimit, get_timeout_ms};
 use unfolded::UnfoldedInserts;
-use xxhash_rust::xxh3::xxh3_128;
 
 /// One stuck request keeps every later verdict of its writer in the state, so the client then takes a new writer id.
 const MAX_UNSETTLED_PER_WRITER: u64 = MAX_UNSETTLED_INTENTS / 4;
@@ -66,7 +68,7 @@ pub struct Client {
     fold_waiters: VecDeque<RequestId>,
     /// Writes that are not queued until their attachment is small enough, oldest first.
     held_writes: VecDeque<RequestId>,
-    next_intent_id: IntentId,
+    intent_ids: IntentIds,
     /// The verdicts that the writer's record keeps once the newest intent is logged.
     unconfirmed_count: u64,
     next_request_id: RequestId,
@@ -85,7 +87,7 @@ impl Client {
             unfolded: UnfoldedInserts::new(config.limits.max_unfolded_bytes.min(MAX_UNFOLDED_BYTES)),
             fold_waiters: VecDeque::new(),
             held_writes: VecDeque::new(),
-            next_intent_id: derive_first_intent_id(config.seed),
+            intent_ids: IntentIds::new(config.seed, config.origin_time),
             unconfirmed_count: 0,
             next_request_id: RequestId(0),
             last_position: Position(0),
@@ -104,6 +106,7 @@ impl Client {
         if !is_new_intent {
             self.coalescer.end_wait();
         }
+        self.intent_ids.advance_time(now);
         let (body, size_bytes) = self.create_body(request)?;
         if self.pending.get_waiting_count() >= self.limits.max_pending_requests
             || self.pending.get_total_bytes() + size_bytes > self.limits.max_pending_bytes
@@ -128,9 +131,9 @@ impl Client {
         self.next_request_id = self.next_request_id.next();
         if is_new_intent {
             self.unconfirmed_count = unsettled_count + 1;
-            self.next_intent_id.sequence = self.next_intent_id.sequence.next();
+            self.intent_ids.advance_sequence();
             if unsettled_count >= MAX_UNSETTLED_PER_WRITER {
-                self.next_intent_id = derive_first_intent_id(self.next_intent_id.writer_id.0);
+                self.intent_ids.replace_writer();
             }
         } else if let Some(original) = started.intent_id.and_then(|id| self.pending.find_by_intent(id, None)) {
             // Responses carry only the intent id, so a refusal of the abort cannot be told from one of the original.
@@ -217,7 +220,7 @@ impl Client {
     /// It needs no response. `None` if the writer has at most one unconfirmed verdict, which the
     /// message would only replace, or was retired with an unknown outcome, which must stay resolvable.
     pub fn create_settlement(&self) -> Option<ClientRequest> {
-        (self.unconfirmed_count > 1 && self.next_intent_id.sequence > Sequence(0)).then(|| {
+        (self.unconfirmed_count > 1 && self.intent_ids.get_next_id().sequence > Sequence(0)).then(|| {
             let intent = self.create_intent(Operation::Transaction(Transaction::default()));
             ClientRequest::Submit {
                 submission: Arc::new(Submission { unfolded: Vec::new(), intent }),
@@ -282,7 +285,7 @@ impl Client {
     }
 
     fn create_intent(&self, operation: Operation) -> Intent {
-        let id = self.next_intent_id;
+        let id = self.intent_ids.get_next_id();
         let lowest_sequence = self.pending.find_lowest_sequence(id.writer_id);
         let settled_below = lowest_sequence.map_or(id.sequence, |lowest| lowest.min(id.sequence));
         Intent { id, settled_below, operation }
@@ -382,9 +385,4 @@ impl Client {
             Body::WaitUntilFolded(_) => unreachable!("a fold waiter expires before it is queued"),
         }
     }
-}
-
-/// The first intent of the writer that follows from a seed or from the previous writer id.
-fn derive_first_intent_id(seed: u128) -> IntentId {
-    IntentId { writer_id: WriterId(xxh3_128(&seed.to_le_bytes())), sequence: Sequence(0) }
 }

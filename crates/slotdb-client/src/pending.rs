@@ -1,7 +1,7 @@
 //! The table of unfinished requests, with its send queue, timers and totals.
 //!
 //! A request is queued, in flight on the current connection, or delayed before a retry. The
-//! indexes change only in `insert`, `remove`, `set_phase` and `mark_stored`, so they cannot disagree with it.
+//! indexes change only in the methods of the table, so they cannot disagree with it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -101,7 +101,7 @@ impl PendingRequest {
         }
     }
 
-    fn is_abort(&self) -> bool {
+    pub fn is_abort(&self) -> bool {
         matches!(&self.body, Body::Write(write) if matches!(write.submission.intent.operation, Operation::Abort))
     }
 
@@ -144,13 +144,7 @@ impl PendingRequests {
         let request = self.requests.remove(request_id.0)?;
         match request.get_intent_id() {
             Some(intent_id) if request.is_abort() => _ = self.aborts.remove(&(intent_id, request_id)),
-            Some(IntentId { writer_id, sequence }) => {
-                let sequences = self.by_writer.get_mut(&writer_id).expect("a pending intent is indexed");
-                sequences.remove(sequence.0);
-                if sequences.is_empty() {
-                    self.by_writer.remove(&writer_id);
-                }
-            }
+            Some(intent_id) => self.remove_intent_id(intent_id),
             None => {}
         }
         if let Some(deadline) = request.deadline {
@@ -159,6 +153,27 @@ impl PendingRequests {
         self.total_bytes -= request.size_bytes;
         self.leave_phase(request_id, request.phase, request.is_stored(), request.get_cost());
         Some(request)
+    }
+
+    /// Moves a write of this client's own to `intent_id`, the newest of its writer.
+    pub fn replace_intent_id(&mut self, request_id: RequestId, intent_id: IntentId, settled_below: Sequence) {
+        let Some(PendingRequest { body: Body::Write(write), last_refusal, .. }) = self.requests.get_mut(request_id.0)
+        else {
+            return;
+        };
+        let intent = &mut Arc::make_mut(&mut write.submission).intent;
+        let previous_id = std::mem::replace(&mut intent.id, intent_id);
+        (intent.settled_below, *last_refusal) = (settled_below, None);
+        self.remove_intent_id(previous_id);
+        self.by_writer.entry(intent_id.writer_id).or_default().push(intent_id.sequence.0, request_id);
+    }
+
+    fn remove_intent_id(&mut self, IntentId { writer_id, sequence }: IntentId) {
+        let sequences = self.by_writer.get_mut(&writer_id).expect("a pending intent is indexed");
+        sequences.remove(sequence.0);
+        if sequences.is_empty() {
+            self.by_writer.remove(&writer_id);
+        }
     }
 
     pub fn set_phase(&mut self, request_id: RequestId, phase: Phase) {

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, IntentId, KeyspaceId, RequestId};
-use slotdb_format::model::{Operation, Outcome, ReadResponse, Verdict};
+use slotdb_format::model::{Intent, Operation, Outcome, ReadResponse, Verdict};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 
 use super::pending::{Body, PendingRequest, Phase};
-use super::{Acknowledgement, Client, ClientError, ClientOutput, RefusalReason, Reply, derive_first_intent_id};
+use super::{Acknowledgement, Client, ClientError, ClientOutput, RefusalReason, Reply};
 
 /// The delay before a refused request is sent again, unless it goes to a node that it has not tried.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -109,10 +110,19 @@ impl Client {
         let Some(request) = self.pending.get_mut(request_id).filter(|request| request.is_in_flight()) else { return };
         request.refusal_count += 1;
         request.last_refusal = Some(error.clone().into());
-        let (refusal_count, is_stored) = (request.refusal_count, request.is_stored());
+        let (refusal_count, is_stored, is_abort) = (request.refusal_count, request.is_stored(), request.is_abort());
         let is_ambiguous = matches!(&request.body, Body::Write(write) if write.is_ambiguous);
         self.pending.set_phase(request_id, Phase::Delayed(now + RETRY_DELAY));
+        if let RequestError::Refused(Refusal::WriterRetired { first_day, position }) = error {
+            self.intent_ids.advance_day(*first_day);
+            self.advance_last_position(*position);
+        }
         match error {
+            RequestError::Refused(Refusal::WriterRetired { .. })
+                if !is_stored && !is_abort && (!is_ambiguous || is_planted(PlantedBug::ReissueAmbiguousWrite)) =>
+            {
+                self.reissue_write(request_id);
+            }
             RequestError::Refused(Refusal::Unavailable(_)) => {
                 let has_untried_node = refusal_count < self.link.get_node_count();
                 if has_untried_node {
@@ -129,13 +139,21 @@ impl Client {
                 self.pending.set_phase(request_id, Phase::Delayed(retry_time));
             }
             // The insert was folded, and its verdict is no longer retained.
-            RequestError::Invalid(_) if is_stored => {
+            RequestError::Invalid(_) | RequestError::Refused(Refusal::WriterRetired { .. }) if is_stored => {
                 self.remove_request(request_id);
                 self.complete_fold_waiters();
             }
             _ if is_stored => {}
             _ => self.fail_request(request_id, error.clone().into()),
         }
+    }
+
+    fn reissue_write(&mut self, request_id: RequestId) {
+        let Intent { id: intent_id, settled_below, .. } = self.create_intent(Operation::Abort);
+        self.intent_ids.advance_sequence();
+        self.pending.replace_intent_id(request_id, intent_id, settled_below);
+        self.pending.set_phase(request_id, Phase::Queued);
+        self.outputs.push_back(ClientOutput::Reissued { request_id, intent_id });
     }
 
     pub(super) fn expire_request(&mut self, now: Instant, request_id: RequestId) {
@@ -183,8 +201,8 @@ impl Client {
     pub(super) fn fail_request(&mut self, request_id: RequestId, mut error: ClientError) {
         let Some(request) = self.remove_request(request_id) else { return };
         if let Some(intent_id) = request.get_ambiguous_id() {
-            if intent_id.writer_id == self.next_intent_id.writer_id {
-                self.next_intent_id = derive_first_intent_id(intent_id.writer_id.0);
+            if intent_id.writer_id == self.intent_ids.get_next_id().writer_id {
+                self.intent_ids.replace_writer();
             }
             error = error.into_outcome_unknown(intent_id);
         }

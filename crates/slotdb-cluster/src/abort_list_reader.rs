@@ -1,6 +1,5 @@
 //! Finds the latest version of the [abort list](crate::abort_list).
 
-use slotdb_format::codec::{ObjectKind, decode_object};
 use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 use slotdb_log::{Backoff, LogError};
@@ -67,8 +66,7 @@ impl AbortListReader {
         match response {
             StoreResponse::Found(object) if tag.version >= self.version_count => {
                 let name = ObjectName::AbortList(tag.version);
-                let list = decode_object(ObjectKind::AbortList, &object.bytes)
-                    .map_err(|source| LogError::Damaged { name, source })?;
+                let list = AbortList::decode(&object.bytes).map_err(|source| LogError::Damaged { name, source })?;
                 self.record_version(tag.version, list);
                 self.stride_exponent = (self.stride_exponent + 1).min(32);
             }
@@ -91,7 +89,7 @@ impl AbortListReader {
 mod tests {
     use super::*;
     use crate::Output;
-    use slotdb_format::codec::encode_object;
+    use slotdb_format::codec::{ObjectKind, encode_object};
     use slotdb_format::ids::Position;
     use slotdb_format::store::StoredObject;
     use slotdb_format::time::Timestamp;

@@ -173,6 +173,9 @@ impl Node {
             (Operation::ReadAbortList(tag), _) => self.ingress.abort_list.handle_response(instant, tag, response)?,
             (Operation::CheckKeys(tag), _) => self.ingress.key_checks.handle_search_response(instant, tag, response),
             (Operation::ProbeLog(tag), _) => self.ingress.handle_probe_response(instant, tag, response),
+            (Operation::Retire(tag), _) => {
+                self.ingress.retirements.handle_response(instant, tag, response, &mut self.ingress.abort_list)
+            }
             (Operation::Resolve(tag), _) => {
                 self.ingress.resolver.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }

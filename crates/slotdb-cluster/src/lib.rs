@@ -31,6 +31,7 @@ mod refusals;
 mod replay;
 mod replica;
 mod resolver;
+mod retirement;
 mod status;
 mod store_access;
 mod store_latency;
@@ -195,7 +196,7 @@ impl Node {
         self.handle_reader_events(instant);
         self.clock.record_head(now, self.get_log_head().time);
         if self.replica.install_offered_checkpoint(!matches!(self.role, Role::Leader(_)), &mut self.effects) {
-            self.ingress.recheck_pending();
+            self.ingress.handle_skipped_entries(instant);
         }
         if let Role::Leader(leader) = &self.role
             && let Some(successor_address) = leader.find_unannounced_successor(instant, &self.timeouts)

@@ -12,6 +12,7 @@ pub(crate) enum Operation {
     WriteInbox(InboxTag),
     ReadAbortList(AbortListTag),
     Resolve(ResolverTag),
+    Retire(ResolverTag),
     CheckKeys(SearchTag),
     ProbeLog(ReaderTag),
     LoadForIngress(IntentId),

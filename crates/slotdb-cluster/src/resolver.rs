@@ -117,7 +117,7 @@ impl Resolver {
         self.write_retry.start_hedged_attempt(now, effects.store_latency.put.get_hedge_delay());
         if !is_full && unloaded_count <= MAX_UNLOADED_IDS {
             intent_ids.extend(self.waiting.difference(&listed.intent_ids).take(MAX_LISTED_IDS - intent_ids.len()));
-            let list = AbortList { position: listed.position.max(replica.state.get_position()), intent_ids };
+            let list = AbortList { position: listed.position.max(replica.state.get_position()), intent_ids, ..*listed };
             let version = reader.get_next_version();
             let request = list.to_request(version);
             effects.start_store_request(Operation::Resolve(ResolverTag::WriteList { version, list }), request);

@@ -19,3 +19,4 @@ pub mod stored;
 mod stored_value;
 pub mod time;
 pub mod wire;
+pub mod writer_day;

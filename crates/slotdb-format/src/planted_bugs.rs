@@ -96,6 +96,13 @@ pub enum PlantedBug {
     StopCollectingWhenIdle,
     /// A checkpoint raises the floor although the PUT of its archive object has failed.
     CollectBeforeArchiving,
+    /// The sequencer takes an intent of a writer whose record is deleted.
+    AcceptRetiredWriter,
+    RetireWithoutInboxSearch,
+    /// A node acknowledges a direct insert although the abort list retires its writer.
+    AcknowledgeRetiredWriter,
+    /// A client sends a write under a new id although an earlier attempt may have been applied.
+    ReissueAmbiguousWrite,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

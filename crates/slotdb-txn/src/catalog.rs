@@ -9,12 +9,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
-use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::ids::{KeyspaceId, Position, WriterId};
 use slotdb_format::limits::MAX_TABLES;
 use slotdb_format::log::{Effect, StateKey};
 use slotdb_format::model::{IndexBuildInfo, Insert, InvalidInput, Key, Name, TableInfo};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::state::{StoredConflict, StoredTableOptions};
+use slotdb_format::writer_day::WriterDay;
 use slotdb_lsm::RangeTombstones;
 
 use super::index::{Index, IndexStatus};
@@ -23,6 +24,7 @@ use super::keyspace::{CATALOG, RANGE_TOMBSTONES, create_effect, decode_stored_va
 /// No name is one of these, because they are not UTF-8.
 pub(super) const DROP_KEY: &[u8] = &[0xFF];
 pub(super) const PURGE_KEY: &[u8] = &[0xFE];
+pub(super) const WRITER_DAY_KEY: &[u8] = &[0xFD];
 
 /// The part of the state that is always in memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,10 +40,11 @@ pub struct Catalog {
     drops: DropHistory,
     range_tombstones: RangeTombstones,
     purge_position: Position,
+    first_writer_day: WriterDay,
 }
 
 /// The layout of a catalog in a checkpoint. The position is the last purge's.
-type StoredCatalog = (Format2Catalog, Position);
+type StoredCatalog = (Format2Catalog, Position, WriterDay);
 
 /// A catalog as a checkpoint of format 2 stores it.
 #[derive(Default, Serialize, Deserialize)]
@@ -110,6 +113,16 @@ impl Catalog {
         self.purge_position
     }
 
+    /// The writer ids dated before this day are refused, and their records may be gone.
+    pub fn get_first_writer_day(&self) -> WriterDay {
+        self.first_writer_day
+    }
+
+    #[inline]
+    pub fn is_writer_retired(&self, writer_id: WriterId) -> bool {
+        writer_id.is_dated_before(self.first_writer_day)
+    }
+
     pub fn raise_purge_position(&mut self, position: Position) {
         self.purge_position = self.purge_position.max(position);
     }
@@ -165,6 +178,7 @@ impl Catalog {
             (RANGE_TOMBSTONES, _, Some(value)) => self.range_tombstones.insert(decode_stored_value(value)),
             (CATALOG, [], Some(value)) => self.retention = decode_stored_value(value),
             (CATALOG, PURGE_KEY, Some(value)) => self.raise_purge_position(decode_stored_value(value)),
+            (CATALOG, WRITER_DAY_KEY, Some(value)) => self.first_writer_day = decode_stored_value(value),
             (CATALOG, DROP_KEY, Some(value)) => {
                 let (name, position): (Name, _) = decode_stored_value(value);
                 if let Some(table) = self.remove_table(&name) {
@@ -290,8 +304,8 @@ impl DropHistory {
 }
 
 impl From<StoredCatalog> for Catalog {
-    fn from((stored, purge_position): StoredCatalog) -> Self {
-        Self { purge_position, ..stored.into() }
+    fn from((stored, purge_position, first_writer_day): StoredCatalog) -> Self {
+        Self { purge_position, first_writer_day, ..stored.into() }
     }
 }
 
@@ -319,7 +333,7 @@ impl From<Catalog> for StoredCatalog {
             forgotten_position: catalog.drops.forgotten_position,
             range_tombstones: catalog.range_tombstones,
         };
-        (stored, catalog.purge_position)
+        (stored, catalog.purge_position, catalog.first_writer_day)
     }
 }
 

@@ -101,7 +101,7 @@ pub async fn collect_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> 
         covered_position = covered_position.max(layer.cursor.head.position);
     }
     let Some(last_layer) = layers.last() else { return Ok(CheckpointChanges::default()) };
-    let writer_changes = collect_writer_changes(base, layers, last_layer.catalog.get_purge_position()).await?;
+    let writer_changes = collect_writer_changes(base, layers, &last_layer.catalog).await?;
     let (head, catalog) = (last_layer.cursor.head, &*last_layer.catalog);
     let sweep = sweep_records(&*base.reader, head, catalog, !writer_changes.is_empty()).await?;
     let batches: Vec<_> = layers.iter().flat_map(|sealed| sealed.layer.list_batches(base.get_position())).collect();
@@ -142,11 +142,11 @@ fn erase_logged_copies(batches: &[LayerBatch], catalog: &Catalog) -> Vec<Change>
 async fn collect_writer_changes(
     base: &Checkpoint,
     layers: &[Arc<SealedLayer>],
-    purge_position: Position,
+    catalog: &Catalog,
 ) -> Result<Vec<Change>, LoadError> {
     let mut writers: BTreeMap<WriterId, (Position, WriterRecord)> = BTreeMap::new();
     for (writer_id, position, record) in layers.iter().flat_map(|layer| &layer.writers) {
-        if *position > base.get_position() {
+        if *position > base.get_position() && !catalog.is_writer_retired(*writer_id) {
             let (version, merged) = writers.entry(*writer_id).or_default();
             *version = *position;
             merged.merge(record);
@@ -157,7 +157,7 @@ async fn collect_writer_changes(
     let records = writers.into_values().zip(stored_records).map(|((version, recent), stored)| {
         let mut record = stored.map(|stored| WriterRecord::decode(&stored.value)).unwrap_or_default();
         record.merge(&recent);
-        record.erase_row_keys(purge_position);
+        record.erase_row_keys(catalog.get_purge_position());
         Some(Record { version, value: record.encode() })
     });
     Ok(keys.into_iter().zip(records).collect())

@@ -207,6 +207,9 @@ impl State {
         intent_id: IntentId,
         loaded: &LoadedRecords,
     ) -> Result<IntentStatus, LoadRequest> {
+        if self.view.head.catalog.is_writer_retired(intent_id.writer_id) {
+            return Ok(self.writers.get_retired_status(intent_id));
+        }
         let mut loader = Loader::new(loaded);
         let Snapshot { stack, time, .. } = &self.view.head;
         let status = self.writers.get_status(intent_id, *time, &stack.checkpoint, &mut loader);

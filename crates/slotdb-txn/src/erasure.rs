@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::StoredValue;
 
-use crate::catalog::{Catalog, DROP_KEY, PURGE_KEY, Table};
+use crate::catalog::{Catalog, DROP_KEY, PURGE_KEY, Table, WRITER_DAY_KEY};
 use crate::keyspace::{
     CATALOG, CONFLICTS, EXPIRIES, IDEMPOTENCY_KEYS, KeyRecord, decode_stored_value, encode_stored_value,
     get_expiring_keyspace,
@@ -29,7 +29,9 @@ pub(super) fn erase_copies(
     stored: &StoredValue,
 ) -> Option<Option<StoredValue>> {
     match keyspace {
-        CATALOG if !matches!(key, [] | DROP_KEY | PURGE_KEY) => encode_again::<Table>(stored).map(Some),
+        CATALOG if !matches!(key, [] | DROP_KEY | PURGE_KEY | WRITER_DAY_KEY) => {
+            encode_again::<Table>(stored).map(Some)
+        }
         IDEMPOTENCY_KEYS if version <= catalog.get_purge_position() => {
             let mut record: KeyRecord = decode_stored_value(stored);
             record.outcome.erase_row_keys();

@@ -1,17 +1,19 @@
 //! Rewrites stored records that no entry changes any more, a bounded number in each checkpoint.
 //!
-//! A periodic pass over the writer records discards the verdicts of writers that have ended. An erasure pass
+//! A periodic pass over the writer records discards the verdicts of writers that have ended, and the records
+//! of retired ones. An erasure pass
 //! follows the upgrade from an earlier format, and each drop of a table and each purge; see [`crate::erasure`]. Neither
 //! changes what the sequencer decides, so neither is logged, and each record keeps its version.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use slotdb_format::block::Record;
-use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::ids::{KeyspaceId, Position, WriterId};
 use slotdb_format::limits::VERDICT_RETENTION_MS;
 use slotdb_format::log::{LogHead, StateKey, StoredValue};
 use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
+use slotdb_format::writer_day::WriterDay;
 use slotdb_lsm::compaction::Change;
 use slotdb_lsm::{BaseReader, LoadError, ScanRequest, get_successor, scan_records};
 
@@ -51,11 +53,12 @@ enum ErasurePass {
     Finished(Coverage),
 }
 
-/// A pass covers the drops and the purges up to these positions.
+/// A pass covers the drops and the purges up to these positions. A new `first_writer_day` restarts both passes.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Coverage {
     drop_position: Position,
     purge_position: Position,
+    first_writer_day: WriterDay,
 }
 
 pub(super) struct SweepStep {
@@ -78,11 +81,18 @@ pub(super) async fn sweep_records(
     let stored = reader.get(&PROGRESS_KEY).await?;
     let previous: Progress = stored.map(|record| decode_stored_value(&record.value)).unwrap_or_default();
     let (mut progress, mut changes) = (previous.clone(), Vec::new());
-    let required =
-        Coverage { drop_position: catalog.get_last_drop_position(), purge_position: catalog.get_purge_position() };
+    let required = Coverage {
+        drop_position: catalog.get_last_drop_position(),
+        purge_position: catalog.get_purge_position(),
+        first_writer_day: catalog.get_first_writer_day(),
+    };
     progress.start_erasure(required);
     if head.time >= progress.writer_pass_due_at {
-        let expire_verdicts = |_: &[u8], _, stored: &StoredValue| {
+        let expire_verdicts = |key: &[u8], _, stored: &StoredValue| {
+            let writer_id = WriterId(u128::from_be_bytes(key.try_into().expect("a writer id has 16 bytes")));
+            if catalog.is_writer_retired(writer_id) {
+                return Some(None);
+            }
             let mut record = WriterRecord::decode(stored);
             record.expire_verdicts(head.time);
             record.erase_row_keys(required.purge_position);
@@ -120,8 +130,9 @@ impl Progress {
     /// Starts a pass unless the last one has the `required` coverage. No running pass is restarted, or frequent
     /// purges would let none finish.
     fn start_erasure(&mut self, required: Coverage) {
+        let lacks_only_drops = |covered| Coverage { drop_position: required.drop_position, ..covered } == required;
         match self.erasure {
-            ErasurePass::Finished(covered) if covered.purge_position == required.purge_position => {
+            ErasurePass::Finished(covered) if lacks_only_drops(covered) => {
                 if covered.drop_position < required.drop_position {
                     self.erasure = ErasurePass::Running(required, FIRST_DROP_KEYSPACE);
                 }

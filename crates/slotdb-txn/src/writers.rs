@@ -99,6 +99,12 @@ impl WriterRecords {
         Ok(writer.record.get_status(sequence))
     }
 
+    /// The status of an id whose writer is retired. The verdict of an entry that no checkpoint covers is still here.
+    pub fn get_retired_status(&self, IntentId { writer_id, sequence }: IntentId) -> IntentStatus {
+        let status = self.writers.get(&writer_id).map(|writer| writer.record.get_status(sequence));
+        status.filter(|status| matches!(status, IntentStatus::Decided(_))).unwrap_or(IntentStatus::Retired)
+    }
+
     /// Whether [`Self::get_status`] would return `NotApplied` without reading the checkpoint.
     #[inline]
     pub fn is_known_new(&self, IntentId { writer_id, sequence }: IntentId) -> bool {

@@ -1,4 +1,4 @@
-//! `slotdb retention` and `slotdb purge`.
+//! `slotdb retention`, `slotdb purge` and `slotdb retire-writers`.
 
 use std::collections::BTreeSet;
 use std::process::ExitCode;
@@ -25,6 +25,26 @@ pub struct PurgeArgs {
     before_position: Option<u64>,
     #[command(flatten)]
     confirmation: ConfirmationArgs,
+}
+
+#[derive(clap::Args)]
+pub struct RetireWritersArgs {
+    /// Retire the writer ids of the UTC day this many days ago, and of all before it. 0 includes today's.
+    #[arg(long, value_name = "DAYS", default_value_t = 7)]
+    age_days: u16,
+}
+
+pub async fn retire_writers(
+    args: RetireWritersArgs,
+    database: &Database,
+    printer: &mut Printer,
+) -> anyhow::Result<ExitCode> {
+    let time = database.retire_writers(args.age_days).await?;
+    let date = DateTime::from_timestamp_millis(time.0.try_into()?).context("the date is out of range")?.date_naive();
+    printer.print_item(&json!({ "retired_before_ms": time }), |_| {
+        format!("the writer ids dated before {date} are retired")
+    })?;
+    Ok(ExitCode::SUCCESS)
 }
 
 pub async fn show_retention(_: NoArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {

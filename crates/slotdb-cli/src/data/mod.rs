@@ -35,6 +35,8 @@ pub enum DataCommand {
     SetRetention(Invocation<schema::RetentionArgs>),
     /// List the rows that keep an index from being built, such as the duplicates under a unique one.
     IndexViolations(Invocation<indexes::ViolationArgs>),
+    /// Delete the deduplication records of earlier days' clients, and refuse their writer ids.
+    RetireWriters(Invocation<history::RetireWritersArgs>),
     /// Show the retention settings, the oldest readable time and the size of the history.
     Retention(Invocation<NoArgs>),
     /// Copy a table as of a past position or time, even a dropped one, into a new table. Run it again to continue.
@@ -105,6 +107,7 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::DropIndex(invocation) => invocation.run(schema::drop_index).await,
         DataCommand::SetRetention(invocation) => invocation.run(schema::set_retention).await,
         DataCommand::IndexViolations(invocation) => invocation.run(indexes::list_violations).await,
+        DataCommand::RetireWriters(invocation) => invocation.run(history::retire_writers).await,
         DataCommand::Retention(invocation) => invocation.run(history::show_retention).await,
         DataCommand::Purge(Invocation { args, json, connection }) => {
             history::purge_history(args, &connection, &mut Printer::new(json)).await

@@ -13,6 +13,7 @@ use super::activity::{
     ActivityReport, Finding, diagnose_activity, format_activity, format_diagnosis, sample_statistics,
 };
 use super::history::format_history;
+use super::indexes::{format_build, read_index_builds};
 use super::output::Printer;
 use super::zonal_status::{ZonalReport, sample_zonal_status};
 use crate::bill::{Bill, Prices, RequestUsage, Usage};
@@ -47,6 +48,7 @@ struct Report {
     zonal: Option<ZonalReport>,
     /// `None` if no node has described it.
     history: Option<HistoryReport>,
+    index_builds: Vec<slotdb::IndexBuildInfo>,
     nodes: Vec<NodeReport>,
     /// `None` if no node has sent its statistics.
     activity: Option<ActivityReport>,
@@ -92,11 +94,14 @@ pub async fn show_status(
     );
     let zonal = ZonalReport::new(&args.prices, &Vec::from_iter(zonal_samples.into_iter().flatten()));
     // The query reads the bucket, so it follows the samples.
-    let history = match connection.nodes.iter().zip(&samples).find(|(_, samples)| samples.is_ok()) {
+    let responsive_node = connection.nodes.iter().zip(&samples).find(|(_, samples)| samples.is_ok());
+    let index_builds = read_index_builds(responsive_node.map(|(address, _)| address), options.clone()).await;
+    let history = match responsive_node {
         Some((address, _)) => read_history(address, options, args.prices.storage_price).await.ok(),
         None => None,
     };
     let report = create_report(&args, &connection.nodes, samples, zonal, history, ActivityReport::new(&statistics));
+    let report = StatusReport { index_builds, ..report };
     printer.print_item(&report, format_report)?;
     printer.flush()?;
     let is_healthy = report.database_id.is_some()
@@ -181,6 +186,7 @@ fn create_report(
         request_dollars_per_hour: bill.get_request_dollars_per_hour(),
         zonal,
         history,
+        index_builds: Vec::new(),
         nodes: nodes.collect(),
         dollars_per_month: bill,
         diagnosis: activity.as_ref().map(diagnose_activity).unwrap_or_default(),
@@ -260,6 +266,7 @@ fn format_report(report: &Report) -> String {
         report.writes_per_put,
         report.request_dollars_per_hour,
     );
+    report.index_builds.iter().for_each(|build| _ = write!(text, "\n{}", format_build(build)));
     if let Some(HistoryReport { retention, storage_dollars_per_month }) = &report.history {
         let _ = write!(text, "\n{}, ${storage_dollars_per_month:.2} per month", format_history(retention));
     }

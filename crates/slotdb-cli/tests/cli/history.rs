@@ -200,3 +200,18 @@ fn the_history_that_earlier_formats_keep_in_slots_is_archived() {
         store.run_command(LIVE, &["verify"]).expect_exit_code(0);
     }
 }
+
+#[test]
+fn a_client_whose_writer_id_is_retired_writes_once_under_a_new_id() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "rows"]);
+    let retire_writers = |age_days| run_client(&node, &["retire-writers", "--age-days", age_days]);
+    let get_time = |results: Vec<Value>| results[0]["retired_before_ms"].as_u64().unwrap();
+    let (week_time, day_time) = (get_time(retire_writers("7")), get_time(retire_writers("0")));
+    assert!(day_time - week_time >= 7 * 86_400_000);
+    assert_eq!(put_row(&node, &["rows", "1", "1"]), 4);
+    assert_eq!(put_row(&node, &["rows", "2", "1"]), 5);
+    let intent_id = "da7ed1d5000100000000000000000001-0";
+    node.run_client(&["resolve", "--intent-id", intent_id]).expect_error("is retired");
+}

@@ -8,6 +8,7 @@ mod unfolded;
 
 use std::collections::BTreeMap;
 
+use slotdb_format::ids::{IntentId, WriterId};
 use slotdb_format::model::{Insert, Key, Mutation, MutationKind, Outcome, Query, Transaction, Verdict};
 use slotdb_format::wire::{ClientResponse, Refusal};
 
@@ -34,7 +35,7 @@ impl Scenario {
 
     fn with_config(seed: u128, node_count: usize, limits: ClientLimits) -> Self {
         Self {
-            client: Client::new(ClientConfig { seed, node_count, limits }),
+            client: Client::new(ClientConfig { seed, origin_time: Default::default(), node_count, limits }),
             now: Instant(1_000_000),
             accepts_connections: true,
             connection_id: ConnectionId(0),
@@ -65,7 +66,7 @@ impl Scenario {
                     assert!(self.results.insert(request_id, result).is_none(), "a request completed twice");
                 }
                 ClientOutput::Disconnect(connection_id) => self.disconnected_ids.push(connection_id),
-                ClientOutput::Folded { .. } => {}
+                ClientOutput::Folded { .. } | ClientOutput::Reissued { .. } => {}
             }
         }
         assert!(self.client.get_deadline() > self.now, "the driver would spin");

@@ -69,7 +69,7 @@ impl Ingress {
                 // An id that has left the list was decided, and would no longer be pending here.
                 let is_safe = pending.is_checked(self.state_generation)
                     && replica.state.get_position() >= list.position
-                    && !list.intent_ids.contains(&intent_id);
+                    && !list.contains_id(intent_id);
                 if (is_safe || is_unchecked)
                     && (self.key_checks.is_key_unused(pending, &replica.state)
                         || is_planted(PlantedBug::AcknowledgeWithoutKeyCheck))
@@ -105,6 +105,20 @@ impl Ingress {
         }
     }
 
+    pub(super) fn release_retirements(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
+        self.retirements.retain_pending(|intent_id| self.pending.get(intent_id).is_some_and(Pending::is_withheld));
+        for (intent_id, result) in self.retirements.run_due_work(now, &self.abort_list, effects) {
+            match (result, self.pending.get_mut(&intent_id)) {
+                (Ok(()), Some(pending)) => {
+                    pending.stage = Stage::LogOnly;
+                    self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
+                }
+                (Ok(()), None) => {}
+                (Err(cause), _) => self.fail_pending(intent_id, Refusal::Unavailable(cause).into(), effects),
+            }
+        }
+    }
+
     pub(super) fn release_aborts(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
         self.resolver.retain_pending(|intent_id| self.pending.contains_key(intent_id));
         for (intent_id, result) in self.resolver.run_due_work(now, &mut self.abort_list, replica, effects) {
@@ -116,9 +130,7 @@ impl Ingress {
                 Ok(submission) => submission,
                 Err(error) => {
                     let error = Refusal::Unavailable(format!("it cannot search the whole inbox: {error}")).into();
-                    if let Some(pending) = self.remove_pending(intent_id) {
-                        pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
-                    }
+                    self.fail_pending(intent_id, error, effects);
                     continue;
                 }
             };

@@ -24,6 +24,7 @@ use slotdb_format::log::{Batch, StoredVerdict};
 use slotdb_format::model::Route;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, EncodedSubmission, FlowStatus, SizeClass, SubmissionGroup};
+use slotdb_format::writer_day::WriterDay;
 use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
 use self::credits::{Charge, Credits};
@@ -40,6 +41,7 @@ use super::leader_view::{LeaderHealth, LeaderView};
 use super::pacing::Pacing;
 use super::replica::Replica;
 use super::resolver::Resolver;
+use super::retirement::Retirements;
 use super::{NodeConfig, Output};
 use crate::operation::ListCheck;
 use crate::wire::PeerMessage;
@@ -57,6 +59,10 @@ pub(super) struct Ingress {
     resend_token: u64,
     /// Incremented when every id must be looked up again.
     state_generation: u32,
+    /// When the state last skipped entries.
+    skipped_at: Option<Instant>,
+    /// That of the state when every id was last looked up.
+    first_writer_day: WriterDay,
     /// The time that each write acknowledged since the last report spent on this node.
     write_durations: Vec<Duration>,
     health: LeaderHealth,
@@ -71,6 +77,7 @@ pub(super) struct Ingress {
     pub key_checks: KeyChecks,
     pub abort_list: AbortListReader,
     pub resolver: Resolver,
+    pub retirements: Retirements,
     sweep: Sweep,
     /// Only the fields that count writes are used.
     counters: FlowStatus,
@@ -89,6 +96,8 @@ impl Ingress {
             result_connections: HashSet::default(),
             resend_token: 0,
             state_generation: 0,
+            skipped_at: None,
+            first_writer_day: WriterDay::default(),
             write_durations: Vec::new(),
             health: LeaderHealth::default(),
             forward_queue: ForwardQueue::default(),
@@ -101,6 +110,7 @@ impl Ingress {
             key_checks: KeyChecks::default(),
             abort_list,
             resolver: Resolver::default(),
+            retirements: Retirements::default(),
             sweep: Sweep::default(),
             counters: FlowStatus::default(),
         }
@@ -276,8 +286,13 @@ impl Ingress {
         self.sweep.request_sweep();
     }
 
-    /// Looks every id up again, after the state has skipped entries.
-    pub fn recheck_pending(&mut self) {
+    pub fn handle_skipped_entries(&mut self, now: Instant) {
+        self.skipped_at = Some(now);
+        self.recheck_pending();
+    }
+
+    /// Looks every id up again.
+    fn recheck_pending(&mut self) {
         self.state_generation = self.state_generation.wrapping_add(1);
         self.sweep.request_sweep();
     }
@@ -312,6 +327,10 @@ impl Ingress {
         {
             self.forward_pending();
         }
+        let first_writer_day = replica.state.get_catalog().get_first_writer_day();
+        if std::mem::replace(&mut self.first_writer_day, first_writer_day) != first_writer_day {
+            self.recheck_pending();
+        }
         self.key_checks.update_source(health, view.is_standby, view.is_partitioned);
         self.acknowledge_landed(now, replica, effects);
         let is_unreachable = health == LeaderHealth::Unreachable;
@@ -337,6 +356,7 @@ impl Ingress {
         self.key_checks.run_due_work(now, &replica.reader.tail, &mut self.pending, effects);
         if !view.is_format_unconfirmed {
             self.release_aborts(now, replica, effects);
+            self.release_retirements(now, replica, effects);
             self.inbox.run_due_work(now, pacing.inbox_interval, effects);
         }
         self.abort_list.run_due_work(now, effects);

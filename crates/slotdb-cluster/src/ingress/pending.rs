@@ -6,6 +6,7 @@ use slotdb_format::ids::{ConnectionId, KeyspaceId, Position};
 use slotdb_format::model::{self, Insert, Route};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, EncodedSubmission, get_timeout_ms};
+use slotdb_format::writer_day::WriterDay;
 
 use super::credits::Charge;
 use crate::effects::Effects;
@@ -48,7 +49,7 @@ pub(super) enum Forwarding {
 /// How far a submission has come on the paths through the inbox. It never returns to an earlier stage, so an
 /// insert whose acknowledgement has been ruled out is never acknowledged.
 pub(super) enum Stage {
-    /// An abort that the resolver has not released. It is sent nowhere.
+    /// An abort or a retirement that waits for its search of the inbox. It is sent nowhere.
     Withheld,
     /// An insert on route `direct` that has not been admitted to the direct path.
     DirectRequested,
@@ -92,7 +93,7 @@ impl Pending {
         charge: Charge,
     ) -> Self {
         let stage = match route {
-            _ if submission.is_abort() => Stage::Withheld,
+            _ if submission.is_abort() || submission.is_retirement() => Stage::Withheld,
             Route::Direct if submission.is_insert() => Stage::DirectRequested,
             Route::Auto | Route::Direct | Route::Log => Stage::LogOnly,
         };
@@ -168,6 +169,14 @@ impl Pending {
 
     pub fn decode_insert(&self) -> Option<Insert> {
         decode_insert(&self.submission)
+    }
+
+    /// The day of a retirement of writers.
+    pub fn decode_retirement(&self) -> Option<WriterDay> {
+        match self.submission.is_retirement().then(|| self.submission.decode())?.ok()?.intent.operation {
+            model::Operation::RetireWriters { first_day } => Some(first_day),
+            _ => None,
+        }
     }
 
     pub fn is_forwarded(&self) -> bool {

@@ -5,11 +5,12 @@ use slotdb_format::limits::MAX_UNSETTLED_INTENTS;
 use slotdb_format::log::StoredVerdict;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, RequestError};
+use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 use slotdb_txn::{DirectAdmission, IntentStatus, LoadRequest, LoadedRecords};
 
 use super::Ingress;
 use super::pending::{Lookup, Stage};
+use crate::Output;
 use crate::effects::Effects;
 use crate::leader_view::LeaderHealth;
 use crate::operation::Operation;
@@ -55,18 +56,24 @@ impl Ingress {
                     );
                 }
             }
-            Ok(Some(Err(error))) => {
-                if let Some(pending) = self.remove_pending(intent_id) {
-                    let error = RequestError::Invalid(error);
-                    pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
-                }
-            }
+            Ok(Some(Err(error))) => self.fail_pending(intent_id, error, effects),
             Err(request) => {
                 if let Some(pending) = self.pending.get_mut(&intent_id) {
                     pending.lookup = Lookup::Loading;
                     effects.start_load(Operation::LoadForIngress(intent_id), request);
                 }
             }
+        }
+    }
+
+    pub(super) fn fail_pending(&mut self, intent_id: IntentId, error: RequestError, effects: &mut Effects) {
+        let Some(pending) = self.remove_pending(intent_id) else { return };
+        let is_retired = matches!(error, RequestError::Refused(Refusal::WriterRetired { .. }));
+        if is_retired && Some(pending.received_at) <= self.skipped_at {
+            // A skipped entry may have applied this attempt. A closed connection leaves its outcome unknown.
+            pending.iter_connections().for_each(|connection_id| effects.push(Output::DisconnectClient(connection_id)));
+        } else {
+            pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
         }
     }
 
@@ -77,7 +84,7 @@ impl Ingress {
         intent_id: IntentId,
         loaded: &LoadedRecords,
         replica: &mut Replica,
-    ) -> Result<Option<Result<StoredVerdict, InvalidInput>>, LoadRequest> {
+    ) -> Result<Option<Result<StoredVerdict, RequestError>>, LoadRequest> {
         let Some(pending) = self.pending.get_mut(&intent_id) else { return Ok(None) };
         if !pending.charge.has_credit() || pending.lookup == Lookup::Loading || pending.is_expired(now) {
             return Ok(None);
@@ -87,7 +94,7 @@ impl Ingress {
         if matches!(pending.stage, Stage::LogOnly | Stage::Queued) {
             pending.forward_once(now, &mut self.forward_queue);
         }
-        let fail = |error: InvalidInput| Ok(Some(Err(error)));
+        let fail = |error: InvalidInput| Ok(Some(Err(error.into())));
         if !pending.is_checked(self.state_generation) {
             match replica.state.get_intent_status(intent_id, loaded)? {
                 IntentStatus::NotApplied if pending.is_withheld() && replica.state.is_writer_record_full(intent_id) => {
@@ -105,6 +112,16 @@ impl Ingress {
                         "intent {intent_id} was decided, but its verdict is no longer retained; it may have committed"
                     )));
                 }
+                IntentStatus::Retired if pending.submission.is_abort() => {
+                    return fail(InvalidInput::new(format!(
+                        "the writer of intent {intent_id} is retired, so its verdict is no longer retained; it may have committed"
+                    )));
+                }
+                IntentStatus::Retired => {
+                    let (first_day, position) =
+                        (replica.state.get_catalog().get_first_writer_day(), replica.state.get_position());
+                    return Ok(Some(Err(Refusal::WriterRetired { first_day, position }.into())));
+                }
                 IntentStatus::Settled => {
                     return fail(InvalidInput::new(format!(
                         "intent {intent_id} was already answered, and its verdict is no longer retained"
@@ -113,14 +130,19 @@ impl Ingress {
             }
         }
         if pending.is_withheld() {
-            self.resolver.add_id(intent_id);
+            match pending.decode_retirement() {
+                Some(first_day) => self.retirements.add_retirement(intent_id, first_day),
+                None => self.resolver.add_id(intent_id),
+            }
             return Ok(None);
         }
         if pending.uses_inbox() {
             return Ok(None);
         }
         match direct_insert.map(|insert| replica.state.admit_direct_insert(&insert, loaded)).transpose()? {
-            Some(DirectAdmission::Allowed(table_id)) if self.direct_path.is_open() => {
+            Some(DirectAdmission::Allowed(table_id))
+                if self.direct_path.is_open() && !self.abort_list.get_list().contains_id(intent_id) =>
+            {
                 pending.set_table_id(table_id);
                 pending.stage = Stage::Storing { admitted_position: replica.state.get_position(), barrier: None };
                 self.key_checks.add_insert(pending.received_at, intent_id);

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Insert, Name, Transaction};
 use crate::ids::{IntentId, Position, Sequence};
+use crate::writer_day::WriterDay;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intent {
@@ -62,6 +63,10 @@ pub enum Operation {
     /// Gives up the history before `position`, or before this entry. Checkpoints then erase it.
     Purge {
         position: Option<Position>,
+    },
+    /// Refuses the writer ids dated before `first_day` from here on. Checkpoints then delete their records.
+    RetireWriters {
+        first_day: WriterDay,
     },
 }
 

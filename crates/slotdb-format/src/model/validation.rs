@@ -63,7 +63,7 @@ impl Operation {
             }
             Self::Abort => Ok(()),
             Self::ResolveKey(key) => validate_idempotency_key(key),
-            Self::Purge { .. } => Ok(()),
+            Self::Purge { .. } | Self::RetireWriters { .. } => Ok(()),
             Self::SetRetention { idempotency_key_ms, .. } => {
                 validate_duration("idempotency_key_ms", *idempotency_key_ms, u64::MAX)
             }

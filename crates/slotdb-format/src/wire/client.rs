@@ -11,6 +11,7 @@ use crate::codec::{DecodeError, decode_value, take_value};
 use crate::ids::{IntentId, KeyspaceId, Position, RequestId};
 use crate::log::DatabaseSeal;
 use crate::model::{InvalidInput, MutationResult, ReadRequest, ReadResponse, Route, Submission, Verdict};
+use crate::writer_day::WriterDay;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientRequest {
@@ -187,6 +188,10 @@ pub enum Refusal {
     /// Replaces `Overloaded` for the writes of a client that has sent [`ClientRequest::SubmitWithTimeout`].
     #[error("{0}")]
     LimitReached(WriteLimit),
+    /// This attempt was not applied, and no later one will be. An earlier one may have been, up to `position`.
+    /// Only a writer with a dated id gets it.
+    #[error("the writer id is retired, and the verdicts of its earlier attempts are gone")]
+    WriterRetired { first_day: WriterDay, position: Position },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

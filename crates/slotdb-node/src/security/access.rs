@@ -133,6 +133,7 @@ impl Access {
             | Operation::DropTable { .. }
             | Operation::DropIndex { .. } => self.check_level(Permission::Admin, "schema changes"),
             Operation::Purge { .. } => self.check_level(Permission::Admin, "purges"),
+            Operation::RetireWriters { .. } => self.check_level(Permission::Admin, "retiring writers"),
             Operation::SetRetention { .. } => self.check_level(Permission::Admin, "retention changes"),
         }
     }

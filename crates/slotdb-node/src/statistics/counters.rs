@@ -22,7 +22,7 @@ const REJECTION_CAUSES: [&str; 11] = [
     "invalid",
     "aborted",
 ];
-const REFUSAL_CAUSES: [&str; 10] = [
+const REFUSAL_CAUSES: [&str; 11] = [
     "invalid_input",
     "overloaded",
     "unavailable",
@@ -33,6 +33,7 @@ const REFUSAL_CAUSES: [&str; 10] = [
     "pending_bytes",
     "state_memory",
     "connection_limit",
+    "writer_retired",
 ];
 
 /// In microseconds, since the time of a million waiting writes would overflow nanoseconds within days.
@@ -84,6 +85,7 @@ impl OutcomeCounters {
                 Refusal::PermissionDenied(_) => "permission_denied",
                 Refusal::NotRetained { .. } => "not_retained",
                 Refusal::Sealed(_) => "sealed",
+                Refusal::WriterRetired { .. } => "writer_retired",
                 Refusal::LimitReached(WriteLimit::PendingCount(_)) => "pending_count",
                 Refusal::LimitReached(WriteLimit::PendingBytes(_)) => "pending_bytes",
                 Refusal::LimitReached(WriteLimit::StateMemory(_)) => "state_memory",

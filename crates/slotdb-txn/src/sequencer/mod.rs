@@ -273,8 +273,16 @@ impl Sequencer {
     }
 
     fn is_new_intent(&mut self, intent_id: IntentId, loader: &mut Loader<'_>) -> Result<bool, Missing> {
+        if self.is_writer_retired(intent_id) {
+            return Ok(false);
+        }
         let status = self.writers.get_status(intent_id, self.last_time, self.state.get_checkpoint(), loader)?;
         Ok(status == IntentStatus::NotApplied)
+    }
+
+    #[inline]
+    fn is_writer_retired(&self, intent_id: IntentId) -> bool {
+        self.catalog.is_writer_retired(intent_id.writer_id) && !is_planted(PlantedBug::AcceptRetiredWriter)
     }
 
     /// Records that the next entry has this intent. `last_time` is that entry's time.
@@ -347,6 +355,7 @@ fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision,
         Operation::Abort => Ok(Outcome::Aborted.into()),
         Operation::ResolveKey(key) => idempotency::evaluate_with_key(view, key, None),
         Operation::Purge { position } => Decision::from_result(schema::start_purge(view, *position)),
+        Operation::RetireWriters { first_day } => Decision::from_result(Ok(schema::retire_writers(view, *first_day))),
         Operation::SetRetention { history_ms, idempotency_key_ms } => {
             Decision::from_result(Ok(vec![schema::set_retention(view, *history_ms, *idempotency_key_ms)]))
         }

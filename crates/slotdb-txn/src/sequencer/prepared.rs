@@ -158,6 +158,7 @@ impl Sequencer {
         let is_valid = self.has_writes_after(prepared.position, prepared.catalog_position)
             && (condition.time.is_none_or(|assumed| assumed == time) || is_planted(PlantedBug::IgnorePreparedTime))
             && !self.has_conflict(prepared, entry_index)
+            && !self.is_writer_retired(intent_id)
             && self.writers.is_known_new(intent_id);
         if is_valid {
             self.last_time = time;

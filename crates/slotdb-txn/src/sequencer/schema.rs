@@ -5,11 +5,12 @@ use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_INDEXES_PER_TABLE, MAX_TABLES};
 use slotdb_format::log::{Effect, StateKey};
 use slotdb_format::model::{InvalidInput, Name, TableOptions};
+use slotdb_format::writer_day::WriterDay;
 use slotdb_lsm::{RangeTombstone, get_successor};
 
 use super::indexed_row::{IndexedRow, create_entry_effects};
 use super::view::{Stop, View};
-use crate::catalog::{Catalog, PURGE_KEY, Retention, Table};
+use crate::catalog::{Catalog, PURGE_KEY, Retention, Table, WRITER_DAY_KEY};
 use crate::index::{Index, IndexStatus};
 use crate::keyspace::{CATALOG, FIRST_USER_KEYSPACE, allocate_keyspace, create_effect, create_tombstone_effects};
 use crate::load::Missing;
@@ -66,6 +67,12 @@ pub(super) fn start_purge(view: &View<'_, '_>, position: Option<Position>) -> Re
     }
     let key = StateKey { keyspace: CATALOG, key: Bytes::from_static(PURGE_KEY) };
     Ok(Vec::from_iter((position > view.catalog.get_purge_position()).then(|| create_effect(key, &position))))
+}
+
+/// A retirement that an earlier one has passed changes nothing.
+pub(super) fn retire_writers(view: &View<'_, '_>, first_day: WriterDay) -> Vec<Effect> {
+    let key = StateKey { keyspace: CATALOG, key: Bytes::from_static(WRITER_DAY_KEY) };
+    Vec::from_iter((first_day > view.catalog.get_first_writer_day()).then(|| create_effect(key, &first_day)))
 }
 
 /// Includes the first build step, so the index of a small table is ready when the intent commits.

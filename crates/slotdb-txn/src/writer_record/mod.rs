@@ -1,7 +1,7 @@
 //! One writer's applied set and retained verdicts. Part of the stored format.
 //!
 //! The applied set is every sequence number below `settled_below`, those with a verdict, and those
-//! in `discarded`. It is exact for ever. Discarding a verdict does not change it, so nodes need not
+//! in `discarded`. It is exact until the writer is retired. Discarding a verdict does not change it, so nodes need not
 //! agree on which verdicts they retain.
 
 mod verdicts;
@@ -26,6 +26,8 @@ pub enum IntentStatus {
     Settled,
     /// The id is applied, and its verdict has passed the limit on age or size.
     Discarded,
+    /// The writer's record may be gone. The id may have been applied, and is never applied from here on.
+    Retired,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -15,6 +15,7 @@ mod random_histories;
 mod range_deletion;
 mod ranges;
 mod reads;
+mod retirement;
 mod rows;
 mod scans;
 mod scheduler;

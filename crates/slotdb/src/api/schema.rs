@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use slotdb_format::model::{Name, Operation, Query, QueryResult};
+use slotdb_format::writer_day::WriterDay;
 
 use super::{Database, convert_to_ms, create_mismatch_error};
 use crate::{
     Consistency, IndexBuildInfo, IndexInfo, InvalidInput, Position, Result, RetentionStatus, TableInfo, TableOptions,
+    Timestamp,
 };
 
 /// The interval between checks of an index doubles from the first to the second.
@@ -129,6 +131,16 @@ impl Database {
         self.require_current_nodes("purges").await?;
         let own_position = self.change_schema(Operation::Purge { position }).await?;
         Ok(position.unwrap_or(own_position))
+    }
+
+    /// Retires the writer ids that are dated `age_days` or more days ago, so that checkpoints delete their records.
+    /// Their unknown outcomes can no longer be resolved. Returns the start of the first day that it keeps.
+    pub async fn retire_writers(&self, age_days: u16) -> Result<Timestamp> {
+        self.require_current_nodes("retiring writers").await?;
+        let today = WriterDay::from_time(self.query(Query::Tables).await?.time);
+        let first_day = WriterDay(today.0.saturating_add(1).saturating_sub(age_days));
+        self.change_schema(Operation::RetireWriters { first_day }).await?;
+        Ok(first_day.get_start_time())
     }
 
     pub(super) async fn get_index(&self, table: &str, index: &str) -> Result<IndexInfo> {

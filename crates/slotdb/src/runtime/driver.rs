@@ -285,6 +285,9 @@ impl Driver {
                         _ = responder.send(Completion { intent_id, result });
                     }
                 }
+                ClientOutput::Reissued { request_id, intent_id } => {
+                    self.responders.get_mut(request_id.0).into_iter().for_each(|entry| entry.0 = Some(intent_id));
+                }
                 ClientOutput::Folded { .. } => {}
             }
         }

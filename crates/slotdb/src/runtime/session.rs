@@ -112,7 +112,9 @@ impl Sessions {
 
     fn start_session(&self, process_id: u32) -> Session {
         let node_count = self.connector.get_node_count();
-        let client = Client::new(ClientConfig { seed: generate_random(), node_count, limits: self.limits });
+        let origin_time = crate::Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        let client =
+            Client::new(ClientConfig { seed: generate_random(), origin_time, node_count, limits: self.limits });
         let (sender, receiver) = mpsc::channel(COMMAND_CAPACITY);
         let (connector, last_position) = (self.connector.clone(), self.last_position.clone());
         spawn_driver(|reactor| Driver::new(client, connector, reactor, last_position, receiver));

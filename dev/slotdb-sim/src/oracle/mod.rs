@@ -33,6 +33,7 @@ use slotdb_format::log::{EncodedBatch, LogHead, Origin, StoredOutcome};
 use slotdb_format::model::{Check, Operation, Outcome, Route, Verdict};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::ClientResponse;
+use slotdb_format::writer_day::WriterDay;
 use slotdb_txn::keyspace::IDEMPOTENCY_KEYS;
 pub use statistics::Statistics;
 pub use tables::{Document, encode_document, parse_document};
@@ -71,6 +72,8 @@ pub struct Oracle {
     objects: ObjectIndex,
     removals: watches::Removals,
     intents: BTreeMap<IntentId, IntentRecord>,
+    /// That of the last retirement in the log.
+    pub first_writer_day: WriterDay,
     /// Each rise of the highest position that any response has reflected.
     revealed_positions: Vec<(Instant, Position)>,
 }
@@ -107,6 +110,30 @@ impl Oracle {
         };
         require!(self.intents.insert(intent_id, record).is_none(), ExactlyOnce, "intent id {intent_id} was used twice");
         Ok(())
+    }
+
+    /// The client has given up `previous_id`, which must never be logged, and sends its operation as `intent_id`.
+    pub fn record_reissue(&mut self, previous_id: IntentId, intent_id: IntentId, session: &Session) -> CheckResult {
+        require!(
+            self.intents[&previous_id].entry.is_none() || self.is_aborted(previous_id),
+            ExactlyOnce,
+            "{previous_id} is logged, but was sent again as {intent_id}"
+        );
+        self.statistics.reissued_count += 1;
+        let record = self.intents.get_mut(&previous_id).expect("the write was recorded");
+        record.is_refused = true;
+        let (operation, route) = (record.operation.clone(), record.route);
+        let (started_at, revealed_position) = (record.started_at, record.revealed_position);
+        let preceding_inserts = record.preceding_inserts.clone();
+        self.record_write(intent_id, operation, route, session)?;
+        let record = self.intents.get_mut(&intent_id).expect("the write was just recorded");
+        (record.started_at, record.revealed_position, record.preceding_inserts) =
+            (started_at, revealed_position, preceding_inserts);
+        Ok(())
+    }
+
+    pub fn is_writer_retired(&self, intent_id: IntentId) -> bool {
+        intent_id.writer_id.is_dated_before(self.first_writer_day)
     }
 
     pub fn record_resolve(&mut self, intent_id: IntentId) {
@@ -190,6 +217,11 @@ impl Oracle {
     fn check_stored(&mut self, intent_id: IntentId) -> CheckResult {
         require!(self.is_durable(intent_id), Durability, "{intent_id} was acknowledged, but is not in the bucket");
         require!(!self.is_aborted(intent_id), Durability, "{intent_id} was acknowledged after its abort");
+        require!(
+            !intent_id.writer_id.is_dated_before(self.first_writer_day) || self.intents[&intent_id].entry.is_some(),
+            Durability,
+            "{intent_id} was acknowledged after its writer was retired"
+        );
         let route = self.intents[&intent_id].route;
         require!(route == Route::Direct, VerdictAgreement, "{intent_id} has route {route:?}, but got no verdict");
         self.intents.entry(intent_id).and_modify(|record| _ = record.stored_at.get_or_insert(self.now));
@@ -254,6 +286,19 @@ impl Oracle {
 
     fn apply_origin(&mut self, position: Position, origin: &Origin, is_effect_free: bool) -> CheckResult {
         let (intent_id, mut logged) = (origin.intent_id, origin.to_verdict(position));
+        if let Some(Operation::RetireWriters { first_day }) =
+            self.intents.get(&intent_id).map(|record| &record.operation)
+            && origin.outcome == StoredOutcome::Committed
+        {
+            for (id, record) in self.intents.iter().filter(|(id, _)| id.writer_id.is_dated_before(*first_day)) {
+                require!(
+                    record.stored_at.is_none() || record.entry.is_some(),
+                    Durability,
+                    "{id} is acknowledged and unfolded, but is retired at {position}"
+                );
+            }
+            self.first_writer_day = self.first_writer_day.max(*first_day);
+        }
         let Some(record) = self.intents.get_mut(&intent_id) else { fail!(ExactlyOnce, "nobody started {origin:?}") };
         require!(record.entry.is_none(), ExactlyOnce, "{intent_id} is logged at {position}, after {:?}", record.entry);
         // An abort of the id has no effects, so it must not be taken for an abort of an idempotency key.

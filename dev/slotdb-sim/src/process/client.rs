@@ -12,7 +12,7 @@ use slotdb_format::model::{Consistency, Query};
 use slotdb_format::time::Instant;
 
 use super::Context;
-use crate::environment::{Host, Packet, SocketId, Timer};
+use crate::environment::{Host, Packet, SocketId, Timer, get_true_timestamp};
 use crate::oracle::{CheckResult, Session, StartedRead, fail};
 use crate::workload::{Continuation, Step, Workload};
 
@@ -65,6 +65,7 @@ impl ClientProcess {
         let environment = &mut context.environment;
         let config = ClientConfig {
             seed: environment.random.draw_id(),
+            origin_time: get_true_timestamp(Instant(0)),
             node_count: settings.node_indexes.len(),
             limits: settings.limits,
         };
@@ -204,6 +205,12 @@ impl ClientProcess {
                     context.environment.send_packet(socket_id, Packet::Closed { is_refused: false });
                 }
             }
+            ClientOutput::Reissued { request_id, intent_id } => {
+                let Some((_, Expectation::Write(current_id))) = self.pending.get_mut(&request_id) else {
+                    fail!(ExactlyOnce, "request {request_id} was sent again as {intent_id}, but is no pending write");
+                };
+                context.oracle.record_reissue(std::mem::replace(current_id, intent_id), intent_id, &self.session)?;
+            }
             ClientOutput::Folded { intent_id, verdict } => {
                 context.oracle.check_write_result(
                     intent_id,
@@ -260,6 +267,13 @@ impl ClientProcess {
     }
 
     fn continue_step(&mut self, step: Step, result: Result<Reply, ClientError>, context: &mut Context) -> CheckResult {
+        // No retry can resolve an id of a retired writer.
+        if let (Request::Resolve(intent_id), Err(ClientError::InvalidInput(_) | ClientError::OutcomeUnknown { .. })) =
+            (&step.request, &result)
+            && context.oracle.is_writer_retired(*intent_id)
+        {
+            return Ok(());
+        }
         let delay = if result.is_err() { RETRY_DELAY } else { context.environment.random.draw_duration(0..=5) };
         if let Err(ClientError::OutcomeUnknown { intent_id, .. }) = &result
             && !matches!(step.request, Request::Resolve(_))

@@ -4,13 +4,17 @@ use std::time::Duration;
 
 use slotdb_client::Request;
 use slotdb_format::log::ZonalBucketId;
+use slotdb_format::model::Operation;
 use slotdb_format::wire::NodeRole;
+use slotdb_format::writer_day::WriterDay;
 use slotdb_log::ZonalPolicy;
 
 use super::Simulation;
+use crate::environment::get_true_timestamp;
 use crate::environment::{Host, Outage, Packet, Random, SocketId, Store};
 use crate::oracle::ClockId;
 use crate::process::{ClientProcess, CommandKind, Interruption, Trigger};
+use crate::workload::create_write;
 use crate::workload::{Continuation, Step, Workload};
 
 /// The nodes that a fault applies to, chosen when it strikes.
@@ -81,6 +85,8 @@ pub enum Fault {
     RestartClient(usize),
     /// The client resolves every insert that any client has started and that is not in the log.
     ResolveOpenInserts(usize),
+    /// The client with this index retires the writer ids in use.
+    RetireWriters(usize),
     SetStoreClockOffset {
         offset_ms: i64,
     },
@@ -246,6 +252,12 @@ impl Simulation {
                     let step = Step::new(Request::Resolve(intent_id), Continuation::Done);
                     self.clients[index].schedule_step(step, Duration::ZERO, &mut self.context);
                 }
+            }
+            Fault::RetireWriters(index) => {
+                let today = WriterDay::from_time(get_true_timestamp(self.get_time()));
+                let first_day = WriterDay(today.max(self.context.oracle.first_writer_day).0 + 1);
+                let step = Step::new(create_write(Operation::RetireWriters { first_day }), Continuation::Done);
+                self.clients[index].schedule_step(step, Duration::ZERO, &mut self.context);
             }
             Fault::SetStoreClockOffset { offset_ms } => {
                 self.context.oracle.time_model.record_store_offset(offset_ms);

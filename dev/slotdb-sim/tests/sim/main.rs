@@ -13,6 +13,7 @@ mod model_check;
 #[cfg(debug_assertions)]
 mod planted_bugs;
 mod request_faults;
+mod retirement;
 mod scenarios;
 mod seeds;
 mod slow_nodes;

@@ -1,0 +1,54 @@
+//! The day in a writer id, by which the records of writers that have ended can be deleted.
+//!
+//! A dated id is a 32-bit marker, a 16-bit day and 80 random bits. Any other id is undated and is never retired.
+//! The day only selects ids: no guarantee depends on the clock that it came from.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::WriterId;
+use crate::time::Timestamp;
+
+const MARKER: u128 = 0xDA7E_D1D5;
+const RANDOM_BITS: u32 = 80;
+const DAY_MS: u64 = 86_400_000;
+
+/// Days since the Unix epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WriterDay(pub u16);
+
+impl WriterDay {
+    pub fn from_time(time: Timestamp) -> Self {
+        Self((time.0 / DAY_MS).try_into().unwrap_or(u16::MAX))
+    }
+
+    pub fn get_start_time(self) -> Timestamp {
+        Timestamp(u64::from(self.0) * DAY_MS)
+    }
+}
+
+impl WriterId {
+    /// Takes the low 80 bits of `random`.
+    pub fn new_dated(day: WriterDay, random: u128) -> Self {
+        Self((MARKER << 16 | u128::from(day.0)) << RANDOM_BITS | random & ((1 << RANDOM_BITS) - 1))
+    }
+
+    /// Whether the id is dated, and its day is before `day`.
+    #[inline]
+    pub fn is_dated_before(self, day: WriterDay) -> bool {
+        (Self::new_dated(WriterDay(0), 0)..Self::new_dated(day, 0)).contains(&self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_dated_ids_of_earlier_days_are_before_a_day() {
+        for random in [0, u128::MAX] {
+            let is_before = |day| WriterId::new_dated(WriterDay(5), random).is_dated_before(WriterDay(day));
+            assert_eq!([0, 5, 6, u16::MAX].map(is_before), [false, false, true, true]);
+            assert!(!WriterId(random).is_dated_before(WriterDay(u16::MAX)));
+        }
+    }
+}
