@@ -31,7 +31,7 @@ Only the last was built.
 - Resolving an undecided id needs a PUT, a LIST and the GETs of the inbox before its log write. An id that
   is already decided needs none of them.
 - Versions are never deleted, because a deleted name could be created again. One is about 60 bytes plus
-  18 for each id. A new node finds the latest of a million in under 80 GETs.
+  18 for each id. A new node finds the latest of a million in under 80 GETs. [One object](writer-retirement.md) later replaced the series.
 
 While a rolling upgrade lasts, a node of the earlier release neither writes nor reads the list.
 

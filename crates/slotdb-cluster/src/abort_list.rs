@@ -6,7 +6,8 @@
 //! finds the insert, or the node finds the id. See `journal/resolve-and-direct-path.md`.
 //!
 //! Invariants:
-//! - Versions are numbered from 0 without gaps, are create-only, and are never deleted.
+//! - Objects are numbered from 0 without gaps and are never deleted. Format 2 created one for each version. An object
+//!   of a later format is the last: each version replaces it by `If-Match`, and a node of format 2 stops at it.
 //! - Every id of an earlier version is in a later one, or was decided at or before its `position`.
 //! - `first_writer_day` never falls. It lists all ids dated before it, for a [retirement](crate::retirement).
 
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use slotdb_format::codec::{DecodeError, ObjectKind, decode_object, encode_object, get_format_version};
 use slotdb_format::ids::{IntentId, Position};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::store::{ObjectName, PutCondition, StoreRequest};
+use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoredObject};
 use slotdb_format::writer_day::WriterDay;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,8 @@ pub(super) struct AbortList {
     pub position: Position,
     pub intent_ids: BTreeSet<IntentId>,
     pub first_writer_day: WriterDay,
+    /// Counts the versions of the last object from 1. It is 0 in format 2.
+    pub revision: u64,
 }
 
 impl AbortList {
@@ -42,19 +45,26 @@ impl AbortList {
                 && !is_planted(PlantedBug::AcknowledgeRetiredWriter))
     }
 
-    pub fn to_request(&self, version: u64) -> StoreRequest {
+    pub fn to_request(&self, number: u64, condition: PutCondition) -> StoreRequest {
         StoreRequest::Put {
-            name: ObjectName::AbortList(version),
+            name: ObjectName::AbortList(number),
             chunks: vec![encode_object(ObjectKind::AbortList, self)],
-            condition: PutCondition::CreateOnly,
+            condition,
         }
     }
 }
 
-/// The request for the `version` of the list after `latest` that ends direct acknowledgements for good: no node
-/// reaches its position, and later versions keep it. `None` if `latest` has done so.
-pub fn create_closing_request(version: u64, latest: Option<&[u8]>) -> Result<Option<StoreRequest>, DecodeError> {
-    let latest: AbortList = latest.map_or(Ok(AbortList::default()), AbortList::decode)?;
-    let position = Position(u64::MAX);
-    Ok((latest.position != position).then(|| AbortList { position, ..latest }.to_request(version)))
+/// The request for a version of the list that ends direct acknowledgements for good: no node reaches its position,
+/// and later versions keep it. `last` is the last of `object_count` objects. `None` if it has done so.
+pub fn create_closing_request(
+    object_count: u64,
+    last: Option<&StoredObject>,
+) -> Result<Option<StoreRequest>, DecodeError> {
+    let list = last.map_or(Ok(AbortList::default()), |object| AbortList::decode(&object.bytes))?;
+    let (number, condition) = match last.filter(|_| list.revision > 0) {
+        Some(object) => (object_count - 1, PutCondition::IfMatch(object.version.clone())),
+        None => (object_count, PutCondition::CreateOnly),
+    };
+    let (position, revision) = (Position(u64::MAX), list.revision + 1);
+    Ok((list.position != position).then(|| AbortList { position, revision, ..list }.to_request(number, condition)))
 }

@@ -6,6 +6,7 @@
 
 mod abort_list;
 mod abort_list_reader;
+mod abort_list_writer;
 mod announcements;
 mod clock;
 mod config;

@@ -82,12 +82,17 @@ pub(crate) struct ListCheck(pub u64);
 
 #[derive(Clone, Copy)]
 pub(crate) struct AbortListTag {
-    pub version: u64,
+    pub number: u64,
     /// The latest check that was requested before the GET started.
     pub check: ListCheck,
 }
 
 pub(crate) enum ResolverTag {
-    WriteList { version: u64, list: AbortList },
+    WriteList(ListWrite),
     Search(SearchTag),
+}
+
+pub(crate) struct ListWrite {
+    pub number: u64,
+    pub list: AbortList,
 }

@@ -13,7 +13,6 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::EncodedSubmission;
-use slotdb_log::Backoff;
 use slotdb_txn::{IntentStatus, LoadedRecords};
 
 use super::abort_list::AbortList;
@@ -21,7 +20,8 @@ use super::abort_list_reader::AbortListReader;
 use super::effects::Effects;
 use super::inbox_search::{InboxSearch, SearchError};
 use super::replica::Replica;
-use crate::operation::{ListCheck, Operation, ResolverTag};
+use crate::abort_list_writer::AbortListWriter;
+use crate::operation::{Operation, ResolverTag};
 
 /// Further ids wait until listed ones are decided.
 const MAX_LISTED_IDS: usize = 16_384;
@@ -41,9 +41,9 @@ struct Search {
 #[derive(Default)]
 pub(super) struct Resolver {
     waiting: BTreeSet<IntentId>,
-    /// The list is read again after an attempt to write it that did not succeed.
-    list_check: Option<ListCheck>,
-    write_retry: Backoff,
+    writer: AbortListWriter,
+    /// This node has added ids since the list was last short.
+    has_listed_ids: bool,
     search: Option<Search>,
     search_number: u64,
 }
@@ -74,6 +74,8 @@ impl Resolver {
         if !self.waiting.is_empty() && (self.search.is_none() || !self.waiting.is_subset(&reader.get_list().intent_ids))
         {
             self.list_waiting_ids(now, reader, replica, effects);
+        } else if self.waiting.is_empty() && self.has_listed_ids {
+            self.shorten_list(now, reader, replica, effects);
         }
         if let Some(search) = &mut self.search {
             search.inbox.start_due_requests(now, |tag| Operation::Resolve(ResolverTag::Search(tag)), effects);
@@ -89,8 +91,7 @@ impl Resolver {
         replica: &mut Replica,
         effects: &mut Effects,
     ) {
-        let may_write = effects.is_due(now, self.write_retry.due_at)
-            && self.list_check.is_none_or(|check| reader.is_complete(check));
+        let may_write = self.writer.is_ready(now, reader, effects);
         if !may_write && (self.search.is_some() || self.waiting.is_disjoint(&reader.get_list().intent_ids)) {
             return;
         }
@@ -114,13 +115,28 @@ impl Resolver {
         if !may_write || self.waiting.is_subset(&intent_ids) {
             return;
         }
-        self.write_retry.start_hedged_attempt(now, effects.store_latency.put.get_hedge_delay());
-        if !is_full && unloaded_count <= MAX_UNLOADED_IDS {
+        let list = (!is_full && unloaded_count <= MAX_UNLOADED_IDS).then(|| {
             intent_ids.extend(self.waiting.difference(&listed.intent_ids).take(MAX_LISTED_IDS - intent_ids.len()));
-            let list = AbortList { position: listed.position.max(replica.state.get_position()), intent_ids, ..*listed };
-            let version = reader.get_next_version();
-            let request = list.to_request(version);
-            effects.start_store_request(Operation::Resolve(ResolverTag::WriteList { version, list }), request);
+            self.has_listed_ids = true;
+            AbortList { position: listed.position.max(replica.state.get_position()), intent_ids, ..*listed }
+        });
+        self.writer.start_attempt(now, list, reader, Operation::Resolve, effects);
+    }
+
+    /// Every direct acknowledgement reads the list, so a long one is written again once half of its ids are decided.
+    fn shorten_list(&mut self, now: Instant, reader: &AbortListReader, replica: &mut Replica, effects: &mut Effects) {
+        let listed = reader.get_list();
+        self.has_listed_ids = listed.intent_ids.len() > MAX_UNLOADED_IDS;
+        if self.has_listed_ids && self.writer.is_ready(now, reader, effects) {
+            let mut intent_ids = listed.intent_ids.clone();
+            intent_ids.retain(|intent_id| {
+                let status = replica.state.get_intent_status(*intent_id, &LoadedRecords::default());
+                status.map_or(true, |status| status == IntentStatus::NotApplied)
+            });
+            let position = listed.position.max(replica.state.get_position());
+            let is_shorter = intent_ids.len() <= listed.intent_ids.len() / 2;
+            let list = is_shorter.then_some(AbortList { position, intent_ids, ..*listed });
+            self.writer.start_attempt(now, list, reader, Operation::Resolve, effects);
         }
     }
 
@@ -144,14 +160,7 @@ impl Resolver {
         reader: &mut AbortListReader,
     ) {
         match (tag, &mut self.search) {
-            (ResolverTag::WriteList { version, list }, _) if response == StoreResponse::Done => {
-                reader.record_version(version, list);
-                self.write_retry = Backoff::default();
-            }
-            (ResolverTag::WriteList { .. }, _) => {
-                self.list_check = Some(reader.request_check());
-                self.write_retry.record_failure(now);
-            }
+            (ResolverTag::WriteList(write), _) => self.writer.handle_response(now, write, &response, reader),
             (ResolverTag::Search(tag), Some(search)) => {
                 let found = search.inbox.handle_response(now, tag, response, |_| false);
                 let stored = found.into_iter().flat_map(|object| object.submissions);

@@ -11,20 +11,18 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
 use slotdb_format::writer_day::WriterDay;
-use slotdb_log::Backoff;
 
 use crate::abort_list::AbortList;
 use crate::abort_list_reader::AbortListReader;
+use crate::abort_list_writer::AbortListWriter;
 use crate::effects::Effects;
 use crate::inbox_search::InboxSearch;
-use crate::operation::{ListCheck, Operation, ResolverTag};
+use crate::operation::{Operation, ResolverTag};
 
 #[derive(Default)]
 pub(super) struct Retirements {
     waiting: BTreeMap<IntentId, WriterDay>,
-    /// The list is read again after an attempt to write it that did not succeed.
-    list_check: Option<ListCheck>,
-    write_retry: Backoff,
+    writer: AbortListWriter,
     search: Option<Search>,
     search_number: u64,
 }
@@ -65,13 +63,9 @@ impl Retirements {
         let listed = reader.get_list();
         match self.waiting.values().max() {
             Some(&first_writer_day) if first_writer_day > listed.first_writer_day => {
-                if effects.is_due(now, self.write_retry.due_at)
-                    && self.list_check.is_none_or(|check| reader.is_complete(check))
-                {
-                    self.write_retry.start_hedged_attempt(now, effects.store_latency.put.get_hedge_delay());
-                    let (version, list) = (reader.get_next_version(), AbortList { first_writer_day, ..listed.clone() });
-                    let request = list.to_request(version);
-                    effects.start_store_request(Operation::Retire(ResolverTag::WriteList { version, list }), request);
+                if self.writer.is_ready(now, reader, effects) {
+                    let list = AbortList { first_writer_day, ..listed.clone() };
+                    self.writer.start_attempt(now, Some(list), reader, Operation::Retire, effects);
                 }
             }
             Some(_) if self.search.is_none() => {
@@ -95,14 +89,7 @@ impl Retirements {
         reader: &mut AbortListReader,
     ) {
         match (tag, &mut self.search) {
-            (ResolverTag::WriteList { version, list }, _) if response == StoreResponse::Done => {
-                reader.record_version(version, list);
-                self.write_retry = Backoff::default();
-            }
-            (ResolverTag::WriteList { .. }, _) => {
-                self.list_check = Some(reader.request_check());
-                self.write_retry.record_failure(now);
-            }
+            (ResolverTag::WriteList(write), _) => self.writer.handle_response(now, write, &response, reader),
             (ResolverTag::Search(tag), Some(search)) => {
                 let found = search.inbox.handle_response(now, tag, response, |_| false);
                 let mut stored = found.into_iter().flat_map(|object| object.submissions);

@@ -63,15 +63,15 @@ fn is_live_epoch_zonal(tail: &LogTail) -> bool {
 /// acknowledged was in the inbox before this returns.
 async fn close_direct_path(client: &ObjectClient) -> Result<(), StorageError> {
     loop {
-        // Versions have no gaps and are never deleted.
+        // The objects have no gaps and are never deleted.
         let count_object = async |count, _| Ok(count + 1);
-        let version_count: u64 = client.list_objects("aborts", None).try_fold(0, count_object).await?;
-        let path = ObjectName::AbortList(version_count.saturating_sub(1)).to_string();
-        let latest = if version_count == 0 { None } else { client.get_object(&path).await? };
-        if version_count > 0 && latest.is_none() {
+        let object_count: u64 = client.list_objects("aborts", None).try_fold(0, count_object).await?;
+        let path = ObjectName::AbortList(object_count.saturating_sub(1)).to_string();
+        let latest = if object_count == 0 { None } else { client.get_object(&path).await? };
+        if object_count > 0 && latest.is_none() {
             return Err(StorageError::Missing { path });
         }
-        let request = create_closing_request(version_count, latest.as_ref().map(|object| &object.bytes[..]));
+        let request = create_closing_request(object_count, latest.as_ref());
         let Some(request) = request.map_err(|source| StorageError::Damaged { path, source })? else { return Ok(()) };
         execute_request(client, request).await?;
     }
