@@ -129,6 +129,11 @@ impl Credits {
         (account, &mut self.usage)
     }
 
+    /// Whether the client knows credit limits, and so every refusal.
+    pub(super) fn accepts_credit(&self, connection_id: ConnectionId) -> bool {
+        self.accounts.get(&connection_id).is_some_and(|account| account.accepts_credit)
+    }
+
     /// Gives credit to a submission whatever its flow's limit is.
     pub(super) fn force_credit(&mut self, charge: &mut Charge) {
         if !charge.has_credit() {

@@ -68,12 +68,18 @@ impl Ingress {
 
     pub(super) fn fail_pending(&mut self, intent_id: IntentId, error: RequestError, effects: &mut Effects) {
         let Some(pending) = self.remove_pending(intent_id) else { return };
-        let is_retired = matches!(error, RequestError::Refused(Refusal::WriterRetired { .. }));
-        if is_retired && Some(pending.received_at) <= self.skipped_at {
-            // A skipped entry may have applied this attempt. A closed connection leaves its outcome unknown.
-            pending.iter_connections().for_each(|connection_id| effects.push(Output::DisconnectClient(connection_id)));
-        } else {
-            pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
+        let RequestError::Refused(refusal @ Refusal::WriterRetired { .. }) = &error else {
+            return pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
+        };
+        for connection_id in pending.iter_connections() {
+            if Some(pending.received_at) <= self.skipped_at {
+                // A skipped entry may have applied this attempt. A closed connection leaves its outcome unknown.
+                effects.push(Output::DisconnectClient(connection_id));
+            } else {
+                let is_known = self.credits.accepts_credit(connection_id);
+                let error = if is_known { error.clone() } else { InvalidInput(refusal.to_string()).into() };
+                effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
+            }
         }
     }
 
@@ -110,11 +116,6 @@ impl Ingress {
                 IntentStatus::Discarded => {
                     return fail(InvalidInput::new(format!(
                         "intent {intent_id} was decided, but its verdict is no longer retained; it may have committed"
-                    )));
-                }
-                IntentStatus::Retired if pending.submission.is_abort() => {
-                    return fail(InvalidInput::new(format!(
-                        "the writer of intent {intent_id} is retired, so its verdict is no longer retained; it may have committed"
                     )));
                 }
                 IntentStatus::Retired => {

@@ -44,7 +44,7 @@ fn run_retirement_of_direct_insert(seed: u64) -> CheckResult<RunReport> {
 #[test]
 fn clients_continue_under_new_ids_while_nodes_fail() {
     let run_seed = |seed| run_retirements_under_faults(seed).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
-    let reissued_count: u64 = (0..40).map(|seed| run_seed(seed).statistics.reissued_count).sum();
+    let reissued_count: u64 = (0..40).chain([926]).map(|seed| run_seed(seed).statistics.reissued_count).sum();
     assert!(reissued_count > 100);
 }
 
