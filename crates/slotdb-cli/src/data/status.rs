@@ -101,7 +101,7 @@ pub async fn show_status(
         None => None,
     };
     let report = create_report(&args, &connection.nodes, samples, zonal, history, ActivityReport::new(&statistics));
-    let report = StatusReport { index_builds, ..report };
+    let report = Report { index_builds, ..report };
     printer.print_item(&report, format_report)?;
     printer.flush()?;
     let is_healthy = report.database_id.is_some()
