@@ -215,3 +215,20 @@ fn a_client_whose_writer_id_is_retired_writes_once_under_a_new_id() {
     let intent_id = "da7ed1d5000100000000000000000001-0";
     node.run_client(&["resolve", "--intent-id", intent_id]).expect_error("is retired");
 }
+
+#[test]
+fn resolving_many_ids_leaves_one_short_abort_list() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    store.runtime.block_on(async {
+        let database = slotdb::Database::connect([&node.addresses]).await.unwrap();
+        for round in 1..=3 {
+            let create_id = |number| format!("{round:016x}{number:016x}-0").parse().unwrap();
+            let resolves = (0..500).map(|number| database.resolve_intent(create_id(number)));
+            let verdicts = futures::future::try_join_all(resolves).await.unwrap();
+            assert!(verdicts.iter().all(|verdict| verdict.outcome == slotdb::Outcome::Aborted));
+        }
+    });
+    let [path] = &store.list_paths("aborts")[..] else { panic!("{:?}", store.list_paths("aborts")) };
+    wait_until("the list has at most 64 ids", || store.read_object(path).len() < 65 * 17 + 32);
+}
