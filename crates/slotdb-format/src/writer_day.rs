@@ -32,6 +32,11 @@ impl WriterId {
         Self((MARKER << 16 | u128::from(day.0)) << RANDOM_BITS | random & ((1 << RANDOM_BITS) - 1))
     }
 
+    #[inline]
+    pub fn is_dated(self) -> bool {
+        self.0 >> (RANDOM_BITS + 16) == MARKER
+    }
+
     /// Whether the id is dated, and its day is before `day`.
     #[inline]
     pub fn is_dated_before(self, day: WriterDay) -> bool {

@@ -60,6 +60,8 @@ pub(super) struct Account {
     limit: usize,
     highest_limit: usize,
     pub accepts_credit: bool,
+    /// The client has written under a dated id, so it can decode `Refusal::WriterRetired`.
+    pub has_dated_writer: bool,
     is_closed: bool,
     /// It is in `Credits::changed_ids`.
     is_changed: bool,
@@ -129,9 +131,9 @@ impl Credits {
         (account, &mut self.usage)
     }
 
-    /// Whether the client knows credit limits, and so every refusal.
-    pub(super) fn accepts_credit(&self, connection_id: ConnectionId) -> bool {
-        self.accounts.get(&connection_id).is_some_and(|account| account.accepts_credit)
+    /// See [`Account::has_dated_writer`].
+    pub(super) fn has_dated_writer(&self, connection_id: ConnectionId) -> bool {
+        self.accounts.get(&connection_id).is_some_and(|account| account.has_dated_writer)
     }
 
     /// Gives credit to a submission whatever its flow's limit is.
@@ -235,6 +237,7 @@ impl Account {
             limit: INITIAL_CREDIT_LIMIT,
             highest_limit: INITIAL_CREDIT_LIMIT,
             accepts_credit: false,
+            has_dated_writer: false,
             is_closed: false,
             is_changed: false,
         }

@@ -142,6 +142,7 @@ impl Ingress {
                 self.result_connections.insert(connection_id);
             }
             let intent_id = submission.get_id();
+            account.has_dated_writer |= intent_id.writer_id.is_dated() && !submission.is_abort();
             if self.pending.contains_key(&intent_id) {
                 duplicates.push(submission);
                 continue;

@@ -76,7 +76,7 @@ impl Ingress {
                 // A skipped entry may have applied this attempt. A closed connection leaves its outcome unknown.
                 effects.push(Output::DisconnectClient(connection_id));
             } else {
-                let is_known = self.credits.accepts_credit(connection_id);
+                let is_known = self.credits.has_dated_writer(connection_id);
                 let error = if is_known { error.clone() } else { InvalidInput(refusal.to_string()).into() };
                 effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
             }

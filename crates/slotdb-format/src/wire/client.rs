@@ -189,7 +189,7 @@ pub enum Refusal {
     #[error("{0}")]
     LimitReached(WriteLimit),
     /// This attempt was not applied, and no later one will be. An earlier one may have been, up to `position`.
-    /// A client that has not sent [`ClientRequest::SubmitWithTimeout`] gets the message as invalid input.
+    /// A client that has not written under a dated id gets the message as invalid input.
     #[error("the writer id is retired, so the verdict is no longer retained; an earlier attempt may have committed")]
     WriterRetired { first_day: WriterDay, position: Position },
 }

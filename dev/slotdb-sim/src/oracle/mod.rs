@@ -74,6 +74,8 @@ pub struct Oracle {
     intents: BTreeMap<IntentId, IntentRecord>,
     /// That of the last retirement in the log.
     pub first_writer_day: WriterDay,
+    /// The writes that clients have sent again under a new id.
+    pub reissued_count: u64,
     /// Each rise of the highest position that any response has reflected.
     revealed_positions: Vec<(Instant, Position)>,
 }
@@ -119,7 +121,7 @@ impl Oracle {
             ExactlyOnce,
             "{previous_id} is logged, but was sent again as {intent_id}"
         );
-        self.statistics.reissued_count += 1;
+        self.reissued_count += 1;
         let record = self.intents.get_mut(&previous_id).expect("the write was recorded");
         record.is_refused = true;
         let (operation, route) = (record.operation.clone(), record.route);

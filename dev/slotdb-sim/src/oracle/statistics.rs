@@ -49,7 +49,6 @@ define_statistics! {
     direct_insert_count,
     dropped_table_count,
     refused_count,
-    reissued_count,
     unknown_outcome_count,
     read_count,
     watched_change_count,

@@ -13,13 +13,17 @@ use slotdb_sim::workload::{Workload, create_order, create_schema};
 use crate::planted_bugs::assert_caught;
 
 /// The random faults of `seed`, while the writer ids in use are retired every 300 ms.
-fn run_retirements_under_faults(seed: u64) -> CheckResult<RunReport> {
+fn create_retirement_scenario(seed: u64) -> Scenario {
     let mut scenario = Scenario::from_seed(seed);
     let client_count = scenario.clients.len();
     let create_fault =
         |index: usize| (Duration::from_millis(300 * index as u64), Fault::RetireWriters(index % client_count));
     scenario.faults.extend((1..100).map(create_fault));
-    run_scenario(scenario)
+    scenario
+}
+
+fn run_retirements_under_faults(seed: u64) -> CheckResult<RunReport> {
+    run_scenario(create_retirement_scenario(seed))
 }
 
 /// A follower without peers stores an insert, and a client of the leader retires its writer. With an odd
@@ -43,8 +47,12 @@ fn run_retirement_of_direct_insert(seed: u64) -> CheckResult<RunReport> {
 
 #[test]
 fn clients_continue_under_new_ids_while_nodes_fail() {
-    let run_seed = |seed| run_retirements_under_faults(seed).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
-    let reissued_count: u64 = (0..40).chain([926]).map(|seed| run_seed(seed).statistics.reissued_count).sum();
+    let count_reissued = |seed| {
+        let mut simulation = Simulation::new(create_retirement_scenario(seed));
+        simulation.run_to_end().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        simulation.get_oracle().reissued_count
+    };
+    let reissued_count: u64 = (0..40).chain([926, 1244, 1698]).map(count_reissued).sum();
     assert!(reissued_count > 100);
 }
 
