@@ -53,7 +53,7 @@ enum ErasurePass {
     Finished(Coverage),
 }
 
-/// A pass covers the drops and the purges up to these positions. A new `first_writer_day` restarts both passes.
+/// A pass covers the drops and the purges up to these positions. A new `first_writer_day` needs both passes.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Coverage {
     drop_position: Position,

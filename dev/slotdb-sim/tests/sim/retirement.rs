@@ -52,7 +52,7 @@ fn clients_continue_under_new_ids_while_nodes_fail() {
         simulation.run_to_end().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
         simulation.get_oracle().reissued_count
     };
-    let reissued_count: u64 = (0..40).chain([926, 1244, 1698]).map(count_reissued).sum();
+    let reissued_count: u64 = (0..40).chain([376, 457, 896, 926, 1244, 1698]).map(count_reissued).sum();
     assert!(reissued_count > 100);
 }
 
