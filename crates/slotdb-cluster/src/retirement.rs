@@ -61,19 +61,15 @@ impl Retirements {
             return searched.map(|(intent_id, _)| (intent_id, result.clone())).collect();
         }
         let listed = reader.get_list();
-        match self.waiting.values().max() {
-            Some(&first_writer_day) if first_writer_day > listed.first_writer_day => {
-                if self.writer.is_ready(now, reader, effects) {
-                    let list = AbortList { first_writer_day, ..listed.clone() };
-                    self.writer.start_attempt(now, Some(list), reader, Operation::Retire, effects);
-                }
-            }
-            Some(_) if self.search.is_none() => {
-                self.search_number += 1;
-                let inbox = InboxSearch::new(now, self.search_number);
-                self.search = Some(Search { first_day: listed.first_writer_day, has_insert: false, inbox });
-            }
-            _ => {}
+        let Some(&first_writer_day) = self.waiting.values().max() else { return Vec::new() };
+        let is_listed = first_writer_day <= listed.first_writer_day;
+        if !is_listed && self.writer.is_ready(now, reader, effects) {
+            let list = AbortList { first_writer_day, ..listed.clone() };
+            self.writer.start_attempt(now, Some(list), reader, Operation::Retire, effects);
+        } else if is_listed && self.search.is_none() {
+            self.search_number += 1;
+            let inbox = InboxSearch::new(now, self.search_number);
+            self.search = Some(Search { first_day: listed.first_writer_day, has_insert: false, inbox });
         }
         if let Some(search) = &mut self.search {
             search.inbox.start_due_requests(now, |tag| Operation::Retire(ResolverTag::Search(tag)), effects);
