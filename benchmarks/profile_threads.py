@@ -14,7 +14,6 @@ import tempfile
 import time
 from collections import Counter
 from dataclasses import dataclass
-from pathlib import Path
 
 from run_cases import format_report
 

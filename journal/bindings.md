@@ -203,3 +203,22 @@ Python then takes 53 ms and Node.js 61, against Rust's 36 in the same run.
 
 With 400 workers on 32 cores and the earlier data path, hold p99 was 0.8 to 1.3 ms above Rust's in Python and 1.1 to 3.1 in Node.js, and 1 to 4 above with
 the workers on their own machines. Those runs were not repeated, and `docs/interface-performance.md` now has only the 8-core runs, where the gap is 6 to 12.
+
+## What the host executor gains by itself
+
+`runtime/host` is a second executor beside Tokio, so it was measured again in one build, with a temporary switch that
+spawns the driver as an ordinary task of the background thread. 40 workers at 1,500 writes/s on `brief` shared an 8-core VM
+with the nodes. Each cell has five pairs of runs, the last two in reverse order. CPU time and time slices are per request,
+from `schedstat` of all threads of the workers over 5 s. The checker found no violation.
+
+| Client | Driver runs on | CPU µs | Time slices | Hold p99 in ms |
+|---|---|---|---|---|
+| Python (asyncio) | The host's thread | 723, 659, 590, 736, 783 | 2.1-2.3 | 78-85 |
+| | The background thread | 738, 694, 513, 770, 862 | 4.0-4.3 | 79-90 |
+| Node.js | The host's thread | 964, 812, 774, 935, 1,016 | 2.4-2.7 | 77-89 |
+| | The background thread | 1,116, 875, 735, 976, 1,099 | 4.3-4.7 | 80-91 |
+
+It halves the time slices and uses less CPU in four of five pairs. The median saving is 4% in Python and 7% in Node.js,
+less than the 13% above and less than the VM's drift between pairs. Latency does not differ measurably.
+It stays for now, since both bindings wait through its poller and the switch did not remove that part. If its 557 lines
+need real maintenance, this gain does not justify them. Blocking Python calls and bursts were not measured.

@@ -47,6 +47,24 @@ In the simulation, a failover of 60 nodes takes the same time as one of 6, and r
   load on two cores, an ordinary follower's machine uses 0.6 cores, a relay's 1.1 and the leader's 1.1 to 1.4,
   of which the node is 0.2, 0.4 and 0.5 to 0.6. A one-core machine on this network cannot lead at that rate.
 
+## What relays gain by themselves
+
+The steps above added relays together with other changes. These runs differ only in `min_direct_followers`, 4 or 1,000.
+All nodes and 60 workers shared one 8-core VM, at 5,000 writes/s on `brief` for 10 s, without TLS or faults. The runs
+alternated, the last two pairs in reverse order. The checker found no violation.
+
+| Nodes | Relays | Cores of the busiest node | Cores of all nodes | Hold p50 in ms | Hold p99 in ms |
+|---|---|---|---|---|---|
+| 12 | On | 0.81, 0.91, 0.75 | 2.0-3.3 | 56, 48, 46 | 83, 68, 66 |
+| | Off | 0.98, 1.11, 0.89 | 2.0-3.1 | 51, 47, 46 | 73, 66, 64 |
+| 60 | On | 0.49, 0.53, 0.50, 0.54, 0.56 | 5.2-5.9 | 95, 68, 58, 71, 71 | 236, 119, 107, 150, 159 |
+| | Off | 0.84, 0.92, 0.91, 0.75, 0.81 | 4.5-5.6 | 71, 57, 51, 76, 72 | 159, 106, 83, 146, 141 |
+
+Relays take 16-18% of the CPU off the busiest node at 12 nodes and 28-45% at 60. They cost latency: p99 was higher in all eight
+pairs, by 2 to 77 ms, on a machine that 60 nodes nearly saturate. They stay because the leader's machine is the limit of
+a large cluster, and loopback hides the cost of sending each batch 59 times over a network. At 12 nodes the gain is small,
+so a higher `min_direct_followers` may be better. That needs runs on separate machines, which were not made.
+
 ## Left alone
 
 Each node still polls for checkpoints once a second and fetches the filters and hot rows of new tables, so those

@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::inputs::{Event, EventQueues, SizedEvent};
 use outputs::Outputs;
 
-const LANE_SLICE: Duration = Duration::from_micros(400);
+const QUEUE_SLICE: Duration = Duration::from_micros(400);
 /// A clock reading is reused for this many bytes of client requests, or this many events.
 const CLOCK_INTERVAL_BYTES: usize = 16 << 10;
 const CLOCK_INTERVAL_EVENTS: usize = 16;
@@ -76,7 +76,7 @@ impl Reactor {
             return;
         }
         let mut now = self.clock.get_now();
-        let slice_end = now.instant + LANE_SLICE;
+        let slice_end = now.instant + QUEUE_SLICE;
         let mut work_since_reading = 0;
         while let Some((event, size_bytes)) = queue.pop_front() {
             self.handle_event(now, event);
