@@ -126,13 +126,15 @@ fn list_written_keys(submission: &Submission) -> Vec<(Name, Key)> {
 fn may_use_direct_table(submission: &Submission, catalog: &Catalog) -> bool {
     let may_be_direct = |name: &Name| catalog.may_be_direct(name);
     let is_checked = |(Check::Row { table, .. } | Check::RangeUnchanged { table, .. }): &Check| may_be_direct(table);
+    let is_used = |Mutation { table, kind, .. }: &Mutation| {
+        may_be_direct(table) || matches!(kind, MutationKind::Allocate(allocation) if may_be_direct(&allocation.pool))
+    };
     !submission.unfolded.is_empty()
         || match &submission.intent.operation {
             Operation::Insert(insert) => may_be_direct(&insert.table),
             Operation::CreateIndex { table, .. } => may_be_direct(table),
             Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
-                transaction.checks.iter().any(is_checked)
-                    || transaction.mutations.iter().any(|mutation| may_be_direct(&mutation.table))
+                transaction.checks.iter().any(is_checked) || transaction.mutations.iter().any(is_used)
             }
             _ => false,
         }

@@ -450,3 +450,21 @@ fn background_work_keeps_its_rate_in_short_batches_and_yields_to_other_writes() 
     assert!((2000..7000).contains(&busy_count), "40 ms beside other writes have {busy_count} effects");
     assert!((12_000..28_000).contains(&idle_count), "40 ms alone have {idle_count} effects");
 }
+
+#[test]
+fn allocation_from_a_direct_pool_waits_for_a_search_of_the_inbox() {
+    let mut scenario = Scenario::start(TestDatabase::new());
+    scenario.send_command(Command::FinishSearch { covered_until: Instant(0) });
+    let kind = MutationKind::Allocate(Box::new(Allocation::new("orders", 1, create_json("{}"))));
+    scenario.submit(None, [(1, 0, write_rows([mutate_seat(Key::default(), kind)]))]);
+    scenario.finish_loads();
+    let intent = create_intent(2, 0, 0, Operation::Insert(create_insert("orders", 7, "{}")));
+    let submissions = [EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent })].into_iter().collect();
+    scenario.send_command(Command::Fold(vec![(InboxName { node_id: NodeId(1), number: 1 }, submissions)]));
+    scenario.finish_loads();
+    scenario.send_command(Command::FinishSearch { covered_until: Instant::NEVER });
+    scenario.finish_loads();
+    assert_eq!(scenario.close_batch(), [2, 1]);
+    scenario.commit_batches();
+    assert_eq!(scenario.get_text("seats", 7), "{}");
+}
