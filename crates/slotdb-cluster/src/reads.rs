@@ -298,8 +298,8 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
             _ => Plan::Execute(state.get_snapshot()),
         };
     }
-    if let Query::Results { position } = request.query {
-        return match replica.find_results(position) {
+    if let Query::Results { position, ref idempotency_key } = request.query {
+        return match replica.find_results(position, idempotency_key.as_deref()) {
             Some(results) => Plan::Respond(QueryResult::Results(results)),
             None if position > state.get_position() => Plan::Wait(BEHIND),
             None => Plan::ReadHistory,

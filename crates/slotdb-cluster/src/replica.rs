@@ -187,8 +187,9 @@ impl Replica {
     }
 
     /// The results in the entry at `position`, if it is in memory.
-    pub fn find_results(&self, position: Position) -> Option<Vec<MutationResult>> {
-        self.iter_batches_after(Position(position.0.checked_sub(1)?))?.next()?.find_results(position)
+    pub fn find_results(&self, position: Position, idempotency_key: Option<&str>) -> Option<Vec<MutationResult>> {
+        let batch = self.iter_batches_after(Position(position.0.checked_sub(1)?))?.next()?;
+        slotdb_txn::find_key_results(batch, position, idempotency_key)
     }
 
     /// The batches from the one that holds the position after `position` on, if they are all in memory.

@@ -42,7 +42,7 @@ impl VerdictJob {
         if self.verdict.outcome.has_results() {
             let position = verdict.position;
             let request = ReadRequest {
-                query: Query::Results { position },
+                query: Query::Results { position, idempotency_key: None },
                 consistency: Consistency::AtPosition(position),
                 min_position: position,
                 unfolded: Vec::new(),

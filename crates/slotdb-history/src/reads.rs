@@ -9,7 +9,7 @@ use slotdb_format::log::{LogHead, LogPoint};
 use slotdb_format::model::{Consistency, InvalidInput, KeyRange, Query, QueryResult, ReadRequest, ReadResponse};
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::table::TableCache;
-use slotdb_txn::Snapshot;
+use slotdb_txn::{Snapshot, find_key_results};
 
 use crate::changes::read_changes;
 use crate::ports::HistoryBucket;
@@ -75,8 +75,8 @@ impl<B: HistoryBucket> History<B> {
             };
             return self.read_at(LogPoint::Position(position), query, load_previous).await;
         }
-        if let Query::Results { position } = *query {
-            return self.read_results(position).await.map_err(to_request_error);
+        if let Query::Results { position, ref idempotency_key } = *query {
+            return self.read_results(position, idempotency_key.as_deref()).await.map_err(to_request_error);
         }
         let point = match request.consistency {
             Consistency::AtPosition(position) => LogPoint::Position(position),
@@ -99,12 +99,17 @@ impl<B: HistoryBucket> History<B> {
     }
 
     /// Only the log entry has the results of its mutations, so they are retained as long as that is.
-    async fn read_results(&self, position: Position) -> Result<ReadResponse, StorageError> {
+    async fn read_results(
+        &self,
+        position: Position,
+        idempotency_key: Option<&str>,
+    ) -> Result<ReadResponse, StorageError> {
         let end = LogPoint::Position(position);
         let start = LogHead { position: Position(position.0.saturating_sub(1)), ..LogHead::default() };
         self.source.find_newest(end).await?;
         let mut scanner = self.source.create_scanner(start, BatchFilter { end: Some(end), ..BatchFilter::default() });
-        let Some(results) = scanner.read_batch().await?.and_then(|batch| batch.batch.find_results(position)) else {
+        let batch = scanner.read_batch().await?;
+        let Some(results) = batch.and_then(|batch| find_key_results(&batch.batch, position, idempotency_key)) else {
             return Err(StorageError::Unavailable(format!(
                 "the log in the bucket does not have position {position} yet"
             )));

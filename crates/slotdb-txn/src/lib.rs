@@ -32,6 +32,7 @@ pub use checkpoint::{Checkpoint, CheckpointChanges, SealedLayer, collect_changes
 pub use committed::{DirectAdmission, State};
 pub use load::{LoadRequest, LoadedRecords};
 pub use partial_state::PartialState;
+pub use query::find_key_results;
 pub use sequencer::{BackgroundStep, Probe, Sequencer};
 pub use snapshot::Snapshot;
 pub use state_view::StateView;

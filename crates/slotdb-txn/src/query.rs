@@ -18,6 +18,7 @@ use slotdb_format::wire::{EncodedPage, Refusal, RequestError};
 use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{LoadError, ScanRequest, Scanner, break_if, yield_once};
 
+pub use self::key_verdict::find_key_results;
 use self::rows::{FoundRow, MAX_CONCURRENT_LOOKUPS, ReserveBytes, RowReader, UnfoldedRecords, detach_row};
 use super::Snapshot;
 use super::base_reads::{MAX_CONCURRENT_READS, select_priority};

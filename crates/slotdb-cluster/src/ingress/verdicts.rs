@@ -29,7 +29,7 @@ pub(super) fn send_verdict(
     let create_job = |snapshot| VerdictJob { connection_id, intent_id, verdict: verdict.clone(), snapshot };
     if let (StoredOutcome::CommittedWithResults(logged), Some(replica)) = (&verdict.outcome, results_source) {
         let position = verdict.position;
-        return match if logged.is_empty() { replica.find_results(position) } else { Some(logged.clone()) } {
+        return match if logged.is_empty() { replica.find_results(position, None) } else { Some(logged.clone()) } {
             Some(results) => {
                 effects.respond(connection_id, ClientResponse::DecidedWithResults { intent_id, position, results })
             }

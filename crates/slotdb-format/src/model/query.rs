@@ -95,6 +95,8 @@ pub enum Query {
     /// The results in the entry at `position`. They are in no snapshot, so the node reads the log.
     Results {
         position: Position,
+        /// If present, the results are empty unless that entry gave this key its verdict. A named token must set it.
+        idempotency_key: Option<String>,
     },
     /// The retention settings, and the extent and size of the history. No snapshot answers it.
     Retention,

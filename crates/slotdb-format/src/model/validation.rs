@@ -119,7 +119,10 @@ impl ReadRequest {
                 validate_count("the row limit of a scan page", *limit as usize, 1, MAX_PAGE_ROWS)?;
                 validate_range(table, index.as_deref(), range)
             }
-            Query::Tables | Query::Results { .. } => Ok(()),
+            Query::Tables => Ok(()),
+            Query::Results { idempotency_key, .. } => {
+                idempotency_key.as_deref().map_or(Ok(()), validate_idempotency_key)
+            }
             Query::KeyVerdict { idempotency_key } => validate_idempotency_key(idempotency_key),
             Query::Retention | Query::IndexBuilds => Ok(()),
             Query::TableCreation { table } => validate_table_name(table),

@@ -83,6 +83,13 @@ pub struct Rights {
     pub may_resolve_keys: bool,
 }
 
+impl Rights {
+    /// Even a transaction without mutations adds to the log, and uses up its idempotency key.
+    fn may_write(&self) -> bool {
+        self.may_resolve_keys || self.tables.values().flatten().any(|operation| *operation != TableOperation::Read)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Access {
     AllTables(Permission),
@@ -104,7 +111,8 @@ impl Access {
     pub fn get_level(&self) -> Permission {
         match self {
             Self::AllTables(permission) => *permission,
-            Self::Named { .. } => Permission::ReadWrite,
+            Self::Named { rights, .. } if rights.may_write() => Permission::ReadWrite,
+            Self::Named { .. } => Permission::ReadOnly,
         }
     }
 
@@ -148,6 +156,9 @@ impl Access {
             Query::Scan { table, .. } => check_read(table),
             Query::Changes { .. } | Query::Watch { .. } => {
                 query.iter_watched_ranges().try_for_each(|(table, _)| check_read(table))
+            }
+            Query::Results { idempotency_key: None, .. } => {
+                Err("reading results without their idempotency key".to_owned())
             }
             Query::KeyVerdict { .. } | Query::Results { .. } => self.check_key_resolution(),
             Query::Tables | Query::IndexBuilds | Query::Retention | Query::TableCreation { .. } => Ok(()),

@@ -6,10 +6,12 @@ use slotdb_emulator::{Fault, FaultKind};
 use slotdb_format::ids::{IntentId, Position, RequestId, Sequence, WriterId};
 use slotdb_format::limits::{MAX_FRAME_BYTES, MAX_VALUE_BYTES};
 use slotdb_format::model::{
-    Consistency, Insert, Intent, Operation, Outcome, Query, QueryResult, ReadRequest, Route, Submission,
+    Consistency, Insert, Intent, MutationResult, Operation, Outcome, Query, QueryResult, ReadRequest, Route,
+    Submission, Transaction,
 };
 use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, ClientRequest, ClientResponse, Hello, Refusal, RequestError};
 use slotdb_net::{Connection, NetError};
+use slotdb_node::security::{Rights, TableOperation};
 use slotdb_node::{Access, Permission};
 use tokio::io::AsyncReadExt;
 
@@ -77,6 +79,56 @@ async fn a_read_only_connection_cannot_write() {
     let response = send_request(&mut connection, &create_insert(1, 1)).await.unwrap();
     let expected = RequestError::Refused(Refusal::PermissionDenied("writes".to_owned()));
     assert!(matches!(&response, ClientResponse::SubmitFailed { error, .. } if *error == expected), "{response:?}");
+}
+
+#[tokio::test]
+async fn a_named_token_that_may_only_read_cannot_use_up_an_idempotency_key() {
+    let emulator = start_emulator();
+    let nodes = start_nodes(&emulator, 1).await;
+    let database = connect_client(&nodes).await;
+    for tables in [vec![], vec![(TABLE.to_owned(), [TableOperation::Read].into())]] {
+        let rights = Arc::new(Rights { tables: tables.into_iter().collect(), may_resolve_keys: false });
+        let node = nodes[0].with_local_access(Access::Named { name: "monitoring".into(), rights });
+        let mut connection = Connection::from_stream(node.connect_local());
+        connection.send_hello(&HELLO).await.unwrap();
+        let transaction = Transaction { idempotency_key: Some("payment".to_owned()), ..Transaction::default() };
+        let id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
+        let intent = Intent { id, settled_below: Sequence(0), operation: Operation::Transaction(transaction) };
+        let submission = Arc::new(Submission { unfolded: Vec::new(), intent });
+        let response = send_request(&mut connection, &ClientRequest::Submit { submission, route: Route::Log }).await;
+        let error = Refusal::PermissionDenied("writes".to_owned()).into();
+        assert_eq!(response.unwrap(), ClientResponse::SubmitFailed { intent_id: id, error });
+    }
+    assert_eq!(database.lookup_key("payment").await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_named_token_reads_only_the_results_of_an_idempotency_key_that_it_knows() {
+    let emulator = start_emulator();
+    let nodes = start_nodes(&emulator, 1).await;
+    let transaction = connect_client(&nodes).await.transaction().idempotency_key("payment");
+    let verdict = transaction.increment(TABLE, 1, "balance", 5).commit().await.unwrap();
+    let rights = Arc::new(Rights { may_resolve_keys: true, ..Rights::default() });
+    let node = nodes[0].with_local_access(Access::Named { name: "shop".into(), rights });
+    let mut connection = Connection::from_stream(node.connect_local());
+    connection.send_hello(&HELLO).await.unwrap();
+    let denial = Refusal::PermissionDenied("reading results without their idempotency key".to_owned());
+    for (idempotency_key, expected) in [
+        (None, Err(denial.into())),
+        (Some("other"), Ok(QueryResult::Results(Vec::new()))),
+        (Some("payment"), Ok(QueryResult::Results(vec![MutationResult::Counter(5)]))),
+    ] {
+        let request = ReadRequest {
+            query: Query::Results { position: verdict.position, idempotency_key: idempotency_key.map(str::to_owned) },
+            consistency: Consistency::AtPosition(verdict.position),
+            min_position: verdict.position,
+            unfolded: Vec::new(),
+            timeouts: Default::default(),
+        };
+        let response = send_request(&mut connection, &ClientRequest::Read { request_id: RequestId(1), request }).await;
+        let Ok(ClientResponse::Read { result, .. }) = response else { panic!("{response:?}") };
+        assert_eq!(result.map(|response| response.result), expected);
+    }
 }
 
 #[tokio::test]

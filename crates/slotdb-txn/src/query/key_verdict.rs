@@ -1,8 +1,9 @@
 //! The lookup of an idempotency key.
 
 use bytes::Bytes;
-use slotdb_format::log::{StateKey, StoredVerdict};
-use slotdb_format::model::QueryResult;
+use slotdb_format::ids::Position;
+use slotdb_format::log::{Batch, StateKey, StoredVerdict};
+use slotdb_format::model::{MutationResult, QueryResult};
 use slotdb_lsm::LoadError;
 
 use crate::Snapshot;
@@ -19,4 +20,18 @@ impl Snapshot {
         let verdict = Some(self.complete_verdict(&stored).await?);
         Ok(QueryResult::KeyVerdict { verdict, has_results: stored.outcome.has_results() })
     }
+}
+
+/// As [`Batch::find_results`]. With `idempotency_key`, they are empty unless the entry gave that key its verdict.
+pub fn find_key_results(
+    batch: &Batch,
+    position: Position,
+    idempotency_key: Option<&str>,
+) -> Option<Vec<MutationResult>> {
+    let results = batch.find_results(position)?;
+    let entry = batch.entries.get_entry((position.0 - batch.first_position.0) as usize);
+    let is_recorded = |key: &str| {
+        entry.iter_effects().any(|effect| (effect.keyspace, effect.key) == (IDEMPOTENCY_KEYS, key.as_bytes()))
+    };
+    Some(if idempotency_key.is_none_or(is_recorded) { results } else { Vec::new() })
 }

@@ -42,13 +42,14 @@ impl Database {
             return Err(create_mismatch_error());
         };
         let Some(verdict) = verdict else { return Ok((response.position, None)) };
-        let results = if has_results { self.read_results(verdict.position).await? } else { Vec::new() };
+        let results =
+            if has_results { self.read_results(verdict.position, idempotency_key).await? } else { Vec::new() };
         Ok((response.position, Some(KeyVerdict { position: verdict.position, outcome: verdict.outcome, results })))
     }
 
-    async fn read_results(&self, position: Position) -> Result<Vec<MutationResult>> {
-        let response =
-            self.with_consistency(Consistency::AtPosition(position)).query(Query::Results { position }).await;
+    async fn read_results(&self, position: Position, idempotency_key: &str) -> Result<Vec<MutationResult>> {
+        let query = Query::Results { position, idempotency_key: Some(idempotency_key.to_owned()) };
+        let response = self.with_consistency(Consistency::AtPosition(position)).query(query).await;
         match response.map(|response| response.result) {
             Ok(QueryResult::Results(results)) => Ok(results),
             Ok(_) => Err(create_mismatch_error()),

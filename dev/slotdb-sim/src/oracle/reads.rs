@@ -63,7 +63,7 @@ impl Oracle {
         self.statistics.read_count += 1;
         if let Query::Changes { table, range, after } = &read.query {
             return self.check_changes(table, range, *after, response);
-        } else if let Query::Results { position } = read.query {
+        } else if let Query::Results { position, .. } = read.query {
             let entry =
                 self.intents.values().filter_map(|record| record.entry.as_ref()).find(|(at, _)| *at == position);
             let expected = entry.map(|(_, verdict)| QueryResult::Results(verdict.results.clone()));

@@ -199,9 +199,13 @@ impl Workload {
                 };
                 Some(Step::new(request, Continuation::ReadNextPage))
             }
-            (Continuation::ReadResults, _, QueryResult::KeyVerdict { verdict: Some(verdict), has_results: true }) => {
+            (
+                Continuation::ReadResults,
+                Query::KeyVerdict { idempotency_key },
+                QueryResult::KeyVerdict { verdict: Some(verdict), has_results: true },
+            ) => {
                 let request = create_read(
-                    Query::Results { position: verdict.position },
+                    Query::Results { position: verdict.position, idempotency_key: Some(idempotency_key) },
                     Consistency::AtPosition(verdict.position),
                 );
                 Some(Step::new(request, Continuation::Done))
