@@ -122,3 +122,47 @@ impl Predictor<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use clap::{Args, FromArgMatches};
+    use slotdb_store::{RequestOutcome, TimedRequest};
+
+    use super::*;
+    use crate::doctor::measurement::SizeReport;
+    use crate::doctor::statistics::Summary;
+
+    fn parse_defaults<T: Args + FromArgMatches>() -> T {
+        T::from_arg_matches(&T::augment_args(clap::Command::new("test")).get_matches_from(["test"])).unwrap()
+    }
+
+    fn predict_peak(latencies_ms: impl Iterator<Item = u64>, outcome: RequestOutcome) -> Prediction {
+        let requests =
+            Vec::from_iter(latencies_ms.map(|ms| TimedRequest { latency: Duration::from_millis(ms), outcome }));
+        let summary = Summary::new(&requests);
+        let measurement = Measurement {
+            sizes: [1, 1 << 20].map(|byte_count| SizeReport { byte_count, put: summary, get: summary }).into(),
+            overwrites: summary,
+            series_interval_ms: 1.0,
+            is_rate_limited: false,
+            series: summary,
+            correlation: 0.0,
+            requests,
+        };
+        let (workload, prices) = (&parse_defaults(), &parse_defaults());
+        Predictor { measurement: &measurement, policy: SlotPolicy::default(), is_zonal: false, workload, prices }
+            .predict_load(15_000)
+    }
+
+    #[test]
+    fn order_of_the_same_latencies_decides_latency_and_cost() {
+        let mixed = predict_peak((0..2040).map(|index| 30 + index * 31 % 51), RequestOutcome::Succeeded);
+        let drifting =
+            predict_peak((0..2040).map(|index: u64| 30 + (index / 20).abs_diff(51).min(50)), RequestOutcome::Succeeded);
+        assert!((31.0..45.0).contains(&mixed.hold_p99_ms.unwrap()) && mixed.put_requests_per_second > 900.0);
+        assert!((80.0..95.0).contains(&drifting.hold_p99_ms.unwrap()) && drifting.put_requests_per_second < 500.0);
+        assert_eq!(predict_peak([50].into_iter(), RequestOutcome::Failed).hold_p99_ms, None);
+    }
+}

@@ -22,7 +22,6 @@ fn doctor_measures_a_store_with_key_limits_and_leaves_no_object() {
     assert!(get_number(report, "/overwrites/throttled_count") > 0.0);
     // No PUT of this profile takes less than 30 ms, however busy the machine is.
     assert!(get_number(report, "/sizes/0/put/p50_ms") > 30.0 && get_number(report, "/series/p50_ms") > 30.0);
-    assert!(get_number(report, "/predictions/1/hold_p99_ms") > 30.0);
     // A PUT every 10 ms for 730 hours costs $1,314, and the nodes send a few more.
     let [low, high] =
         [0, 1].map(|index| get_number(report, &format!("/predictions/{index}/dollars_per_month/requests")));
@@ -37,7 +36,8 @@ fn doctor_measures_zonal_buckets() {
     let urls = "s3://a--az1--x-s3/db,s3://a--az2--x-s3/db,s3://a--az3--x-s3/db";
     let output = run_doctor(&emulator, &["--zonal-buckets", urls]).expect_exit_code(0);
     assert!(
-        output.stderr.contains("s3://a--az3--x-s3/db enforces") && output.stdout.contains("at 15000 writes/s: hold")
+        output.stderr.contains("s3://a--az3--x-s3/db enforces") && output.stdout.contains("at 15000 writes/s"),
+        "{output:?}"
     );
     assert!(emulator.get_counters().zonal_operations.values().any(|counters| counters.request_count > 600));
 }

@@ -226,6 +226,7 @@ impl Run<'_> {
         self.progress.set_phase("loading the neighbour's rows");
         let (url, endpoint) = (self.cluster.nodes[0].get_http_url(), self.cluster.emulator.get_endpoint());
         NeighbourProcess::start(NeighbourArgs {
+            security_directory: None,
             kind,
             url,
             endpoint,

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
@@ -51,13 +52,20 @@ pub fn create_put(key: u64, value: Value) -> Value {
 }
 
 impl Client {
-    /// Creates the table.
-    pub async fn connect(url: &str) -> anyhow::Result<Self> {
+    /// Creates the table. `security_directory` has the cluster's authority and admin token.
+    pub async fn connect(url: &str, security_directory: Option<&Path>) -> anyhow::Result<Self> {
+        let mut builder = reqwest::Client::builder().no_proxy().timeout(RESPONSE_TIMEOUT);
+        if let Some(directory) = security_directory {
+            let authorities = reqwest::Certificate::from_pem_bundle(&std::fs::read(directory.join("ca.pem"))?)?;
+            let header = format!("Bearer {}", std::fs::read_to_string(directory.join("admin.token"))?.trim());
+            let headers = [(reqwest::header::AUTHORIZATION, header.try_into()?)].into_iter().collect();
+            builder = builder.tls_certs_only(authorities).default_headers(headers);
+        }
         let mut random_bytes = vec![0_u8; TEXT_POOL_BYTES];
         SmallRng::seed_from_u64(0).fill(&mut random_bytes[..]);
         let client = Self {
             clock: Clock::start(),
-            http: reqwest::Client::builder().no_proxy().timeout(RESPONSE_TIMEOUT).build()?,
+            http: builder.build()?,
             url: url.to_owned(),
             text_pool: BASE64_STANDARD.encode(random_bytes),
             latencies: RefCell::default(),

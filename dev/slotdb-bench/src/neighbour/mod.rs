@@ -86,6 +86,9 @@ pub struct NeighbourArgs {
     /// Number of rows to load [default: as the kind says].
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub rows: Option<u64>,
+    /// For a cluster with TLS: the directory that `slotdb security init` wrote.
+    #[arg(long, value_name = "PATH")]
+    pub security_directory: Option<std::path::PathBuf>,
     /// Seed of the kind `random`.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -99,7 +102,7 @@ pub struct NeighbourReport {
 
 pub async fn run_neighbour(args: NeighbourArgs) -> anyhow::Result<()> {
     lower_priority()?;
-    let client = Client::connect(&args.url).await?;
+    let client = Client::connect(&args.url, args.security_directory.as_deref()).await?;
     let row_count = args.rows.unwrap_or(args.kind.get_default_row_count());
     match args.kind {
         NeighbourKind::FieldUpdates => requests::update_fields(&client).await,
