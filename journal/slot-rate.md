@@ -188,3 +188,23 @@ A slot's repeats took at most an eighth of the unused bytes, so a batch of 1 MB 
 | The chosen rule, and large entries do not stretch the interval | 74.3 | 73.3 |
 
 1/n² cost the first second of peak load 0.1 at p50. Collecting paced bytes into bursts looked good on `brief`, but on `s3` entries of 1 MB give twice the p99 of 60 kB ones, so it was not built.
+
+## The queue of a slow link
+
+With 1 ms slots, `benchmarks/slow-link` at 200 Mbit/s and peak load gave hold p99 164-318, against the release's 119-173. The counters of the links showed the leader's queue
+swinging between 0 and 30 ms three times a second: the byte limit regained its loss in a few latencies, and overshot while the signal was on its way. The queue is passed by the PUT and
+again by the stream. A checkpoint also fills one follower's link for 0.6 s, twice as long as before it carried the archive. Two runs of 10 s each, on 8 cores:
+
+| Change | p50 | p99 |
+|---|---|---|
+| Growth of 1/64, not 1/8, after the link has queued | 64-65 | 144, 274 |
+| Reno instead of the machine's BBR on the links from followers | 71-72 | 151, 209 |
+| Reno, and no four copies while PUTs are slow | 68-71 | 178, 220 |
+| Reno, and slow growth | 62-65 | 104, 135 |
+| Reno, and a threshold of 6 ms, not 20 | 64-65 | 109, 126 |
+| Slow growth, and a threshold of 8 | 59-63 | 92, 104 |
+| That with Reno; without the four copies; with both | 62; 59; 58 | 95, 100; 92, 117; 86, 90 |
+| **Slow growth and a threshold of 10, both only until the limit has doubled** | 59-61 | Four runs: 93, 105, 111, 187. The release, alternating: 118, 125, 139, 185 |
+
+The first suspect, the four copies, was not the cause. A threshold of 8 at all times cost `brief` 5-7 at p99 in three pairs on a host that took CPU time away, since a follower that is
+not scheduled also lags. So the first signal still needs 20. With that threshold of 8, `degraded` gave 146-159 against 143-157. The choice of congestion control stays with the operator.

@@ -21,7 +21,7 @@ mod zonal;
 pub use backoff::{Backoff, get_transfer_time};
 pub use epoch::{Candidacy, Epoch, EpochEvent, EpochTag, WriterEvent};
 pub use error::LogError;
-pub use policy::SlotPolicy;
+pub use policy::{MAX_LINK_DELAY, SlotPolicy};
 pub use reader::{LogReader, ReaderEvent, ReaderTag};
 pub use slot_stream::{StreamTag, store_model};
 pub use tail::LogTail;

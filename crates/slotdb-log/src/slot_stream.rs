@@ -171,9 +171,9 @@ impl SlotStream {
         }
     }
 
-    /// Reports whether packets queue on the network link that the PUTs use.
-    pub fn set_link_queueing(&mut self, is_queueing: bool) {
-        self.pacer.is_link_queueing = is_queueing;
+    /// Reports how long packets queue on the network link that the PUTs use.
+    pub fn set_link_delay(&mut self, delay: Duration) {
+        self.pacer.set_link_delay(delay);
     }
 
     /// By how much recent PUTs were slower than usual.

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{MAX_CREDIT_LIMIT, WRITE_OVERHEAD_COST};
+use slotdb_log::MAX_LINK_DELAY;
 
-use super::link_delay::MAX_LINK_DELAY;
 use crate::io::PeerLink;
 use crate::wire::{CreditUsage, MIN_CLUSTER_COST};
 

@@ -10,8 +10,6 @@ use std::time::Duration;
 use slotdb_format::ids::Position;
 use slotdb_format::time::Instant;
 
-/// A longer delay shows that the link is saturated.
-pub(super) const MAX_LINK_DELAY: Duration = Duration::from_millis(20);
 /// About 2 s of a busy log.
 const MAX_COMMIT_COUNT: usize = 512;
 

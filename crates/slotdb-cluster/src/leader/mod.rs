@@ -19,7 +19,7 @@ use slotdb_format::log::CompressedEntries;
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::lease::{ClockReading, IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::{Instant, Now, Timestamp};
-use slotdb_log::{EpochEvent, EpochTag, HedgeDelays, LogError, LogWriter, WriterEvent, ZonalStatus};
+use slotdb_log::{EpochEvent, EpochTag, HedgeDelays, LogError, LogWriter, MAX_LINK_DELAY, WriterEvent, ZonalStatus};
 use slotdb_txn::scheduler::Report;
 
 use self::barriers::Barriers;
@@ -28,7 +28,6 @@ use self::epoch::LeaderEpoch;
 use self::fold::FoldTask;
 use self::followers::{Followers, WriterProgress};
 use self::isolation::Isolation;
-use self::link_delay::MAX_LINK_DELAY;
 use self::scheduler_link::SchedulerLink;
 use self::store_watch::StoreWatch;
 use super::clock::LogClock;
@@ -261,7 +260,7 @@ impl Leader {
     fn start_slot(&mut self, now: Instant, closed_at: Instant, time: Timestamp, entries: CompressedEntries) {
         self.scheduler.record_batch();
         let writer = self.epoch.log.get_writer_mut().expect("the scheduler closes a batch only on request");
-        writer.set_link_queueing(self.followers.get_link_delay(now) > MAX_LINK_DELAY);
+        writer.set_link_delay(self.followers.get_link_delay(now));
         // The writer needs only a lower bound of the time at which a slot is created.
         writer.start_slot(closed_at, time, entries);
     }

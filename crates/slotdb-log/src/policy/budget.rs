@@ -3,7 +3,7 @@
 //! The byte limit falls while PUTs queue, and the request rate while PUTs fail. Both recover by a fixed
 //! share in each PUT latency, so they react as fast on a zonal bucket as on a slow regional one.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use slotdb_format::time::Instant;
@@ -15,6 +15,8 @@ const INITIAL_LIMIT_DIVISOR: usize = 3;
 const DECREASE_DIVISOR: usize = 4;
 /// Otherwise it adds this fraction.
 const INCREASE_DIVISOR: usize = 8;
+/// It adds only this fraction within `saturation_range`. A queue shows a round trip late, and must still be short then.
+const SLOW_INCREASE_DIVISOR: usize = 64;
 /// A failure removes about this many requests from those of one PUT latency. So the rate falls only while more than
 /// `RECOVERY_SHARE / FAILURE_WEIGHT` of the PUTs fail: fewer slots are no remedy for failures at random.
 const FAILURE_WEIGHT: f64 = 1.0;
@@ -25,6 +27,8 @@ const RECOVERY_SHARE: f64 = 0.14;
 pub(super) struct RepeatBudget {
     limit_bytes: usize,
     in_flight_bytes: usize,
+    /// From the limit at which the link last stopped queueing to twice that. The link's capacity is probably within it.
+    saturation_range: Range<usize>,
     interval_range: RangeInclusive<Duration>,
     /// The mean time between two PUTs is at least this.
     request_interval: Duration,
@@ -37,6 +41,7 @@ impl RepeatBudget {
         Self {
             limit_bytes: max_limit_bytes / INITIAL_LIMIT_DIVISOR,
             in_flight_bytes: 0,
+            saturation_range: 0..0,
             request_interval: *interval_range.start(),
             interval_range,
             next_request_at: Instant(0),
@@ -51,6 +56,10 @@ impl RepeatBudget {
         self.limit_bytes.saturating_sub(self.in_flight_bytes)
     }
 
+    pub fn is_near_capacity(&self) -> bool {
+        self.saturation_range.contains(&self.limit_bytes)
+    }
+
     pub fn record_put_start(&mut self, byte_count: usize) {
         self.in_flight_bytes += byte_count;
     }
@@ -58,8 +67,10 @@ impl RepeatBudget {
     pub fn record_put_end(&mut self, byte_count: usize, is_link_queueing: bool, max_limit_bytes: usize) {
         if is_link_queueing {
             self.limit_bytes = self.limit_bytes.min(self.in_flight_bytes).saturating_sub(byte_count / DECREASE_DIVISOR);
+            self.saturation_range = self.limit_bytes..self.limit_bytes * 2;
         } else if self.limit_bytes < (max_limit_bytes / INITIAL_LIMIT_DIVISOR).max(self.in_flight_bytes * 2) {
-            self.limit_bytes += byte_count / INCREASE_DIVISOR;
+            self.limit_bytes +=
+                byte_count / if self.is_near_capacity() { SLOW_INCREASE_DIVISOR } else { INCREASE_DIVISOR };
         }
         self.limit_bytes = self.limit_bytes.min(max_limit_bytes);
         self.in_flight_bytes = self.in_flight_bytes.saturating_sub(byte_count);

@@ -56,6 +56,8 @@ impl SlotPolicy {
     }
 }
 
+/// A longer queueing delay shows that a link is saturated.
+pub const MAX_LINK_DELAY: Duration = Duration::from_millis(20);
 /// A slot waits for its entries and for this fraction of `slot_interval`, so that a higher load puts more entries in each slot.
 const EXTRA_WAIT_DIVISOR: u32 = 4;
 /// The most slots in one typical PUT latency. The highest landed slot lags by less, so the default window stays open.
@@ -102,6 +104,13 @@ impl Pacer {
             last_burst_at: None,
             last_success_at: Instant(0),
         }
+    }
+
+    /// A write passes the link's queue twice, so repeats yield at half of `MAX_LINK_DELAY` while they are near the link's
+    /// capacity. Otherwise such a `delay` more likely comes from followers that are short of CPU time.
+    pub fn set_link_delay(&mut self, delay: Duration) {
+        self.is_link_queueing =
+            delay > if self.budget.is_near_capacity() { MAX_LINK_DELAY / 2 } else { MAX_LINK_DELAY };
     }
 
     /// `is_idle` says that no batch is in flight. Callers that wait for their last write then have nothing to add.

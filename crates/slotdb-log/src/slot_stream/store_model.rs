@@ -17,8 +17,6 @@ use crate::policy::SlotPolicy;
 
 const STEP: Duration = Duration::from_micros(50);
 const BATCH_HEADER_BYTES: usize = 200;
-/// A queue of this length on the link is reported to the stream, as a leader's followers would.
-const REPORTED_QUEUE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy)]
 pub enum Load {
@@ -187,7 +185,9 @@ impl<L: Fn(&mut StdRng, f64, f64) -> f64 + Copy, F: Fn(f64) -> f64 + Copy> Model
             return;
         }
         self.is_batch_requested = false;
-        self.stream.set_link_queueing(self.scenario.reports_link_queue && self.link_free_at - now > REPORTED_QUEUE);
+        if self.scenario.reports_link_queue {
+            self.stream.set_link_delay(self.link_free_at - now);
+        }
         let (numbers, sizes): (Vec<SlotNumber>, Vec<_>) = (self.uncommitted.iter())
             .filter(|(_, batch)| !batch.is_durable)
             .map(|(number, batch)| (number, (batch.sent_at, batch.byte_count)))

@@ -111,6 +111,26 @@ fn repeats_yield_to_a_slow_link() {
 }
 
 #[test]
+fn short_link_delay_counts_only_until_the_byte_limit_has_doubled_after_a_long_one() {
+    let mut pacer = Pacer::new(SlotPolicy::default());
+    // Completes `put_count` PUTs of 10 kB while 2 MB stay in flight.
+    pacer.record_put_start(2_000_000);
+    let mut run_puts = |delay_ms, put_count| {
+        for _ in 0..put_count {
+            pacer.set_link_delay(Duration::from_millis(delay_ms));
+            pacer.record_put_start(10_000);
+            pacer.record_put_end(10_000);
+        }
+        pacer.is_link_queueing
+    };
+    let steps = [(15, 1), (25, 200), (0, 2_000), (15, 1), (0, 20_000), (15, 1)];
+    assert_eq!(
+        steps.map(|(delay_ms, put_count)| run_puts(delay_ms, put_count)),
+        [false, true, false, true, false, false]
+    );
+}
+
+#[test]
 fn request_rate_follows_a_store_that_throttles() {
     let report = run_with(|scenario| scenario.get_max_put_rate = |_| 100.0);
     assert_report!(report, report.put_rate < 125.0 && report.p99_ms < 100.0);
