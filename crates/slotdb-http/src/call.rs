@@ -5,6 +5,7 @@
 
 use std::fmt::Display;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,13 +16,16 @@ use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE, ETAG, VARY};
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotdb::json::{ObjectWriter, append_object};
 use slotdb::{Consistency, Database, Position, Timestamp};
 use slotdb_node::Access;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout};
 
+use crate::body_queue::{MAX_BODY_BYTES, MAX_UNQUEUED_BYTES};
 use crate::budget::Reservation;
 use crate::callers::Caller;
 use crate::context::Context;
@@ -34,8 +38,8 @@ pub const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub const IF_MATCH: &str = "If-Match";
 pub const IF_NONE_MATCH: &str = "If-None-Match";
 pub const LAST_EVENT_ID: &str = "Last-Event-ID";
-/// Holds the largest transaction with its values in base64.
-const MAX_BODY_BYTES: usize = 16 << 20;
+/// A body that takes longer than this fraction of the stall timeout to arrive returns its permits to the other requests.
+const SLOW_BODY_DIVISOR: u32 = 256;
 /// The client's default.
 const DEFAULT_TIMEOUT_MS: u64 = 10_000;
 /// A write occupies the node's client until its timeout, even if its caller has gone.
@@ -52,7 +56,10 @@ pub struct Call {
     pub body: Bytes,
     /// From the path and the query, percent-decoded.
     parameters: Vec<(String, String)>,
-    _body_reservation: Reservation,
+    body_reservation: Reservation,
+    body_permits: Vec<OwnedSemaphorePermit>,
+    /// The wait for `body_permits`, which counts against the request's timeout.
+    queue_time: Duration,
 }
 
 impl Call {
@@ -78,17 +85,48 @@ impl Call {
         }
         let source_address = parts.extensions.get::<Option<IpAddr>>().copied().flatten();
         let caller = context.callers.get_caller(access, source_address, &parts.headers);
-        let mut reservation = Reservation::default();
-        let body = match body.is_end_stream() {
-            true => Bytes::new(),
-            false => tokio::time::timeout(context.stall_timeout, read_body(&caller, body, &mut reservation))
-                .await
-                .map_err(|_| {
-                let message = format!("the body did not arrive within {} ms", context.stall_timeout.as_millis());
-                ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
-            })??,
+        let mut call = Self {
+            context,
+            caller,
+            headers: parts.headers,
+            body: Bytes::new(),
+            parameters,
+            body_reservation: Reservation::default(),
+            body_permits: Vec::new(),
+            queue_time: Duration::ZERO,
         };
-        Ok(Self { context, caller, headers: parts.headers, body, parameters, _body_reservation: reservation })
+        if !body.is_end_stream() {
+            call.receive_body(body).await?;
+        }
+        Ok(call)
+    }
+
+    async fn receive_body(&mut self, body: Body) -> Result<(), ApiError> {
+        let (size_bytes, stall_timeout) = (check_body_size(body.size_hint().lower())?, self.context.stall_timeout);
+        if size_bytes > MAX_UNQUEUED_BYTES {
+            let (started_at, max_wait) = (Instant::now(), self.parse_timeout()? / 2);
+            let [own, shared] = &self.caller.body_queues;
+            let acquire = async { vec![own.acquire_permit(size_bytes).await, shared.acquire_permit(size_bytes).await] };
+            let Ok(permits) = timeout(max_wait, acquire).await else {
+                // A caller that is still sending might not read the refusal.
+                _ = timeout(stall_timeout, body.into_data_stream().try_for_each(|_| async { Ok(()) })).await;
+                return Err(ApiError::for_overload("the body waited for earlier ones for half of its timeout"));
+            };
+            (self.body_permits, self.queue_time) = (permits, started_at.elapsed().min(max_wait));
+        }
+        let mut read = pin!(timeout(stall_timeout, read_body(&self.caller, body, &mut self.body_reservation)));
+        let result = match timeout(stall_timeout / SLOW_BODY_DIVISOR, &mut read).await {
+            Ok(result) => result,
+            Err(_) => {
+                self.body_permits.clear();
+                read.await
+            }
+        };
+        self.body = result.map_err(|_| {
+            let message = format!("the body did not arrive within {} ms", stall_timeout.as_millis());
+            ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
+        })??;
+        Ok(())
     }
 
     /// The client with the request's `timeout_ms` and snapshot parameters.
@@ -118,13 +156,17 @@ impl Call {
         Ok(task.await.expect("a write does not panic, and the runtime outlives its tasks")?)
     }
 
-    fn configure_database(&self, database: &Database) -> Result<Database, ApiError> {
+    fn parse_timeout(&self) -> Result<Duration, ApiError> {
         let timeout_ms = self.parse_parameter("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
         if !(1..=MAX_TIMEOUT_MS).contains(&timeout_ms) {
             let message = format!("timeout_ms is {timeout_ms}, but must be from 1 to {MAX_TIMEOUT_MS}");
             return Err(ApiError::for_invalid_input(message));
         }
-        let database = database.with_timeout(Duration::from_millis(timeout_ms));
+        Ok(Duration::from_millis(timeout_ms))
+    }
+
+    fn configure_database(&self, database: &Database) -> Result<Database, ApiError> {
+        let database = database.with_timeout(self.parse_timeout()? - self.queue_time);
         let min_position = self.parse_parameter("min_position")?.map(Position);
         let snapshot = (self.parse_parameter("at_position")?, self.parse_parameter("at_time_ms")?);
         let consistency = match (self.get_parameter("consistency"), min_position, snapshot) {
@@ -263,21 +305,21 @@ fn parse_query(query: &str, known_names: &[&str]) -> Result<Vec<(String, String)
     Ok(parameters)
 }
 
+fn check_body_size(size_bytes: u64) -> Result<usize, ApiError> {
+    if size_bytes > MAX_BODY_BYTES as u64 {
+        let message = format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes");
+        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message));
+    }
+    Ok(size_bytes as usize)
+}
+
 /// Reserves bytes as they arrive, so a declared length alone takes nothing from other callers.
 async fn read_body(caller: &Caller, body: Body, reservation: &mut Reservation) -> Result<Bytes, ApiError> {
-    let check_size = |size_bytes: u64| match size_bytes <= MAX_BODY_BYTES as u64 {
-        true => Ok(()),
-        false => {
-            let message = format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes");
-            Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message))
-        }
-    };
-    check_size(body.size_hint().lower())?;
     let (mut chunks, mut buffer) = (body.into_data_stream(), Vec::new());
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(|error| ApiError::for_invalid_input(format!("cannot read the body: {error}")))?;
         let size_bytes = buffer.len() + chunk.len();
-        check_size(size_bytes as u64)?;
+        check_body_size(size_bytes as u64)?;
         caller.request_budget.reserve_bytes(reservation, size_bytes)?;
         buffer.extend_from_slice(&chunk);
     }

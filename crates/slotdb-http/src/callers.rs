@@ -20,6 +20,7 @@ use slotdb_node::{Access, ClientLabel, NodeHandle, Permission};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use crate::body_queue::BodyQueue;
 use crate::budget::ByteBudget;
 
 const SHARE_COUNT: usize = 256;
@@ -36,6 +37,7 @@ pub struct Callers {
     named_groups: Mutex<HashMap<Arc<str>, Arc<CallerGroup>>>,
     /// Request bodies, unsent results and undecided writes, for all callers together.
     budgets: [ByteBudget; 3],
+    body_queue: BodyQueue,
     json_threads: Arc<Semaphore>,
 }
 
@@ -54,6 +56,8 @@ pub struct Caller {
     pub response_budget: ByteBudget,
     /// A write stays in the client until its verdict or its timeout, even if its caller has gone.
     pub write_budget: ByteBudget,
+    /// Its own and the server's. The first keeps its backlog out of the second, so callers take turns there.
+    pub body_queues: [BodyQueue; 2],
     json_threads: [Arc<Semaphore>; 2],
     json_runtime: Handle,
     /// It names the first address and token that used this share. `first_user` is their hash and the token's level.
@@ -76,6 +80,7 @@ impl Callers {
             default_group: Arc::new(CallerGroup::new(node, Access::ADMIN)),
             named_groups: Mutex::default(),
             budgets: [(); 3].map(|()| ByteBudget::new(max_buffered_bytes)),
+            body_queue: BodyQueue::default(),
             json_threads: Arc::new(Semaphore::new(MAX_JSON_THREADS)),
         }
     }
@@ -99,6 +104,7 @@ impl Callers {
                 request_budget,
                 response_budget,
                 write_budget,
+                body_queues: [BodyQueue::default(), self.body_queue.clone()],
                 json_threads,
                 label,
                 first_user: (hash, access.get_level()),

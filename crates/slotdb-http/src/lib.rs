@@ -5,6 +5,7 @@
 //! embedded client, which owns retries and deduplication. A caller needs no session.
 
 mod access;
+mod body_queue;
 mod budget;
 mod call;
 mod callers;

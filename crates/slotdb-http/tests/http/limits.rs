@@ -116,6 +116,33 @@ async fn abandoned_writes_fill_only_the_share_of_their_caller() {
 }
 
 #[tokio::test]
+async fn large_body_waits_for_unanswered_ones_but_not_for_a_stalled_one() {
+    let cluster = Cluster::start().await;
+    let create_transaction = |timeout_ms: u32| {
+        let body = r#"{"mutations":[{"op":"put","table":"t","key":1,"value":1}]}"#.to_owned() + &" ".repeat(9 << 20);
+        cluster.create_request(0, &format!("POST /v1/transactions?timeout_ms={timeout_ms}")).body(body)
+    };
+    let headers = "POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nContent-Length: 16000000\r\n\r\n";
+    let _stalled_stream = send_text(&cluster, headers).await;
+    expect_status(create_transaction(20_000), 200).await;
+
+    let fault_id = cluster.emulator.add_fault(Fault::new(FaultKind::InternalError)).unwrap();
+    // Each waits for the bucket. One that was slow to send holds no permit, so the pair is repeated.
+    let find_refusal = async {
+        loop {
+            let (first, second) = tokio::join!(create_transaction(400).send(), create_transaction(400).send());
+            let texts = [first.unwrap().text().await.unwrap(), second.unwrap().text().await.unwrap()];
+            if texts.iter().any(|text| text.contains("waited for earlier ones")) {
+                break;
+            }
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, find_refusal).await.expect("two bodies of 9 MiB exceed their class's limit");
+    cluster.emulator.remove_fault(fault_id).unwrap();
+    wait_until_response(|| create_transaction(20_000), 200).await;
+}
+
+#[tokio::test]
 async fn a_rejection_omits_a_row_that_the_budget_cannot_hold() {
     let cluster = Cluster::start_with_options(|options| options.max_buffered_bytes = 1_400_000).await;
     for (key, value_bytes, has_row) in [(1, 500_000, true), (2, 1_000_000, false)] {
