@@ -1,10 +1,10 @@
 //! Finds the latest version of the [abort list](crate::abort_list).
 
 use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::time::Instant;
 use slotdb_log::{Backoff, LogError};
 
-use crate::abort_list::AbortList;
 use crate::effects::Effects;
 use crate::operation::{AbortListTag, ListCheck, Operation};
 

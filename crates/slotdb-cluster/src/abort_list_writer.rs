@@ -1,10 +1,10 @@
 //! Writes the next version of the [abort list](crate::abort_list), on the version that the reader knows.
 
 use slotdb_format::store::StoreResponse;
+use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::time::Instant;
 use slotdb_log::Backoff;
 
-use crate::abort_list::AbortList;
 use crate::abort_list_reader::AbortListReader;
 use crate::effects::Effects;
 use crate::operation::{ListCheck, ListWrite, Operation, ResolverTag};

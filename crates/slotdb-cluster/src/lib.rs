@@ -4,7 +4,6 @@
 //! That one path serves forwarded, queued and retried intents alike, so leaders never reply to
 //! submissions, and a change of leader only means sending them again.
 
-mod abort_list;
 mod abort_list_reader;
 mod abort_list_writer;
 mod announcements;
@@ -52,7 +51,6 @@ use slotdb_format::time::{Instant, Now};
 use slotdb_log::{LogError, ReaderEvent, WriterEvent};
 use slotdb_txn::Checkpoint;
 
-pub use abort_list::create_closing_request;
 pub use config::{NodeConfig, NodeTuning};
 pub use decode_job::{DecodeJob, DecodeResult};
 pub use io::{CloseCause, Input, OperationId, Output, PeerLink};

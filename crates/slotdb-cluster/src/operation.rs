@@ -2,10 +2,9 @@
 
 use slotdb_format::ids::IntentId;
 use slotdb_format::store::InboxName;
+use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::time::Instant;
 use slotdb_log::{EpochTag, ReaderTag};
-
-use crate::abort_list::AbortList;
 
 pub(crate) enum Operation {
     ReadLog(ReaderTag),

@@ -11,11 +11,11 @@ use slotdb_format::ids::{IntentId, Sequence};
 use slotdb_format::model::{self, Intent, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::StoreResponse;
+use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::EncodedSubmission;
 use slotdb_txn::{IntentStatus, LoadedRecords};
 
-use super::abort_list::AbortList;
 use super::abort_list_reader::AbortListReader;
 use super::effects::Effects;
 use super::inbox_search::{InboxSearch, SearchError};

@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use slotdb_format::ids::IntentId;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::StoreResponse;
+use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::time::Instant;
 use slotdb_format::writer_day::WriterDay;
 
-use crate::abort_list::AbortList;
 use crate::abort_list_reader::AbortListReader;
 use crate::abort_list_writer::AbortListWriter;
 use crate::effects::Effects;

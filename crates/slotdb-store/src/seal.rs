@@ -5,10 +5,10 @@
 
 use futures::TryStreamExt;
 use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest};
-use slotdb_cluster::create_closing_request;
 use slotdb_format::ids::Position;
 use slotdb_format::log::{DatabaseSeal, Slot};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest};
+use slotdb_format::stored::abort_list::create_closing_request;
 use slotdb_history::UncopiedBatches;
 use slotdb_log::LogTail;
 

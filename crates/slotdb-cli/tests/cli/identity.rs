@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use slotdb::{ConnectOptions, Database, Error, RefusalReason, Route, TableOptions};
-use slotdb_cluster::create_closing_request;
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
 use slotdb_format::store::StoreResponse;
+use slotdb_format::stored::abort_list::create_closing_request;
 use slotdb_store::{Bucket, BucketOptions};
 
 use crate::process::{Output, SECRET_ACCESS_KEY, Server, create_command};

@@ -9,19 +9,19 @@
 //! - Objects are numbered from 0 without gaps and are never deleted. Format 2 created one for each version. An object
 //!   of a later format is the last: each version replaces it by `If-Match`, and a node of format 2 stops at it.
 //! - Every id of an earlier version is in a later one, or was decided at or before its `position`.
-//! - `first_writer_day` never falls. It lists all ids dated before it, for a [retirement](crate::retirement).
+//! - `first_writer_day` never falls. It lists all ids dated before it, for a retirement.
 
 use std::collections::BTreeSet;
 
+use crate::codec::{DecodeError, ObjectKind, decode_object, encode_object, get_format_version};
+use crate::ids::{IntentId, Position};
+use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::store::{ObjectName, PutCondition, StoreRequest, StoredObject};
+use crate::writer_day::WriterDay;
 use serde::{Deserialize, Serialize};
-use slotdb_format::codec::{DecodeError, ObjectKind, decode_object, encode_object, get_format_version};
-use slotdb_format::ids::{IntentId, Position};
-use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoredObject};
-use slotdb_format::writer_day::WriterDay;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct AbortList {
+pub struct AbortList {
     pub position: Position,
     pub intent_ids: BTreeSet<IntentId>,
     pub first_writer_day: WriterDay,
