@@ -12,12 +12,12 @@ pub struct ConfirmationArgs {
 }
 
 impl ConfirmationArgs {
-    /// Fails unless `question` is answered with yes, or is not asked.
-    pub async fn require_confirmation(&self, question: &str) -> anyhow::Result<()> {
+    /// Fails unless `prompt` is answered with yes, or is not asked.
+    pub async fn require_confirmation(&self, prompt: &str) -> anyhow::Result<()> {
         if self.yes || !std::io::stdin().is_terminal() {
             return Ok(());
         }
-        eprint!("{question} [y/N] ");
+        eprint!("{prompt} [y/N] ");
         let answer = tokio::task::spawn_blocking(|| std::io::stdin().lines().next().transpose()).await??;
         let is_confirmed = answer.is_some_and(|answer| matches!(&*answer.trim().to_lowercase(), "y" | "yes"));
         ensure!(is_confirmed, "the command was not confirmed; nothing has changed");

@@ -60,7 +60,7 @@ impl AbortListReader {
     }
 
     pub fn run_due_work(&mut self, now: Instant, effects: &mut Effects) {
-        if self.completed < self.requested && effects.is_due(now, self.retry.due_at) {
+        if self.completed < self.requested && effects.poll_deadline(now, self.retry.due_at) {
             self.retry.start_hedged_attempt(now, effects.store_latency.get.get_hedge_delay());
             let number = self.find_last_number().unwrap_or(self.object_count + (1 << self.stride_exponent) / 4);
             let operation = Operation::ReadAbortList(AbortListTag { number, check: self.requested });

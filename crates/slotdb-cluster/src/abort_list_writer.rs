@@ -18,7 +18,7 @@ pub(super) struct AbortListWriter {
 
 impl AbortListWriter {
     pub fn is_ready(&self, now: Instant, reader: &AbortListReader, effects: &mut Effects) -> bool {
-        effects.is_due(now, self.retry.due_at)
+        effects.poll_deadline(now, self.retry.due_at)
             && self.check.is_none_or(|check| reader.is_complete(check))
             && reader.get_write_target().is_some()
     }

@@ -82,7 +82,7 @@ impl Effects {
     }
 
     /// Whether `deadline` has passed. If it has not, the node wakes then.
-    pub fn is_due(&mut self, now: Instant, deadline: Instant) -> bool {
+    pub fn poll_deadline(&mut self, now: Instant, deadline: Instant) -> bool {
         if now < deadline {
             self.wake_at(deadline);
         }

@@ -91,7 +91,7 @@ impl InboxWriter {
         }
         if !self.listed.is_empty()
             && self.unstored.len() < MAX_OBJECTS_IN_FLIGHT
-            && effects.is_due(now, self.next_object_at)
+            && effects.poll_deadline(now, self.next_object_at)
             && let Some(submissions) = self.listed.take_group()
         {
             let bytes = submissions.encode_inbox_object();
@@ -102,7 +102,7 @@ impl InboxWriter {
             effects.wake_at(self.next_object_at);
         }
         for (&object_number, object) in &mut self.unstored {
-            if effects.is_due(now, object.retry.due_at) {
+            if effects.poll_deadline(now, object.retry.due_at) {
                 let hedge_delay = effects.store_latency.put.get_hedge_delay();
                 object.retry.start_hedged_attempt(now, hedge_delay + get_transfer_time(object.bytes.len()));
                 let name = InboxName { node_id: self.node_id, number: self.numbering.allocate_number() };

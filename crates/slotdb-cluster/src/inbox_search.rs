@@ -96,7 +96,7 @@ impl InboxSearch {
             .map(|(&(number, node_id), object)| (Some(InboxName { node_id, number }), &mut object.retry));
         let read_count = if self.is_throttled { 1 } else { MAX_CONCURRENT_READS };
         for (name, retry) in listing.into_iter().chain(reads.take(read_count)) {
-            if effects.is_due(now, retry.due_at) {
+            if effects.poll_deadline(now, retry.due_at) {
                 let latency = if name.is_some() { &effects.store_latency.get } else { &effects.store_latency.list };
                 retry.start_hedged_attempt(now, latency.get_hedge_delay());
                 effects.wake_at(retry.due_at);

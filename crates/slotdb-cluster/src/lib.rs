@@ -223,12 +223,12 @@ impl Node {
         }
         self.run_role(now)?;
         self.reads.run_due_work((instant, &self.clock), &self.replica, &mut self.effects);
-        let has_checkpoint_duty = match &self.role {
-            Role::Leader(leader) => leader.has_checkpoint_duty(),
-            Role::Follower(follower) => follower.has_checkpoint_duty(),
+        let is_checkpointer = match &self.role {
+            Role::Leader(leader) => leader.is_checkpointer(),
+            Role::Follower(follower) => follower.is_checkpointer(),
             Role::Stopped => false,
         };
-        self.replica.run_due_work(instant, has_checkpoint_duty, &mut self.effects);
+        self.replica.run_due_work(instant, is_checkpointer, &mut self.effects);
         Ok(())
     }
 

@@ -178,7 +178,7 @@ impl Reads {
             Some(arrived_at) => (self.requested_at + interval).max(arrived_at + Duration::from_micros(1)),
             None => self.requested_at + BARRIER_RETRY_INTERVAL,
         };
-        effects.is_due(now, due_at).then(|| {
+        effects.poll_deadline(now, due_at).then(|| {
             // A barrier covers only reads that arrived strictly before it was requested.
             self.unrequested_since = self.waiting.last().filter(|read| read.received_at == now).map(|_| now);
             self.requested_at = now;
@@ -192,7 +192,7 @@ impl Reads {
     /// Each scan of the waiting reads makes the request due again, so a lost one is repeated.
     pub fn poll_advance_request(&mut self, now: Instant, effects: &mut Effects) -> Option<PeerMessage> {
         let min_time = self.awaited_time?;
-        effects.is_due(now, self.advance_requested_at + BARRIER_INTERVAL).then(|| {
+        effects.poll_deadline(now, self.advance_requested_at + BARRIER_INTERVAL).then(|| {
             (self.awaited_time, self.advance_requested_at) = (None, now);
             PeerMessage::AdvanceLog { min_time }
         })

@@ -299,7 +299,7 @@ impl Replica {
         }
     }
 
-    pub fn run_due_work(&mut self, now: Instant, has_checkpoint_duty: bool, effects: &mut Effects) {
+    pub fn run_due_work(&mut self, now: Instant, is_checkpointer: bool, effects: &mut Effects) {
         if now >= self.warm_at {
             self.warm_writer_records(now, Some(LoadedRecords::default()), effects);
         }
@@ -328,7 +328,7 @@ impl Replica {
         }
         let is_repeat = now - self.checkpoint_requested_at >= CHECKPOINT_REQUEST_INTERVAL;
         let is_unrequested = self.sealed_position > self.requested_position;
-        if has_checkpoint_duty && self.needs_checkpoint() && (is_unrequested || is_repeat) {
+        if is_checkpointer && self.needs_checkpoint() && (is_unrequested || is_repeat) {
             self.request_checkpoint(now, is_repeat, effects);
         }
     }

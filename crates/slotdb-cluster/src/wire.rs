@@ -161,7 +161,7 @@ pub struct Heartbeat {
     pub rank: u32,
     /// In order of rank.
     pub standby_addresses: Vec<String>,
-    pub has_checkpoint_duty: bool,
+    pub is_checkpointer: bool,
     pub follower_count: u32,
     /// How long the store has answered none of the leader's PUTs.
     pub store_silence: Duration,

@@ -22,7 +22,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_store::{
     CheckpointService, ObjectClient, StorageConfig, create_table_cache, start_checkpointer, start_engine,
 };
-use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
+use slotdb_txn::{Checkpoint, KeyProbe, LoadedRecords, Sequencer, State};
 
 const CHECKPOINT_MS: u64 = 5000;
 const HOUR_MS: u64 = 3_600_000;
@@ -141,7 +141,7 @@ async fn sequence_batch(
     for (sequence, operation) in (cursor.head.position.0 + 1..).map(Sequence).zip(operations) {
         let intent = Intent { id: IntentId { writer_id: WriterId(1), sequence }, settled_below: sequence, operation };
         let (submission, mut loaded) = (Submission { unfolded: Vec::new(), intent }, LoadedRecords::default());
-        while let Err(request) = sequencer.sequence_submission(&submission, Probe::default(), &loaded, time) {
+        while let Err(request) = sequencer.sequence_submission(&submission, KeyProbe::default(), &loaded, time) {
             loaded = request.execute().await?;
         }
     }

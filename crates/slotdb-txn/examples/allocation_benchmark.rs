@@ -11,7 +11,7 @@ use slotdb_format::ids::{IntentId, Sequence, WriterId};
 use slotdb_format::log::Batch;
 use slotdb_format::model::*;
 use slotdb_format::time::Timestamp;
-use slotdb_txn::{Checkpoint, LoadRequest, LoadedRecords, Probe, Sequencer, State};
+use slotdb_txn::{Checkpoint, KeyProbe, LoadRequest, LoadedRecords, Sequencer, State};
 
 /// Eight groups fill a row, and leave one seat that no later buyer can use.
 const SEATS_PER_ROW: u32 = 33;
@@ -35,7 +35,8 @@ impl Leader {
             let mut loaded = LoadedRecords::default();
             loop {
                 let start = Instant::now();
-                let result = self.sequencer.sequence_submission(&submission, Probe::default(), &loaded, Timestamp(1));
+                let result =
+                    self.sequencer.sequence_submission(&submission, KeyProbe::default(), &loaded, Timestamp(1));
                 sequencer_time += start.elapsed();
                 let Err(request) = result else { break };
                 loaded = execute_load(request, &mut load_time);

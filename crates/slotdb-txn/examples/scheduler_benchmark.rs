@@ -17,7 +17,7 @@ use slotdb_format::model::*;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
 use slotdb_txn::scheduler::*;
-use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
+use slotdb_txn::{Checkpoint, KeyProbe, LoadedRecords, Sequencer, State};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 #[global_allocator]
@@ -154,7 +154,7 @@ fn create_state() -> State {
         let operation = Operation::CreateTable { name: name.into(), options: TableOptions { direct: false } };
         let submission = create_submission(WRITER_COUNT, sequence, operation);
         let result =
-            sequencer.sequence_submission(&submission, Probe::default(), &LoadedRecords::default(), Timestamp(1));
+            sequencer.sequence_submission(&submission, KeyProbe::default(), &LoadedRecords::default(), Timestamp(1));
         result.expect("an empty state needs no load");
     }
     let (time, entries) = sequencer.take_batch().expect("the tables have entries");

@@ -14,7 +14,7 @@ use slotdb_format::ids::{IntentId, Position, Sequence, WriterId};
 use slotdb_format::log::{Batch, LogCursor, LogHead, StoredOutcome};
 use slotdb_format::model::*;
 use slotdb_format::time::Timestamp;
-use slotdb_txn::{BatchWrites, Checkpoint, LoadedRecords, Probe, Sequencer, State, WriteSummary};
+use slotdb_txn::{BatchWrites, Checkpoint, KeyProbe, LoadedRecords, Sequencer, State, WriteSummary};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 #[global_allocator]
@@ -70,7 +70,7 @@ fn measure_writes(description: &str, intent_count: u64, create_operation: impl F
     for (number, (name, direct)) in (0..).zip([("orders", true), ("seats", false)]) {
         let operation = Operation::CreateTable { name: name.into(), options: TableOptions { direct } };
         sequencer
-            .sequence_submission(&create_submission(number, operation), Probe::default(), &loaded, Timestamp(0))
+            .sequence_submission(&create_submission(number, operation), KeyProbe::default(), &loaded, Timestamp(0))
             .unwrap();
     }
     for first_number in (0..intent_count).step_by(INTENTS_PER_BATCH as usize) {
@@ -81,7 +81,7 @@ fn measure_writes(description: &str, intent_count: u64, create_operation: impl F
         sequence_times.push(measure_time(|| {
             for submission in &submissions {
                 sequencer
-                    .sequence_submission(submission, Probe::default(), &loaded, Timestamp(first_number / 300))
+                    .sequence_submission(submission, KeyProbe::default(), &loaded, Timestamp(first_number / 300))
                     .unwrap();
             }
         }));

@@ -13,7 +13,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::Layer;
 
 use super::keyspace::CONFLICTS;
-use super::load::{Loader, Missing, ValueNeed};
+use super::load::{Deferred, Loader, ValueNeed};
 use super::snapshot::LayerStack;
 use super::state_view::KeyWatches;
 use super::writers::WriterRecords;
@@ -213,7 +213,7 @@ impl State {
         let mut loader = Loader::new(loaded);
         let Snapshot { stack, time, .. } = &self.view.head;
         let status = self.writers.get_status(intent_id, *time, &stack.checkpoint, &mut loader);
-        status.map_err(|Missing| loader.into_request(&stack.checkpoint))
+        status.map_err(|Deferred| loader.into_request(&stack.checkpoint))
     }
 
     /// Whether no further id of the writer may be aborted. Valid after `get_intent_status` has returned `NotApplied`.
@@ -225,7 +225,7 @@ impl State {
     /// first intents after a takeover need no load. A follower calls it about once a second.
     pub fn warm_writer_records(&mut self, loaded: &LoadedRecords) -> Result<(), LoadRequest> {
         let (checkpoint, mut loader) = (&self.view.head.stack.checkpoint, Loader::new(loaded));
-        self.writers.complete_records(checkpoint, &mut loader).map_err(|Missing| loader.into_request(checkpoint))
+        self.writers.complete_records(checkpoint, &mut loader).map_err(|Deferred| loader.into_request(checkpoint))
     }
 
     pub fn admit_direct_insert(&self, insert: &Insert, loaded: &LoadedRecords) -> Result<DirectAdmission, LoadRequest> {
@@ -245,7 +245,7 @@ impl State {
         match self.view.get_record(&key, ValueNeed::NEVER, &mut loader) {
             Ok(None) => Ok(DirectAdmission::Allowed(table.keyspace)),
             Ok(Some(_)) => Ok(DirectAdmission::NeedsVerdict),
-            Err(Missing) => Err(loader.into_request(self.get_checkpoint())),
+            Err(Deferred) => Err(loader.into_request(self.get_checkpoint())),
         }
     }
 

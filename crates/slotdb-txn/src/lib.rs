@@ -33,7 +33,7 @@ pub use committed::{DirectAdmission, State};
 pub use load::{LoadRequest, LoadedRecords};
 pub use partial_state::PartialState;
 pub use query::find_key_results;
-pub use sequencer::{BackgroundStep, Probe, Sequencer};
+pub use sequencer::{BackgroundStep, KeyProbe, Sequencer};
 pub use snapshot::Snapshot;
 pub use state_view::StateView;
 pub use summary::WriteSummary;

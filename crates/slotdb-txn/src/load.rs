@@ -79,9 +79,10 @@ struct LoadedData {
     is_truncated: bool,
 }
 
-/// A read needs I/O. The [`Loader`] has recorded it.
+/// The operation must be attempted again: it needs the reads that the [`Loader`] has recorded, or it has used up
+/// the work that one attempt may do.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Missing;
+pub(super) struct Deferred;
 
 pub(super) struct Loader<'a> {
     loaded: &'a LoadedRecords,
@@ -94,15 +95,15 @@ impl<'a> Loader<'a> {
     }
 
     /// For a key that a checkpoint can change without a log entry, such as a writer's record.
-    pub fn get(&mut self, checkpoint: &Checkpoint, key: &StateKey) -> Result<Option<Record>, Missing> {
+    pub fn get(&mut self, checkpoint: &Checkpoint, key: &StateKey) -> Result<Option<Record>, Deferred> {
         let is_current = |loaded: &LoadedRecord| loaded.watch.position == checkpoint.get_position();
         self.find_record(checkpoint, key, ValueNeed::ALWAYS, is_current)
     }
 
     /// For a key that `state`'s layers do not have. Unless `need` applies, the record may lack its value.
-    pub fn get_row(&mut self, state: &StateView, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Missing> {
+    pub fn get_row(&mut self, state: &StateView, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Deferred> {
         let is_current = |loaded: &LoadedRecord| loaded.watch.is_current(state, key, loaded.key_index);
-        self.find_record(state.get_checkpoint(), key, need, is_current).inspect_err(|Missing| {
+        self.find_record(state.get_checkpoint(), key, need, is_current).inspect_err(|Deferred| {
             self.needs.watches.get_or_insert_with(|| state.key_watches.clone());
         })
     }
@@ -113,7 +114,7 @@ impl<'a> Loader<'a> {
         key: &StateKey,
         need: ValueNeed,
         is_current: impl Fn(&LoadedRecord) -> bool,
-    ) -> Result<Option<Record>, Missing> {
+    ) -> Result<Option<Record>, Deferred> {
         let loaded = self.loaded.0.as_ref().and_then(|data| data.records.get(key)).filter(|loaded| is_current(loaded));
         if let Some(record) = loaded.and_then(|loaded| loaded.get_record(need)) {
             self.needs.used_keys.push(key.clone());
@@ -122,7 +123,7 @@ impl<'a> Loader<'a> {
         let cached = if need.is_never() { None } else { checkpoint.reader.get_cached(key) };
         cached.or_else(|| convert_header(checkpoint.reader.get_cached_header(key)?, need)).ok_or_else(|| {
             self.needs.missing_keys.push((key.clone(), need));
-            Missing
+            Deferred
         })
     }
 
@@ -134,7 +135,7 @@ impl<'a> Loader<'a> {
         keyspace: KeyspaceId,
         start: &Bytes,
         limit: usize,
-    ) -> Result<(Run, Position), Missing> {
+    ) -> Result<(Run, Position), Deferred> {
         let checkpoint = state.get_checkpoint();
         if checkpoint.is_empty() {
             return Ok((Run::default(), checkpoint.get_position()));
@@ -155,7 +156,7 @@ impl<'a> Loader<'a> {
         let range = KeyRange { start: start.clone(), ..KeyRange::all() };
         let limit = checkpoint.reader.get_load_page_limit();
         self.needs.missing_scans.push(ScanRequest { keyspace, range, is_reverse: false, limit });
-        Err(Missing)
+        Err(Deferred)
     }
 
     /// The result of an earlier [`Self::request_expiry_search`].
@@ -163,9 +164,9 @@ impl<'a> Loader<'a> {
         self.loaded.0.as_ref()?.next_expiries.get(checked)
     }
 
-    pub fn request_expiry_search(&mut self, search: ExpirySearch) -> Missing {
+    pub fn request_expiry_search(&mut self, search: ExpirySearch) -> Deferred {
         self.needs.expiry_searches.push(search);
-        Missing
+        Deferred
     }
 
     /// The result of an earlier [`Self::request_listing`].
@@ -173,11 +174,11 @@ impl<'a> Loader<'a> {
         self.loaded.0.as_ref()?.listings.get(listed).map(Arc::as_ref)
     }
 
-    pub fn request_listing(&mut self, request: ListingRequest) -> Missing {
+    pub fn request_listing(&mut self, request: ListingRequest) -> Deferred {
         if self.needs.listings.iter().all(|earlier| earlier.listed != request.listed) {
             self.needs.listings.push(request);
         }
-        Missing
+        Deferred
     }
 
     /// Adds the sorting of `keyspace` in `layers` to the load, because it would take too long on this thread.
@@ -185,15 +186,15 @@ impl<'a> Loader<'a> {
         &mut self,
         layers: impl IntoIterator<Item = &'b Arc<Layer>>,
         keyspace: KeyspaceId,
-    ) -> Missing {
+    ) -> Deferred {
         self.needs.sorts.extend(layers.into_iter().map(|layer| (layer.clone(), keyspace)));
-        Missing
+        Deferred
     }
 
     /// Adds `task`, which delivers its own result, to the load.
-    pub fn request_task(&mut self, task: impl Future<Output = Result<(), LoadError>> + Send + 'static) -> Missing {
+    pub fn request_task(&mut self, task: impl Future<Output = Result<(), LoadError>> + Send + 'static) -> Deferred {
         self.needs.tasks.push(Box::pin(task));
-        Missing
+        Deferred
     }
 
     pub fn into_request(self, checkpoint: &Checkpoint) -> LoadRequest {

@@ -30,12 +30,12 @@ const RECORD_OVERHEAD_BYTES: usize = 1024;
 /// An expiry entry is not decoded, and a checkpoint must pass more of them than it adds.
 const EXPIRY_OVERHEAD_BYTES: usize = 128;
 const PAGE_RECORDS: usize = 4096;
-/// Holds the [`Progress`]. It sorts before every writer id.
+/// Holds the [`SweepProgress`]. It sorts before every writer id.
 const PROGRESS_KEY: StateKey = StateKey { keyspace: WRITERS, key: Bytes::new() };
 
 /// Part of the stored format. A checkpoint of format 1 has none, which means the default.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Progress {
+struct SweepProgress {
     writer_pass_due_at: Timestamp,
     /// The last key that each pass has read; empty before the first.
     last_writer_key: Bytes,
@@ -79,7 +79,7 @@ pub(super) async fn sweep_records(
     has_intents: bool,
 ) -> Result<SweepStep, LoadError> {
     let stored = reader.get(&PROGRESS_KEY).await?;
-    let previous: Progress = stored.map(|record| decode_stored_value(&record.value)).unwrap_or_default();
+    let previous: SweepProgress = stored.map(|record| decode_stored_value(&record.value)).unwrap_or_default();
     let (mut progress, mut changes) = (previous.clone(), Vec::new());
     let required = Coverage {
         drop_position: catalog.get_last_drop_position(),
@@ -115,7 +115,7 @@ pub(super) async fn sweep_records(
     }
     let is_pending = !progress.last_writer_key.is_empty() || progress.erasure != ErasurePass::Finished(required);
     let is_due_time_alone =
-        progress == Progress { writer_pass_due_at: progress.writer_pass_due_at, ..previous.clone() };
+        progress == SweepProgress { writer_pass_due_at: progress.writer_pass_due_at, ..previous.clone() };
     if progress != previous && (has_intents || !changes.is_empty() || !is_due_time_alone) {
         changes.push((PROGRESS_KEY, Some(Record { version: head.position, value: encode_stored_value(&progress) })));
     }
@@ -126,7 +126,7 @@ pub(super) async fn sweep_records(
     Ok(SweepStep { changes, is_pending, swept_position })
 }
 
-impl Progress {
+impl SweepProgress {
     /// Starts a pass unless the last one has the `required` coverage. No running pass is restarted, or frequent
     /// purges would let none finish.
     fn start_erasure(&mut self, required: Coverage) {

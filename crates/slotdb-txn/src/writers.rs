@@ -15,7 +15,7 @@ use slotdb_format::time::Timestamp;
 
 use super::Checkpoint;
 use super::keyspace::create_writer_key;
-use super::load::{Loader, Missing};
+use super::load::{Deferred, Loader};
 use super::writer_record::{IntentStatus, WriterRecord};
 
 /// A record that a checkpoint covers leaves memory after this much log time without use, or at
@@ -85,7 +85,7 @@ impl WriterRecords {
         time: Timestamp,
         checkpoint: &Checkpoint,
         loader: &mut Loader<'_>,
-    ) -> Result<IntentStatus, Missing> {
+    ) -> Result<IntentStatus, Deferred> {
         let create_writer = || CachedWriter { last_time: time, ..CachedWriter::default() };
         let writer = self.writers.entry(writer_id).or_insert_with(create_writer);
         if writer.sequenced.contains_sequence(sequence) {
@@ -120,7 +120,7 @@ impl WriterRecords {
     }
 
     /// Completes a bounded number of records. `loader` collects those that need I/O.
-    pub fn complete_records(&mut self, checkpoint: &Checkpoint, loader: &mut Loader<'_>) -> Result<(), Missing> {
+    pub fn complete_records(&mut self, checkpoint: &Checkpoint, loader: &mut Loader<'_>) -> Result<(), Deferred> {
         let incomplete = self.writers.iter_mut().filter(|(_, writer)| !writer.is_complete).take(MAX_WARMUP_WRITERS);
         let results = incomplete.map(|(writer_id, writer)| writer.merge_stored_record(*writer_id, checkpoint, loader));
         results.reduce(Result::and).unwrap_or(Ok(()))
@@ -146,7 +146,7 @@ impl CachedWriter {
         writer_id: WriterId,
         checkpoint: &Checkpoint,
         loader: &mut Loader<'_>,
-    ) -> Result<(), Missing> {
+    ) -> Result<(), Deferred> {
         if let Some(stored) = loader.get(checkpoint, &create_writer_key(writer_id))? {
             Arc::make_mut(&mut self.record).merge(&WriterRecord::decode(&stored.value));
         }

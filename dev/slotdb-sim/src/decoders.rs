@@ -19,7 +19,7 @@ use slotdb_format::log::{Batch, Entry, Floor, Slot};
 use slotdb_format::model::{Intent, Query, Submission};
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{ClientRequest, ClientResponse, Hello, HelloResponse};
-use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
+use slotdb_txn::{Checkpoint, KeyProbe, LoadedRecords, Sequencer, State};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::simulation::{Scenario, Simulation};
@@ -131,7 +131,8 @@ fn create_state(last_submission: Option<&Submission>) -> State {
         Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } }
     });
     for submission in schema.chain(last_submission.cloned()) {
-        let mut sequence = |loaded| sequencer.sequence_submission(&submission, Probe::default(), &loaded, Timestamp(1));
+        let mut sequence =
+            |loaded| sequencer.sequence_submission(&submission, KeyProbe::default(), &loaded, Timestamp(1));
         let result =
             sequence(LoadedRecords::default()).or_else(|request| sequence(block_on(request.execute()).unwrap()));
         assert!(result.is_ok(), "an empty checkpoint needs at most the load of the range checks");

@@ -63,8 +63,8 @@ pub async fn purge_history(
 ) -> anyhow::Result<ExitCode> {
     let database = connection.connect().await?;
     let end = args.before_position.map_or("now".to_owned(), |position| format!("position {position}"));
-    let question = format!("Erase all history and all conflicts before {end}? Nothing can then restore them.");
-    args.confirmation.require_confirmation(&question).await?;
+    let prompt = format!("Erase all history and all conflicts before {end}? Nothing can then restore them.");
+    args.confirmation.require_confirmation(&prompt).await?;
     let position = database.start_purge(args.before_position.map(Position)).await?;
     eprintln!("erasing the history before position {position}; this continues if the command is interrupted");
 

@@ -43,8 +43,8 @@ pub async fn run_seal(args: SealArgs, source: &Source, printer: &mut Printer) ->
 pub(super) async fn confirm_seal(confirmation: &ConfirmationArgs, source: &Source) -> anyhow::Result<()> {
     ensure!(!source.is_regional_only, "a seal must keep every acknowledged write, so it cannot use --regional-only");
     let url = &source.args.bucket;
-    let question = format!("Seal {url}? It will refuse every read and write, and this cannot be undone.");
-    confirmation.require_confirmation(&question).await
+    let prompt = format!("Seal {url}? It will refuse every read and write, and this cannot be undone.");
+    confirmation.require_confirmation(&prompt).await
 }
 
 /// Returns the last position of the log. Succeeds again for the same `successor`.

@@ -90,13 +90,13 @@ impl LeaseWatch {
         timeout: Duration,
         effects: &mut Effects,
     ) {
-        if self.request.is_some_and(|(_, sent_at)| !effects.is_due(now, sent_at + timeout)) {
+        if self.request.is_some_and(|(_, sent_at)| !effects.poll_deadline(now, sent_at + timeout)) {
             return;
         }
         let (tag, request) = if let Some(request) = acquisition {
             (self.observed, self.is_acquisition_unknown, self.next_read_at) = (None, true, now);
             (LeaseTag::Acquire, request)
-        } else if effects.is_due(now, self.next_read_at) {
+        } else if effects.poll_deadline(now, self.next_read_at) {
             self.next_read_at = now + POLL_INTERVAL;
             (LeaseTag::Read, StoreRequest::Get(ObjectName::Lease))
         } else {

@@ -156,14 +156,14 @@ impl Links {
                 effects.push(Output::Disconnect(link));
                 contact.state = ContactState::Unknown;
             }
-            if contact.link.is_none() && effects.is_due(now, contact.connect_at) {
+            if contact.link.is_none() && effects.poll_deadline(now, contact.connect_at) {
                 contact.link = Some(effects.connect(contact.address.clone()));
                 (contact.active_at, contact.pinged_at) = (now, None);
             }
             let Some(link) = contact.link else { continue };
             let is_idle = schedule.leader_link.is_some_and(|leader_link| leader_link != link);
             let interval = if is_idle { LINK_TIMEOUT / 3 } else { schedule.interval };
-            if contact.pinged_at.is_some_and(|pinged_at| !effects.is_due(now, pinged_at + interval)) {
+            if contact.pinged_at.is_some_and(|pinged_at| !effects.poll_deadline(now, pinged_at + interval)) {
                 continue;
             }
             contact.pinged_at = Some(now);

@@ -162,8 +162,8 @@ impl Follower {
         }
     }
 
-    pub fn has_checkpoint_duty(&self) -> bool {
-        self.get_responsive_session().is_some_and(|session| session.heartbeat.has_checkpoint_duty)
+    pub fn is_checkpointer(&self) -> bool {
+        self.get_responsive_session().is_some_and(|session| session.heartbeat.is_checkpointer)
     }
 
     /// Whether submissions that went through a relay must be sent again.
@@ -315,7 +315,7 @@ impl Follower {
     /// Starts a search when the leader's link has closed or its silence has timed out. Returns whether it has timed out.
     fn update_search(&mut self, now: Instant, timeouts: &mut Timeouts, effects: &mut Effects) -> bool {
         let silence_timeout = self.get_silence_timeout(timeouts);
-        let is_silent = effects.is_due(now, self.silence_started_at + silence_timeout);
+        let is_silent = effects.poll_deadline(now, self.silence_started_at + silence_timeout);
         if self.search.is_none() && (is_silent || self.session.is_none()) {
             tracing::info!(is_silent, silence = ?(now - self.silence_started_at), timeout = ?silence_timeout, "lost the leader");
             // A standby's takeover normally ends the search before the lease could name it.

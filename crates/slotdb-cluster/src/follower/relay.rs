@@ -111,7 +111,7 @@ impl Relay {
     pub fn run_due_work(&mut self, now: Instant, timeouts: &Timeouts, replica: &Replica, effects: &mut Effects) {
         let position = replica.state.get_position();
         if let Some(subscription) = &mut self.subscription
-            && effects.is_due(now, subscription.renew_at)
+            && effects.poll_deadline(now, subscription.renew_at)
         {
             subscription.renew_at = now + RENEWAL_INTERVAL;
             if now - *subscription.unanswered_since.get_or_insert(now) >= timeouts.get_takeover_timeout() {

@@ -68,7 +68,7 @@ impl Rounds {
         if self.is_round_needed(now, inputs, timeouts, position) && !replica.reader.is_reading() {
             let acquisition_at = inputs.acquisition_at.filter(|time| self.started_at < Some(*time));
             let next_at = self.started_at.map_or(now, |started_at| started_at + interval);
-            if effects.is_due(now, next_at.min(acquisition_at.unwrap_or(Instant::NEVER))) {
+            if effects.poll_deadline(now, next_at.min(acquisition_at.unwrap_or(Instant::NEVER))) {
                 self.started_at = Some(now);
                 replica.reader.start_round(now);
             }

@@ -37,7 +37,7 @@ impl StoreCheck {
 
     /// `round_timeout` is also the delay from a round's start to the next if it fails.
     pub fn run_due_work(&mut self, now: Instant, node_id: NodeId, round_timeout: Duration, effects: &mut Effects) {
-        if !effects.is_due(now, self.due_at) {
+        if !effects.poll_deadline(now, self.due_at) {
             return;
         }
         if self.round.replace((now, ROUND_PROBE_COUNT)).is_some() {

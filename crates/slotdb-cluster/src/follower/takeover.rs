@@ -30,7 +30,7 @@ impl Follower {
                     Silence { started_at: self.silence_started_at, timeout, fence_found_at: search.fence_found_at };
                 let (due_at, reason) =
                     self.succession.as_ref()?.get_takeover_time(now, &silence, &self.links, timeouts)?;
-                effects.is_due(now, due_at).then_some(reason)?
+                effects.poll_deadline(now, due_at).then_some(reason)?
             }
         };
         let (silence, tolerance) = (now - self.silence_started_at, timeouts.get_tolerance());

@@ -38,7 +38,7 @@ impl InboxDeletes {
         if let Some(name) = self.due.pop_front() {
             return Some(InboxDelete { name, is_deferred: false });
         }
-        let (_, name) = self.deferred.pop_front_if(|(due_at, _)| effects.is_due(now, *due_at))?;
+        let (_, name) = self.deferred.pop_front_if(|(due_at, _)| effects.poll_deadline(now, *due_at))?;
         Some(InboxDelete { name, is_deferred: true })
     }
 

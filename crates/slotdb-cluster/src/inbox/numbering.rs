@@ -41,7 +41,7 @@ impl Numbering {
             self.listing.get_or_insert_default();
         }
         if let Some(retry) = &mut self.listing
-            && effects.is_due(now, retry.due_at)
+            && effects.poll_deadline(now, retry.due_at)
         {
             retry.start_hedged_attempt(now, effects.store_latency.list.get_hedge_delay());
             effects.wake_at(retry.due_at);

@@ -24,14 +24,14 @@ const REPORT_INTERVAL: Duration = STANDBY_PING_INTERVAL.saturating_mul(2);
 
 /// What a pending submission counts against.
 #[derive(Clone, Copy)]
-pub(super) struct Charge {
+pub(super) struct AccountedUsage {
     connection_id: ConnectionId,
     byte_count: u32,
     /// It has left the queue of its flow.
     has_credit: bool,
 }
 
-impl Charge {
+impl AccountedUsage {
     pub fn has_credit(self) -> bool {
         self.has_credit
     }
@@ -42,7 +42,7 @@ impl Charge {
 }
 
 #[derive(Default)]
-struct Flow {
+struct CreditFlow {
     /// Of the pending submissions that have credit.
     sent_cost: usize,
     /// The others, oldest first. Some may no longer be pending.
@@ -52,7 +52,7 @@ struct Flow {
 
 /// The flows of one connection.
 pub(super) struct Account {
-    flows: [Flow; SizeClass::COUNT],
+    flows: [CreditFlow; SizeClass::COUNT],
     /// The limit for the current run of submissions.
     flow_limit: usize,
     pending_count: usize,
@@ -74,7 +74,7 @@ pub(super) struct NodeUsage {
     /// Of the flows of the base class: how many have sent submissions, and their cost.
     base_flow_count: usize,
     base_class_cost: usize,
-    /// The highest `Flow::sent_cost` that a submission has caused since the last report.
+    /// The highest `CreditFlow::sent_cost` that a submission has caused since the last report.
     largest_flow_cost: usize,
     max_pending_count: usize,
     max_pending_bytes: usize,
@@ -137,20 +137,20 @@ impl Credits {
     }
 
     /// Gives credit to a submission whatever its flow's limit is.
-    pub(super) fn force_credit(&mut self, charge: &mut Charge) {
-        if !charge.has_credit() {
-            let account = self.accounts.get_mut(&charge.connection_id).expect("a pending submission has an account");
-            account.flows[SizeClass::from_cost(charge.get_cost()).get_index()].waiting_cost -= charge.get_cost();
-            account.add_sent_cost(charge, &mut self.usage);
+    pub(super) fn force_credit(&mut self, accounted: &mut AccountedUsage) {
+        if !accounted.has_credit() {
+            let account = self.accounts.get_mut(&accounted.connection_id).expect("a pending submission has an account");
+            account.flows[SizeClass::from_cost(accounted.get_cost()).get_index()].waiting_cost -= accounted.get_cost();
+            account.add_sent_cost(accounted, &mut self.usage);
         }
     }
 
-    /// Looks each account up once for a run of its charges.
-    pub(super) fn return_charges(&mut self, charges: &[Charge]) {
-        for run in charges.chunk_by(|first, second| first.connection_id == second.connection_id) {
+    /// Looks each account up once for a run of its usages.
+    pub(super) fn release_usages(&mut self, usages: &[AccountedUsage]) {
+        for run in usages.chunk_by(|first, second| first.connection_id == second.connection_id) {
             let account = self.accounts.get_mut(&run[0].connection_id).expect("a pending submission has an account");
             account.mark_changed(run[0].connection_id, &mut self.changed_ids);
-            run.iter().for_each(|charge| account.remove_charge(*charge, &mut self.usage));
+            run.iter().for_each(|accounted| account.remove_usage(*accounted, &mut self.usage));
         }
     }
 
@@ -261,23 +261,23 @@ impl Account {
         connection_id: ConnectionId,
         submission: &EncodedSubmission,
         usage: &mut NodeUsage,
-    ) -> Charge {
+    ) -> AccountedUsage {
         let byte_count = submission.get_byte_count();
-        let mut charge = Charge { connection_id, byte_count: byte_count as u32, has_credit: false };
+        let mut accounted = AccountedUsage { connection_id, byte_count: byte_count as u32, has_credit: false };
         self.pending_count += 1;
         (usage.pending_count, usage.pending_bytes) = (usage.pending_count + 1, usage.pending_bytes + byte_count);
         let flow = &mut self.flows[submission.get_size_class().get_index()];
         if (flow.sent_cost < self.flow_limit && flow.waiting.is_empty()) || submission.is_abort() {
-            self.add_sent_cost(&mut charge, usage);
+            self.add_sent_cost(&mut accounted, usage);
         } else {
             flow.waiting.push_back(submission.get_id());
-            flow.waiting_cost += charge.get_cost();
+            flow.waiting_cost += accounted.get_cost();
         }
-        charge
+        accounted
     }
 
-    fn add_sent_cost(&mut self, charge: &mut Charge, usage: &mut NodeUsage) {
-        let (cost, class) = (charge.get_cost(), SizeClass::from_cost(charge.get_cost()));
+    fn add_sent_cost(&mut self, accounted: &mut AccountedUsage, usage: &mut NodeUsage) {
+        let (cost, class) = (accounted.get_cost(), SizeClass::from_cost(accounted.get_cost()));
         let flow = &mut self.flows[class.get_index()];
         if class == SizeClass::BASE {
             usage.base_flow_count += usize::from(flow.sent_cost == 0);
@@ -285,16 +285,16 @@ impl Account {
         }
         flow.sent_cost += cost;
         usage.largest_flow_cost = usage.largest_flow_cost.max(flow.sent_cost);
-        charge.has_credit = true;
+        accounted.has_credit = true;
     }
 
-    fn remove_charge(&mut self, charge: Charge, usage: &mut NodeUsage) {
-        let (cost, class) = (charge.get_cost(), SizeClass::from_cost(charge.get_cost()));
+    fn remove_usage(&mut self, accounted: AccountedUsage, usage: &mut NodeUsage) {
+        let (cost, class) = (accounted.get_cost(), SizeClass::from_cost(accounted.get_cost()));
         self.pending_count -= 1;
         usage.pending_count -= 1;
-        usage.pending_bytes -= charge.byte_count as usize;
+        usage.pending_bytes -= accounted.byte_count as usize;
         let flow = &mut self.flows[class.get_index()];
-        if !charge.has_credit() {
+        if !accounted.has_credit() {
             flow.waiting_cost -= cost;
             return;
         }

@@ -151,7 +151,7 @@ impl KeyChecks {
         let unrequested_index = self.without_barrier.partition_point(|(time, _)| *time < self.barrier_requested_at);
         let (unrequested_since, _) = *self.without_barrier.get(unrequested_index)?;
         let due_at = (self.barrier_requested_at + interval).max(unrequested_since + Duration::from_micros(1));
-        effects.is_due(now, due_at).then(|| {
+        effects.poll_deadline(now, due_at).then(|| {
             self.barrier_requested_at = now;
             effects.wake_at(now + interval);
             PeerMessage::RequestBarrier { requested_at: now, keyspaces: Vec::new() }
@@ -177,7 +177,7 @@ impl KeyChecks {
         if self.source != BarrierSource::Unavailable
             && !self.unsearched.is_empty()
             && self.search.is_none()
-            && effects.is_due(now, self.next_search_at)
+            && effects.poll_deadline(now, self.next_search_at)
         {
             self.search_count += 1;
             self.next_search_at = now + MAX_SEARCH_AGE / 2;

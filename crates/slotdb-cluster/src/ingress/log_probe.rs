@@ -37,7 +37,7 @@ pub(super) struct LogProbe {
 impl LogProbe {
     /// Starts a probe unless one runs or `earliest_start` has not come.
     pub fn start_probe(&mut self, now: Instant, earliest_start: Instant, tail: &LogTail, effects: &mut Effects) {
-        if self.result.is_none() && effects.is_due(now, earliest_start.max(self.next_probe_at)) {
+        if self.result.is_none() && effects.poll_deadline(now, earliest_start.max(self.next_probe_at)) {
             self.next_probe_at = now + PROBE_INTERVAL;
             let cursor = tail.get_cursor();
             let reader = self.reader.get_or_insert_with(|| LogReader::new(cursor));

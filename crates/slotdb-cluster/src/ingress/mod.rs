@@ -27,7 +27,7 @@ use slotdb_format::wire::{ClientResponse, EncodedSubmission, FlowStatus, SizeCla
 use slotdb_format::writer_day::WriterDay;
 use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
-use self::credits::{Charge, Credits};
+use self::credits::{AccountedUsage, Credits};
 use self::key_checks::KeyChecks;
 use self::pending::{ForwardQueue, Lookup, Pending, Stage};
 use self::pending_table::PendingTable;
@@ -50,7 +50,7 @@ use crate::write_runs::{CommittedRun, ReceivedSubmission};
 pub(super) struct Ingress {
     pub credits: Credits,
     /// Buffers of `answer_batch`.
-    answered_charges: Vec<Charge>,
+    answered_usages: Vec<AccountedUsage>,
     committed_run: Vec<(EncodedSubmission, Position)>,
     pending: PendingTable<Pending>,
     /// The connections that have sent [`Route::WITH_RESULTS`].
@@ -90,7 +90,7 @@ impl Ingress {
         abort_list.request_check();
         Self {
             credits: Credits::new(&config.tuning),
-            answered_charges: Vec::new(),
+            answered_usages: Vec::new(),
             committed_run: Vec::new(),
             pending: PendingTable::default(),
             result_connections: HashSet::default(),
@@ -155,12 +155,12 @@ impl Ingress {
                 effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
                 continue;
             }
-            let charge = account.add_submission(connection_id, &submission, usage);
-            if !charge.has_credit() {
+            let accounted = account.add_submission(connection_id, &submission, usage);
+            if !accounted.has_credit() {
                 submission.detach_from_arena();
             }
-            let mut pending = Pending::new(now, connection_id, submission, route, charge);
-            if charge.has_credit() && matches!(pending.stage, Stage::LogOnly) {
+            let mut pending = Pending::new(now, connection_id, submission, route, accounted);
+            if accounted.has_credit() && matches!(pending.stage, Stage::LogOnly) {
                 pending.forward_copy(now, copy, &mut self.forward_queue);
                 if self.health < LeaderHealth::Unreachable
                     && matches!(replica.state.get_intent_status(intent_id, &loaded), Ok(IntentStatus::NotApplied))
@@ -168,7 +168,7 @@ impl Ingress {
                     pending.lookup = Lookup::NotApplied { state_generation: self.state_generation };
                 }
             }
-            if pending.lookup == Lookup::Needed && charge.has_credit() {
+            if pending.lookup == Lookup::Needed && accounted.has_credit() {
                 unrouted_ids.push(intent_id);
             }
             self.pending.insert(intent_id, pending);
@@ -194,7 +194,7 @@ impl Ingress {
         if submission.is_abort() && !pending.is_withheld() {
             // The resolver needs a verdict, so nobody is told `Stored` from here on.
             pending.require_verdict();
-            self.credits.force_credit(&mut pending.charge);
+            self.credits.force_credit(&mut pending.accounted);
             pending.forward(now, &mut self.forward_queue);
         } else if pending.deadline > previous_deadline && pending.is_forwarded() && !pending.is_stored() {
             // The leader's attempt ends at `previous_deadline`.
@@ -207,7 +207,7 @@ impl Ingress {
     }
 
     fn remove_pending(&mut self, intent_id: IntentId) -> Option<Pending> {
-        self.pending.remove(&intent_id).inspect(|pending| self.credits.return_charges(&[pending.charge]))
+        self.pending.remove(&intent_id).inspect(|pending| self.credits.release_usages(&[pending.accounted]))
     }
 
     /// `get_snapshot` gives the state that a rejection's row is read from.
@@ -237,7 +237,7 @@ impl Ingress {
             let Some((intent_id, _)) = entry.get_intent() else { continue };
             effects.counters.applied_intent_count += 1;
             let Some(pending) = self.pending.remove(&intent_id) else { continue };
-            self.answered_charges.push(pending.charge);
+            self.answered_usages.push(pending.accounted);
             // Any other submission may be slow by its own cost, and so says nothing about how soon a fold would come.
             if pending.submission.is_insert() && pending.submission.get_size_class() == SizeClass::BASE {
                 self.direct_path.record_answer(pending.received_at);
@@ -256,8 +256,8 @@ impl Ingress {
             self.answer_with_verdict(now, &pending, &verdict, get_snapshot, replica, effects);
         }
         self.send_committed_run(run_connection_id, effects);
-        self.credits.return_charges(&self.answered_charges);
-        self.answered_charges.clear();
+        self.credits.release_usages(&self.answered_usages);
+        self.answered_usages.clear();
         self.report_write_durations(effects);
     }
 
@@ -350,7 +350,7 @@ impl Ingress {
         self.run_sweep_step(now, replica, effects);
         while let Some(intent_id) = self.credits.poll_released(effects) {
             if let Some(pending) = self.pending.get_mut(&intent_id) {
-                self.credits.force_credit(&mut pending.charge);
+                self.credits.force_credit(&mut pending.accounted);
                 self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
             }
         }
@@ -362,7 +362,7 @@ impl Ingress {
         }
         self.abort_list.run_due_work(now, effects);
         self.is_forward_due = !self.forward_queue.submissions.is_empty()
-            && effects.is_due(now, self.forwarded_at + pacing.forward_interval);
+            && effects.poll_deadline(now, self.forwarded_at + pacing.forward_interval);
         if self.is_forward_due {
             self.forwarded_at = now;
         }

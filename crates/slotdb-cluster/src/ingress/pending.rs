@@ -8,7 +8,7 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, EncodedSubmission, get_timeout_ms};
 use slotdb_format::writer_day::WriterDay;
 
-use super::credits::Charge;
+use super::credits::AccountedUsage;
 use crate::effects::Effects;
 use crate::inbox::{MAX_SEARCH_AGE, SubmissionQueue};
 use crate::wire::Barrier;
@@ -73,7 +73,7 @@ pub(super) struct Pending {
     pub stage: Stage,
     pub lookup: Lookup,
     pub forwarding: Forwarding,
-    pub charge: Charge,
+    pub accounted: AccountedUsage,
     pub connection_id: ConnectionId,
     /// Further connections that sent the same id: a resend, or a process that resolves it.
     pub other_connections: Vec<ConnectionId>,
@@ -90,7 +90,7 @@ impl Pending {
         connection_id: ConnectionId,
         submission: EncodedSubmission,
         route: Route,
-        charge: Charge,
+        accounted: AccountedUsage,
     ) -> Self {
         let stage = match route {
             _ if submission.is_abort() || submission.is_retirement() => Stage::Withheld,
@@ -103,7 +103,7 @@ impl Pending {
             stage,
             lookup: Lookup::Needed,
             forwarding: Forwarding::NotSent,
-            charge,
+            accounted,
             connection_id,
             other_connections: Vec::new(),
             received_at: now,
@@ -208,7 +208,7 @@ impl Pending {
     pub fn is_renewal_due(&self, now: Instant) -> bool {
         let is_urgent = self.is_storing() || self.submission.is_abort();
         let interval = if is_urgent { MAX_SEARCH_AGE } else { MAX_ATTEMPT_TIMEOUT / 5 * 4 };
-        self.charge.has_credit() && now - self.renewed_at >= interval
+        self.accounted.has_credit() && now - self.renewed_at >= interval
     }
 
     pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {

@@ -92,7 +92,7 @@ impl Ingress {
         replica: &mut Replica,
     ) -> Result<Option<Result<StoredVerdict, RequestError>>, LoadRequest> {
         let Some(pending) = self.pending.get_mut(&intent_id) else { return Ok(None) };
-        if !pending.charge.has_credit() || pending.lookup == Lookup::Loading || pending.is_expired(now) {
+        if !pending.accounted.has_credit() || pending.lookup == Lookup::Loading || pending.is_expired(now) {
             return Ok(None);
         }
         let direct_insert = matches!(pending.stage, Stage::DirectRequested).then(|| pending.decode_insert()).flatten();

@@ -83,7 +83,7 @@ impl Ingress {
 
     fn needs_route(&self, pending: &Pending) -> bool {
         let needs_inbox = !pending.is_forwarded() || self.health == LeaderHealth::Unreachable;
-        pending.charge.has_credit()
+        pending.accounted.has_credit()
             && (!pending.is_checked(self.state_generation) || (needs_inbox && !pending.uses_inbox()))
     }
 

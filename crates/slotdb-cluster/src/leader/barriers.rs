@@ -127,7 +127,7 @@ impl Barriers {
             }
             None => self.probed_at.max(current_at) + self.idle_probe_interval.unwrap_or_default().max(PROBE_INTERVAL),
         };
-        if effects.is_due(now, due_at) {
+        if effects.poll_deadline(now, due_at) {
             self.probed_at = now;
             writer.start_probe(now);
         }

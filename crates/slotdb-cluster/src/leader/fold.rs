@@ -149,7 +149,7 @@ impl FoldTask {
             let operation = Operation::Lead(LeaderTag::Fold(FoldTag::Delete(delete)));
             effects.start_store_request(operation, StoreRequest::Delete(ObjectName::Inbox(delete.name)));
         }
-        if self.search.is_none() && effects.is_due(now, self.next_search_at) {
+        if self.search.is_none() && effects.poll_deadline(now, self.next_search_at) {
             self.search_count += 1;
             self.next_search_at = now
                 + match () {

@@ -58,7 +58,7 @@ pub(super) struct Followers {
     /// `None` gives the duty to the leader.
     checkpointer: Option<PeerLink>,
     /// Every follower has had the duty and produced nothing, so the leader keeps it.
-    has_leader_taken_duty: bool,
+    is_leader_checkpointer: bool,
     checkpoint_progress: (Position, Instant),
 }
 
@@ -72,7 +72,7 @@ impl Followers {
             tolerance: PeerDelay::new(now).get_tolerance(),
             lost_standby: None,
             checkpointer: None,
-            has_leader_taken_duty: false,
+            is_leader_checkpointer: false,
             checkpoint_progress: (Position(0), now),
         }
     }
@@ -210,7 +210,7 @@ impl Followers {
             next_slot: progress.next_slot,
             rank,
             standby_addresses: ranked.take(STANDBY_COUNT as usize).map(get_address).collect(),
-            has_checkpoint_duty: self.checkpointer == Some(link) && progress.cursor.is_some(),
+            is_checkpointer: self.checkpointer == Some(link) && progress.cursor.is_some(),
             follower_count: self.links.len() as u32,
             store_silence: progress.store_silence,
             relay_address: find_follower(link)
@@ -281,7 +281,7 @@ impl Followers {
             effects.push(Output::Disconnect(follower.link));
         }
         for follower in &mut self.links {
-            if effects.is_due(now, follower.message_due_at + self.tolerance / 2) {
+            if effects.poll_deadline(now, follower.message_due_at + self.tolerance / 2) {
                 follower.message_due_at = Instant::NEVER;
                 effects.send(follower.link, PeerMessage::NotReceiving);
             }
@@ -292,12 +292,12 @@ impl Followers {
         }
         let index = self.links.iter().position(|follower| Some(follower.link) == self.checkpointer);
         let is_overdue = now - self.checkpoint_progress.1 >= CHECKPOINT_TIMEOUT;
-        if (index.is_none() && !self.has_leader_taken_duty) || is_overdue {
+        if (index.is_none() && !self.is_leader_checkpointer) || is_overdue {
             // The standby has the duty after the other followers, so that it stays ready.
             let next_index = index.map_or(1, |index| index + 1);
-            self.has_leader_taken_duty = index == Some(0);
+            self.is_leader_checkpointer = index == Some(0);
             let next_follower = self.links.get(next_index).or(self.links.first());
-            self.checkpointer = next_follower.filter(|_| !self.has_leader_taken_duty).map(|follower| follower.link);
+            self.checkpointer = next_follower.filter(|_| !self.is_leader_checkpointer).map(|follower| follower.link);
             self.checkpoint_progress.1 = now;
         }
     }

@@ -116,7 +116,7 @@ impl Leader {
         self.followers.get_count()
     }
 
-    pub fn has_checkpoint_duty(&self) -> bool {
+    pub fn is_checkpointer(&self) -> bool {
         self.is_active() && self.followers.is_leader_checkpointing()
     }
 
@@ -384,7 +384,7 @@ impl Leader {
                 writer.iter_uncommitted().map(|batch| batch.encoded.header.uncompressed_bytes as usize);
             if !self.scheduler.is_batch_requested()
                 && !self.isolation.is_awaiting_takeover(now, timeouts)
-                && effects.is_due(now, writer.get_next_slot_time())
+                && effects.poll_deadline(now, writer.get_next_slot_time())
                 && uncommitted_bytes.sum::<usize>() < MAX_UNCOMMITTED_BYTES
             {
                 if writer.needs_repeat_slot(now) {

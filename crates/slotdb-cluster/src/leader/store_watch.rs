@@ -41,7 +41,7 @@ impl StoreWatch {
 
     pub fn run_due_work(&mut self, now: Instant, node_id: NodeId, timeouts: &Timeouts, effects: &mut Effects) {
         let Some(started_at) = self.silence.get_start() else { return };
-        if effects.is_due(now, self.next_probe_at.max(started_at + get_probe_delay(timeouts))) {
+        if effects.poll_deadline(now, self.next_probe_at.max(started_at + get_probe_delay(timeouts))) {
             let store_timeout = timeouts.get_store_timeout();
             self.next_probe_at = now + ((now - started_at) / 16).clamp(store_timeout / 5, store_timeout);
             let request = create_probe(node_id, effects.allocate_operation_id().0);

@@ -20,7 +20,7 @@ use slotdb_lsm::table::{
     Manifest, ReadPriority, TableBuilder, TableCache, TableError, TableName, TableStore, verify_table,
 };
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
-use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
+use slotdb_txn::{Checkpoint, KeyProbe, LoadedRecords, Sequencer, State};
 
 const ROW_COUNT: i64 = 12_000;
 /// A run has the keys that are multiples of its stride. Newest first.
@@ -167,7 +167,7 @@ async fn sequence_operation(state: &State, operation: Operation) -> Result<Batch
     let id = IntentId { writer_id: WriterId(1), sequence: Sequence(1) };
     let submission = Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } };
     let (mut sequencer, mut loaded) = (Sequencer::new(state), LoadedRecords::default());
-    while let Err(request) = sequencer.sequence_submission(&submission, Probe::default(), &loaded, Timestamp(1)) {
+    while let Err(request) = sequencer.sequence_submission(&submission, KeyProbe::default(), &loaded, Timestamp(1)) {
         loaded = request.execute().await?;
     }
     let (time, entries) = sequencer.take_batch().unwrap();

@@ -22,7 +22,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_store::maintenance::CopySummary;
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, recover_state, start_checkpointer, start_engine};
-use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
+use slotdb_txn::{Checkpoint, KeyProbe, LoadedRecords, Sequencer, State};
 
 pub const TABLE: &str = "rows";
 pub const WRITER_ID: WriterId = WriterId(7);
@@ -186,7 +186,7 @@ impl TestDatabase {
                 Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } };
             let mut loaded = LoadedRecords::default();
             while let Err(request) =
-                sequencer.sequence_submission(&submission, Probe::default(), &loaded, Timestamp(head.time.0 + 1000))
+                sequencer.sequence_submission(&submission, KeyProbe::default(), &loaded, Timestamp(head.time.0 + 1000))
             {
                 loaded = request.execute().await.unwrap();
             }

@@ -16,7 +16,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{TableCursor, TableStore};
 use slotdb_store::{ObjectClient, recover_state};
-use slotdb_txn::{LoadedRecords, Probe, Sequencer, State};
+use slotdb_txn::{KeyProbe, LoadedRecords, Sequencer, State};
 
 use crate::database::{create_checkpointer, list_paths};
 
@@ -154,7 +154,8 @@ impl Database {
             let intent =
                 Intent { id: IntentId { writer_id: WriterId(1), sequence }, settled_below: Sequence(0), operation };
             let (submission, mut loaded) = (Submission { unfolded: Vec::new(), intent }, LoadedRecords::default());
-            while let Err(request) = sequencer.sequence_submission(&submission, Probe::default(), &loaded, Timestamp(1))
+            while let Err(request) =
+                sequencer.sequence_submission(&submission, KeyProbe::default(), &loaded, Timestamp(1))
             {
                 loaded = request.execute().await.unwrap();
             }

@@ -7,7 +7,7 @@ use slotdb_format::log::StateKey;
 use slotdb_format::model::KeyRange;
 use slotdb_lsm::{Run, ScanRequest};
 
-use super::{Loader, Missing, ValueNeed};
+use super::{Deferred, Loader, ValueNeed};
 use crate::StateView;
 
 impl StateView {
@@ -17,13 +17,13 @@ impl StateView {
         key: &StateKey,
         need: ValueNeed,
         loader: &mut Loader<'_>,
-    ) -> Result<Option<Record>, Missing> {
+    ) -> Result<Option<Record>, Deferred> {
         self.head.get_shared_from_memory(key).map_or_else(|| loader.get_row(self, key, need), Ok)
     }
 
     /// `request` is a forward scan to the end of its keyspace. A page of a replaced checkpoint is merged with the
     /// retired layers, because a load that is slower than the checkpoint interval never reads the current one.
-    pub(crate) fn scan_records(&self, request: &ScanRequest, loader: &mut Loader<'_>) -> Result<Run, Missing> {
+    pub(crate) fn scan_records(&self, request: &ScanRequest, loader: &mut Loader<'_>) -> Result<Run, Deferred> {
         let (stored, stored_position) = loader.scan(self, request.keyspace, &request.range.start, request.limit)?;
         let retired_layers =
             self.retired_layers.iter().rev().take_while(|sealed| sealed.cursor.head.position > stored_position);
@@ -45,7 +45,7 @@ impl StateView {
         position: Position,
         step_count: &mut usize,
         loader: &mut Loader<'_>,
-    ) -> Result<Option<Bytes>, Missing> {
+    ) -> Result<Option<Bytes>, Deferred> {
         let sealed_layers = self.retired_layers.iter().chain(&self.sealed_layers);
         let newer_layers = sealed_layers.filter(|sealed| sealed.cursor.head.position > position);
         let layers = newer_layers.map(|sealed| &sealed.layer).chain([self.get_unsealed_layer()]);

@@ -9,8 +9,8 @@ use slotdb_lsm::prefetch_bytes;
 
 use super::cost::{CostClock, KEY_COST, MAX_BASE_CHARGE_FACTOR};
 use super::queued::QueuedSubmission;
-use crate::sequencer::{EntryPreparer, PreparedEntries, ProbeGroup, Prober};
-use crate::{Probe, Sequencer};
+use crate::sequencer::{EntryPreparer, KeyProber, PreparedEntries, ProbeGroup};
+use crate::{KeyProbe, Sequencer};
 
 /// A job takes arrivals until it has this many bytes, about a quarter of a millisecond of work.
 pub(super) const JOB_BYTES: usize = 96 << 10;
@@ -35,7 +35,7 @@ pub(super) struct PreparedGroup {
     pub items: Vec<Item>,
     /// One for each item, as are `sources`.
     pub submissions: Vec<Received>,
-    pub sources: Vec<(Source, Probe)>,
+    pub sources: Vec<(Source, KeyProbe)>,
     pub next_index: usize,
     pub entries: PreparedEntries,
     /// When the last of the submissions was received.
@@ -83,7 +83,7 @@ impl GroupEvaluator {
         &mut self,
         preparer: &mut EntryPreparer<'_>,
         queued: &QueuedSubmission,
-        probe: Probe,
+        probe: KeyProbe,
         base_class_cost: usize,
     ) -> Option<usize> {
         if queued.known_cost > base_class_cost || self.costly_shapes.contains(&queued.shape_hash) {
@@ -101,7 +101,7 @@ impl PreparedGroup {
     /// Without `evaluator`, only new inserts get an entry.
     pub fn new(
         now: Instant,
-        prober: &Prober,
+        prober: &KeyProber,
         arrivals: Vec<Arrival>,
         base_class_cost: usize,
         mut evaluator: Option<GroupEvaluator>,
@@ -120,7 +120,7 @@ impl PreparedGroup {
         }
         let probes = probe_group.probe_rows();
         let mut preparer = EntryPreparer::new(prober, submissions.len(), byte_count + byte_count / 4);
-        let prepare_item = |((received, parsed), probe): ((&Received, _), Probe)| {
+        let prepare_item = |((received, parsed), probe): ((&Received, _), KeyProbe)| {
             let (byte_count, inbox_name) = (received.0.get_byte_count(), received.1);
             let create_item = |index: Option<usize>| Item { byte_count, entry_index: index.map(|index| index as u32) };
             let queued = match parsed {

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::cost::{CostClass, CostHistory, KEY_COST, find_level};
 use super::limits::SchedulerLimits;
-use crate::{LoadedRecords, Probe};
+use crate::{KeyProbe, LoadedRecords};
 
 /// What shares a class equally. A writer's inbox objects are a flow of their own, since others wait to read their rows.
 pub(super) type FlowId = (WriterId, bool);
@@ -34,7 +34,7 @@ pub(super) struct QueuedSubmission {
     pub class: CostClass,
     /// Of the writer, the operation's variant and the first tables that it names.
     pub shape_hash: u64,
-    pub probe: Probe,
+    pub probe: KeyProbe,
     pub loaded: LoadedRecords,
     pub load_permit: Option<LoadPermit>,
     pub has_reserved_key: bool,
@@ -69,7 +69,7 @@ impl QueuedSubmission {
             measured_cost: 0,
             expected_cost: known_cost,
             class: CostClass::BASE,
-            probe: Probe::default(),
+            probe: KeyProbe::default(),
             loaded: LoadedRecords::default(),
             load_permit: None,
             has_reserved_key: false,

@@ -14,7 +14,7 @@ use super::pools::{Pool, TablePair};
 use super::rows::{RowWrite, RowWrites, is_indexed};
 use super::view::{Stop, View};
 use crate::catalog::Table;
-use crate::load::{Missing, ValueNeed};
+use crate::load::{Deferred, ValueNeed};
 
 /// An attempt that has removed this many wrong keys from the index ends, and the next one continues.
 const MAX_REMOVALS_PER_ATTEMPT: usize = 1024;
@@ -61,7 +61,7 @@ pub(super) fn allocate_keys<'a>(
         (None, _) => {}
     }
     match keys.len() == allocation.count as usize {
-        _ if needs_load => Err(Stop::Missing),
+        _ if needs_load => Err(Stop::Deferred),
         true => Ok(keys),
         false => Err(view.create_rejection(pool_table, &Bytes::new(), FailureReason::RowAbsent, None)),
     }
@@ -86,7 +86,7 @@ struct Search<'s, 'a, 'v, 'l> {
 impl Search<'_, '_, '_, '_> {
     /// Takes keys until it has enough, has passed all ranges, or reaches a part of one that the index does not
     /// cover. Returns the range in which it ends with its first such part, if that has one.
-    fn search_ranges<'r>(&mut self, allocation: &'r Allocation) -> Result<Option<(&'r KeyRange, KeyRange)>, Missing> {
+    fn search_ranges<'r>(&mut self, allocation: &'r Allocation) -> Result<Option<(&'r KeyRange, KeyRange)>, Deferred> {
         let run_length = if allocation.is_adjacent { allocation.count } else { 1 };
         for range in allocation.ranges.iter().filter(|range| !range.is_empty()) {
             let gap = self.pool.find_gap(range);
@@ -109,10 +109,10 @@ impl Search<'_, '_, '_, '_> {
     }
 
     /// Takes all of `keys`, or else removes the unavailable ones from the index.
-    fn take_if_available(&mut self, keys: Vec<Bytes>) -> Result<bool, Missing> {
+    fn take_if_available(&mut self, keys: Vec<Bytes>) -> Result<bool, Deferred> {
         let claims: Vec<_> = keys.iter().filter_map(|key| self.read_claim_if_available(key)).collect();
         if claims.len() < keys.len() {
-            return if self.removal_count < MAX_REMOVALS_PER_ATTEMPT { Ok(false) } else { Err(Missing) };
+            return if self.removal_count < MAX_REMOVALS_PER_ATTEMPT { Ok(false) } else { Err(Deferred) };
         }
         for (key, old) in keys.into_iter().zip(claims) {
             self.keys.push(Key::from_encoded(key.clone()));

@@ -11,7 +11,7 @@ use crate::writers::WriterRecords;
 use crate::{LoadRequest, LoadedRecords};
 
 /// What one attempt to sequence a submission may spend.
-pub(crate) struct Budget {
+pub(crate) struct EvaluationBudget {
     pub(super) json: JsonEvaluator,
     pub(super) max_written_bytes: usize,
     /// The size of an entry that was not appended because it passed `max_written_bytes`.
@@ -25,7 +25,7 @@ pub(crate) enum Deferral {
     OverBudget(usize),
 }
 
-impl Budget {
+impl EvaluationBudget {
     pub fn new(max_json_bytes: usize, max_written_bytes: usize, memo: Option<JsonMemo>) -> Self {
         Self { json: JsonEvaluator::new(max_json_bytes, memo), max_written_bytes, refused_bytes: 0 }
     }

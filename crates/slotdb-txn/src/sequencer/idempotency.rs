@@ -13,14 +13,14 @@ use super::view::View;
 use crate::keyspace::{
     IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KeyRecord, create_effect, create_ordered_key, decode_stored_value,
 };
-use crate::load::Missing;
+use crate::load::Deferred;
 
 /// Evaluates `transaction` unless `key` has a verdict. Without a transaction, resolves the key.
 pub(super) fn evaluate_with_key(
     view: &mut View<'_, '_>,
     key: &str,
     transaction: Option<&Transaction>,
-) -> Result<Decision, Missing> {
+) -> Result<Decision, Deferred> {
     let state_key = create_state_key(key);
     let payload_hash = transaction.map(compute_payload_hash);
     if let Some(record) = view.get(&state_key)? {
@@ -45,7 +45,7 @@ pub(super) fn evaluate_with_key(
     Ok(decision)
 }
 
-pub(super) fn evaluate_attempt(view: &mut View<'_, '_>, transaction: &Transaction) -> Result<Decision, Missing> {
+pub(super) fn evaluate_attempt(view: &mut View<'_, '_>, transaction: &Transaction) -> Result<Decision, Deferred> {
     let state_key = create_state_key(transaction.idempotency_key.as_deref().expect("a valid attempt has a key"));
     if view.get(&state_key)?.is_some() {
         let conflict =

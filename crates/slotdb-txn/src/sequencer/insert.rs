@@ -14,7 +14,7 @@ use super::rows::{RowWrite, create_effects, is_indexed};
 use super::view::{Stop, View};
 use crate::catalog::{Catalog, Table};
 use crate::keyspace::{CONFLICTS, create_effect, create_ordered_key};
-use crate::load::{Missing, ValueNeed};
+use crate::load::{Deferred, ValueNeed};
 
 impl Catalog {
     /// Whether the table `name` may have acknowledged inserts in the inbox. An unknown table may exist later in the log.
@@ -27,7 +27,7 @@ pub(super) fn evaluate_insert(
     view: &mut View<'_, '_>,
     intent_id: IntentId,
     insert: &Insert,
-) -> Result<Decision, Missing> {
+) -> Result<Decision, Deferred> {
     let (mut decision, may_be_acknowledged) = match view.catalog.get_insert_table(insert) {
         Ok(table) => (Decision::from_result(create_row(view, table, insert))?, table.options.direct),
         Err(error) => (Outcome::Invalid(error).into(), view.catalog.get_table(&insert.table).is_ok()),

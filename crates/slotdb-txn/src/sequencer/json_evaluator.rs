@@ -18,7 +18,7 @@ use slotdb_format::model::{Comparison, InvalidInput, MutationKind, Value};
 use super::field_cache::{FieldCache, FieldId, FieldText, MAX_FIELD_BYTES, MIN_ROW_BYTES};
 use crate::catalog::Table;
 use crate::index::Index;
-use crate::load::Missing;
+use crate::load::Deferred;
 
 /// What one field access costs in addition to its operand, in bytes of scanned text.
 const FIELD_ACCESS_BYTES: usize = 64;
@@ -100,7 +100,7 @@ impl JsonEvaluator {
         field_id: FieldId<'_>,
         (comparison, operand): (Comparison, &Bytes),
         fields: &mut FieldCache,
-    ) -> Result<ComparisonResult, Missing> {
+    ) -> Result<ComparisonResult, Deferred> {
         let memo_key = (BufferId::new(value), check_index);
         if let Some((_, (result, text))) = self.memo.as_ref().and_then(|memo| memo.comparisons.get(&memo_key)) {
             text.iter().for_each(|text| fields.insert_field(field_id, text.clone()));
@@ -137,7 +137,7 @@ impl JsonEvaluator {
         value: &Value,
         mutations: impl Iterator<Item = (usize, &'a MutationKind)> + Clone,
         is_indexed: bool,
-    ) -> Result<EditResult, Missing> {
+    ) -> Result<EditResult, Deferred> {
         let memo_key = (BufferId::new(value), first_index);
         if let Some((_, result)) = self.memo.as_ref().and_then(|memo| memo.edits.get(&memo_key)) {
             return Ok(result.clone());
@@ -175,7 +175,7 @@ impl JsonEvaluator {
         table: &Table,
         key: &StateKey,
         value: &Value,
-    ) -> Result<EntryKeys, Missing> {
+    ) -> Result<EntryKeys, Deferred> {
         let memo_key = (BufferId::new(value), key.clone());
         if let Some((_, keys)) = self.memo.as_ref().and_then(|memo| memo.entry_keys.get(&memo_key))
             && keys
@@ -198,7 +198,7 @@ impl JsonEvaluator {
         Ok(keys)
     }
 
-    fn get_document(&mut self, value: &Value) -> Result<&mut Document, Missing> {
+    fn get_document(&mut self, value: &Value) -> Result<&mut Document, Deferred> {
         let buffer_id = BufferId::new(value);
         if !self.documents.contains_key(&buffer_id) {
             self.spend_bytes(value.as_bytes().len())?;
@@ -206,7 +206,7 @@ impl JsonEvaluator {
         Ok(&mut self.documents.entry(buffer_id).or_insert_with(|| (value.clone(), Document::new(value))).1)
     }
 
-    fn take_document(&mut self, value: &Value) -> Result<Document, Missing> {
+    fn take_document(&mut self, value: &Value) -> Result<Document, Deferred> {
         if let Some((_, document)) = self.documents.remove(&BufferId::new(value)) {
             return Ok(document);
         }
@@ -214,7 +214,7 @@ impl JsonEvaluator {
         Ok(Document::new(value))
     }
 
-    fn spend_edit_bytes(&mut self, kind: &MutationKind) -> Result<(), Missing> {
+    fn spend_edit_bytes(&mut self, kind: &MutationKind) -> Result<(), Deferred> {
         match kind {
             MutationKind::Update(updates) => updates.iter().try_for_each(|update| {
                 self.spend_bytes(FIELD_ACCESS_BYTES + update.path.len() + update.value.as_ref().map_or(0, Bytes::len))
@@ -223,9 +223,9 @@ impl JsonEvaluator {
         }
     }
 
-    pub(super) fn spend_bytes(&mut self, byte_count: usize) -> Result<(), Missing> {
+    pub(super) fn spend_bytes(&mut self, byte_count: usize) -> Result<(), Deferred> {
         self.spent_bytes += byte_count;
-        if self.is_over_budget() { Err(Missing) } else { Ok(()) }
+        if self.is_over_budget() { Err(Deferred) } else { Ok(()) }
     }
 }
 

@@ -36,19 +36,19 @@ use slotdb_format::time::Timestamp;
 
 pub use self::background::BackgroundStep;
 use self::background::{BackgroundWork, find_queue_time};
-pub(crate) use self::budget::{Budget, Deferral};
+pub(crate) use self::budget::{Deferral, EvaluationBudget};
 use self::field_cache::FieldCache;
 use self::json_evaluator::JsonEvaluator;
 pub(crate) use self::json_evaluator::JsonMemo;
 use self::overlay::{EntryRanges, Overlay};
 use self::pools::Pools;
 pub(crate) use self::prepared::{EntryPreparer, PreparedEntries};
-pub use self::probe::Probe;
-pub(crate) use self::probe::{ProbeGroup, Prober};
+pub use self::probe::KeyProbe;
+pub(crate) use self::probe::{KeyProber, ProbeGroup};
 use self::transaction::Commit;
 use self::view::{Stop, View};
 use super::keyspace::{CATALOG, RANGE_TOMBSTONES};
-use super::load::{Loader, Missing};
+use super::load::{Deferred, Loader};
 use super::writers::WriterRecords;
 use super::{Catalog, IntentStatus, LoadRequest, LoadedRecords, State, StateView};
 
@@ -125,7 +125,7 @@ impl Sequencer {
     pub fn sequence_submission(
         &mut self,
         submission: &Submission,
-        probe: Probe,
+        probe: KeyProbe,
         loaded: &LoadedRecords,
         time: Timestamp,
     ) -> Result<(), LoadRequest> {
@@ -134,7 +134,7 @@ impl Sequencer {
             probe,
             loaded,
             time,
-            &mut Budget::new(usize::MAX, usize::MAX, None),
+            &mut EvaluationBudget::new(usize::MAX, usize::MAX, None),
         ) {
             Ok(()) => Ok(()),
             Err(Deferral::Load(request)) => Err(request),
@@ -146,13 +146,13 @@ impl Sequencer {
     pub(crate) fn sequence_within_budget(
         &mut self,
         submission: &Submission,
-        probe: Probe,
+        probe: KeyProbe,
         loaded: &LoadedRecords,
         time: Timestamp,
-        budget: &mut Budget,
+        budget: &mut EvaluationBudget,
     ) -> Result<(), Deferral> {
         let (mut loader, max_open_bytes) = (Loader::new(loaded), self.get_open_bytes() + MAX_INTENT_BYTES);
-        let unfolded = submission.unfolded.iter().map(|intent| (intent, Probe::default()));
+        let unfolded = submission.unfolded.iter().map(|intent| (intent, KeyProbe::default()));
         let mut intents = unfolded.chain([(&submission.intent, probe)]);
         while let Some((intent, probe)) = intents.next() {
             if self.get_open_bytes() > max_open_bytes {
@@ -160,8 +160,8 @@ impl Sequencer {
             }
             match self.sequence_intent(intent, probe, &mut loader, time, budget) {
                 Ok(()) => {}
-                Err(Missing) if budget.is_exceeded() => return Err(Deferral::OverBudget(budget.get_spent_bytes())),
-                Err(Missing) => {
+                Err(Deferred) if budget.is_exceeded() => return Err(Deferral::OverBudget(budget.get_spent_bytes())),
+                Err(Deferred) => {
                     let mut view = self.create_view(&mut loader, time);
                     for (intent, probe) in [(intent, probe)].into_iter().chain(intents) {
                         view.probe = self.validate_probe(probe);
@@ -237,12 +237,12 @@ impl Sequencer {
     fn sequence_intent(
         &mut self,
         intent: &Intent,
-        probe: Probe,
+        probe: KeyProbe,
         loader: &mut Loader<'_>,
         time: Timestamp,
-        budget: &mut Budget,
-    ) -> Result<(), Missing> {
-        if !self.is_new_intent(intent.id, loader)? {
+        budget: &mut EvaluationBudget,
+    ) -> Result<(), Deferred> {
+        if !self.check_intent_is_new(intent.id, loader)? {
             return Ok(());
         }
         let decision = self.evaluate_within_budget(intent, probe, loader, time, budget)?;
@@ -253,11 +253,11 @@ impl Sequencer {
     fn evaluate_within_budget(
         &self,
         intent: &Intent,
-        probe: Probe,
+        probe: KeyProbe,
         loader: &mut Loader<'_>,
         time: Timestamp,
-        budget: &mut Budget,
-    ) -> Result<Decision, Missing> {
+        budget: &mut EvaluationBudget,
+    ) -> Result<Decision, Deferred> {
         let view = &mut self.create_view(loader, time);
         view.probe = self.validate_probe(probe);
         std::mem::swap(&mut view.json, &mut budget.json);
@@ -267,12 +267,12 @@ impl Sequencer {
         let written_bytes = decision.effects.iter().map(Effect::get_payload_bytes).sum();
         if written_bytes > budget.max_written_bytes {
             budget.refused_bytes = written_bytes;
-            return Err(Missing);
+            return Err(Deferred);
         }
         Ok(decision)
     }
 
-    fn is_new_intent(&mut self, intent_id: IntentId, loader: &mut Loader<'_>) -> Result<bool, Missing> {
+    fn check_intent_is_new(&mut self, intent_id: IntentId, loader: &mut Loader<'_>) -> Result<bool, Deferred> {
         if self.is_writer_retired(intent_id) {
             return Ok(false);
         }
@@ -333,12 +333,12 @@ impl Sequencer {
             time: self.get_batch_time(time),
             evaluated_bytes: 0,
             json: JsonEvaluator::default(),
-            probe: Probe::default(),
+            probe: KeyProbe::default(),
         }
     }
 }
 
-fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision, Missing> {
+fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision, Deferred> {
     match &intent.operation {
         Operation::Transaction(transaction) => match &transaction.idempotency_key {
             Some(key) => idempotency::evaluate_with_key(view, key, Some(transaction)),
@@ -393,15 +393,15 @@ impl Decision {
         Entry { origin: Some(origin), effects }
     }
 
-    fn from_result(result: Result<Vec<Effect>, Stop>) -> Result<Self, Missing> {
+    fn from_result(result: Result<Vec<Effect>, Stop>) -> Result<Self, Deferred> {
         Self::from_transaction(result.map(|effects| Commit { effects, results: Vec::new() }))
     }
 
-    fn from_transaction(result: Result<Commit, Stop>) -> Result<Self, Missing> {
+    fn from_transaction(result: Result<Commit, Stop>) -> Result<Self, Deferred> {
         match result {
             Ok(Commit { effects, results }) => Ok(Self { effects, results, ..Outcome::Committed.into() }),
             Err(Stop::Decided(outcome)) => Ok(outcome.into()),
-            Err(Stop::Missing) => Err(Missing),
+            Err(Stop::Deferred) => Err(Deferred),
         }
     }
 }

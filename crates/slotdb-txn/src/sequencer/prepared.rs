@@ -16,7 +16,7 @@ use slotdb_format::time::Timestamp;
 
 use super::background::find_queue_time;
 use super::field_cache::FieldCache;
-use super::{Budget, Probe, Prober, Sequencer};
+use super::{EvaluationBudget, KeyProbe, KeyProber, Sequencer};
 use crate::LoadedRecords;
 use crate::catalog::Table;
 use crate::load::Loader;
@@ -44,7 +44,7 @@ struct EntryCondition {
 }
 
 pub(crate) struct EntryPreparer<'a> {
-    prober: &'a Prober,
+    prober: &'a KeyProber,
     prepared: PreparedEntries<EntriesBuilder>,
     last_table: Option<&'a Table>,
     /// A sequencer without uncommitted entries, from the first evaluation on.
@@ -54,7 +54,7 @@ pub(crate) struct EntryPreparer<'a> {
 }
 
 impl<'a> EntryPreparer<'a> {
-    pub fn new(prober: &'a Prober, submission_count: usize, byte_count: usize) -> Self {
+    pub fn new(prober: &'a KeyProber, submission_count: usize, byte_count: usize) -> Self {
         let prepared = PreparedEntries {
             entries: EntriesBuilder::with_capacity(submission_count, byte_count),
             conditions: Vec::with_capacity(submission_count),
@@ -67,7 +67,7 @@ impl<'a> EntryPreparer<'a> {
     }
 
     /// Returns the index of the entry if `probe` found the row absent and its table has no index. That needs no evaluation.
-    pub fn prepare_new_insert(&mut self, insert: InsertRef<'_>, probe: Probe) -> Option<usize> {
+    pub fn prepare_new_insert(&mut self, insert: InsertRef<'_>, probe: KeyProbe) -> Option<usize> {
         let last_table = self.last_table.filter(|table| *table.name == *insert.table);
         self.last_table = last_table.or_else(|| self.prober.catalog.get_table(insert.table).ok());
         let table = self.last_table.filter(|table| table.indexes.is_empty() && probe.are_all_absent())?;
@@ -82,7 +82,7 @@ impl<'a> EntryPreparer<'a> {
     pub fn prepare_evaluated(
         &mut self,
         submission: &Submission,
-        probe: Probe,
+        probe: KeyProbe,
         time: Timestamp,
         max_bytes: usize,
     ) -> Option<usize> {
@@ -176,11 +176,11 @@ impl Sequencer {
     fn evaluate_without_position(
         &mut self,
         submission: &Submission,
-        probe: Probe,
+        probe: KeyProbe,
         time: Timestamp,
         max_bytes: usize,
     ) -> Option<Entry> {
-        let (loaded, mut budget) = (LoadedRecords::default(), Budget::new(max_bytes, max_bytes, None));
+        let (loaded, mut budget) = (LoadedRecords::default(), EvaluationBudget::new(max_bytes, max_bytes, None));
         self.overlay.record_lookups();
         let intent = &submission.intent;
         let decision = self.evaluate_within_budget(intent, probe, &mut Loader::new(&loaded), time, &mut budget).ok()?;
@@ -196,7 +196,7 @@ impl Sequencer {
     }
 }
 
-fn create_evaluator(prober: &Prober) -> Sequencer {
+fn create_evaluator(prober: &KeyProber) -> Sequencer {
     Sequencer {
         catalog: prober.catalog.clone(),
         catalog_position: prober.catalog_position,

@@ -1,6 +1,6 @@
 //! Looks up the written rows of many submissions together, on any thread.
 //!
-//! A [`Prober`] reads the committed state. Its results hold for as long as the overlay has every later write.
+//! A [`KeyProber`] reads the committed state. Its results hold for as long as the overlay has every later write.
 //! A probe only saves work: without one, or with an outdated one, an intent gets the same entry.
 //! See `journal/sequencer-thread.md`.
 
@@ -20,7 +20,7 @@ const MAX_PROBED_MUTATIONS: usize = 16;
 
 /// What a probe found for one submission. The default is that nothing is known.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Probe {
+pub struct KeyProbe {
     /// The state in which the rows that the submission's own intent writes were looked up.
     position: Option<Position>,
     /// Has [`get_key_bit`] of each of those rows that may be stored. The others are absent at `position`.
@@ -29,7 +29,7 @@ pub struct Probe {
     catalog_position: Position,
 }
 
-pub(crate) struct Prober {
+pub(crate) struct KeyProber {
     pub(super) state: Arc<StateView>,
     pub(super) catalog: Arc<Catalog>,
     pub(super) catalog_position: Position,
@@ -37,15 +37,15 @@ pub(crate) struct Prober {
 
 /// The rows of several submissions, whose lookups overlap their cache misses.
 pub(crate) struct ProbeGroup<'a> {
-    prober: &'a Prober,
+    prober: &'a KeyProber,
     last_table: Option<&'a Table>,
-    probes: Vec<Probe>,
+    probes: Vec<KeyProbe>,
     keys: Vec<(KeyspaceId, &'a [u8])>,
     /// One for each of `keys`.
     probe_indexes: Vec<usize>,
 }
 
-impl Probe {
+impl KeyProbe {
     pub(super) fn are_all_absent(self) -> bool {
         self.position.is_some() && self.present_bits == 0
     }
@@ -57,14 +57,14 @@ impl Probe {
     }
 }
 
-impl Prober {
+impl KeyProber {
     pub fn get_position(&self) -> Position {
         self.state.get_position()
     }
 }
 
 impl<'a> ProbeGroup<'a> {
-    pub fn new(prober: &'a Prober, submission_count: usize) -> Self {
+    pub fn new(prober: &'a KeyProber, submission_count: usize) -> Self {
         let (keys, probe_indexes) =
             (Vec::with_capacity(2 * submission_count), Vec::with_capacity(2 * submission_count));
         Self { prober, last_table: None, probes: Vec::with_capacity(submission_count), keys, probe_indexes }
@@ -81,7 +81,7 @@ impl<'a> ProbeGroup<'a> {
         }
         self.probe_indexes.resize(self.keys.len(), self.probes.len());
         let position = (are_tables_known && self.keys.len() > key_count).then(|| self.prober.get_position());
-        self.probes.push(Probe { position, present_bits: 0, catalog_position: self.prober.catalog_position });
+        self.probes.push(KeyProbe { position, present_bits: 0, catalog_position: self.prober.catalog_position });
     }
 
     pub fn add_submission(&mut self, submission: &'a Submission) {
@@ -98,7 +98,7 @@ impl<'a> ProbeGroup<'a> {
     }
 
     /// One result for each submission, in order.
-    pub fn probe_rows(mut self) -> Vec<Probe> {
+    pub fn probe_rows(mut self) -> Vec<KeyProbe> {
         let hashes: Vec<KeyHash> = self.keys.iter().map(|(keyspace, key)| KeyHash::new(*keyspace, key)).collect();
         let may_exist = self.prober.state.head.probe_keys(&self.keys, &hashes);
         for ((probe_index, hash), may_exist) in self.probe_indexes.into_iter().zip(hashes).zip(may_exist) {
@@ -109,13 +109,13 @@ impl<'a> ProbeGroup<'a> {
 }
 
 impl Sequencer {
-    pub(crate) fn create_prober(&self) -> Prober {
-        Prober { state: self.state.clone(), catalog: self.catalog.clone(), catalog_position: self.catalog_position }
+    pub(crate) fn create_prober(&self) -> KeyProber {
+        KeyProber { state: self.state.clone(), catalog: self.catalog.clone(), catalog_position: self.catalog_position }
     }
 
     /// `probe`, unless the catalog has changed since.
-    pub(super) fn validate_probe(&self, probe: Probe) -> Probe {
-        if probe.catalog_position == self.catalog_position { probe } else { Probe::default() }
+    pub(super) fn validate_probe(&self, probe: KeyProbe) -> KeyProbe {
+        if probe.catalog_position == self.catalog_position { probe } else { KeyProbe::default() }
     }
 
     /// Whether the overlay has every write after `position`, and the last change of the catalog is at `catalog_position`.

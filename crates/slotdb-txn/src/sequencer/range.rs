@@ -11,7 +11,7 @@ use slotdb_format::time::Timestamp;
 use super::view::{Stop, View};
 use crate::catalog::Table;
 use crate::keyspace::get_creation_position;
-use crate::load::{CheckedRange, ExpirySearch, Missing};
+use crate::load::{CheckedRange, Deferred, ExpirySearch};
 
 /// What one row or leaf that a memory layer examines adds to the transaction's evaluation limit.
 const STEP_EVALUATION_BYTES: usize = 64;
@@ -66,7 +66,7 @@ pub(super) fn request_range(
 
 /// A key that was written or has expired after the position; an empty key if the search is inconclusive, as it is
 /// once the transaction's earlier checks have used up its evaluation limit.
-fn find_changed_key(view: &mut View<'_, '_>, checked: CheckedRange) -> Result<Option<Bytes>, Missing> {
+fn find_changed_key(view: &mut View<'_, '_>, checked: CheckedRange) -> Result<Option<Bytes>, Deferred> {
     if view.check_evaluation_limit().is_err() {
         return Ok(Some(Bytes::new()));
     }
@@ -86,7 +86,7 @@ fn find_uncommitted_change(
     view: &mut View<'_, '_>,
     (keyspace, range): (KeyspaceId, &KeyRange),
     position: Position,
-) -> Result<Option<Bytes>, Missing> {
+) -> Result<Option<Bytes>, Deferred> {
     let (expiry_times, mut key_count) = (get_first_time(view, position)..=view.time, 0);
     let changed_key = view.overlay.iter_range(keyspace, range, &mut key_count).find_map(|(key, write)| {
         let has_expired = write.get_expiry().is_some_and(|expires_at| expiry_times.contains(&expires_at));
@@ -97,7 +97,7 @@ fn find_uncommitted_change(
 }
 
 /// A committed key that has expired after the position.
-fn find_expired_key(view: &mut View<'_, '_>, checked: CheckedRange) -> Result<Option<Bytes>, Missing> {
+fn find_expired_key(view: &mut View<'_, '_>, checked: CheckedRange) -> Result<Option<Bytes>, Deferred> {
     let first_time = get_first_time(view, checked.position);
     if first_time.max(view.earliest_expiry) > view.time {
         return Ok(None);
@@ -118,7 +118,7 @@ fn get_first_time(view: &View<'_, '_>, position: Position) -> Timestamp {
     Timestamp(view.state.get_time_at(position).0.saturating_add(1))
 }
 
-fn spend_bytes(view: &mut View<'_, '_>, byte_count: usize) -> Result<(), Missing> {
+fn spend_bytes(view: &mut View<'_, '_>, byte_count: usize) -> Result<(), Deferred> {
     view.evaluated_bytes += byte_count;
     view.json.spend_bytes(byte_count)
 }

@@ -14,7 +14,7 @@ use slotdb_lsm::get_successor;
 use super::rows::RowWrites;
 use super::view::{Stop, View};
 use crate::catalog::Table;
-use crate::load::{KeyListing, ListingRequest, Missing, ValueNeed};
+use crate::load::{Deferred, KeyListing, ListingRequest, ValueNeed};
 
 /// What finding and removing one key costs, in the bytes of the evaluation's budget.
 const KEY_EVALUATION_BYTES: usize = 256;
@@ -80,13 +80,13 @@ fn get_listing<'l>(
     table: &Table,
     deletion: &RangeDeletion,
     range: &KeyRange,
-) -> Result<&'l KeyListing, Missing> {
+) -> Result<&'l KeyListing, Deferred> {
     let listing = view.loader.get_listing(&(table.keyspace, range.clone()));
     let listing = listing.filter(|listing| listing.snapshot_position >= view.state.get_history_start());
     listing.ok_or_else(|| request_listing(view, table, deletion, range))
 }
 
-fn request_listing(view: &mut View<'_, '_>, table: &Table, deletion: &RangeDeletion, range: &KeyRange) -> Missing {
+fn request_listing(view: &mut View<'_, '_>, table: &Table, deletion: &RangeDeletion, range: &KeyRange) -> Deferred {
     let max_key_count = deletion.limit.map_or(MAX_RANGE_DELETED_ROWS + 1, |limit| MIN_LISTED_KEYS.max(limit as usize));
     let (listed, snapshot) = ((table.keyspace, range.clone()), view.state.head.clone());
     view.loader.request_listing(ListingRequest { listed, snapshot, max_key_count })
@@ -100,7 +100,7 @@ fn list_written_keys(
     range: &KeyRange,
     listing: &KeyListing,
     rows: &RowWrites<'_>,
-) -> Result<Option<Vec<Bytes>>, Missing> {
+) -> Result<Option<Vec<Bytes>>, Deferred> {
     let (mut keys, mut unsearched, position) = (Vec::new(), vec![range.clone()], listing.snapshot_position);
     while let Some(range) = unsearched.pop().filter(|_| position < view.state.get_position()) {
         let Some(key) = view.state.find_change((table.keyspace, &range), position, &mut 0, view.loader)? else {
@@ -131,7 +131,7 @@ fn append_live_rows(
     rows: &RowWrites<'_>,
     max_count: usize,
     found_rows: &mut Vec<FoundRow>,
-) -> Result<(), Missing> {
+) -> Result<(), Deferred> {
     let mut missing_count = 0;
     for (key, listed_row) in candidates {
         if found_rows.len() + missing_count == max_count {
@@ -149,8 +149,8 @@ fn append_live_rows(
             Ok(row) => {
                 found_rows.extend(row.filter(|row| row.get_live_value(view.time).is_some()).map(|row| (key, row)))
             }
-            Err(Missing) => missing_count += 1,
+            Err(Deferred) => missing_count += 1,
         }
     }
-    if missing_count > 0 { Err(Missing) } else { Ok(()) }
+    if missing_count > 0 { Err(Deferred) } else { Ok(()) }
 }

@@ -214,7 +214,7 @@ fn create_violation(
         None => view.get(&owner_key),
     };
     let reason = FailureReason::UniqueViolation { index: index.name.clone() };
-    record.map_or(Stop::Missing, |record| view.create_rejection(table, owner, reason, record))
+    record.map_or(Stop::Deferred, |record| view.create_rejection(table, owner, reason, record))
 }
 
 fn get_live_owner(view: &View<'_, '_>, entry: &StoredValue) -> Option<Bytes> {

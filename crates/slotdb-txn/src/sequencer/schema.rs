@@ -13,7 +13,7 @@ use super::view::{Stop, View};
 use crate::catalog::{Catalog, PURGE_KEY, Retention, Table, WRITER_DAY_KEY};
 use crate::index::{Index, IndexStatus};
 use crate::keyspace::{CATALOG, FIRST_USER_KEYSPACE, allocate_keyspace, create_effect, create_tombstone_effects};
-use crate::load::Missing;
+use crate::load::Deferred;
 
 /// The most rows, and roughly the most bytes of JSON, that the entry which creates an index also indexes.
 const MAX_FIRST_STEP_ROWS: usize = 512;
@@ -107,7 +107,7 @@ pub(super) fn create_index(
 }
 
 /// Indexes the first rows of `table`.
-fn start_build(view: &mut View<'_, '_>, table: Table, index_number: usize) -> Result<Vec<Effect>, Missing> {
+fn start_build(view: &mut View<'_, '_>, table: Table, index_number: usize) -> Result<Vec<Effect>, Deferred> {
     let index = &table.indexes[index_number];
     let mut run = view.scan(table.keyspace, &Bytes::new(), MAX_FIRST_STEP_ROWS)?;
     run.truncate(MAX_FIRST_STEP_ROWS);

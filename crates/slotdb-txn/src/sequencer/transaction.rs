@@ -224,7 +224,7 @@ impl<'a> Evaluation<'a> {
                 // Evaluation continues past a missing value, so that one load reads all of them.
                 match self.read_mutated_row(view, &key, ValueNeed::ALWAYS) {
                     Ok(record) => old = record.expect("a found row is stored").value,
-                    Err(Stop::Missing) => load_result = Err(Stop::Missing),
+                    Err(Stop::Deferred) => load_result = Err(Stop::Deferred),
                     Err(stop) => return Err(stop),
                 }
             }

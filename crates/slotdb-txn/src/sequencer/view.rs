@@ -13,13 +13,13 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::{Run, ScanRequest};
 
-use super::Probe;
+use super::KeyProbe;
 use super::field_cache::FieldCache;
 use super::json_evaluator::JsonEvaluator;
 use super::overlay::Overlay;
 use super::pools::Pools;
 use crate::catalog::Table;
-use crate::load::{Loader, Missing, ValueNeed};
+use crate::load::{Deferred, Loader, ValueNeed};
 use crate::{Catalog, StateView};
 
 /// Keeps the first byte of an expiry key below the end of every scan.
@@ -42,18 +42,18 @@ pub(super) struct View<'a, 'b> {
     pub evaluated_bytes: usize,
     pub json: JsonEvaluator,
     /// Of the rows that the intent writes.
-    pub probe: Probe,
+    pub probe: KeyProbe,
 }
 
 /// Why an evaluation ended without effects.
 pub(super) enum Stop {
-    Missing,
+    Deferred,
     Decided(Outcome),
 }
 
-impl From<Missing> for Stop {
-    fn from(Missing: Missing) -> Self {
-        Self::Missing
+impl From<Deferred> for Stop {
+    fn from(Deferred: Deferred) -> Self {
+        Self::Deferred
     }
 }
 
@@ -65,12 +65,12 @@ impl From<InvalidInput> for Stop {
 
 impl View<'_, '_> {
     /// The stored record, which may be expired or a tombstone.
-    pub fn get(&mut self, key: &StateKey) -> Result<Option<Record>, Missing> {
+    pub fn get(&mut self, key: &StateKey) -> Result<Option<Record>, Deferred> {
         self.get_row(key, ValueNeed::ALWAYS)
     }
 
     /// Like [`Self::get`], but the record may lack its value unless `need` applies.
-    pub fn get_row(&mut self, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Missing> {
+    pub fn get_row(&mut self, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Deferred> {
         match self.overlay.get(key.keyspace, &key.key) {
             Some(write) => Ok(write.to_record()),
             None => self.state.get_record(key, need, self.loader),
@@ -78,7 +78,7 @@ impl View<'_, '_> {
     }
 
     /// Like [`Self::get_row`], for a row that the intent inserts or mutates.
-    pub fn get_written_row(&mut self, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Missing> {
+    pub fn get_written_row(&mut self, key: &StateKey, need: ValueNeed) -> Result<Option<Record>, Deferred> {
         let Some(absent_at) = self.probe.find_absent_position(key.keyspace, &key.key) else {
             return self.get_row(key, need);
         };
@@ -98,7 +98,7 @@ impl View<'_, '_> {
     }
 
     /// The keys from `start` on, examining at most `limit` in each source.
-    pub fn scan(&mut self, keyspace: KeyspaceId, start: &Bytes, limit: usize) -> Result<Run, Missing> {
+    pub fn scan(&mut self, keyspace: KeyspaceId, start: &Bytes, limit: usize) -> Result<Run, Deferred> {
         let range = KeyRange { start: start.clone(), ..KeyRange::all() };
         let request = ScanRequest { keyspace, range, is_reverse: false, limit };
         let committed = self.state.scan_records(&request, self.loader)?;

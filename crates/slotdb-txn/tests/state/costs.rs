@@ -159,8 +159,12 @@ fn a_load_reads_no_value_past_its_byte_limit_and_reports_it() {
     let base = meter_checkpoint(&mut database);
     let intent = create_intent(0, 1000, 0, write_rows([mutate_seat(1, create_increment())]));
     let submission = Submission { unfolded: Vec::new(), intent };
-    let result =
-        database.sequencer.sequence_submission(&submission, Probe::default(), &LoadedRecords::default(), database.time);
+    let result = database.sequencer.sequence_submission(
+        &submission,
+        KeyProbe::default(),
+        &LoadedRecords::default(),
+        database.time,
+    );
     let loaded = block_on(result.unwrap_err().with_byte_limit(32 << 10).execute()).unwrap();
     assert!(loaded.get_byte_count() > 32 << 10 && base.read_bytes.load(Relaxed) < 1000);
 }
@@ -177,7 +181,7 @@ fn loaded_rows_outlive_checkpoints_unless_they_are_written() {
             Submission { unfolded: Vec::new(), intent: create_intent(0, 1000, 0, create_transaction(checks, [])) };
         let (mut loaded, mut key_counts) = (LoadedRecords::default(), Vec::new());
         while let Err(request) =
-            database.sequencer.sequence_submission(&submission, Probe::default(), &loaded, database.time)
+            database.sequencer.sequence_submission(&submission, KeyProbe::default(), &loaded, database.time)
         {
             key_counts.push(request.get_key_count());
             assert!(key_counts.len() <= 2, "{key_counts:?}");

@@ -127,7 +127,7 @@ impl TestDatabase {
         let submission = Submission { unfolded, intent: intent.clone() };
         submission.validate().unwrap();
         self.run_with_loads(|this, loaded| {
-            this.sequencer.sequence_submission(&submission, Probe::default(), loaded, this.time)
+            this.sequencer.sequence_submission(&submission, KeyProbe::default(), loaded, this.time)
         });
     }
 

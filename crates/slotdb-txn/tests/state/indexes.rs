@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use slotdb_format::log::{Batch, StoredValue};
 use slotdb_format::model::*;
-use slotdb_txn::{DirectAdmission, Probe};
+use slotdb_txn::{DirectAdmission, KeyProbe};
 
 use crate::harness::*;
 
@@ -43,7 +43,7 @@ fn create_index_with_slow_loads(mut after_load: impl FnMut(&mut TestDatabase, us
         if load_count > 0 {
             after_load(database, load_count);
         }
-        let result = database.sequencer.sequence_submission(&submission, Probe::default(), loaded, database.time);
+        let result = database.sequencer.sequence_submission(&submission, KeyProbe::default(), loaded, database.time);
         result.inspect_err(|_| load_count += 1)
     });
     database.commit_all();

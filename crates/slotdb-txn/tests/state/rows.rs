@@ -3,7 +3,7 @@
 use slotdb_format::ids::Position;
 use slotdb_format::limits::{MAX_INTENT_BYTES, MAX_VALUE_BYTES};
 use slotdb_format::model::*;
-use slotdb_txn::{DirectAdmission, LoadedRecords, Probe};
+use slotdb_txn::{DirectAdmission, KeyProbe, LoadedRecords};
 
 use crate::harness::*;
 
@@ -55,11 +55,11 @@ fn records_loaded_from_an_older_checkpoint_are_ignored() {
     let intent = create_intent(1, 1, 0, write_rows([create_seat(1, "\"late\"", None)]));
     let (submission, time) = (Submission { unfolded: Vec::new(), intent }, database.time);
     let request =
-        database.sequencer.sequence_submission(&submission, Probe::default(), &LoadedRecords::default(), time);
+        database.sequencer.sequence_submission(&submission, KeyProbe::default(), &LoadedRecords::default(), time);
     let outdated = futures::executor::block_on(request.unwrap_err().execute()).unwrap();
     database.commit(write_rows([create_seat(1, "\"first\"", None)]));
     database.flush_to_checkpoint();
-    assert!(database.sequencer.sequence_submission(&submission, Probe::default(), &outdated, time).is_err());
+    assert!(database.sequencer.sequence_submission(&submission, KeyProbe::default(), &outdated, time).is_err());
 }
 
 #[test]
@@ -123,7 +123,11 @@ fn small_intents_cannot_produce_an_unbounded_batch() {
     let create_large =
         |key: u32| create_intent(2, key.into(), 0, Operation::Insert(create_insert("orders", key, &large_text)));
     let submission = Submission { unfolded: (0..15).map(create_large).collect(), intent: create_large(15) };
-    let result =
-        database.sequencer.sequence_submission(&submission, Probe::default(), &LoadedRecords::default(), database.time);
+    let result = database.sequencer.sequence_submission(
+        &submission,
+        KeyProbe::default(),
+        &LoadedRecords::default(),
+        database.time,
+    );
     assert!(result.is_err() && database.sequencer.get_open_bytes() < 2 * MAX_INTENT_BYTES);
 }

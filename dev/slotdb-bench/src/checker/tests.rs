@@ -7,7 +7,7 @@ use slotdb_format::ids::{EpochId, IntentId, NodeId, Position, Sequence, SlotNumb
 use slotdb_format::log::{Entry, LogHead, Origin, SealedBatch, StoredValue};
 use slotdb_format::model::{Intent, Key, KeyRange, Operation, Outcome, Submission, TableOptions};
 use slotdb_format::time::Timestamp;
-use slotdb_txn::{Checkpoint, LoadedRecords, Probe, Sequencer, State};
+use slotdb_txn::{Checkpoint, KeyProbe, LoadedRecords, Sequencer, State};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ViolationKind::{self, *};
@@ -130,7 +130,7 @@ impl Fixture {
             Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } };
         let (mut sequencer, mut loaded) = (Sequencer::new(state), LoadedRecords::default());
         while let Err(request) =
-            sequencer.sequence_submission(&submission, Probe::default(), &loaded, Timestamp(time_ms))
+            sequencer.sequence_submission(&submission, KeyProbe::default(), &loaded, Timestamp(time_ms))
         {
             loaded = futures::executor::block_on(request.execute()).unwrap();
         }

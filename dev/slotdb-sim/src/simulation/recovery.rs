@@ -19,7 +19,7 @@ use crate::workload::{Workload, create_live_indexes, create_order, create_schema
 /// How long a healthy cluster may take for one phase of the checks.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 /// The documented 60 s, as measured by the slowest simulated clock.
-const CHECKPOINT_DUTY_TIMEOUT: Duration = Duration::from_secs(67);
+const CHECKPOINTER_TIMEOUT: Duration = Duration::from_secs(67);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The bound of P3.
 const FOLD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -134,7 +134,7 @@ impl Simulation {
         let default_limit = NodeTuning::default().max_memory_state_bytes;
         let can_fill_memory = self.scenario.nodes.iter().any(|node| node.tuning.max_memory_state_bytes < default_limit);
         let rotation_count = if can_fill_memory { disconnected_count } else { 0 };
-        let timeout = PROGRESS_TIMEOUT + CHECKPOINT_DUTY_TIMEOUT * rotation_count;
+        let timeout = PROGRESS_TIMEOUT + CHECKPOINTER_TIMEOUT * rotation_count;
         let deadline = self.get_time() + timeout;
         while let Some(wait_reason) = find_wait_reason(self)? {
             if self.get_time() >= deadline {

@@ -14,38 +14,38 @@ const NODE_COUNT: usize = MIN_CLUSTER_COST;
 struct Scenario {
     credits: Credits,
     /// By sequence number.
-    charges: Vec<Charge>,
+    usages: Vec<AccountedUsage>,
 }
 
 impl Scenario {
     fn new(leader_limit: usize) -> Self {
         let mut credits = Credits::new(&NodeTuning::default());
         credits.set_leader_limit(Some(leader_limit), NODE_COUNT);
-        Self { credits, charges: Vec::new() }
+        Self { credits, usages: Vec::new() }
     }
 
     /// Returns how many of the submissions have credit. Refused ones get no sequence number.
     fn submit_writes(&mut self, connection_id: ConnectionId, count: usize, value_bytes: usize) -> usize {
         let (account, usage) = self.credits.open_account(connection_id);
         account.accepts_credit = connection_id == OTHER;
-        let first_index = self.charges.len();
+        let first_index = self.usages.len();
         for _ in 0..count {
-            let id = IntentId { writer_id: WriterId(1), sequence: Sequence(self.charges.len() as u64) };
+            let id = IntentId { writer_id: WriterId(1), sequence: Sequence(self.usages.len() as u64) };
             let operation = Operation::Insert(Insert::new("orders", 1, vec![0; value_bytes]));
             let intent = Intent { id, settled_below: Sequence(0), operation };
             let submission = EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent });
             if account.find_exceeded_limit(&submission).is_none() {
-                self.charges.push(account.add_submission(connection_id, &submission, usage));
+                self.usages.push(account.add_submission(connection_id, &submission, usage));
             }
         }
-        self.charges[first_index..].iter().filter(|charge| charge.has_credit()).count()
+        self.usages[first_index..].iter().filter(|accounted| accounted.has_credit()).count()
     }
 
     /// Returns the sequence numbers that get credit, and a description of each output.
     fn run_step(&mut self) -> (Vec<u64>, Vec<String>) {
         let (mut effects, mut released) = (Effects::default(), Vec::new());
         while let Some(intent_id) = self.credits.poll_released(&mut effects) {
-            self.credits.force_credit(&mut self.charges[intent_id.sequence.0 as usize]);
+            self.credits.force_credit(&mut self.usages[intent_id.sequence.0 as usize]);
             released.push(intent_id.sequence.0);
         }
         let describe_output = |output| match output {
@@ -63,9 +63,9 @@ fn write_waits_only_for_answers_to_its_own_connection_and_size_class() {
     assert_eq!(scenario.submit_writes(FLOODING, 20, SMALL_BYTES), 10);
     assert_eq!(scenario.submit_writes(OTHER, 1, LARGE_BYTES), 1);
     assert_eq!(scenario.run_step(), (vec![], vec!["2 CreditLimit(9000)".to_owned()]));
-    scenario.credits.return_charges(&scenario.charges[2..5]);
+    scenario.credits.release_usages(&scenario.usages[2..5]);
     assert_eq!(scenario.run_step(), (vec![12, 13, 14], vec![]));
-    scenario.credits.return_charges(&scenario.charges[..1]);
+    scenario.credits.release_usages(&scenario.usages[..1]);
     assert_eq!(scenario.run_step(), (vec![1], vec![]));
 }
 
@@ -75,7 +75,7 @@ fn client_is_refused_beyond_its_credit_and_what_it_may_have_had_in_transit() {
     {
         let mut scenario = Scenario::new(9000);
         assert_eq!(scenario.submit_writes(connection_id, 10, LARGE_BYTES), 1);
-        assert_eq!(scenario.charges.len(), expected_count);
+        assert_eq!(scenario.usages.len(), expected_count);
         assert_eq!(scenario.submit_writes(connection_id, 1, SMALL_BYTES), 1);
     }
 }
@@ -98,7 +98,7 @@ fn account_of_a_closed_connection_ends_with_its_last_submission() {
     scenario.submit_writes(OTHER, 2, SMALL_BYTES);
     assert!(scenario.credits.handle_closed(OTHER));
     assert_eq!(scenario.run_step(), (vec![], vec![]));
-    scenario.credits.return_charges(&scenario.charges);
+    scenario.credits.release_usages(&scenario.usages);
     scenario.run_step();
     assert!(scenario.credits.accounts.is_empty());
     assert_eq!((scenario.credits.usage.pending_bytes, scenario.credits.usage.base_flow_count), (0, 0));

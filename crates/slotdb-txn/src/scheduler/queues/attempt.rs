@@ -11,7 +11,7 @@ use super::Queues;
 use crate::scheduler::cost::{CostClass, EFFECT_COST, KEY_COST, MAX_BASE_CHARGE_FACTOR, get_max_cost};
 use crate::scheduler::io::{Completed, Completion, Job, JobResult, Load, SchedulerOutput};
 use crate::scheduler::queued::QueuedSubmission;
-use crate::sequencer::{Budget, Deferral, JsonMemo};
+use crate::sequencer::{Deferral, EvaluationBudget, JsonMemo};
 use crate::{LoadRequest, LoadedRecords, Sequencer};
 
 impl Queues {
@@ -131,12 +131,12 @@ impl Queues {
         let (max_cost, max_inline_bytes) =
             (get_max_cost(known_level, base_cost), self.limits.max_inline_json_bytes.max(base_cost));
         let mut budget = match memo {
-            Some(memo) => Budget::new(usize::MAX, usize::MAX, Some(memo)),
-            None if queued.class.is_exclusive => Budget::new(max_inline_bytes, max_cost, None),
+            Some(memo) => EvaluationBudget::new(usize::MAX, usize::MAX, Some(memo)),
+            None if queued.class.is_exclusive => EvaluationBudget::new(max_inline_bytes, max_cost, None),
             None if queued.class.is_paced => {
-                Budget::new(max_cost.min(max_inline_bytes), max_cost.min(max_inline_bytes), None)
+                EvaluationBudget::new(max_cost.min(max_inline_bytes), max_cost.min(max_inline_bytes), None)
             }
-            None => Budget::new(max_cost.min(max_inline_bytes), base_cost, None),
+            None => EvaluationBudget::new(max_cost.min(max_inline_bytes), base_cost, None),
         };
         let (open_bytes, effect_count) = (sequencer.get_open_bytes(), sequencer.get_open_effect_count());
         let time = self.get_next_batch_time(sequencer);

@@ -27,7 +27,7 @@ use self::runs::{ENTRY_OVERHEAD_BYTES, KeyRuns};
 pub use self::scan::TablePair;
 use self::scan::{PoolPage, scan_pool};
 use super::overlay::Overlay;
-use crate::load::{Loader, Missing};
+use crate::load::{Deferred, Loader};
 use crate::{Catalog, LoadRequest, StateView};
 
 /// Past this total, the index that was used least recently is dropped.
@@ -102,7 +102,7 @@ impl Pools {
         (range, gap): (&KeyRange, KeyRange),
         state: &StateView,
         loader: &mut Loader<'_>,
-    ) -> Result<Missing, InvalidInput> {
+    ) -> Result<Deferred, InvalidInput> {
         let pool = self.pools.get_mut(&tables).expect("the allocation has used the pool");
         let passed_ranges = allocation.ranges.iter().take_while(|passed| *passed != range);
         let passed_part = KeyRange { start: range.start.clone(), end: gap.start.clone() };
