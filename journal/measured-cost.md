@@ -136,6 +136,33 @@ On 32 cores with 400 workers, 12 of the worst seeds of 101-150 gave 65-82 in nin
   Storing large values before they are sequenced would take them off the ordered path.
 - **Saturated cores.** The nodes, the emulator and all clients share them, and the generator lags by 10-150 ms. Reads and HTTP work have a lower priority, but no charge.
 
+## Bodies that wait in their sockets
+
+The worst of 28 more seeds had hundreds of HTTP connections with bodies of 100 to 300 kB. In a profile of one, page faults took 3.5 of 6 busy cores, 0.7 of them on the commit threads:
+all 240 MB were read, parsed, forwarded and queued at the leader at once, while the log took 8 MB a second. Now a size class has 16 MiB of unanswered bodies. p99 of single runs, with a prototype that had one class:
+
+| Seed | Before | The limit | The log's rate starts at its lowest | Both |
+|---|---|---|---|---|
+| 3410, on two machines | 214, 86 | 86, 79 | 143, 102 | 77, 75 |
+| 3389 | 177 | 87 | 83 | 76 |
+| 3383 | 108 | 83 | 124 | 80 |
+| 3403 | 101 | 89 | 91 | 88 |
+| 3392 | 93 | 105 | 85 | 90 |
+| 3405 | 74 | 78 | 72 | 81 |
+
+"Before" ran first, on colder memory. The lower start was not kept, since it was not tested with holds that rewrite large rows, which had needed the higher one.
+
+**N2 is still missed, and 50 new seeds show no clear gain.** Seeds 7001-7050, alternating on seven machines; no run had a leader change, a failed hold or a wrong answer.
+
+| | At most 83 | At most 100 | Worst |
+|---|---|---|---|
+| Before | 32 | 45 | 223 |
+| With the limit, and the [slower growth of repeats](slot-rate.md#the-queue-of-a-slow-link) | 35 | 42 | 172 |
+
+Seven of the seeds were moved off an eighth machine on which holds alone had p99 131-198; there they gave 89-462 and 114-428. In all eight runs above 100 the generator lagged by 14-41 ms, so the cores were saturated.
+Four of those seeds, all with heavy reads, were run four to six more times with each build. The ranges overlap: 58-175 before and 57-159 after.
+Reads and HTTP work are still not charged, and a native client's large writes are limited only by its credit.
+
 ## Scans
 
 A page ended after 100,000 deleted keys as well as after 32 MiB. With only the second limit, the head of a queue after 10 million deletes took one page in three runs, against four in the release.
