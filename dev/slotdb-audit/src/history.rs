@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use slotdb::model::{Name, Operation, Verdict};
-use slotdb::{ChangeSet, Conflict, Consistency, IntentId, Key, KeyRange, Position, Row, Timestamp};
+use slotdb::{
+    ChangeSet, Conflict, Consistency, IntentId, Key, KeyRange, MutationResult, Position, Row, TableChangeSet, Timestamp,
+};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -16,8 +18,17 @@ pub struct History {
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
     pub deliveries: Vec<Delivery>,
+    pub feeds: Vec<Feed>,
+    /// The results of every commit that the Rust client reported, which a `Verdict` does not serialize.
+    pub results: Vec<ReportedResults>,
+    pub key_lookups: Vec<KeyLookup>,
+    pub retention_ms: u64,
+    /// The positions that were refused as not retained, each with the time of the refusal.
+    pub retention_refusals: Vec<(Position, u64)>,
+    pub purge: Option<Purge>,
+    pub erasure: Option<Erasure>,
     pub faults: Vec<FaultWindow>,
-    /// The conflicts listing after the final recovery.
+    /// The conflicts listing before a purge and after the final recovery.
     pub conflicts: Vec<Conflict>,
     /// Bulk deletes, which only garbage collection sends.
     pub bulk_delete_count: u64,
@@ -114,6 +125,44 @@ pub struct Delivery {
     /// The position of the watch's previous result, or the position after which it started.
     pub after: Position,
     pub change_set: ChangeSet,
+}
+
+/// Everything that a watch of `FEED_TABLES` with previous rows returned between two positions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Feed {
+    pub after: Position,
+    pub end_position: Position,
+    pub change_sets: Vec<TableChangeSet>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportedResults {
+    pub call: Call,
+    pub position: Position,
+    pub results: Vec<MutationResult>,
+}
+
+/// A strong lookup of an idempotency key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyLookup {
+    pub call: Call,
+    pub key: String,
+    pub verdict: Option<Verdict>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Purge {
+    pub start_us: u64,
+    pub position: Position,
+}
+
+/// A search of the buckets and caches after a purge.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Erasure {
+    /// The objects and files that have a value that was overwritten before the purge.
+    pub remaining_copies: Vec<String>,
+    /// Shows that the search can find a value.
+    pub is_live_value_found: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,16 +6,20 @@ use slotdb::Value;
 
 /// Accepts the direct path.
 pub const ORDERS: &str = "orders";
-/// The only table whose rows expire.
 pub const SEATS: &str = "seats";
 pub const COUNTERS: &str = "counters";
 pub const ACCOUNTS: &str = "accounts";
 pub const USERS: &str = "users";
 /// Spans many blocks of a checkpoint, is overwritten throughout, and gets new indexes during the run.
 pub const DOCUMENTS: &str = "documents";
-pub const TABLES: [&str; 6] = [ORDERS, SEATS, COUNTERS, ACCOUNTS, USERS, DOCUMENTS];
+/// The keys that allocations in `HOLDS` take.
+pub const POOL: &str = "pool";
+pub const HOLDS: &str = "holds";
+pub const TABLES: [&str; 8] = [ORDERS, SEATS, COUNTERS, ACCOUNTS, USERS, DOCUMENTS, POOL, HOLDS];
+/// What a watch of several tables covers.
+pub const FEED_TABLES: [&str; 5] = [SEATS, COUNTERS, ACCOUNTS, USERS, HOLDS];
 
-/// Has a row for each applied transaction of an overload wave. It is not in `TABLES`, since nothing watches it.
+/// Has a row for each applied transaction of an overload wave or on the pool. It is not in `TABLES`, since nothing watches it.
 pub const RECEIPTS: &str = "receipts";
 
 pub const TAG_FIELD: &str = "tag";

@@ -5,15 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use slotdb::Position;
 use slotdb::model::{MutationKind, Operation};
+use slotdb::{Key, Position};
 
 use super::timeline::{Timeline, get_idempotency_key, list_rows};
 use super::{Promise, Report};
 use crate::history::{History, Write, WriteResult};
 
 /// A leader's clock is used while it is within 5 s of the store's, whose resolution is 1 s.
-const MAX_CLOCK_ERROR_MS: u64 = 7000;
+pub const MAX_CLOCK_ERROR_MS: u64 = 7000;
 
 /// Inclusive bounds on a log time.
 #[derive(Clone, Copy, Debug)]
@@ -38,9 +38,11 @@ impl LogTimes {
     pub fn build(history: &History, timeline: &Timeline, report: &mut Report) -> Self {
         let watched = history.deliveries.iter().map(|delivery| &delivery.change_set);
         let watched = watched.map(|change_set| (change_set.position, change_set.time.0));
+        let feeds = history.feeds.iter().flat_map(|feed| &feed.change_sets);
+        let watched = watched.chain(feeds.map(|change_set| (change_set.position, change_set.time.0)));
         let read = history.reads.iter().filter_map(|read| Some((read.position, read.time?.0)));
         let derived = list_rows(history).filter_map(|row| {
-            let ttl_ms = get_ttl_ms(timeline.entries.get(&row.version)?.write)?;
+            let ttl_ms = get_ttl_ms(timeline.entries.get(&row.version)?.write, &row.key)?;
             Some((row.version, row.expires_at?.0.saturating_sub(ttl_ms)))
         });
         let mut samples: Vec<(Position, u64)> = watched.chain(read).chain(derived).collect();
@@ -73,10 +75,13 @@ impl LogTimes {
     }
 }
 
-/// The workload uses one TTL for all rows of a transaction.
-fn get_ttl_ms(write: &Write) -> Option<u64> {
+/// The TTL that `write` gave the row with `key`. The allocations of a transaction have one TTL.
+fn get_ttl_ms(write: &Write, key: &Key) -> Option<u64> {
     let Operation::Transaction(transaction) = &write.operation else { return None };
-    transaction.mutations.iter().find_map(|mutation| match mutation.kind {
+    let is_named = transaction.mutations.iter().any(|mutation| mutation.key == *key);
+    let mut mutations = transaction.mutations.iter().filter(|mutation| !is_named || mutation.key == *key);
+    mutations.find_map(|mutation| match mutation.kind {
+        MutationKind::Allocate(ref allocation) => allocation.ttl_ms,
         MutationKind::Create { ttl_ms, .. } | MutationKind::Put { ttl_ms, .. } | MutationKind::SetExpiry { ttl_ms } => {
             ttl_ms
         }

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value as Json;
 use slotdb::model::{Insert, Mutation, MutationKind, Name, Transaction};
-use slotdb::{Check, Condition, FailedCheck, FailureReason, Key, Position, Row};
+use slotdb::{
+    Allocation, Check, Condition, FailedCheck, FailureReason, Key, KeyPart, KeyRange, MutationResult, Position, Row,
+};
 
 use super::log_time::TimeBounds;
 use crate::history::Filter;
@@ -51,14 +53,16 @@ pub struct Rejection {
 
 impl Rejection {
     /// Whether `failed_check` may omit its row is checked separately, for each answer.
-    pub fn matches_failed_check(&self, failed_check: &FailedCheck) -> bool {
+    pub fn matches_failed_check(&self, failed_check: &FailedCheck, is_key_erased: bool) -> bool {
         let has_same_row = match (&self.row, &failed_check.row) {
             (Some(expected), Some(row)) => expected.matches_row(row),
             (_, row) => row.is_none(),
         };
         // A version check on an absent row fits two of the documented reasons.
         let is_absent = self.row.is_none() && failed_check.reason == FailureReason::RowAbsent;
-        has_same_row && self.key == failed_check.key && (is_absent || self.reason == failed_check.reason)
+        let is_exhausted = self.key == Key::default();
+        let has_same_key = if is_key_erased { !is_exhausted } else { self.key == failed_check.key };
+        has_same_row && has_same_key && (is_absent || self.reason == failed_check.reason)
     }
 }
 
@@ -101,13 +105,14 @@ impl Model {
         keys.into_iter().filter_map(|key| Some((key, self.get_row(name, key)?))).collect()
     }
 
-    /// `is_live` decides for each stored row whether it has expired.
+    /// `is_live` decides for each stored row whether it has expired. Appends to `results`.
     pub fn evaluate_transaction(
         &self,
         transaction: &Transaction,
         position: Position,
         time: TimeBounds,
         is_live: impl Fn(&Key, &ModelRow) -> bool,
+        results: &mut Vec<MutationResult>,
     ) -> Result<Effects, Box<Rejection>> {
         let get_live_row = |table: &str, key: &Key| self.get_row(table, key).filter(|row| is_live(key, row)).cloned();
         for check in &transaction.checks {
@@ -126,6 +131,28 @@ impl Model {
         }
         let mut effects = Effects::new();
         for Mutation { table, key, kind } in &transaction.mutations {
+            let list_keys = |table: &Name, range: &KeyRange| self.list_live_keys(table, range, &effects, &is_live);
+            match kind {
+                MutationKind::Allocate(allocation) => {
+                    let keys =
+                        select_keys(allocation, |range| &list_keys(&allocation.pool, range) - &list_keys(table, range));
+                    let keys =
+                        keys.ok_or(Rejection { key: Key::default(), reason: FailureReason::RowAbsent, row: None })?;
+                    let expiry = allocation.ttl_ms.map(|ttl_ms| time.add_ms(ttl_ms));
+                    let row = ModelRow { value: parse_value(&allocation.value), version: position, expiry };
+                    effects.extend(keys.iter().map(|key| ((table.clone(), key.clone()), Some(row.clone()))));
+                    results.push(MutationResult::Keys(keys));
+                    continue;
+                }
+                MutationKind::DeleteRange(deletion) => {
+                    let limit = deletion.limit.map_or(usize::MAX, |limit| limit as usize);
+                    let keys: Vec<Key> = list_keys(table, &deletion.range).into_iter().take(limit).collect();
+                    results.push(MutationResult::Counter(keys.len() as i64));
+                    effects.extend(keys.into_iter().map(|key| ((table.clone(), key), None)));
+                    continue;
+                }
+                _ => {}
+            }
             let row = effects.remove(&(table.clone(), key.clone())).unwrap_or_else(|| get_live_row(table, key));
             let new_row = apply_mutation(kind, row.clone(), position, time).map_err(|reason| Rejection {
                 key: key.clone(),
@@ -140,9 +167,29 @@ impl Model {
                 let reason = FailureReason::UniqueViolation { index: INDEXED_FIELD.into() };
                 return Err(Rejection { key: owner.clone(), reason, row: Some(row.clone()) }.into());
             }
+            if let (MutationKind::Increment { path, .. }, Some(row)) = (kind, &new_row) {
+                results.extend(row.value[path].as_i64().map(MutationResult::Counter));
+            }
             effects.insert((table.clone(), key.clone()), new_row);
         }
         Ok(effects)
+    }
+
+    /// The keys in `range` that have a row after the earlier `effects` of a transaction.
+    fn list_live_keys(
+        &self,
+        table: &Name,
+        range: &KeyRange,
+        effects: &Effects,
+        is_live: impl Fn(&Key, &ModelRow) -> bool,
+    ) -> BTreeSet<Key> {
+        let filter = Filter::Range(range.clone());
+        let rows = self.select_rows(table, &filter).into_iter().filter(|(key, row)| is_live(key, row));
+        let mut keys: BTreeSet<Key> = rows.map(|(key, _)| key.clone()).collect();
+        for ((_, key), row) in effects.iter().filter(|((name, key), _)| name == table && range.contains(key)) {
+            _ = if row.is_some() { keys.insert(key.clone()) } else { keys.remove(key) };
+        }
+        keys
     }
 
     /// An identical duplicate commits without effect. A deleted row keeps its key occupied.
@@ -172,6 +219,35 @@ impl Model {
     }
 }
 
+/// `None` if the pool is exhausted.
+fn select_keys(allocation: &Allocation, list_available_keys: impl Fn(&KeyRange) -> BTreeSet<Key>) -> Option<Vec<Key>> {
+    let mut keys: Vec<Key> = Vec::new();
+    for range in &allocation.ranges {
+        if allocation.is_adjacent {
+            keys.clear();
+        }
+        for key in list_available_keys(range) {
+            if allocation.is_adjacent && keys.last().and_then(get_next_key).is_some_and(|next_key| next_key != key) {
+                keys.clear();
+            }
+            if !keys.contains(&key) {
+                keys.push(key);
+            }
+            if keys.len() == allocation.count as usize {
+                return Some(keys);
+            }
+        }
+    }
+    None
+}
+
+fn get_next_key(key: &Key) -> Option<Key> {
+    let mut parts = key.to_parts().ok()?;
+    let KeyPart::Integer(number) = parts.last_mut()? else { return None };
+    *number += 1;
+    Some(Key::from_parts(parts))
+}
+
 fn apply_mutation(
     kind: &MutationKind,
     row: Option<ModelRow>,
@@ -181,7 +257,7 @@ fn apply_mutation(
     let compute_expiry = |ttl_ms: &Option<u64>| ttl_ms.map(|ttl_ms| time.add_ms(ttl_ms));
     let (value, expiry) = match (kind, row) {
         (MutationKind::Allocate(_) | MutationKind::DeleteRange(_) | MutationKind::CreateUntil { .. }, _) => {
-            unreachable!("the audit's workload has no such mutation")
+            unreachable!("{kind:?} is not a mutation of one row in the workload")
         }
         (MutationKind::Delete, _) => return Ok(None),
         (MutationKind::Create { .. }, Some(_)) => return Err(FailureReason::RowExists),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use slotdb::model::Operation;
 use slotdb::{Consistency, Key, Outcome, Position};
 
-use super::timeline::{Timeline, get_idempotency_key};
+use super::timeline::Timeline;
 use super::{Promise, Report};
 use crate::history::{Backup, Call, History, Read, Write, WriteResult};
 
@@ -55,7 +55,8 @@ pub fn check_real_time<'a>(history: &'a History, timeline: &Timeline, report: &m
     let completions: Vec<(Call, Position)> =
         verdicts.chain(history.reads.iter().map(|read| (read.call, read.position))).collect();
     let frontier = Frontier::build(completions.iter().map(|(call, position)| (call.end_us, *position)).collect());
-    check_write_order(history, timeline, &frontier, report);
+    check_write_order(timeline, &frontier, report);
+    check_key_lookups(history, timeline, &frontier, report);
     check_monotonic_reads(history, &completions, report);
     check_direct_visibility(history, timeline, &frontier, report);
     check_availability(history, &frontier, report);
@@ -79,20 +80,30 @@ pub fn check_real_time<'a>(history: &'a History, timeline: &Timeline, report: &m
 }
 
 /// A write with an idempotency key is ordered by the first call that used the key.
-fn check_write_order(history: &History, timeline: &Timeline, frontier: &Frontier, report: &mut Report) {
-    let mut first_starts_us: BTreeMap<&str, u64> = BTreeMap::new();
-    for write in &history.writes {
-        if let Some(key) = get_idempotency_key(write) {
-            let start_us = first_starts_us.entry(key).or_insert(u64::MAX);
-            *start_us = write.call.start_us.min(*start_us);
-        }
-    }
+fn check_write_order(timeline: &Timeline, frontier: &Frontier, report: &mut Report) {
     for (position, entry) in &timeline.entries {
         let write = entry.write;
-        let start_us = get_idempotency_key(write).map_or(write.call.start_us, |key| first_starts_us[key]);
+        let start_us = timeline.get_first_start_us(*position);
         let completed = frontier.get_position_before(start_us);
         let describe = || format!("position {completed} had completed before {write:?}, which is at {position}");
         report.check_promise(Promise::Linearizability, *position > completed, describe);
+    }
+}
+
+fn check_key_lookups(history: &History, timeline: &Timeline, frontier: &Frontier, report: &mut Report) {
+    let resolved_keys: HashSet<&str> = (history.writes.iter())
+        .filter_map(|write| if let Operation::ResolveKey(key) = &write.operation { Some(&**key) } else { None })
+        .collect();
+    for lookup in &history.key_lookups {
+        let expected = timeline.key_verdicts.get(&*lookup.key);
+        let is_expected = match (&lookup.verdict, expected) {
+            (Some(verdict), Some(expected)) => timeline.is_same_decision(verdict, expected),
+            // The resolver that aborted the key may not have learned that.
+            (Some(verdict), None) => verdict.outcome == Outcome::Aborted && resolved_keys.contains(&*lookup.key),
+            (None, Some(expected)) => expected.position > frontier.get_position_before(lookup.call.start_us),
+            (None, None) => true,
+        };
+        report.check_promise(Promise::KeyLookup, is_expected, || format!("expected {expected:?}, got {lookup:?}"));
     }
 }
 

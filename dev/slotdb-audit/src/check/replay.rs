@@ -4,16 +4,18 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use slotdb::model::{Insert, Name, Operation};
-use slotdb::{ChangeKind, Check, Condition, Consistency, FailureReason, Key, Outcome, Position, Row};
+use slotdb::{ChangeKind, Check, Condition, Consistency, FailureReason, Key, MutationResult, Outcome, Position, Row};
 
+use super::feeds::RowVersions;
 use super::log_time::{LogTimes, TimeBounds};
 use super::model::{Effects, Model, ModelRow};
 use super::real_time::FreshnessCheck;
+use super::retention::{is_erased, is_retained};
 use super::row_omissions::RowOmissions;
 use super::timeline::{Entry, Timeline};
 use super::{Promise, Report};
 use crate::history::{Call, Delivery, Filter, History, Read, Selection, WriteResult};
-use crate::schema::{COUNTERS, INDEXED_FIELD, ORDERS, SEATS, USERS, get_integer};
+use crate::schema::{COUNTERS, HOLDS, INDEXED_FIELD, ORDERS, POOL, SEATS, USERS, get_integer};
 
 enum Step<'a> {
     Write(&'a Entry<'a>),
@@ -26,6 +28,10 @@ struct Replay<'a> {
     model: Model,
     report: &'a mut Report,
     omissions: RowOmissions<'a>,
+    purge_position: Position,
+    row_versions: RowVersions,
+    /// The results of each commit that has any.
+    results: HashMap<Position, Vec<MutationResult>>,
     /// The inserts that may have taken effect, by client index and key.
     inserts: BTreeMap<(usize, Key), Vec<OwnInsert<'a>>>,
     /// The keys that a watch must report, by table and position.
@@ -46,8 +52,9 @@ pub fn replay_history<'a>(
     report: &'a mut Report,
 ) {
     let omissions = RowOmissions::build(history, timeline, log_times);
-    let mut replay =
-        Replay { model: Model::default(), report, omissions, inserts: BTreeMap::new(), changes: HashMap::new() };
+    let (model, row_versions, results, inserts, changes) = Default::default();
+    let purge_position = timeline.purge_position;
+    let mut replay = Replay { model, report, omissions, purge_position, row_versions, results, inserts, changes };
     for write in &history.writes {
         if let Operation::Insert(insert) = &write.operation
             && !matches!(write.result, WriteResult::NotApplied(_))
@@ -68,6 +75,12 @@ pub fn replay_history<'a>(
         match step {
             Step::Write(entry) => replay.apply_entry(entry, position, time),
             Step::Read(read) => {
+                if let Consistency::AtTime(requested) = read.consistency {
+                    let next_time = log_times.get_bounds(position.next());
+                    let describe = || format!("{time:?}, and {next_time:?} at the next position, for {read:?}");
+                    let is_last = time.min_ms <= requested.0 && requested.0 < next_time.max_ms;
+                    replay.report.check_promise(Promise::AsOfTime, is_last, describe);
+                }
                 replay.check_read(read, read.time.map_or(time, |time| TimeBounds::create_exact(time.0)))
             }
             Step::Freshness(FreshnessCheck { read, promise, .. }) => {
@@ -77,6 +90,18 @@ pub fn replay_history<'a>(
             }
             Step::Delivery(delivery) => replay.check_delivery(delivery, time),
         }
+    }
+    for reported in &history.results {
+        let expected = replay.results.get(&reported.position).map_or(&[][..], Vec::as_slice);
+        let is_expected = reported.results == expected
+            || (reported.results.is_empty()
+                && !is_retained(history, timeline, reported.position, reported.call.end_us));
+        replay
+            .report
+            .check_promise(Promise::Results, is_expected, || format!("expected {expected:?}, got {reported:?}"));
+    }
+    for feed in &history.feeds {
+        replay.row_versions.check_feed(feed, log_times, replay.report);
     }
 }
 
@@ -90,13 +115,19 @@ impl Replay<'_> {
         for selection in &write.read_set {
             self.check_selection(Promise::Serializability, selection, time, || format!("commit at {position}"));
         }
+        let is_key_erased =
+            matches!(outcome, Outcome::Rejected(check) if is_erased(self.purge_position, position, check));
+        let mut results = Vec::new();
         let (promise, expected) = match &write.operation {
             Operation::Insert(insert) => (Promise::InsertOrder, self.model.evaluate_insert(insert, position)),
             Operation::Transaction(transaction) => {
                 // Where the time bounds leave an expiry undecided, the verdict says what the leader saw.
                 let is_live = |key: &Key, row: &ModelRow| {
                     let was_seen = match outcome {
-                        Outcome::Rejected(failed_check) if failed_check.key == *key => {
+                        Outcome::Rejected(failed_check) if failed_check.is_exhausted() => true,
+                        Outcome::Rejected(failed_check)
+                            if failed_check.key == *key || (is_key_erased && *failed_check.table != *COUNTERS) =>
+                        {
                             failed_check.row.is_some()
                                 || !matches!(
                                     failed_check.reason,
@@ -109,20 +140,21 @@ impl Replay<'_> {
                 };
                 let promise = match transaction.mutations.first().map(|mutation| &*mutation.table) {
                     Some(SEATS) => Promise::NoDoubleBooking,
+                    Some(HOLDS | POOL) => Promise::Allocation,
                     Some(COUNTERS) => Promise::CounterBounds,
                     Some(USERS) => Promise::UniqueIndex,
                     Some(ORDERS) => Promise::InsertOrder,
                     _ => Promise::Serializability,
                 };
                 self.check_inserts_are_attached(entry, &transaction.checks);
-                (promise, self.model.evaluate_transaction(transaction, position, time, is_live))
+                (promise, self.model.evaluate_transaction(transaction, position, time, is_live, &mut results))
             }
             _ => return,
         };
         let is_expected = match (&expected, outcome) {
             (Ok(_), Outcome::Committed) => true,
             (Err(rejection), Outcome::Rejected(failed_check)) => {
-                rejection.matches_failed_check(failed_check)
+                rejection.matches_failed_check(failed_check, is_key_erased)
                     && (rejection.row.as_ref())
                         .is_none_or(|row| self.omissions.is_justified(position, failed_check, row))
             }
@@ -131,7 +163,11 @@ impl Replay<'_> {
         let describe = || format!("at {position}, {time:?}: expected {expected:?}, got {outcome:?} for {write:?}");
         self.report.check_promise(promise, is_expected, describe);
         if let (Ok(effects), Outcome::Committed) = (expected, outcome) {
+            self.row_versions.add_effects(position, &effects);
             self.apply_effects(effects, position, time);
+            self.results.extend((!results.is_empty()).then_some((position, results)));
+        } else if matches!(outcome, Outcome::Rejected(failed_check) if failed_check.is_exhausted()) {
+            self.report.increment_figure("allocations_exhausted");
         }
     }
 

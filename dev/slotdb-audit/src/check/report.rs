@@ -45,6 +45,20 @@ pub enum Promise {
     DirectVisibility,
     /// A watch returns each change once and in order.
     Watch,
+    /// A watch of several tables has one order, the replaced rows, and each expiry once.
+    TableWatch,
+    /// An allocation takes available keys, and is rejected exactly if there are too few.
+    Allocation,
+    /// Every report of a commit has the model's counters, deleted row counts and keys, while its entry is retained.
+    Results,
+    /// A lookup returns the key's verdict, and finds every verdict that completed before it started.
+    KeyLookup,
+    /// A read as of a time has the last position with at most that log time.
+    AsOfTime,
+    /// No position within the retention is refused.
+    Retention,
+    /// After a purge, no object or cache has an overwritten value.
+    Purge,
     /// Log time never decreases and stays near real time, and an expiry is log time plus the TTL.
     LogTime,
     /// A restored backup has every write that was acknowledged before the backup started.

@@ -7,6 +7,7 @@ use slotdb::{FailedCheck, Key, Outcome, Position};
 
 use super::log_time::{LogTimes, TimeBounds};
 use super::model::ModelRow;
+use super::retention::is_erased;
 use super::timeline::{Timeline, get_idempotency_key};
 use crate::history::{History, WriteResult};
 
@@ -39,6 +40,7 @@ impl<'a> RowOmissions<'a> {
             if let WriteResult::Decided(Verdict { position, outcome: Outcome::Rejected(failed_check), .. }) =
                 &write.result
                 && failed_check.row.is_none()
+                && !is_erased(timeline.purge_position, *position, failed_check)
             {
                 let index = latest_starts.partition_point(|(_, start_us)| *start_us <= write.call.end_us);
                 let unreached = latest_starts.get(index).map_or(Position(u64::MAX), |(position, _)| *position);
@@ -53,9 +55,12 @@ impl<'a> RowOmissions<'a> {
     /// Whether every answer for the rejection at `position` either shows `row` or may omit it.
     pub fn is_justified(&self, position: Position, failed_check: &FailedCheck, row: &ModelRow) -> bool {
         self.unreached_points.get(&position).is_none_or(|&(unreached, time)| {
-            let mutations = self.mutations.get(&(&failed_check.table, &failed_check.key));
-            let next_mutation = mutations.and_then(|positions| positions.range(position..).next());
-            next_mutation.is_some_and(|next| *next < unreached) || !row.must_be_live(time)
+            // A range deletion has an empty key.
+            let next_mutation = [&failed_check.key, &Key::default()]
+                .into_iter()
+                .filter_map(|key| self.mutations.get(&(&failed_check.table, key))?.range(position..).next().copied())
+                .min();
+            next_mutation.is_some_and(|next| next < unreached) || !row.must_be_live(time)
         })
     }
 }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use slotdb::model::{Insert, MutationKind, Operation, Verdict};
 use slotdb::{ChangeKind, IntentId, Outcome, Position, Row, Value};
 
+use super::retention::is_erased;
 use super::{Promise, Report};
 use crate::history::{History, Write, WriteResult};
 use crate::schema::{TAG_FIELD, get_integer};
@@ -16,6 +17,12 @@ use crate::schema::{TAG_FIELD, get_integer};
 pub struct Timeline<'a> {
     /// The committed and rejected writes.
     pub entries: BTreeMap<Position, Entry<'a>>,
+    /// The verdict of each idempotency key that a write has reported.
+    pub key_verdicts: HashMap<&'a str, &'a Verdict>,
+    /// 0 without a purge.
+    pub purge_position: Position,
+    /// When the first call with each idempotency key started.
+    first_starts_us: HashMap<&'a str, u64>,
 }
 
 pub struct Entry<'a> {
@@ -25,9 +32,16 @@ pub struct Entry<'a> {
 
 impl<'a> Timeline<'a> {
     pub fn build(history: &'a History, report: &mut Report) -> Self {
-        let verdicts = collect_verdicts(history, report);
-        let mut timeline = Self { entries: BTreeMap::new() };
-        let mut key_uses: HashMap<&str, (&Write, &Verdict)> = HashMap::new();
+        let purge_position = history.purge.map_or(Position(0), |purge| purge.position);
+        let (entries, key_verdicts, first_starts_us) = Default::default();
+        let mut timeline = Self { entries, key_verdicts, purge_position, first_starts_us };
+        let verdicts = timeline.collect_verdicts(history, report);
+        for write in &history.writes {
+            if let Some(key) = get_idempotency_key(write) {
+                let start_us = timeline.first_starts_us.entry(key).or_insert(u64::MAX);
+                *start_us = write.call.start_us.min(*start_us);
+            }
+        }
         for write in history.writes.iter().filter(|write| write.operation != Operation::Abort) {
             let verdict = match &write.result {
                 WriteResult::Decided(verdict) => verdict,
@@ -44,9 +58,13 @@ impl<'a> Timeline<'a> {
                 continue;
             }
             if let Some(key) = get_idempotency_key(write) {
-                let (_, first_verdict) = *key_uses.entry(key).or_insert((write, verdict));
+                let first_verdict = *timeline.key_verdicts.entry(key).or_insert(verdict);
                 let describe = || format!("{write:?} has {verdict:?}, but its key also has {first_verdict:?}");
-                report.check_promise(Promise::IdempotencyKey, is_same_decision(first_verdict, verdict), describe);
+                report.check_promise(
+                    Promise::IdempotencyKey,
+                    timeline.is_same_decision(first_verdict, verdict),
+                    describe,
+                );
             }
             if verdict.outcome != Outcome::Aborted && !matches!(write.operation, Operation::ResolveKey(_)) {
                 timeline.add_entry(verdict.position, Entry { write, outcome: &verdict.outcome }, report);
@@ -54,13 +72,49 @@ impl<'a> Timeline<'a> {
         }
         for write in history.writes.iter().filter(|write| write.is_unknown_without_id()) {
             let is_resolved = matches!(write.operation, Operation::Insert(_))
-                || get_idempotency_key(write).is_some_and(|key| key_uses.contains_key(key));
+                || get_idempotency_key(write).is_some_and(|key| timeline.key_verdicts.contains_key(key));
             report.check_promise(Promise::Recovery, is_resolved, || format!("unresolved: {write:?}"));
         }
         timeline.check_invalid_outcomes(history, report);
         timeline.check_observed_versions(history, report);
         timeline.check_resolved_writes(history, &verdicts, report);
         timeline
+    }
+
+    /// When the first call started that can have caused the entry at `position`.
+    pub fn get_first_start_us(&self, position: Position) -> u64 {
+        let write = self.entries[&position].write;
+        get_idempotency_key(write).map_or(write.call.start_us, |key| self.first_starts_us[key])
+    }
+
+    /// Equality, except that a repeated rejection omits its row once that is gone, and its key after a purge.
+    /// The replay compares results.
+    pub fn is_same_decision(&self, left: &Verdict, right: &Verdict) -> bool {
+        match (&left.outcome, &right.outcome) {
+            (Outcome::Rejected(first), Outcome::Rejected(second)) if first.row.is_none() || second.row.is_none() => {
+                let has_erased_key =
+                    [first, second].iter().any(|check| is_erased(self.purge_position, left.position, check));
+                (left.position, &first.table, &first.reason, first.is_exhausted())
+                    == (right.position, &second.table, &second.reason, second.is_exhausted())
+                    && (first.key == second.key || has_erased_key)
+            }
+            (Outcome::Invalid(_), Outcome::Invalid(_)) if left.position <= self.purge_position => {
+                left.position == right.position
+            }
+            _ => (left.position, &left.outcome) == (right.position, &right.outcome),
+        }
+    }
+
+    fn collect_verdicts(&self, history: &'a History, report: &mut Report) -> HashMap<IntentId, &'a Verdict> {
+        let mut verdicts = HashMap::new();
+        for write in &history.writes {
+            if let (Some(intent_id), WriteResult::Decided(verdict)) = (write.intent_id, &write.result) {
+                let first = *verdicts.entry(intent_id).or_insert(verdict);
+                let describe = || format!("intent {intent_id} has {first:?} and also {write:?}");
+                report.check_promise(Promise::FinalVerdict, self.is_same_decision(first, verdict), describe);
+            }
+        }
+        verdicts
     }
 
     fn add_entry(&mut self, position: Position, entry: Entry<'a>, report: &mut Report) {
@@ -171,30 +225,6 @@ pub fn get_idempotency_key(write: &Write) -> Option<&str> {
         Operation::Transaction(transaction) => transaction.idempotency_key.as_deref(),
         Operation::ResolveKey(key) => Some(key),
         _ => None,
-    }
-}
-
-fn collect_verdicts<'a>(history: &'a History, report: &mut Report) -> HashMap<IntentId, &'a Verdict> {
-    let mut verdicts = HashMap::new();
-    for write in &history.writes {
-        if let (Some(intent_id), WriteResult::Decided(verdict)) = (write.intent_id, &write.result) {
-            let first = *verdicts.entry(intent_id).or_insert(verdict);
-            let describe = || format!("intent {intent_id} has {first:?} and also {write:?}");
-            report.check_promise(Promise::FinalVerdict, is_same_decision(first, verdict), describe);
-        }
-    }
-    verdicts
-}
-
-/// Equality, except that either rejection may omit its row, which a repeated one does once the row is gone.
-/// A history does not record results.
-fn is_same_decision(left: &Verdict, right: &Verdict) -> bool {
-    match (&left.outcome, &right.outcome) {
-        (Outcome::Rejected(first), Outcome::Rejected(second)) if first.row.is_none() || second.row.is_none() => {
-            (left.position, &first.table, &first.key, &first.reason)
-                == (right.position, &second.table, &second.key, &second.reason)
-        }
-        _ => (left.position, &left.outcome) == (right.position, &right.outcome),
     }
 }
 

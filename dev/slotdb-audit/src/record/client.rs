@@ -9,12 +9,15 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use slotdb::model::{Mutation, Operation, Query, QueryResult, Transaction, Verdict};
 use slotdb::{
-    Acknowledgement, Conflict, ConnectOptions, Consistency, Database, Error, IndexDefinition, IntentId, Key, KeyRange,
-    Outcome, Position, RefusalReason, Route, Row, Scan, Timestamp,
+    Acknowledgement, ConnectOptions, Consistency, Database, Error, IndexDefinition, IntentId, Key, KeyRange, Outcome,
+    Position, RefusalReason, Route, Row, Scan, Timestamp,
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::history::{Backup, Call, Delivery, FaultWindow, Filter, History, Read, Selection, Write, WriteResult};
+use crate::history::{
+    Backup, Call, Delivery, FaultWindow, Filter, History, KeyLookup, Read, ReportedResults, Selection, Write,
+    WriteResult,
+};
 use crate::schema::INDEXED_FIELD;
 
 pub struct Recorder {
@@ -90,8 +93,8 @@ impl Recorder {
         self.history.lock().failures.push(message);
     }
 
-    pub fn add_conflicts(&self, conflicts: Vec<Conflict>) {
-        self.history.lock().conflicts.extend(conflicts);
+    pub fn update_history<T>(&self, update: impl FnOnce(&mut History) -> T) -> T {
+        update(&mut self.history.lock())
     }
 
     pub fn clone_writes(&self) -> Vec<Write> {
@@ -160,8 +163,41 @@ impl Client {
     pub async fn resolve_intent(&self, intent_id: IntentId) -> WriteResult {
         let start_us = self.recorder.get_time_us();
         let result = self.database.resolve_intent(intent_id).await;
-        let result = result.map(|verdict| create_acknowledgement(verdict.position, verdict.outcome));
+        let result = result.map(|slotdb::Verdict { position, outcome, results, .. }| {
+            Acknowledgement::Decided(Verdict { position, outcome, results })
+        });
         self.record_write(start_us, Operation::Abort, Some(intent_id), Vec::new(), result)
+    }
+
+    pub async fn lookup_key(&self, key: &str) {
+        let start_us = self.recorder.get_time_us();
+        let Ok(verdict) = self.database.lookup_key(key).await else { return };
+        let call = self.end_call(start_us);
+        let verdict =
+            verdict.map(|slotdb::KeyVerdict { position, outcome, results }| Verdict { position, outcome, results });
+        verdict.iter().for_each(|verdict| self.record_results(call, verdict));
+        self.recorder
+            .update_history(|history| history.key_lookups.push(KeyLookup { call, key: key.to_owned(), verdict }));
+    }
+
+    /// Records every conflict. Returns a position up to which they are complete.
+    pub async fn export_conflicts(&self) -> slotdb::Result<Position> {
+        let mut after = Position(0);
+        loop {
+            let listing = self.database.list_conflicts(after, 1000).await?;
+            let Some(last) = listing.conflicts.last() else { return Ok(listing.position) };
+            after = last.position;
+            self.recorder.update_history(|history| history.conflicts.extend(listing.conflicts));
+        }
+    }
+
+    pub fn record_read_error(&self, consistency: Consistency, error: &Error) {
+        if let (Consistency::AtPosition(position), Error::Refused(RefusalReason::NotRetained { .. })) =
+            (consistency, error)
+        {
+            let time_us = self.recorder.get_time_us();
+            self.recorder.update_history(|history| history.retention_refusals.push((position, time_us)));
+        }
     }
 
     /// Retries until the index is ready.
@@ -187,7 +223,7 @@ impl Client {
         }
         let result = result.and_then(|position| {
             let position = position.ok_or(RefusalReason::Contention { attempt_count: 1 })?;
-            Ok(create_acknowledgement(position, Outcome::Committed))
+            Ok(Acknowledgement::Decided(Verdict::new(position, Outcome::Committed)))
         });
         let operation = Operation::Transaction(Transaction { mutations, ..Transaction::default() });
         self.record_write(start_us, operation, None, read_set, result);
@@ -199,7 +235,8 @@ impl Client {
         keys.dedup();
         let start_us = self.recorder.get_time_us();
         let query = Query::Get { keys: keys.iter().map(|key| (table.into(), key.clone())).collect() };
-        let response = self.database.with_consistency(consistency).query(query).await.ok()?;
+        let response = self.database.with_consistency(consistency).query(query).await;
+        let response = response.inspect_err(|error| self.record_read_error(consistency, error)).ok()?;
         let QueryResult::Rows(rows) = response.result else { return None };
         let rows: Vec<Row> = rows.into_iter().flatten().collect();
         let selection = Selection { table: table.into(), filter: Filter::Keys(keys), rows: rows.clone() };
@@ -222,7 +259,9 @@ impl Client {
         let scan = if is_reverse { scan.reverse() } else { scan };
         let mut pages = self.database.with_consistency(consistency).scan_pages(scan);
         let (mut rows, mut position) = (Vec::new(), None);
-        while let Some(page) = pages.next_page().await? {
+        while let Some(page) =
+            pages.next_page().await.inspect_err(|error| self.record_read_error(consistency, error))?
+        {
             position.get_or_insert(page.position);
             rows.extend(page.rows);
         }
@@ -269,7 +308,10 @@ impl Client {
     ) -> WriteResult {
         let call = self.end_call(start_us);
         let result = match result {
-            Ok(Acknowledgement::Decided(verdict)) => WriteResult::Decided(verdict),
+            Ok(Acknowledgement::Decided(verdict)) => {
+                self.record_results(call, &verdict);
+                WriteResult::Decided(verdict)
+            }
             Ok(Acknowledgement::Stored) => {
                 if self.route != Route::Direct {
                     self.recorder.add_failure(format!("{operation:?} has route {:?}, but got no verdict", self.route));
@@ -284,6 +326,13 @@ impl Client {
         };
         self.recorder.add_write(Write { call, operation, intent_id, read_set, result: result.clone() });
         result
+    }
+
+    fn record_results(&self, call: Call, Verdict { position, outcome, results }: &Verdict) {
+        if *outcome == Outcome::Committed {
+            let reported = ReportedResults { call, position: *position, results: results.clone() };
+            self.recorder.update_history(|history| history.results.push(reported));
+        }
     }
 
     fn create_read(&self, start_us: u64, consistency: Consistency, position: Position, selection: Selection) -> Read {
@@ -319,8 +368,4 @@ fn restrict_filter(filter: Filter, last_key: &Key, is_reverse: bool) -> Filter {
 fn get_monotonic_time_us() -> u64 {
     let time = clock_gettime(ClockId::Monotonic);
     time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
-}
-
-fn create_acknowledgement(position: Position, outcome: Outcome) -> Acknowledgement {
-    Acknowledgement::Decided(Verdict::new(position, outcome))
 }

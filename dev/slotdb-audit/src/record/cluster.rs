@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::StreamExt;
-use object_store::ObjectStore;
+use futures::{StreamExt, TryStreamExt};
+use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use slotdb::{Bucket, BucketOptions, ConnectOptions, Database, NodeOptions, NodeRole, Position, ZonalOptions};
 use slotdb_emulator::{Emulator, EmulatorConfig, create_s3_builder};
@@ -209,11 +209,12 @@ impl Cluster {
         subcommand: &str,
         source: &str,
         destination: &str,
+        arguments: &[&str],
     ) -> anyhow::Result<CopyPositions> {
         let mut command = create_command(&self.options.binary);
         self.select_bucket(command.arg(subcommand), subcommand, source);
         let mut command = tokio::process::Command::from(command);
-        command.args(["--to", &format_bucket_url(destination), "--json"]).kill_on_drop(true);
+        command.args(["--to", &format_bucket_url(destination), "--json"]).args(arguments).kill_on_drop(true);
         let output = tokio::time::timeout(HEALTHY_TIMEOUT, command.output()).await;
         let output = output.with_context(|| format!("{subcommand} did not end"))??;
         anyhow::ensure!(output.status.success(), "{subcommand} failed: {}", String::from_utf8_lossy(&output.stderr));
@@ -228,6 +229,34 @@ impl Cluster {
             }
         };
         tokio::time::timeout(HEALTHY_TIMEOUT, poll).await.context("the inbox is not folded after the final recovery")
+    }
+
+    /// Passes the name and the content of each object of the live database and of each file in a node's cache.
+    pub async fn visit_stored_bytes(&self, mut visit: impl FnMut(String, &[u8])) -> anyhow::Result<()> {
+        let zonal_buckets = ZONAL_BUCKETS.into_iter().filter(|_| self.get_zonal_options().is_some());
+        for (bucket, prefix) in zonal_buckets.map(|bucket| (bucket, None)).chain([(BUCKET, Some(LIVE_PREFIX.into()))]) {
+            let store = &create_s3_builder(&self.emulator.get_endpoint(), bucket, "recorder").build()?;
+            let objects: Vec<_> = store.list(prefix.as_ref()).try_collect().await?;
+            let reads = futures::stream::iter(objects).map(|object| async move {
+                let bytes = async { store.get(&object.location).await?.bytes().await }.await;
+                (object.location, bytes)
+            });
+            let mut reads = reads.buffer_unordered(256);
+            while let Some((location, bytes)) = reads.next().await {
+                if !matches!(bytes, Err(object_store::Error::NotFound { .. })) {
+                    visit(format!("{bucket}/{location}"), &bytes?);
+                }
+            }
+        }
+        let mut paths: Vec<_> = (0..self.nodes.len()).map(|index| self.get_node_path(index, "cache")).collect();
+        // A running node may delete any file.
+        while let Some(path) = paths.pop() {
+            match std::fs::read_dir(&path) {
+                Ok(entries) => paths.extend(entries.flatten().map(|entry| entry.path())),
+                Err(_) => visit(path.display().to_string(), &std::fs::read(&path).unwrap_or_default()),
+            }
+        }
+        Ok(())
     }
 
     fn start_node(&self, index: usize, prefix: &str) -> anyhow::Result<()> {

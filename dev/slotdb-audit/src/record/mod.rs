@@ -1,6 +1,8 @@
 //! One run: start a cluster, apply load and faults, kill every node, then read everything back
 //! through a node with an empty disk. The seed fixes the random choices but not the thread schedule.
 
+mod allocation;
+mod archive;
 mod backups;
 mod client;
 mod cluster;
@@ -10,6 +12,7 @@ mod faults;
 mod http;
 mod intent_ids;
 mod overload;
+mod purge;
 mod scans;
 mod workload;
 
@@ -18,8 +21,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use slotdb::model::Operation;
 use slotdb::{Consistency, Error, IndexDefinition, IntentId, KeyRange, Position, RefusalReason, TableOptions};
 use slotdb_emulator::StorageProfile;
@@ -30,7 +33,7 @@ use self::client::{Client, Recorder, ScanOptions};
 use self::cluster::{Cluster, LIVE_PREFIX};
 pub use self::faults::FaultClass;
 use crate::history::{Backup, Filter, History, WriteResult};
-use crate::schema::{INDEXED_FIELD, ORDERS, RECEIPTS, TABLES, USERS};
+use crate::schema::{COUNTERS, INDEXED_FIELD, ORDERS, RECEIPTS, TABLES, USERS};
 
 /// For requests made while no fault is active.
 const HEALTHY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -84,12 +87,22 @@ pub struct RecordOptions {
     /// Backups to take during the faults and restore afterwards.
     #[arg(long, default_value_t = 0)]
     pub backups: u32,
+    /// Purge the history halfway through the run, and search the buckets and caches once that has finished.
+    #[arg(long)]
+    pub purge: bool,
     /// A program in `workers/` that records the calls of a language binding, such as "python3 worker.py".
     #[arg(long)]
     pub worker_command: Vec<String>,
     /// Further arguments of `slotdb serve`.
     #[arg(last = true)]
     pub node_arguments: Vec<String>,
+}
+
+impl RecordOptions {
+    /// Backups are then incremental, and past positions are restored.
+    fn retains_whole_history(&self) -> bool {
+        !self.purge && self.history_retention_ms >= 10_000 * self.duration_s
+    }
 }
 
 /// Node logs and cache directories are created in `output_directory`.
@@ -103,6 +116,9 @@ pub fn record_history(options: &RecordOptions, output_directory: &Path) -> anyho
             recorder.add_failure(format!("{error:#}"));
         }
         cluster.kill_nodes();
+        if options.retains_whole_history() {
+            restore_past_positions(options, &cluster, &recorder, &backups).await;
+        }
         for backup in backups {
             if let Err(error) = backups::read_backup(&cluster, &recorder, backup).await {
                 recorder.add_failure(format!("{error:#}"));
@@ -111,8 +127,32 @@ pub fn record_history(options: &RecordOptions, output_directory: &Path) -> anyho
         }
         let counters = cluster.emulator.get_counters();
         let bulk_delete_count = counters.get_operation(slotdb_emulator::Operation::BulkDelete).request_count;
-        Ok(History { bulk_delete_count, node_count: cluster.get_node_count(), ..recorder.take_history() })
+        let (node_count, retention_ms) = (cluster.get_node_count(), options.history_retention_ms);
+        Ok(History { bulk_delete_count, node_count, retention_ms, ..recorder.take_history() })
     })
+}
+
+/// Restores the live database, and the incremental backup, at a random position that each has.
+async fn restore_past_positions(
+    options: &RecordOptions,
+    cluster: &Cluster,
+    recorder: &Arc<Recorder>,
+    backups: &[Backup],
+) {
+    let mut rng = StdRng::seed_from_u64(options.seed);
+    let read_positions: Vec<_> = recorder
+        .update_history(|history| history.deliveries.iter().map(|delivery| delivery.change_set.position).collect());
+    let live_range =
+        read_positions.iter().min().zip(read_positions.iter().max()).map(|(first, last)| (LIVE_PREFIX, *first, *last));
+    let backup_range =
+        backups.first().zip(backups.last()).map(|(first, last)| (&*first.prefix, first.position, last.position));
+    for (source, first, last) in live_range.into_iter().chain(backup_range) {
+        let position = Position(rng.random_range(first.0..=last.0));
+        if let Err(error) = backups::read_past_restore(cluster, recorder, source, position).await {
+            recorder.add_failure(format!("{error:#}"));
+        }
+        cluster.kill_nodes();
+    }
 }
 
 fn create_runtime(thread_count: usize) -> std::io::Result<tokio::runtime::Runtime> {
@@ -196,6 +236,22 @@ async fn run_load(
     for _ in 0..options.http_callers {
         tasks.spawn(http::run_caller(recorder.clone(), cluster.get_http_urls(), create_rng(), stop.clone()));
     }
+    for client in clients.iter().take(options.clients.into()).step_by(2) {
+        tasks.spawn(allocation::run_allocator(client.clone(), create_rng(), stop.clone()));
+        tasks.spawn(archive::count_moves(client.clone(), stop.clone()));
+    }
+    let mut node_clients = Vec::new();
+    for address in &addresses {
+        let client = Client::connect(recorder, vec![address.clone()], Duration::from_secs(2))?;
+        tasks.spawn(archive::run_history_reader(client.clone(), create_rng(), stop.clone()));
+        node_clients.push(client);
+    }
+    for client in [&clients[0], &node_clients[0]] {
+        tasks.spawn(archive::run_feeds(client.clone(), create_rng(), stop.clone()));
+    }
+    clients.extend(node_clients.clone());
+    let purge_client = Client::connect(recorder, addresses.clone(), Duration::from_secs(5))?;
+    let purge = options.purge.then(|| tokio::spawn(purge::start_purge(purge_client, create_rng(), duration / 2)));
     let mut blocking_tasks = JoinSet::new();
     if options.overload_writes > 0 {
         let (recorder, addresses, rng, stop) = (recorder.clone(), addresses.clone(), create_rng(), stop.clone());
@@ -206,13 +262,25 @@ async fn run_load(
         let (cluster, recorder, rng, stop) = (cluster.clone(), recorder.clone(), create_rng(), stop.clone());
         blocking_tasks.spawn_blocking(move || embedded::run_embedded_nodes(&cluster, &recorder, rng, &stop));
     }
-    let backups = tokio::spawn(backups::take_backups(cluster.clone(), recorder.clone(), options.backups, duration));
+    let backups = tokio::spawn(backups::take_backups(
+        cluster.clone(),
+        recorder.clone(),
+        options.backups,
+        duration,
+        options.retains_whole_history(),
+    ));
     let workers = external::start_workers(&options.worker_command, &addresses, output_directory)?;
     faults::inject_faults(cluster, recorder, &options.faults, duration, fault_rng).await?;
     external::collect_workers(workers, recorder).await?;
     burst.await??;
     if tokio::time::timeout(HEALTHY_TIMEOUT, futures::future::join(index_build, document_builds)).await.is_err() {
         recorder.add_failure("the index build does not finish after all faults ended".to_owned());
+    }
+    if let Some(purge) = purge {
+        match purge::search_markers(cluster, &node_clients, purge.await?).await {
+            Ok(erasure) => recorder.update_history(|history| history.erasure = Some(erasure)),
+            Err(error) => recorder.add_failure(format!("{error:#}")),
+        }
     }
     for address in addresses {
         let client = Client::connect(recorder, vec![address.clone()], HEALTHY_TIMEOUT)?;
@@ -258,8 +326,13 @@ async fn read_final_state(cluster: &Cluster, recorder: &Arc<Recorder>) -> anyhow
     for writes in lost_writes.chunks(FINAL_REQUEST_CONCURRENCY) {
         futures::future::join_all(writes.iter().map(|write| client.submit(write.operation.clone()))).await;
     }
-    let repeats = keyed_writes.filter(|write| matches!(write.result, WriteResult::Decided(_))).step_by(16);
-    let repeats = repeats.take(FINAL_REQUEST_CONCURRENCY).map(|write| client.submit(write.operation.clone()));
+    let repeats = keyed_writes.filter(|write| matches!(write.result, WriteResult::Decided(_))).step_by(4);
+    let repeats = repeats.take(FINAL_REQUEST_CONCURRENCY).map(async |write| {
+        if let Some(key) = crate::check::get_idempotency_key(write) {
+            client.lookup_key(key).await;
+        }
+        client.submit(write.operation.clone()).await
+    });
     futures::future::join_all(repeats).await;
     cluster.wait_until_inbox_is_empty(LIVE_PREFIX).await?;
     for table in TABLES.into_iter().chain([RECEIPTS]) {
@@ -268,13 +341,13 @@ async fn read_final_state(cluster: &Cluster, recorder: &Arc<Recorder>) -> anyhow
         recorder.add_final_read(read.with_context(|| format!("the final scan of {table} failed"))?);
     }
     scans::read_document_indexes(&client).await?;
-    let mut after = Position(0);
-    loop {
-        let conflicts = client.database.list_conflicts(after, 1000).await?.conflicts;
-        let Some(last) = conflicts.last() else { return Ok(()) };
-        after = last.position;
-        recorder.add_conflicts(conflicts);
-    }
+    // The log time of this read shows that the receipts in the final scan had not expired.
+    client.get_rows(COUNTERS, vec![0.into()], Consistency::Strong).await;
+    let end_position = client.export_conflicts().await?;
+    let is_complete =
+        archive::record_feed(&client, Position(0), end_position, tokio::time::sleep(HEALTHY_TIMEOUT)).await;
+    anyhow::ensure!(is_complete, "the watch of the retained history does not reach position {end_position}");
+    Ok(())
 }
 
 /// Repeats the requests that the node refuses, as long as it decides some. The checker reports the rest.

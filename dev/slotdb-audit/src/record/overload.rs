@@ -67,9 +67,18 @@ async fn run_wave(clients: &[Client], write_count: usize, rng: &mut StdRng, writ
     for step in 0..STEPS_PER_WAVE {
         sleep_until(start + duration * step / STEPS_PER_WAVE).await;
         for _ in 0..write_count.div_ceil(STEPS_PER_WAVE as usize) {
-            let client = clients[rng.random_range(0..clients.len())].clone();
-            let operation = create_operation(client.recorder.allocate_tag(), padding.as_ref(), rng);
-            writes.spawn(async move { _ = client.submit(operation).await });
+            let tag = clients[0].recorder.allocate_tag();
+            let (mut operation, mut attempt_count) = (create_operation(tag, padding.as_ref(), rng), 1);
+            // The leader merges the waiting attempts of a costly transaction.
+            if let Operation::Transaction(transaction) = &mut operation
+                && rng.random_bool(if padding.is_some() { 0.2 } else { 0.02 })
+            {
+                (transaction.idempotency_key, attempt_count) = (Some(format!("wave-{tag}")), 3);
+            }
+            for _ in 0..attempt_count {
+                let (client, operation) = (clients[rng.random_range(0..clients.len())].clone(), operation.clone());
+                writes.spawn(async move { _ = client.submit(operation).await });
+            }
         }
     }
 }
@@ -83,6 +92,10 @@ fn create_operation(tag: i64, padding: Option<&Value>, rng: &mut StdRng) -> Oper
         (5..7, None) => {
             let kind = MutationKind::Create { value: json!({TAG_FIELD: tag}).into(), ttl_ms: Some(200) };
             vec![create_mutation(SEATS, rng.random_range(0..SEAT_COUNT), kind)]
+        }
+        (9, None) if tag % 4 == 0 => {
+            let mutations = super::allocation::create_mutations(tag, rng);
+            return Operation::Transaction(Transaction { mutations, ..Transaction::default() });
         }
         (7, None) => return create_order(raced_key, WAVE_PERIOD, tag),
         (8, _) => {

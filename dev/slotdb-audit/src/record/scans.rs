@@ -17,7 +17,7 @@ use crate::history::Filter;
 use crate::schema::{ACCOUNTS, COUNTERS, DOCUMENTS, INDEXED_FIELD, ORDERS, SEATS, TAG_FIELD, USERS};
 
 /// An index build takes 512 rows in each step.
-const DOCUMENT_COUNT: i64 = 6000;
+pub const DOCUMENT_COUNT: i64 = 6000;
 const REFERENCE_COUNT: i64 = 100;
 const INDEX_COUNT: u32 = 6;
 const MUTATIONS_PER_TRANSACTION: usize = 30;
