@@ -98,7 +98,11 @@ impl StoredOutcome {
     /// Removes the row keys that a rejection or an error names.
     pub fn erase_row_keys(&mut self) {
         match self {
-            Self::Rejected(rejection) => (rejection.key, rejection.row_version) = (Key::default(), None),
+            Self::Rejected(rejection) => {
+                // An absent row with the empty key means an exhausted pool, so any other gets a placeholder.
+                let needs_key = rejection.reason == StoredReason::RowAbsent && rejection.key != Key::default();
+                (rejection.key, rejection.row_version) = (if needs_key { Key::from("") } else { Key::default() }, None);
+            }
             Self::Invalid(message) => *message = "the request was invalid; a purge has erased the reason".to_owned(),
             _ => {}
         }

@@ -65,6 +65,26 @@ fn a_live_rejection_shows_a_row_that_its_batch_replaces_and_a_resolve_does_not()
 }
 
 #[test]
+fn a_purge_does_not_turn_an_absent_row_into_an_exhausted_pool() {
+    let mut database = TestDatabase::new();
+    let (pool, ranges, value) = ("orders".into(), vec![KeyRange::all()], Value::from(serde_json::json!(1)));
+    let allocation = Allocation { pool, ranges, count: 1, is_adjacent: false, value, ttl_ms: None };
+    let operations = [
+        add_key("absent", Vec::new(), vec![mutate_seat(1, MutationKind::SetExpiry { ttl_ms: None })]),
+        add_key("exhausted", Vec::new(), vec![mutate_seat(Key::default(), MutationKind::Allocate(allocation.into()))]),
+    ];
+    let execute_all = |database: &mut TestDatabase| {
+        let rejections = operations.clone().map(|operation| expect_rejection(database.execute(operation)));
+        assert_eq!(rejections.each_ref().map(|rejection| rejection.is_exhausted()), [false, true]);
+        rejections.map(|rejection| rejection.key)
+    };
+    assert_eq!(execute_all(&mut database), [Key::from(1), Key::default()]);
+    database.commit(Operation::Purge { position: None });
+    (0..3).for_each(|_| restart_after(&mut database, 1000));
+    assert_eq!(execute_all(&mut database), [Key::from(""), Key::default()]);
+}
+
+#[test]
 fn a_retry_does_not_show_an_expired_row() {
     let mut database = TestDatabase::new();
     database.commit(write_rows([create_seat(1, "1", Some(100))]));
