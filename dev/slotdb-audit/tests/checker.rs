@@ -1,15 +1,16 @@
 //! Each promise's check can fail: a small correct history passes, and one change to it is reported.
 
 use serde_json::json;
-use slotdb::model::{Insert, Mutation, MutationKind, Operation, Transaction, Verdict};
+use slotdb::model::{Insert, Mutation, MutationKind, Operation, RangeDeletion, Transaction, Verdict};
 use slotdb::{
-    Change, ChangeKind, ChangeSet, Consistency, FailedCheck, FailureReason, IntentId, Key, KeyRange, Outcome, Position,
-    Row, Timestamp, Value,
+    Allocation, Change, ChangeKind, ChangeSet, Consistency, FailedCheck, FailureReason, IntentId, Key, KeyRange,
+    MutationResult, Outcome, Position, Row, TableChange, TableChangeKind, TableChangeSet, Timestamp, Value,
 };
 use slotdb_audit::history::{
-    Backup, Call, Delivery, FaultWindow, Filter, History, Read, Selection, Write, WriteResult,
+    Backup, Call, Delivery, Erasure, FaultWindow, Feed, Filter, History, KeyLookup, Purge, Read, ReportedResults,
+    Selection, Write, WriteResult,
 };
-use slotdb_audit::schema::{ACCOUNTS, COUNTERS, ORDERS, RECEIPTS, SEATS, USERS};
+use slotdb_audit::schema::{ACCOUNTS, COUNTERS, HOLDS, ORDERS, POOL, RECEIPTS, SEATS, USERS};
 use slotdb_audit::{Promise, check_history};
 
 #[test]
@@ -258,6 +259,131 @@ fn a_backup_without_an_acknowledged_write_is_detected() {
     assert_detected(Promise::Backup, history, |history| history.backups[0].order_keys.clear());
 }
 
+#[test]
+fn an_allocation_must_take_the_first_available_keys_and_report_them() {
+    let writes = [create_put(1, POOL, 0), create_put(2, POOL, 2), create_allocation(3, 1), create_allocation(4, 1)];
+    let mut history = create_history(writes, []);
+    history.results =
+        [(3, 0), (4, 2)].map(|(position, key)| create_results(position, MutationResult::Keys(vec![key.into()]))).into();
+    assert_detected(Promise::Results, history.clone(), |history| {
+        history.results[1].results = history.results[0].results.clone()
+    });
+    assert_detected(Promise::Allocation, history.clone(), |history| history.writes[2] = create_allocation(3, 2));
+    assert_detected(Promise::Allocation, history.clone(), |history| history.writes.push(create_allocation(5, 1)));
+    assert_detected(Promise::Allocation, history, |history| {
+        history.writes[3].result = create_absence(4, Key::default())
+    });
+}
+
+#[test]
+fn results_may_be_missing_only_beyond_the_retention() {
+    let increment = MutationKind::Increment { path: "count".to_owned(), delta: 2, floor: None, ceiling: None };
+    let mut history = create_history([create_write(1, COUNTERS, 0, increment)], []);
+    let repeat = ReportedResults { call: create_call(0, 9000), position: Position(1), results: Vec::new() };
+    history.results = vec![create_results(1, MutationResult::Counter(2)), repeat];
+    assert_detected(Promise::Results, history.clone(), |history| {
+        history.results[0] = create_results(1, MutationResult::Counter(4))
+    });
+    assert_detected(Promise::Results, history, |history| history.retention_ms = 60_000);
+}
+
+#[test]
+fn a_range_deletion_must_remove_and_count_its_first_rows() {
+    let kind = MutationKind::DeleteRange(RangeDeletion { range: KeyRange::all(), limit: Some(1) }.into());
+    let writes = [create_put(1, ACCOUNTS, 0), create_put(2, ACCOUNTS, 1), create_write(3, ACCOUNTS, 0, kind)];
+    let mut history = create_history(writes, [create_read(0, 400, 3, ACCOUNTS, [(1, 2)])]);
+    history.results = vec![create_results(3, MutationResult::Counter(1))];
+    assert_detected(Promise::Snapshot, history.clone(), |history| {
+        history.reads[0].selection.rows = vec![create_row(0, 1)]
+    });
+    assert_detected(Promise::Results, history, |history| {
+        history.results = vec![create_results(3, MutationResult::Counter(2))]
+    });
+}
+
+#[test]
+fn a_lookup_must_find_a_completed_verdict() {
+    let mut write = create_put(1, ACCOUNTS, 0);
+    get_transaction(&mut write).idempotency_key = Some("key".to_owned());
+    let mut history = create_history([write], []);
+    history.key_lookups.push(KeyLookup { call: create_call(1, 110), key: "key".to_owned(), verdict: None });
+    assert_detected(Promise::KeyLookup, history.clone(), |history| history.key_lookups[0].call.start_us += 1);
+    for (position, outcome) in [(2, Outcome::Committed), (1, Outcome::Aborted)] {
+        let verdict = Some(Verdict::new(Position(position), outcome));
+        assert_detected(Promise::KeyLookup, history.clone(), |history| history.key_lookups[0].verdict = verdict);
+    }
+}
+
+#[test]
+fn a_watch_of_tables_must_have_every_change_previous_row_and_expiry_once() {
+    let hold = create_write(2, SEATS, 0, MutationKind::Put { value: create_value(2), ttl_ms: Some(100) });
+    let mut history = create_history([create_put(1, SEATS, 0), hold, create_put(5, SEATS, 0)], []);
+    let held_row = Row { expires_at: Some(Timestamp(300)), ..create_row(0, 2) };
+    let put = |row: Row| TableChangeKind::Put { value: row.value, expires_at: row.expires_at };
+    let changes = [
+        (1, put(create_row(0, 1)), None),
+        (2, put(held_row.clone()), Some(create_row(0, 1))),
+        (3, TableChangeKind::Expire, Some(held_row)),
+        (5, put(create_row(0, 5)), None),
+    ];
+    let change_sets = changes.map(|(position, kind, previous)| TableChangeSet {
+        position: Position(position),
+        time: Timestamp(100 * position),
+        changes: vec![TableChange { table: SEATS.into(), key: 0.into(), kind, previous }],
+    });
+    history.feeds.push(Feed { after: Position(0), end_position: Position(5), change_sets: change_sets.into() });
+    let corruptions: [fn(&mut Vec<TableChangeSet>); 8] = [
+        |sets| _ = sets.remove(0),
+        |sets| _ = sets.remove(2),
+        |sets| _ = sets.pop(),
+        |sets| sets.insert(1, sets[0].clone()),
+        |sets| sets.insert(3, TableChangeSet { position: Position(4), ..sets[2].clone() }),
+        |sets| sets[1].changes[0].previous = None,
+        |sets| sets[2].time = Timestamp(299),
+        |sets| sets[2].changes[0].kind = TableChangeKind::Delete,
+    ];
+    for corrupt in corruptions {
+        assert_detected(Promise::TableWatch, history.clone(), |history| corrupt(&mut history.feeds[0].change_sets));
+    }
+}
+
+#[test]
+fn a_read_as_of_a_time_must_have_the_last_position_up_to_it() {
+    let reads = [1, 2].map(|position| Read {
+        time: Some(Timestamp(100 * position)),
+        consistency: Consistency::AtTime(Timestamp(100 * position)),
+        ..create_read(0, 500, position, USERS, [])
+    });
+    for time_ms in [99, 200] {
+        assert_detected(Promise::AsOfTime, create_history([], reads.clone()), |history| {
+            history.reads[0].consistency = Consistency::AtTime(Timestamp(time_ms));
+        });
+    }
+}
+
+#[test]
+fn only_a_purge_excuses_a_refused_position_or_an_erased_key() {
+    let update = create_write(2, USERS, 0, MutationKind::SetExpiry { ttl_ms: None });
+    let resolve = Write { operation: Operation::Abort, result: create_absence(2, "".into()), ..update.clone() };
+    let mut history = create_history([Write { result: create_absence(2, 0.into()), ..update }, resolve], []);
+    history.purge = Some(Purge { start_us: 300_000, position: Position(2) });
+    history.retention_refusals.push((Position(1), 400_000));
+    assert_detected(Promise::Retention, history.clone(), |history| history.purge = None);
+    assert_detected(Promise::FinalVerdict, history.clone(), |history| history.purge = None);
+    assert_detected(Promise::FinalVerdict, history, |history| {
+        history.writes[1].result = create_absence(2, Key::default())
+    });
+}
+
+#[test]
+fn a_remaining_copy_or_a_search_that_finds_nothing_violates_a_purge() {
+    let erasure = Erasure { remaining_copies: Vec::new(), is_live_value_found: true };
+    let history = History { erasure: Some(erasure.clone()), ..History::default() };
+    for erasure in [Erasure::default(), Erasure { remaining_copies: vec!["archive/1".to_owned()], ..erasure }] {
+        assert_detected(Promise::Purge, history.clone(), |history| history.erasure = Some(erasure));
+    }
+}
+
 #[track_caller]
 fn assert_detected(promise: Promise, mut history: History, corrupt_history: impl FnOnce(&mut History)) {
     let report = check_history(&history);
@@ -289,6 +415,23 @@ fn create_write(position: u64, table: &str, key: i64, kind: MutationKind) -> Wri
 
 fn create_put(position: u64, table: &str, key: i64) -> Write {
     create_write(position, table, key, MutationKind::Put { value: create_value(position), ttl_ms: None })
+}
+
+/// Takes `count` adjacent keys.
+fn create_allocation(position: u64, count: u32) -> Write {
+    let (pool, ranges, value) = (POOL.into(), vec![KeyRange::all()], create_value(position));
+    let allocation = Allocation { pool, ranges, count, is_adjacent: true, value, ttl_ms: None };
+    create_write(position, HOLDS, 0, MutationKind::Allocate(allocation.into()))
+}
+
+fn create_results(position: u64, result: MutationResult) -> ReportedResults {
+    ReportedResults { call: create_call(0, 100 * position), position: Position(position), results: vec![result] }
+}
+
+/// With the empty key, the rejection of an exhausted pool.
+fn create_absence(position: u64, key: Key) -> WriteResult {
+    let failed_check = FailedCheck { table: USERS.into(), key, reason: FailureReason::RowAbsent, row: None };
+    WriteResult::Decided(Verdict::new(Position(position), Outcome::Rejected(failed_check.into())))
 }
 
 fn create_direct_insert(position: u64) -> Write {
