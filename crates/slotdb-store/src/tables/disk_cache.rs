@@ -108,7 +108,10 @@ impl TableStore for DiskCache {
             file.set_len(0)?;
             file.set_len(entry_count * ENTRY_BYTES as u64)?;
             file.sync_all()?;
-            std::fs::write(generation_path, generation.to_string())?;
+            // The directory may have been deleted. Without this record, the next process only erases again.
+            if let Err(error) = std::fs::write(generation_path, generation.to_string()) {
+                tracing::debug!(%error, "cannot record the erasure of the disk cache");
+            }
             *current = generation;
         }
         Ok(())
