@@ -22,8 +22,12 @@ pub struct RowVersions {
 }
 
 impl RowVersions {
-    pub fn add_effects(&mut self, position: Position, effects: &Effects) {
+    /// The deletion of an expired row changes nothing, so its expiry may be reported later.
+    pub fn add_effects(&mut self, position: Position, time: TimeBounds, effects: &Effects) {
         for (id, row) in effects.iter().filter(|((table, _), _)| FEED_TABLES.contains(&&**table)) {
+            if row.is_none() && !self.get_row_before(id, position).is_some_and(|row| row.may_be_live(time)) {
+                continue;
+            }
             self.versions.entry(id.clone()).or_default().insert(position, row.clone());
             self.written_rows.entry(position).or_default().push(id.clone());
         }

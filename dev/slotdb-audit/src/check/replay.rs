@@ -163,7 +163,7 @@ impl Replay<'_> {
         let describe = || format!("at {position}, {time:?}: expected {expected:?}, got {outcome:?} for {write:?}");
         self.report.check_promise(promise, is_expected, describe);
         if let (Ok(effects), Outcome::Committed) = (expected, outcome) {
-            self.row_versions.add_effects(position, &effects);
+            self.row_versions.add_effects(position, time, &effects);
             self.apply_effects(effects, position, time);
             self.results.extend((!results.is_empty()).then_some((position, results)));
         } else if matches!(outcome, Outcome::Rejected(failed_check) if failed_check.is_exhausted()) {

@@ -211,14 +211,25 @@ impl Cluster {
         destination: &str,
         arguments: &[&str],
     ) -> anyhow::Result<CopyPositions> {
+        let url = format_bucket_url(destination);
+        let output = self.run_subcommand(subcommand, source, &[&["--to", &url], arguments].concat()).await?;
+        serde_json::from_slice(&output).with_context(|| format!("{subcommand} printed no positions"))
+    }
+
+    /// The output of `slotdb log --json` for the live database.
+    pub async fn read_log(&self) -> anyhow::Result<Vec<u8>> {
+        self.run_subcommand("log", LIVE_PREFIX, &[]).await
+    }
+
+    async fn run_subcommand(&self, subcommand: &str, prefix: &str, arguments: &[&str]) -> anyhow::Result<Vec<u8>> {
         let mut command = create_command(&self.options.binary);
-        self.select_bucket(command.arg(subcommand), subcommand, source);
+        self.select_bucket(command.arg(subcommand), subcommand, prefix);
         let mut command = tokio::process::Command::from(command);
-        command.args(["--to", &format_bucket_url(destination), "--json"]).args(arguments).kill_on_drop(true);
+        command.arg("--json").args(arguments).kill_on_drop(true);
         let output = tokio::time::timeout(HEALTHY_TIMEOUT, command.output()).await;
         let output = output.with_context(|| format!("{subcommand} did not end"))??;
         anyhow::ensure!(output.status.success(), "{subcommand} failed: {}", String::from_utf8_lossy(&output.stderr));
-        serde_json::from_slice(&output.stdout).with_context(|| format!("{subcommand} printed no positions"))
+        Ok(output.stdout)
     }
 
     pub async fn wait_until_inbox_is_empty(&self, prefix: &str) -> anyhow::Result<()> {

@@ -13,6 +13,7 @@ mod http;
 mod intent_ids;
 mod overload;
 mod purge;
+mod retirement;
 mod scans;
 mod workload;
 
@@ -90,6 +91,9 @@ pub struct RecordOptions {
     /// Purge the history halfway through the run, and search the buckets and caches once that has finished.
     #[arg(long)]
     pub purge: bool,
+    /// Retire all writer ids every few seconds. Needs a retention of 10 times the duration.
+    #[arg(long, conflicts_with = "purge")]
+    pub retire_writers: bool,
     /// A program in `workers/` that records the calls of a language binding, such as "python3 worker.py".
     #[arg(long)]
     pub worker_command: Vec<String>,
@@ -107,12 +111,16 @@ impl RecordOptions {
 
 /// Node logs and cache directories are created in `output_directory`.
 pub fn record_history(options: &RecordOptions, output_directory: &Path) -> anyhow::Result<History> {
+    anyhow::ensure!(
+        !options.retire_writers || options.retains_whole_history(),
+        "--retire-writers needs --history-retention-ms of at least 10 times the duration"
+    );
     create_runtime(3)?.block_on(async {
         let recorder = Arc::new(Recorder::new(cluster::prepare_security(options, output_directory)?));
         let cluster = Arc::new(Cluster::start(options, output_directory, recorder.clone()).await?);
         create_schema(&Client::connect(&recorder, cluster.get_addresses(), HEALTHY_TIMEOUT)?).await?;
         let backups = run_load(options, &cluster, &recorder, output_directory).await?;
-        if let Err(error) = read_final_state(&cluster, &recorder).await {
+        if let Err(error) = read_final_state(options, &cluster, &recorder).await {
             recorder.add_failure(format!("{error:#}"));
         }
         cluster.kill_nodes();
@@ -252,6 +260,12 @@ async fn run_load(
     clients.extend(node_clients.clone());
     let purge_client = Client::connect(recorder, addresses.clone(), Duration::from_secs(5))?;
     let purge = options.purge.then(|| tokio::spawn(purge::start_purge(purge_client, create_rng(), duration / 2)));
+    let stop_retiring = stop.child_token();
+    if options.retire_writers {
+        let client = Client::connect(recorder, addresses.clone(), Duration::from_secs(5))?;
+        tasks.spawn(retirement::run_retirements(client.clone(), stop_retiring.clone()));
+        clients.push(client);
+    }
     let mut blocking_tasks = JoinSet::new();
     if options.overload_writes > 0 {
         let (recorder, addresses, rng, stop) = (recorder.clone(), addresses.clone(), create_rng(), stop.clone());
@@ -271,6 +285,7 @@ async fn run_load(
     ));
     let workers = external::start_workers(&options.worker_command, &addresses, output_directory)?;
     faults::inject_faults(cluster, recorder, &options.faults, duration, fault_rng).await?;
+    stop_retiring.cancel();
     external::collect_workers(workers, recorder).await?;
     burst.await??;
     if tokio::time::timeout(HEALTHY_TIMEOUT, futures::future::join(index_build, document_builds)).await.is_err() {
@@ -311,7 +326,7 @@ async fn decide_probe(client: &Client, key: &str) -> slotdb::Result<()> {
     }
 }
 
-async fn read_final_state(cluster: &Cluster, recorder: &Arc<Recorder>) -> anyhow::Result<()> {
+async fn read_final_state(options: &RecordOptions, cluster: &Cluster, recorder: &Arc<Recorder>) -> anyhow::Result<()> {
     let address = cluster.start_empty_node(LIVE_PREFIX).await?;
     let client = Client::connect(recorder, vec![address.clone()], HEALTHY_TIMEOUT)?;
     let writes = recorder.clone_writes();
@@ -335,6 +350,9 @@ async fn read_final_state(cluster: &Cluster, recorder: &Arc<Recorder>) -> anyhow
     });
     futures::future::join_all(repeats).await;
     cluster.wait_until_inbox_is_empty(LIVE_PREFIX).await?;
+    if options.retire_writers {
+        retirement::resolve_from_log(cluster, &client).await?;
+    }
     for table in TABLES.into_iter().chain([RECEIPTS]) {
         let read =
             client.scan_rows(table, Filter::Range(KeyRange::all()), Consistency::Strong, ScanOptions::default()).await;
