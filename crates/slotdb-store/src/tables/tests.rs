@@ -133,6 +133,19 @@ async fn the_disk_cache_survives_a_restart_and_may_be_damaged_or_too_small() {
     assert_reads_match(&open_cache(&client, 1)).await;
 }
 
+#[tokio::test]
+async fn the_disk_cache_is_erased_although_its_directory_was_deleted() {
+    let (client, directory) = (create_client(), tempfile::tempdir().unwrap());
+    write_table(&client, 1000).await;
+    read_range(&DiskCache::open(client, directory.path(), 1 << 20).unwrap(), 0..1000).await.unwrap();
+    let cache_without_bucket = DiskCache::open(create_client(), directory.path(), 1 << 20).unwrap();
+    let wait_for_write = async { while read_range(&cache_without_bucket, 0..1000).await.is_err() {} };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_write).await.unwrap();
+    directory.close().unwrap();
+    cache_without_bucket.erase_copies(1).unwrap();
+    assert_eq!(read_range(&cache_without_bucket, 0..1000).await, Err(TableError::Missing(NAME)));
+}
+
 fn flip_bits(path: &Path) {
     let mut bytes = std::fs::read(path).unwrap();
     bytes.iter_mut().step_by(10_001).for_each(|byte| *byte ^= 1);
