@@ -5,7 +5,16 @@ use slotdb_audit::{Promise, RecordOptions, Report, check_history, record_history
 
 #[test]
 fn promises_hold_under_random_faults() {
-    check_run("--duration-s 20 --clients 8");
+    let report = check_run("--duration-s 20 --clients 8");
+    for promise in [Promise::Allocation, Promise::Results, Promise::KeyLookup, Promise::TableWatch] {
+        assert!(report.check_counts.contains_key(&promise), "{promise:?} was never evaluated:\n{report}");
+    }
+}
+
+#[test]
+fn promises_hold_while_writers_are_retired_and_in_restores_of_past_positions() {
+    let report = check_run("--duration-s 10 --clients 8 --retire-writers --history-retention-ms 3600000 --backups 2");
+    assert_eq!(report.event_counts.get("restores_at_position"), Some(&2), "{report}");
 }
 
 #[test]
