@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -10,6 +11,7 @@ use slotdb_checkpoint::{get_checkpoint_path, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind};
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{CheckpointNumber, IntentId, Position, Sequence};
+use slotdb_format::log::{DatabaseSeal, Slot};
 use slotdb_format::model::Submission;
 use slotdb_format::store::ObjectName;
 use slotdb_format::stored::lease::encode_lease_without_holder;
@@ -120,7 +122,30 @@ async fn a_backup_starts_over_when_collection_deletes_its_source() {
 
     assert!(backup.await.unwrap().first_position > first_position);
     assert_eq!(recover_rows(&store).await, recover_rows(&database.store).await);
+    // The source's newest checkpoint is at the end of its log, so any other object is from the first attempt.
+    assert_eq!(list_paths(&store, "archive").await, [""; 0]);
+    let tables = read_newest(&destination).await.unwrap().record.engine.tables;
+    assert_eq!(list_paths(&store, "tables").await.len(), tables.len());
+}
+
+#[tokio::test]
+async fn a_backup_omits_a_seal_that_fills_a_hole_during_the_copy() {
+    let mut database = TestDatabase::create().await;
+    database.write_batches(100).await;
+    let seal_number = database.cursor.resume_slot;
+    let put_slot = async |slot_number, slot: Slot| {
+        let path = ObjectName::Slot(slot_number).to_string();
+        database.store.put(&path.into(), slot.encode().into_iter().collect()).await.unwrap();
+    };
+    put_slot(seal_number.next(), Slot::Fence).await;
+    let (store, destination) = create_destination();
+    let seal = Slot::Seal(DatabaseSeal { successor: None });
+    let on_progress = |_| put_slot(seal_number, seal.clone()).now_or_never().unwrap();
+    back_up_database(&database.client, &destination, None, &on_progress).await.unwrap();
+
+    assert!(list_paths(&database.store, "log").await.contains(&ObjectName::Slot(seal_number).to_string()));
     assert_eq!(list_paths(&store, "log").await, [""; 0]);
+    assert_eq!(recover_rows(&store).await, recover_rows(&database.store).await);
 }
 
 #[tokio::test]

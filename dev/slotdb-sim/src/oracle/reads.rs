@@ -160,10 +160,11 @@ impl Oracle {
         }
         let tables = &self.evaluator.tables;
         let is_purged = match (query, &expected, &actual) {
-            // The base of a purge lacks its conflicts, also at the positions before the purge's entry.
+            // The base of a purge lacks its conflicts, also at the positions from the named one to the purge's entry.
             (&Query::Conflicts { after, limit }, ..) => tables.purges.iter().any(|(_, named)| {
                 let query = Query::Conflicts { after: after.max(*named), limit };
-                tables.execute_query(&query, response.position, unfolded).as_ref() == Some(&actual)
+                *named <= response.position
+                    && tables.execute_query(&query, response.position, unfolded).as_ref() == Some(&actual)
             }),
             (
                 _,
