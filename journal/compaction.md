@@ -60,7 +60,7 @@ That is the first version, untuned, so no gain of a single step is known. The fi
 While 28,000 rows a second were being deleted, the head took 2 to 4 pages: removals wait up to 5 s in memory and 10 s for the next search.
 The million deletions took 32 s and caused 1,266 MiB of table PUTs, because the range was compacted again each time a fifth of it had become garbage.
 
-## N4 at full size
+## Reclamation at full size
 
 `run_neighbour.py reclamation --alone --duration 660` deletes nine tenths of a million rows of 1,000 bytes, with the default retention of 60 s. One run each,
 at the same time, at load averages of 50 to 240.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-N2 asks for a hold p99 of 100 ms, no leader change and 4 GiB a node beside any valid client. Most cases of
+The goal is a hold p99 of 100 ms, no leader change and 4 GiB a node beside any valid client. Most cases of
 `benchmarks/run_neighbour.py` had never run at full size, and one run of `increments` had a p99 of 566 ms.
 
 ## Result

@@ -23,7 +23,7 @@ the inbox after each write's arrival, which adds a LIST and a GET to every order
 | Acknowledge only once the leader has sequenced the insert | Not built. No acknowledgement is left in a failover, which is the path's purpose |
 | Search the inbox only at a takeover | Not built. It misses a leader that resumes after a pause, or whose LISTs fail. One rule on the search's age covers all three |
 | The follower's ordinary rounds as the barrier | Built and dropped. They delayed the standby's own round (a simulated failover of 505 ms against a limit of 500), 60 nodes made 1,441 slot GETs against 829 for 6, and a candidate has no rounds |
-| A probe on a copy of the log tail, on any current standby | 750 GETs against 411. Spacing probes by 100 ms did not help (746 against 415): my guess was wrong, the extra probes came from nodes that the candidate had just ranked |
+| A probe on a copy of the log tail, on any current standby | 750 GETs against 411. Spacing probes by 100 ms did not help (746 against 415): the guess was wrong, the extra probes came from nodes that the candidate had just ranked |
 | The same, only on nodes that were standbys before the failure | Chosen: 467 against 415 |
 | Stop all direct tables while an inbox object is damaged | Rejected: one flipped bit would stop every order. Aborts and direct acknowledgements do stop |
 

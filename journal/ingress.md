@@ -78,7 +78,7 @@ latency is ignored. That needs no message from the leader, so credits were not b
 - **The idle window is 12 MiB instead of 4.5.** 500,000 writes/s on one node need about 10 MB, which is two doublings of its third.
 - **The direct path judges the leader by small inserts only.**
 
-`ingress/flow_control/tests.rs` runs these rules against a model of a leader.
+A test, removed with them, ran these rules against a model of a leader.
 
 ### Wrong guesses
 

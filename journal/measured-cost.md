@@ -81,7 +81,7 @@ The fixed neighbours on 8 cores, with their answers a second:
 
 So a bulk writer beside peak load pays with up to half of its rate.
 
-**N2 is missed.** Seeds 101 to 150, not run before, on 8 cores for 4 s each: no leader change, no failed hold, no wrong answer, and at most 1,014 MiB a node.
+**The goal, a hold p99 within 30 ms of the holds alone, is missed.** Seeds 101 to 150, not run before, on 8 cores for 4 s each: no leader change, no failed hold, no wrong answer, and at most 1,014 MiB a node.
 The median p99 was 79. 27 seeds were within 83, which is 30 above the holds alone, 41 were within 100, and the worst gave 160.
 
 - A neighbour that logs 32 MB/s leaves few repeats, and its large batches get none. Holds then have the p99 of single PUTs, 81-89. Half of that rate gave 76-79 with rows
@@ -116,7 +116,7 @@ Wrong guesses:
 - Holds that rewrite a 10 kB row on a slow store got p99 430-600 against 325. The guess was the pauses; the log showed that they started at 16 MB/s and needed 21. From 32 MB/s p99 is 325.
 - Nice level 19 for reads and JSON gave no clear gain in six single pairs.
 
-**N2 is still missed on 8 cores.** No run of `random` had a leader change, a failed write or a wrong answer. Holds alone had p99 51-68.
+**That goal is still missed on 8 cores.** No run of `random` had a leader change, a failed write or a wrong answer. Holds alone had p99 51-68.
 
 | Seeds, none run before | At most 83 | At most 100 | Worst |
 |---|---|---|---|

@@ -100,7 +100,7 @@ Three runs of 60 s at 600,000/s from 24 workers, alternating with the release, a
 and 0.3% refused and 17-18 µs a write. The sequencer was 0.70-0.81 busy. So the 25 s run above was optimistic. The release, offered 300,000/s for 30 s, answered
 282,000-300,000/s at p99 105-484 and 32-33 µs.
 
-N1 is missed. The sequencer takes 1.1 to 1.2 µs a write, three times the roofline, so one core ends at about 900,000/s. No other thread is above
+The goal of a million writes a second is missed. The sequencer takes 1.1 to 1.2 µs a write, three times the roofline, so one core ends at about 900,000/s. No other thread is above
 0.7. Its profile is flat, and the samples are in code that first touches a line that another core wrote. No hardware counters were read, so memory latency
 as the limit is an inference from that.
 

@@ -3,8 +3,8 @@
 ## Problem
 
 SlateDB built a row in 1.3 to 1.7 us on one serial task, a miss read 128 KiB, a check that a 1 MB row
-exists read the megabyte, and the simulation could run none of it. N1 leaves 4 us a write for checkpoints
-and all compactions, and N3 allows 1.2 GETs and 32 KiB for an uncached row.
+exists read the megabyte, and the simulation could run none of it. The capacity goal leaves 4 us a write for checkpoints
+and all compactions, and the read goal allows 1.2 GETs and 32 KiB for an uncached row.
 
 ## Candidates
 
@@ -37,7 +37,7 @@ load average of 30. The worst run was up to 1.7 times slower, so differences und
 | Bytes a row | 31.5 | | 26.4 | 23.8 |
 | Bytes fetched for a row | 10,000 | | 11,700 | 8,500 in 3 GETs |
 
-Parquet fails N3 by its three GETs. tantivy is as good as ours at building and at looking up large rows, since
+Parquet fails the read goal by its three GETs. tantivy is as good as ours at building and at looking up large rows, since
 LZ4 is most of both, and it stores small rows in 16% fewer bytes. It is outside the 20% on two of the merge scans (19%, 41% and
 100% slower) and on lookups of small rows. It also cannot copy a block: a merge that meets no other run rewrites
 a 300-byte row in 200 to 230 ns with ours, against over 700 by decoding and building. So the format is our own.
@@ -87,7 +87,7 @@ the cache, through the emulator's `brief` profile. The load average was 110 to 1
 Cached scans were compared with the release at 10,000 reads and 10,000 writes a second, twice each. Both made 52 to 54 GETs a
 second. The latencies were those of the overloaded machine (p99 87 and 482 ms for the release, 317 and 1,917 ms here) and need an idle one.
 
-## Uncached writes (N3)
+## Uncached writes
 
 `run_neighbour.py uncached-writes --alone --node-flags='--cache-mib 64'` first gave p50 89 and p99 382 ms. The suspects were serial loads, the load budgets, the costly lane and
 unhedged GETs. The cause was none of them: the generator runs at nice level 15, and builds starved it. In one run it reported a p50 of 3,350 ms, while a second client at

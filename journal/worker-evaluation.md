@@ -71,7 +71,7 @@ Thin LTO gave 14.1-14.4 µs a write against 15.1-15.4 in two pairs, under overlo
 Peak load gave 41.1 / 53.8 and 41.1 / 53.4. One counter at 50,000/s gave 42 / 55, and 47 / 70 with 34 s of host wait. No run had a violation.
 The recovery and the check of the 60 s run took 75 s. Ten minutes at 600,000/s were not run.
 
-**N1 is missed.** Both runs of 60 s had over 100 s of host wait, so the sustained rate on a quiet machine is unknown. In the run of 10 s, the nodes, workers and emulator used
+**The goal of a million writes a second for 60 s is missed.** Both runs of 60 s had over 100 s of host wait, so the sustained rate on a quiet machine is unknown. In the run of 10 s, the nodes, workers and emulator used
 25 of the 32 cores, and no thread of a node was above 0.75. What remains:
 
 - **Memory latency.** The largest symbol is the lookup of each new key in the filter of every run: 1.1 µs a write after 10 s and 2.4 after 60 s, at three cache misses a filter.
