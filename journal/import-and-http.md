@@ -51,3 +51,16 @@ A second check, of 70 forms of a CSV sample with a numeric key and 50 of a JSON 
 key column without a type became the string `"7.0"`, so the row was not under 7. It is now an error until `--type`
 decides, because a version number such as `1.0` is a valid string key. The errors for `NaN`, comments and code fences in
 JSON Lines gave only a column, and now quote the text; lines that end in CR alone are named as such.
+
+## Bulk rates under pacing
+
+Version 0.3.0 against the release before it, in alternating runs with the method of `docs/interface-performance.md`. The times vary with the
+machine's cost of touching new memory.
+
+| | Runs | 0.3.0 | The release before |
+|---|---|---|---|
+| Import, JSON Lines | 5 | 2.4-3.3 s | 2.5-2.7 s |
+| Export, JSON Lines | 5 | 1.6-2.1 s | 1.2-1.8 s |
+| Import, CSV | 5 | 4.5-5.8 s | 3.6-5.5 s |
+| Export, CSV | 5 | 1.8-3.0 s | 1.3-2.8 s |
+| PUTs of 100 kB from 64 callers | 3 | 615-771 a second, median p99 223 ms | 719-738 a second, p99 143-147 ms |
