@@ -288,6 +288,10 @@ impl Cluster {
         command.args(["--history-retention-ms", &retention_ms.to_string()]);
         command.args(["--layer-age-ms", &self.options.layer_age_ms.to_string()]);
         command.arg("--cache-directory").arg(self.get_node_path(index, "cache"));
+        if self.options.purge {
+            // The search after the purge reads the whole sparse file.
+            command.args(["--disk-cache-mib", "64"]);
+        }
         command.arg("--block-peers-while-exists").arg(self.get_node_path(index, "blocked"));
         node.process = Some(ServerProcess::spawn(command.args(&self.options.node_arguments), &log_path)?);
         Ok(())

@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::client::{Client, ScanOptions, create_scan};
 use crate::history::{Filter, Selection, WriteResult};
-use crate::schema::{ACCOUNTS, COUNTERS, INDEXED_FIELD, ORDERS, SEATS, TAG_FIELD, USERS, get_integer};
+use crate::schema::{ACCOUNTS, COUNTERS, INDEXED_FIELD, ORDERS, RECEIPTS, SEATS, TAG_FIELD, USERS, get_integer};
 
 pub const SEAT_COUNT: i64 = 120;
 pub const COUNTER_COUNT: i64 = 3;
@@ -36,7 +36,8 @@ pub async fn run_writer(client: Client, rng: StdRng, stop: CancellationToken) {
             45..55 => worker.increment_counter(None).await,
             55..63 => worker.use_idempotency_key().await,
             63..73 => worker.change_user().await,
-            73..85 => _ = worker.run_transfer().await,
+            73..83 => _ = worker.run_transfer().await,
+            83..85 => _ = worker.run_keyed_transaction().await,
             85..90 => worker.resolve_intents().await,
             _ => {
                 let consistency = worker.choose_consistency();
@@ -172,6 +173,25 @@ impl Worker {
             Selection { table: ACCOUNTS.into(), filter: Filter::Keys(vec![source]), rows: source_rows },
             Selection { table: ACCOUNTS.into(), filter, rows: bank_rows },
         ];
+        self.client.record_commit(start_us, read_set, mutations, transaction.commit().await);
+        Ok(())
+    }
+
+    /// Clients race for one key with different closures. Each puts the key's receipt, which the history records as a
+    /// create, so the model rejects a second commit.
+    async fn run_keyed_transaction(&mut self) -> slotdb::Result<()> {
+        let (start_us, key) = (self.client.recorder.get_time_us(), format!("closure-{}", self.get_period()));
+        let transaction = self.client.database.begin_transaction();
+        if transaction.use_idempotency_key(&key).await?.is_some() {
+            self.client.recorder.increment_count("keyed_closures_repeated");
+            return Ok(());
+        }
+        let user = Key::from(self.rng.random_range(0..USER_COUNT));
+        let rows = Vec::from_iter(transaction.get(USERS, &user).await?);
+        let value = Value::from(json!({TAG_FIELD: self.client.recorder.allocate_tag()}));
+        transaction.put(RECEIPTS, &*key, value.clone())?;
+        let mutations = vec![create_mutation(RECEIPTS, &*key, MutationKind::Create { value, ttl_ms: None })];
+        let read_set = vec![Selection { table: USERS.into(), filter: Filter::Keys(vec![user]), rows }];
         self.client.record_commit(start_us, read_set, mutations, transaction.commit().await);
         Ok(())
     }
