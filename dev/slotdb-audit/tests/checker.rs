@@ -376,6 +376,22 @@ fn only_a_purge_excuses_a_refused_position_or_an_erased_key() {
 }
 
 #[test]
+fn an_omitted_row_is_judged_by_its_key_although_another_answer_has_lost_that() {
+    let create_rejection = |key| {
+        let failed_check = FailedCheck { table: USERS.into(), key, reason: FailureReason::RowExists, row: None };
+        WriteResult::Decided(Verdict::new(Position(2), Outcome::Rejected(failed_check.into())))
+    };
+    let mut write = create_write(2, USERS, 0, MutationKind::Create { value: create_value(2), ttl_ms: None });
+    get_transaction(&mut write).idempotency_key = Some("key".to_owned());
+    let erased = Write { call: create_call(0, 900), result: create_rejection(Key::default()), ..write.clone() };
+    let mut omitted = Write { intent_id: None, result: create_rejection(0.into()), ..write };
+    omitted.call.end_us = 450_000;
+    let mut history = create_history([create_put(1, USERS, 0), erased, omitted, create_put(3, USERS, 0)], []);
+    history.purge = Some(Purge { start_us: 500_000, position: Position(3) });
+    assert_detected(Promise::UniqueIndex, history, |history| history.writes[2].call.end_us = 210_000);
+}
+
+#[test]
 fn a_remaining_copy_or_a_search_that_finds_nothing_violates_a_purge() {
     let erasure = Erasure { remaining_copies: Vec::new(), is_live_value_found: true };
     let history = History { erasure: Some(erasure.clone()), ..History::default() };

@@ -155,8 +155,9 @@ impl Replay<'_> {
             (Ok(_), Outcome::Committed) => true,
             (Err(rejection), Outcome::Rejected(failed_check)) => {
                 rejection.matches_failed_check(failed_check, is_key_erased)
-                    && (rejection.row.as_ref())
-                        .is_none_or(|row| self.omissions.is_justified(position, failed_check, row))
+                    && (rejection.row.as_ref()).is_none_or(|row| {
+                        self.omissions.is_justified(position, &failed_check.table, &rejection.key, row)
+                    })
             }
             _ => false,
         };

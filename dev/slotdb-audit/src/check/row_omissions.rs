@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use slotdb::model::{Name, Operation, Verdict};
-use slotdb::{FailedCheck, Key, Outcome, Position};
+use slotdb::{Key, Outcome, Position};
 
 use super::log_time::{LogTimes, TimeBounds};
 use super::model::ModelRow;
@@ -53,12 +53,12 @@ impl<'a> RowOmissions<'a> {
     }
 
     /// Whether every answer for the rejection at `position` either shows `row` or may omit it.
-    pub fn is_justified(&self, position: Position, failed_check: &FailedCheck, row: &ModelRow) -> bool {
+    pub fn is_justified(&self, position: Position, table: &Name, key: &Key, row: &ModelRow) -> bool {
         self.unreached_points.get(&position).is_none_or(|&(unreached, time)| {
             // A range deletion has an empty key.
-            let next_mutation = [&failed_check.key, &Key::default()]
+            let next_mutation = [key, &Key::default()]
                 .into_iter()
-                .filter_map(|key| self.mutations.get(&(&failed_check.table, key))?.range(position..).next().copied())
+                .filter_map(|key| self.mutations.get(&(table, key))?.range(position..).next().copied())
                 .min();
             next_mutation.is_some_and(|next| next < unreached) || !row.must_be_live(time)
         })
