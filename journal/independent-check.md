@@ -4,7 +4,7 @@
 
 The simulator and the benchmark's checker share authors and assumptions with the product. A promise
 that both misread passes both. `dev/slotdb-audit` was written from the documented promises and the
-public API, without reading either checker. `Promise` in `src/check/report.rs` lists all 23.
+public API, without reading either checker. `Promise` in `src/check/report.rs` lists all 30.
 
 ```text
 cargo build --release -p slotdb-cli -p slotdb-audit
@@ -232,10 +232,68 @@ Three changes of limits by others were judged:
 A wrong guess: the early expiries after dense faults first looked like the upgrade's step again. Comparing each batch's time with the send times of its writes showed
 that log time was right, and that single batches were old.
 
+## The fifth check
+
+It followed evaluation on workers, credit, placement, allocation, results, range deletion, watches of several tables, the archive, purges and retired writer ids.
+
+```text
+slotdb-audit run SLOTDB_BINARY --storage-profile zonal --tls --purge --history-retention-ms 3600000
+slotdb-audit run SLOTDB_BINARY --overload-writes 20000 --backups 2 --retire-writers --history-retention-ms 3600000
+```
+
+| Promise | Method |
+|---|---|
+| An allocation takes the first available keys, and `exhausted` is true | A pool of 288 seats that changes, with TTLs, range deletions and increments that reject. Each transaction also creates a row with a TTL of a day, whose expiry gives the exact log time. With bounds alone the model could not tell which keys a commit without results took |
+| Results | Every verdict, repeat, resolve and lookup is compared with the model. Results may be missing only beyond the retention or before a purge |
+| Merged retries | Up to a fifth of a wave's transactions go through three clients with one idempotency key |
+| A closure runs once for its key | Clients race for a key. The closure's put is recorded as a create, so the model rejects a second commit |
+| Watches of several tables | They start at random past positions, and once at the oldest on the node that recovered from the bucket. Each previous row and expiry is compared with the model's versions |
+| The archive | Reads as of random positions and times, refusals judged against the retention, incremental backups, and restores of the database and of the backup at a random position |
+| Purge | It starts halfway through the faults. Then every object and cache file is searched for an overwritten random value, and for a live one as a control |
+| Retired writers | Every id is retired every 4 s. Outcomes that can no longer be resolved are read from `slotdb log`, in which no id may appear twice |
+
+`tests/checker.rs` corrupts a history for each new promise. Ten defects were also planted in the real binary, with one run each of at most 40 s:
+
+| Planted defect | Violations |
+|---|---|
+| A worker's entry is validated by its first read only | 68,176, with `--overload-writes 30000` |
+| A worker's entry is taken at another log time | 9,420, the same |
+| A pool ignores earlier writes | 785 |
+| An as-of read returns the end of its replay | 780 |
+| A put over an expired row reports no expiry | 1,488 |
+| A purge reports its end at once | 1 |
+| The sequencer takes a retired id | 26,463 |
+| A client sends a write that may have been applied under a new id | 19 |
+| A retirement does not search the inbox | 3 |
+| A node acknowledges a direct insert of a retired id | **None.** Only the simulation is known to find it |
+
+| Finding | Evidence | State |
+|---|---|---|
+| After a purge, a stored rejection for an absent row read as `exhausted`, because the erased key was the empty one that marks an exhausted pool | Read from the code while writing the checker, then 2 of 2 runs. The simulation's oracle erases keys with the product's own function, so it agreed | Fixed: such a rejection gets the key `[""]` |
+| A purge never finished on a node whose cache directory had been deleted while it ran. The node emptied its open file, but could not write the record of that | 2 of 2 runs waited for 240 s; the log of one was read | Fixed: without the record, the next process only erases again |
+
+Tests that others had changed were reviewed:
+
+| Change | Judgement |
+|---|---|
+| The oracle requires no results on a node's plain `Decided` | As strict for users: it still requires them in what the client reports, and in the log |
+| The oracle treats a create and a delete in one transaction as no change | Right. The audit's model of watches agrees |
+| The audit's `is_same_decision` ignored results | A gap, since nothing else in the audit compared them. `Results` closes it |
+| `prepared.rs` replaced `probes.rs` | Stricter: it keeps the four cases, and compares every batch byte for byte with serial evaluation |
+| The test of a flooding connection | One version lost the check that closing a connection drops only its own writes. The present one has it again. It no longer counts the refused writes exactly |
+| The tests of the log share and the background share | New numbers for new rules, with bounds on both sides, except that one exact rate became a lower bound. No promise depends on them |
+
+Wrong guesses, all in the checker:
+
+- It took the TTL of a receipt from the transaction's allocation, which put log time a day ahead.
+- It expected the delete of an expired row to report the expiry. That delete has no effect, and the reclamation reports it later.
+- It looked up the later writes of a rejected row by the verdict's key, which a purge had erased.
+- The search after a purge read each node's sparse cache file of 8 GiB. Three runs were ended for that, and nodes now get 64 MiB in this mode.
+
 ## Not covered
 
-Damaged objects, reads at a time, field checks, idempotency key retention, builds of unique indexes, data larger than
-memory, restores to a position or time, and token permissions. HTTP is called for transactions, inserts and one-page scans only.
+Damaged objects, field checks, idempotency key retention, builds of unique indexes, data larger than
+memory, restores to a time, and token permissions. HTTP is called for transactions, inserts and one-page scans only.
 Overload comes in waves, so it never lasts for more than a few seconds, and it comes from CPU, never from a saturated link.
 A partition blocks all peer links of one node, so one-way partitions and a relay that loses only some links are left
 to the simulation. The bindings' workers use no closure, watch or rejected transaction, and did not run in the third check. No defect was planted
@@ -244,3 +302,7 @@ in strong pages or in compression to show that a whole run detects it; for stron
 The fourth check did not cover real stores, one-way partitions, `--regional-only`, the loss of objects with a write quorum of 2, erasure on an idle database or of index
 entries, dropped tables, or the scheduler's shares. Its second checker judges TTLs in real time only in runs without skew, and used no closure. The bindings of this
 release did not run in it.
+
+The fifth check did not cover `restore-table`, pools that are direct or whose rows expire, range deletions on a direct table or at their limits, watches of partial ranges or of
+transactions larger than a page, history older than a few minutes, a purge beside retired writers or incremental backups, clients of earlier releases, or the bindings.
+HTTP callers use none of the new operations. A client's changes of node are counted, but not told apart from failovers.
