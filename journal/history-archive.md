@@ -59,6 +59,10 @@ The simulation found one fault: a read was refused when collection gave up the s
 With slots deleted after 5 s, a backup that copies slots would lose its race at peak load. It writes an archive instead, which also removed its handling of zonal epochs.
 An increment appends to that archive. It adds a checkpoint only when the log since the last is as large as the new tables, because compaction rewrites tables that hold no new row.
 
+Thinning first let a slow command fail under any retention: all 10 attempts started from the newest checkpoint, which lasts a minute.
+Those attempts remain, since they need the least log and suit a short retention. Up to 10 more follow, each at half the previous index
+among the retained checkpoints, which ends at the oldest. Going there at once would copy or replay the whole retention.
+
 ## What it costs
 
 One machine with 8 cores, alternating runs.

@@ -75,7 +75,7 @@ impl<T: clap::Args> Invocation<T> {
         printer.flush()?;
         result.map_err(|error| match error.downcast_ref() {
             Some(StorageError::NotRetained { .. }) => {
-                error.context("the history retention is too short for this command; see `slotdb set-retention`")
+                error.context("the history retention is too short for this command; raise it with `slotdb set-retention` by more than the command takes")
             }
             _ => error,
         })

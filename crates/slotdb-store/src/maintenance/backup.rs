@@ -8,14 +8,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use slotdb_checkpoint::{
     ARCHIVE_DIRECTORY, Archive, ArchiveConfig, ArchiveName, ArchiveWriter, CheckpointBucket, REPLAY_STEP_BYTES,
-    RetainedHistory, StorageError, read_checkpoint_before, read_newest,
+    RetainedHistory, StorageError, read_newest,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogPoint;
 use slotdb_format::store::PutCondition;
-use slotdb_history::{UncopiedBatches, retry_if_collected};
+use slotdb_history::UncopiedBatches;
 
 use super::copy::{CopySummary, DatabaseCopy};
+use super::retry::retry_with_older_checkpoints;
 use super::scan::create_scanner;
 use crate::background::start_threads;
 use crate::{HistoryScanner, ObjectClient};
@@ -28,7 +29,7 @@ pub async fn is_backup(client: &ObjectClient) -> Result<bool, StorageError> {
 }
 
 /// Copies every write that was acknowledged before the call into the empty `destination`. The
-/// copy's history reaches back to `history_start`, or else to the newest checkpoint.
+/// copy's history reaches back at least to `history_start`, or else to the newest checkpoint.
 pub async fn back_up_database(
     source: &ObjectClient,
     destination: &ObjectClient,
@@ -43,11 +44,8 @@ pub async fn back_up_database(
     copy.copy_inbox().await?;
 
     // Another attempt starts from another checkpoint and copies only the tables that have changed.
-    let (record, unconfirmed_after) = retry_if_collected(source, |newest| async move {
-        let mut record = match history_start {
-            Some(point) => read_checkpoint_before(source, &newest, point).await?,
-            None => newest.clone(),
-        };
+    let (record, unconfirmed_after) = retry_with_older_checkpoints(source, |newest, choice| async move {
+        let mut record = choice.read_checkpoint(source, &newest, history_start).await?;
         copy.retain_objects(|path| !path.starts_with(ARCHIVE_DIRECTORY)).await?;
         let (mut archive, purge) = (Archive::default(), newest.history.purge);
         let mut scanner = create_scanner(source, newest, record.cursor.head, UncopiedBatches::Include);

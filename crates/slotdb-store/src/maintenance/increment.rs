@@ -18,6 +18,7 @@ use slotdb_lsm::table::{TableInfo, TableName, verify_table};
 
 use super::backup::{copy_log, is_backup};
 use super::copy::{CopySummary, DatabaseCopy};
+use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
 use crate::ObjectClient;
 
@@ -44,26 +45,29 @@ pub async fn extend_backup(
     copy.copy_inbox().await?;
     obsolete_paths.retain(|path| !copy.has_object(path));
 
-    let (mut record, replaced_names, unconfirmed_after) = retry_if_collected(source, |newest| async move {
-        let mut history = previous.history.clone();
-        let mut scanner = create_scanner(source, newest.clone(), previous_end, UncopiedBatches::Include);
-        let replaced_names = copy_log(&mut scanner, &mut history.archive, copy).await?;
-        let new_tables = list_new_tables(&newest, |name| old_tables.contains_key(name))?;
-        // A checkpoint is worth its tables once a restore would replay as much of the log without it.
-        let table_bytes: u64 = new_tables.iter().map(|(_, info)| info.byte_count).sum();
-        let position = previous.cursor.head.position;
-        let log_bytes =
-            ArchiveReader::new(Arc::new(destination.clone())).measure_bytes(&history.archive, position).await?;
-        let mut record = previous.clone();
-        if newest.cursor.head.position > position && log_bytes >= table_bytes {
-            copy.copy_tables(&newest).await?;
-            verify_tables(destination, new_tables).await?;
-            history.checkpoints.push(previous.to_retained());
-            record = newest;
-        }
-        Ok((CheckpointRecord { history, ..record }, replaced_names, scanner.get_unconfirmed_after()))
-    })
-    .await?;
+    let (mut record, replaced_names, unconfirmed_after) =
+        retry_with_older_checkpoints(source, |newest, choice| async move {
+            let mut history = previous.history.clone();
+            let mut scanner = create_scanner(source, newest.clone(), previous_end, UncopiedBatches::Include);
+            let replaced_names = copy_log(&mut scanner, &mut history.archive, copy).await?;
+            let new_tables = list_new_tables(&newest, |name| old_tables.contains_key(name))?;
+            // A checkpoint is worth its tables once a restore would replay as much of the log without it.
+            let table_bytes: u64 = new_tables.iter().map(|(_, info)| info.byte_count).sum();
+            let position = previous.cursor.head.position;
+            let log_bytes =
+                ArchiveReader::new(Arc::new(destination.clone())).measure_bytes(&history.archive, position).await?;
+            let mut record = previous.clone();
+            // The log alone completes a run that keeps losing the newest checkpoint.
+            if choice == CheckpointChoice::LATEST && newest.cursor.head.position > position && log_bytes >= table_bytes
+            {
+                copy.copy_tables(&newest).await?;
+                verify_tables(destination, new_tables).await?;
+                history.checkpoints.push(previous.to_retained());
+                record = newest;
+            }
+            Ok((CheckpointRecord { history, ..record }, replaced_names, scanner.get_unconfirmed_after()))
+        })
+        .await?;
     // A merge has also written the entries of the objects that it replaces.
     let written_after = replaced_names.iter().map(|name| name.position).fold(previous_end.position, Position::min);
     verify_log_after(destination, &record.history, written_after).await?;

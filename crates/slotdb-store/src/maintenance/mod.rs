@@ -5,6 +5,7 @@ mod copy;
 mod increment;
 mod log;
 mod restore;
+mod retry;
 mod scan;
 mod verify;
 

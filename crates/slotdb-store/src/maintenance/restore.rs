@@ -5,16 +5,16 @@
 //! and none of its rows gets one as a version.
 
 use slotdb_checkpoint::{
-    BatchFilter, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError,
-    read_checkpoint_before, read_newest,
+    BatchFilter, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError, read_newest,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogPoint;
-use slotdb_history::{UncopiedBatches, retry_if_collected};
+use slotdb_history::UncopiedBatches;
 use slotdb_lsm::compaction::TreeConfig;
 use tokio::sync::OnceCell;
 
 use super::copy::{CopySummary, DatabaseCopy};
+use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
 use crate::{ObjectClient, StorageConfig, create_table_cache, start_engine};
 
@@ -37,8 +37,10 @@ pub async fn restore_database(
         start_copy().await?.copy_inbox().await?;
     }
     // Another attempt starts from another checkpoint before `point`, if one is retained.
-    let (mut record, unconfirmed_after) =
-        retry_if_collected(source, |newest| write_state(source, destination, newest, point, start_copy())).await?;
+    let (mut record, unconfirmed_after) = retry_with_older_checkpoints(source, |newest, choice| {
+        write_state(source, destination, newest, choice, point, start_copy())
+    })
+    .await?;
     let copy = copy.into_inner().expect("a successful attempt has started the copy");
     copy.retain_tables(&record).await?;
     let source_position = record.cursor.head.position;
@@ -61,13 +63,11 @@ async fn write_state<'a, 'b: 'a>(
     source: &ObjectClient,
     destination: &ObjectClient,
     newest: CheckpointRecord,
+    choice: CheckpointChoice,
     point: Option<LogPoint>,
     start_copy: impl Future<Output = Result<&'a DatabaseCopy<'b>, StorageError>>,
 ) -> Result<(CheckpointRecord, Option<Position>), StorageError> {
-    let mut record = match point {
-        Some(point) => read_checkpoint_before(source, &newest, point).await?,
-        None => newest.clone(),
-    };
+    let mut record = choice.read_checkpoint(source, &newest, point).await?;
     // A purge that the checkpoint has not finished starts again in the new database.
     let position = record.history.purge.finished_position;
     let purge = PurgeProgress { position, finished_position: position, ..PurgeProgress::default() };

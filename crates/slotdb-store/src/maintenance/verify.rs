@@ -16,6 +16,7 @@ use slotdb_lsm::table::verify_table;
 use std::sync::Arc;
 use tokio::sync::Mutex;
 
+use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
 use crate::{ObjectClient, UncopiedBatches};
 
@@ -45,10 +46,10 @@ pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, Stor
     let positions = retry_if_collected(client, |newest| verify_log(client, newest)).await;
     let (log_positions, unconfirmed_after) = report.record_result(positions)?.unzip();
     (report.log_positions, report.unconfirmed_after) = (log_positions, unconfirmed_after.flatten());
-    let progress = Mutex::new((&mut report, HashSet::new()));
-    retry_if_collected(client, |newest| async {
+    let progress = &Mutex::new((&mut report, HashSet::new()));
+    retry_with_older_checkpoints(client, |newest, choice| async move {
         let (report, verified_tables) = &mut *progress.lock().await;
-        verify_checkpoints(client, newest, report, verified_tables).await
+        verify_checkpoints(client, newest, choice, report, verified_tables).await
     })
     .await?;
     verify_inbox(client, &mut report).await?;
@@ -106,16 +107,21 @@ async fn verify_log(
 }
 
 /// Checks the checkpoints from `newest` back, and those of their tables that are not in
-/// `verified_tables`. Fails with [`StorageError::NotRetained`] if `newest` is collected first.
+/// `verified_tables`. Fails with [`StorageError::NotRetained`] if the checkpoint of `choice` is collected first.
 async fn verify_checkpoints(
     client: &ObjectClient,
     newest: CheckpointRecord,
+    choice: CheckpointChoice,
     report: &mut VerifyReport,
     verified_tables: &mut HashSet<TableName>,
 ) -> Result<(), StorageError> {
+    let chosen = choice.find_checkpoint(&newest, None)?;
+    // Checkpoint 0 has no tables, so its successor is required instead.
+    let required = if chosen.number.0 == 0 { newest.iter_retained().nth(1).unwrap_or(chosen) } else { chosen };
+    // Each attempt counts the checkpoints again.
+    report.checkpoint_count = 0;
     let mut records = Box::pin(read_records(client, &newest));
     while let Some((checkpoint, record)) = records.next().await {
-        let number = checkpoint.number;
         let verify_checkpoint = async {
             let manifest = record.and_then(|record| record.decode_manifest());
             let Some(manifest) = report.record_unless_collected(client, &checkpoint, manifest).await? else {
@@ -140,10 +146,10 @@ async fn verify_checkpoints(
                     Err(error) => outcome = outcome.and(Err(error)),
                 }
             }
-            outcome.map(|()| report.checkpoint_count += u64::from(number.0 > 0))
+            outcome.map(|()| report.checkpoint_count += u64::from(checkpoint.number.0 > 0))
         };
         match verify_checkpoint.await {
-            Err(StorageError::NotRetained { .. }) if number < newest.number => {}
+            Err(StorageError::NotRetained { .. }) if checkpoint != required => {}
             result => result?,
         }
     }

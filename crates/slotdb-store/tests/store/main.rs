@@ -11,3 +11,4 @@ mod protocol;
 mod proxy;
 mod retries;
 mod statuses;
+mod thinning;
