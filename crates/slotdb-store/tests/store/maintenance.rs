@@ -1,6 +1,7 @@
 //! Backup, restore and verification.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -23,6 +24,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::database::{TestDatabase, WRITER_ID, list_paths, recover_restored_rows, recover_rows};
+use crate::proxy::{Failure, Proxy, open_bucket};
 
 fn create_destination() -> (Arc<dyn ObjectStore>, ObjectClient) {
     let store: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
@@ -104,10 +106,18 @@ async fn a_restore_of_the_end_has_the_inbox_and_shares_no_later_position() {
 
 #[tokio::test]
 async fn a_backup_starts_over_when_collection_deletes_its_source() {
-    let mut database = TestDatabase::create().await;
+    let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
+    let mut database =
+        TestDatabase::create_in(open_bucket(&emulator.get_endpoint(), "source").get_object_store()).await;
     database.run_rounds(3).await;
-    let throttle = ThrottleConfig { wait_get_per_call: Duration::from_millis(20), ..ThrottleConfig::default() };
-    let source = ObjectClient::new(Arc::new(ThrottledStore::new(database.store.clone(), throttle)));
+    // The backup can read no table until the collection has run.
+    let is_collected = Arc::new(AtomicBool::new(false));
+    let is_readable = is_collected.clone();
+    let proxy = Proxy::start(&emulator, move |_, request| {
+        (request.path.contains("/tables/") && !is_readable.load(Ordering::SeqCst)).then_some(Failure::Status(503))
+    })
+    .await;
+    let source = ObjectClient::from_bucket(&proxy.open_bucket("source"));
     let (store, destination) = create_destination();
     let (first_position, has_copied) = (database.cursor.head.position, tokio::sync::Notify::new());
     database.write_batches(1).await;
@@ -119,6 +129,7 @@ async fn a_backup_starts_over_when_collection_deletes_its_source() {
     }
     assert_eq!(recover_state(store.clone()).await.err(), Some(StorageError::IncompleteCopy));
     database.run_rounds(12).await;
+    is_collected.store(true, Ordering::SeqCst);
 
     assert!(backup.await.unwrap().first_position > first_position);
     assert_eq!(recover_rows(&store).await, recover_rows(&database.store).await);
