@@ -9,7 +9,6 @@ use slotdb_checkpoint::{
     CheckpointBucket, CheckpointRecord, PurgeStage, Retention, UnarchivedLog, decode_block, get_checkpoint_path,
     read_newest, read_retained,
 };
-use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
 use slotdb_format::ids::Position;
 use slotdb_format::model::{Consistency, KeyRange, Operation, Query, QueryResult, TableOptions, Value};
 use slotdb_format::store::PutCondition;
@@ -19,8 +18,9 @@ use slotdb_history::{History, HistorySize, read_slot_step};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{TableCursor, TableStore};
 use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database};
-use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageConfig, create_table_cache};
+use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
 
+use crate::counting_store::CountingStore;
 use crate::database::*;
 use crate::history::create_request;
 
@@ -104,20 +104,13 @@ async fn readers_share_each_block_and_skip_those_of_other_tables() {
     database.commit_operation(Operation::CreateTable { name: "quiet".into(), options: TableOptions::default() }).await;
     database.write_batches(400).await;
     database.publish_and_collect().await;
-    let emulator = Emulator::start(EmulatorConfig { profile: StorageProfile::None, ..Default::default() }).unwrap();
-    let options = BucketOptions::new("s3://test/db").with_endpoint(emulator.get_endpoint()).with_credentials("a", "b");
-    let client = ObjectClient::new(Bucket::open(&options).unwrap().get_object_store());
-    for path in list_paths(&database.store, "").await.into_iter().filter(|path| !path.starts_with("log")) {
-        let bytes = database.client.get_object(&path).await.unwrap().unwrap().bytes;
-        client.put_object(&path, bytes, PutCondition::Overwrite).await.unwrap();
-    }
-    let (end, archive_bytes) = (database.cursor.head.position, sum_sizes(&client, "archive").await);
-    let get_read_bytes =
-        || emulator.get_counters().operations.get(&slotdb_emulator::Operation::Get).map_or(0, |get| get.sent_bytes);
+    database.client.delete_objects(list_paths(&database.store, "log").await).await.unwrap();
+    let (end, archive_bytes) = (database.cursor.head.position, sum_sizes(&database.client, "archive").await);
     let open_current = async || {
-        let history = open_history(&client);
+        let store = Arc::new(CountingStore::new(database.store.clone()));
+        let history = open_history(&ObjectClient::new(store.clone()));
         history.observe_checkpoint(Arc::new(read_record(&database).await));
-        (history, get_read_bytes())
+        (history, store)
     };
     let count_changes = async |history: &History<ObjectClient>, table: &str, mut after| {
         let mut change_count = 0;
@@ -130,24 +123,24 @@ async fn readers_share_each_block_and_skip_those_of_other_tables() {
         change_count
     };
 
-    let (history, initial_bytes) = open_current().await;
+    let (history, store) = open_current().await;
     let starts = Vec::from_iter((2..1000).step_by(20));
     let counts = join_all(starts.iter().map(|start| count_changes(&history, TABLE, Position(*start)))).await;
     let count_expected =
         |start: &u64| database.history[*start as usize..].windows(2).filter(|pair| pair[0] != pair[1]).count();
     assert_eq!(counts, Vec::from_iter(starts.iter().map(count_expected)));
-    // A hedged request may repeat a block.
-    assert!(get_read_bytes() - initial_bytes < 2 * archive_bytes, "50 watches have read the archive more than once");
+    let read_bytes = store.get_read_bytes();
+    assert!(
+        (archive_bytes / 2..=archive_bytes).contains(&read_bytes),
+        "50 watches read {read_bytes} of {archive_bytes} bytes"
+    );
 
-    let (history, initial_bytes) = open_current().await;
+    let (history, store) = open_current().await;
     assert_eq!(count_changes(&history, "quiet", Position(2)).await, 0);
     let query = Query::Scan { table: "quiet".into(), index: None, range: KeyRange::all(), is_reverse: false, limit: 1 };
     let scan = create_request(query, Consistency::AtPosition(Position(end.0 - 1)));
     history.execute_read(&scan).await.unwrap();
-    assert!(
-        get_read_bytes() - initial_bytes < archive_bytes / 3,
-        "a quiet table's readers have read the busy one's blocks"
-    );
+    assert!(store.get_read_bytes() < archive_bytes / 3, "a quiet table's readers have read the busy one's blocks");
 }
 
 /// The positions whose values are in the decoded objects of `client`.

@@ -2,6 +2,7 @@
 
 mod archive;
 mod cache_stress;
+mod counting_store;
 mod database;
 mod erasure;
 mod history;
