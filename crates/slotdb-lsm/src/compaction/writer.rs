@@ -126,10 +126,14 @@ impl TreeWriter {
         head: TreeHead,
     ) -> Result<(), TableError> {
         let mut errors = Vec::new();
-        self.jobs.retain_mut(|job| {
-            let result = job.poll_result();
-            errors.extend(result.and_then(|result| result.as_ref().err()).cloned());
-            matches!(result, None | Some(Ok(Some(_))))
+        self.jobs.retain_mut(|job| match job.poll_result() {
+            None => true,
+            // Every later manifest has the inputs of a step that changed nothing, so none would make it obsolete.
+            Some(Ok(runs)) => runs.as_deref().map(list_names).is_some_and(|names| names != job.input_names),
+            Some(Err(error)) => {
+                errors.push(error.clone());
+                false
+            }
         });
         self.discard_obsolete_jobs(manifest, settled_below);
         let (runs, context) = (&manifest.runs, self.create_context(&self.compaction_spawner, head.number.next(), head));
@@ -237,8 +241,7 @@ impl Job {
         context: &Arc<JobContext>,
         task: impl Future<Output = JobResult> + Send + 'static,
     ) -> Self {
-        let input_names = runs.iter().map(|run| run.iter().map(|(name, _)| *name).collect()).collect();
-        Self { input_names, context: context.clone(), task: maybe_done(context.spawn_task(task)) }
+        Self { input_names: list_names(runs), context: context.clone(), task: maybe_done(context.spawn_task(task)) }
     }
 
     /// The indexes of the job's runs in `manifest`. Runs are added only as the newest, so a run that was the oldest still is.
@@ -254,6 +257,10 @@ impl Job {
         (&mut self.task).now_or_never()?;
         Pin::new(&mut self.task).output_mut().map(|result| &*result)
     }
+}
+
+fn list_names(runs: &[TableRun]) -> Vec<Vec<TableName>> {
+    runs.iter().map(|run| run.iter().map(|(name, _)| *name).collect()).collect()
 }
 
 /// Compacts the span of `runs` that is due by age or the one with the most garbage. `prefers_aged` decides if there are both.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use slotdb_format::ids::KeyspaceId;
+use slotdb_format::ids::{CheckpointNumber, KeyspaceId};
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_lsm::compaction::TreeConfig;
 
@@ -77,4 +77,18 @@ fn a_failed_compaction_is_reported_and_repeated() {
     tree.publish_writes([]);
     assert_eq!(tree.get_run_count(), 1);
     tree.assert_contents();
+}
+
+#[test]
+fn a_step_that_changes_nothing_releases_its_runs_while_its_generation_is_unsettled() {
+    // The span of dense garbage starts in a table without any, and a step covers only that table.
+    let config = TreeConfig { table_bytes: 4000, step_bytes: 1, ..create_config() };
+    let (mut tree, random) = (TestTree::new(config), &mut StdRng::seed_from_u64(1));
+    tree.pinned_generation = Some(CheckpointNumber(1));
+    for numbers in [0..2000, 1000..1500] {
+        tree.publish_writes(numbers.map(|number| (create_key(1, number), draw_value(random, 100))));
+    }
+    tree.stay_idle(3_600_000);
+    tree.assert_contents();
+    assert_eq!((tree.get_run_count(), tree.count_entries()), (1, 2000));
 }

@@ -43,6 +43,8 @@ pub struct TestTree {
     pub deleted_bytes: u64,
     /// How many generations of compaction tasks run after each checkpoint.
     pub compaction_round_count: usize,
+    /// Keeps this generation unsettled, as the base of a purge does.
+    pub pinned_generation: Option<CheckpointNumber>,
     config: TreeConfig,
     writer: TreeWriter,
     /// Keeps the filters of the published tables in memory, as a node does.
@@ -84,6 +86,7 @@ impl TestTree {
             errors: Vec::new(),
             deleted_bytes: 0,
             compaction_round_count: usize::MAX,
+            pinned_generation: None,
             pool: LocalPool::new(),
             store,
             config,
@@ -116,6 +119,7 @@ impl TestTree {
         }
         self.head.time.0 += CHECKPOINT_INTERVAL_MS;
         self.published = self.write_tree(&changes);
+        self.published.settled_below = self.pinned_generation.into_iter().fold(self.published.settled_below, Ord::min);
         self.head.number = self.head.number.next();
         let WrittenTree { manifest, settled_below, .. } = &self.published;
         let live_names: Vec<_> = manifest.runs.iter().flatten().map(|(name, _)| *name).collect();
