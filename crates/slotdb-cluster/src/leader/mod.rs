@@ -371,7 +371,7 @@ impl Leader {
     }
 
     fn update_scheduler(&mut self, now: Instant, timeouts: &Timeouts, replica: &Replica, effects: &mut Effects) {
-        let is_congested = replica.state.get_memory_bytes() > self.config.tuning.max_memory_state_bytes / 16 * 3
+        let is_congested = replica.is_memory_above(self.config.tuning.max_memory_state_bytes / 16 * 3)
             || self.followers.get_link_delay(now) > MAX_LINK_DELAY;
         self.scheduler.update_state(&replica.state, is_congested);
         let mut awaited_time = Timestamp(0);

@@ -6,7 +6,7 @@ use slotdb_format::model::Route;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
-use slotdb_sim::workload::{create_order, create_schema};
+use slotdb_sim::workload::{create_live_indexes, create_order, create_schema, list_full_scans};
 
 const SECOND: Duration = Duration::from_secs(1);
 const PARTITION: NodeFault =
@@ -71,5 +71,26 @@ fn last_node_replaces_an_idle_leader_once_the_lease_has_missed_a_renewal() {
         }
         simulation.run_for(Duration::from_millis(4500)).unwrap();
         assert_eq!(simulation.list_nodes(NodeRole::Leader), [survivor_index], "seed {seed}");
+    }
+}
+
+#[test]
+fn index_build_resumes_when_a_checkpoint_covers_the_leaders_unsealed_layer() {
+    for seed in 0..6 {
+        let mut scenario = Scenario::new_healthy(seed, 2);
+        for node in &mut scenario.nodes {
+            // No compaction asks for a later checkpoint.
+            node.engine.tree.merge_width = 64;
+            // The orders exceed one page of the checkpoint, so their index needs a background build.
+            (node.tuning.max_memory_state_bytes, node.engine.load_page_limit) = (10_000, 4);
+        }
+        // If this node follows, its checkpoints end in the layer that the leader is filling.
+        scenario.nodes[seed as usize % 2].tuning.layer_age = SECOND / 10;
+        let mut simulation = Simulation::new(scenario);
+        simulation.run_for(2 * SECOND).unwrap();
+        let orders = (0..10).map(|order_id| create_order(order_id, 0, Route::Log));
+        simulation.run_scripts([0], |_| create_schema().into_iter().chain(orders.clone()).collect()).unwrap();
+        simulation.run_for(SECOND).unwrap();
+        simulation.run_scripts([0], |_| create_live_indexes().into_iter().chain(list_full_scans()).collect()).unwrap();
     }
 }
