@@ -124,10 +124,16 @@ impl Resolver {
     }
 
     /// Every direct acknowledgement reads the list, so a long one is written again once half of its ids are decided.
-    fn shorten_list(&mut self, now: Instant, reader: &AbortListReader, replica: &mut Replica, effects: &mut Effects) {
-        let listed = reader.get_list();
-        self.has_listed_ids = listed.intent_ids.len() > MAX_UNLOADED_IDS;
+    fn shorten_list(
+        &mut self,
+        now: Instant,
+        reader: &mut AbortListReader,
+        replica: &mut Replica,
+        effects: &mut Effects,
+    ) {
+        self.has_listed_ids = reader.get_list().intent_ids.len() > MAX_UNLOADED_IDS;
         if self.has_listed_ids && self.writer.is_ready(now, reader, effects) {
+            let listed = reader.get_list();
             let mut intent_ids = listed.intent_ids.clone();
             intent_ids.retain(|intent_id| {
                 let status = replica.state.get_intent_status(*intent_id, &LoadedRecords::default());

@@ -47,7 +47,7 @@ impl Retirements {
     pub fn run_due_work(
         &mut self,
         now: Instant,
-        reader: &AbortListReader,
+        reader: &mut AbortListReader,
         effects: &mut Effects,
     ) -> Vec<(IntentId, Result<(), String>)> {
         if let Some(search) = self.search.take_if(|search| search.inbox.is_finished()) {
@@ -60,16 +60,15 @@ impl Retirements {
             let searched = self.waiting.extract_if(.., |_, first_day| *first_day <= search.first_day);
             return searched.map(|(intent_id, _)| (intent_id, result.clone())).collect();
         }
-        let listed = reader.get_list();
         let Some(&first_writer_day) = self.waiting.values().max() else { return Vec::new() };
-        let is_listed = first_writer_day <= listed.first_writer_day;
+        let is_listed = first_writer_day <= reader.get_list().first_writer_day;
         if !is_listed && self.writer.is_ready(now, reader, effects) {
-            let list = AbortList { first_writer_day, ..listed.clone() };
+            let list = AbortList { first_writer_day, ..reader.get_list().clone() };
             self.writer.start_attempt(now, Some(list), reader, Operation::Retire, effects);
         } else if is_listed && self.search.is_none() {
             self.search_number += 1;
             let inbox = InboxSearch::new(now, self.search_number);
-            self.search = Some(Search { first_day: listed.first_writer_day, has_insert: false, inbox });
+            self.search = Some(Search { first_day: reader.get_list().first_writer_day, has_insert: false, inbox });
         }
         if let Some(search) = &mut self.search {
             search.inbox.start_due_requests(now, |tag| Operation::Retire(ResolverTag::Search(tag)), effects);

@@ -107,7 +107,7 @@ impl Ingress {
 
     pub(super) fn release_retirements(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
         self.retirements.retain_pending(|intent_id| self.pending.get(intent_id).is_some_and(Pending::is_withheld));
-        for (intent_id, result) in self.retirements.run_due_work(now, &self.abort_list, effects) {
+        for (intent_id, result) in self.retirements.run_due_work(now, &mut self.abort_list, effects) {
             match (result, self.pending.get_mut(&intent_id)) {
                 (Ok(()), Some(pending)) => {
                     pending.stage = Stage::LogOnly;
