@@ -137,7 +137,7 @@ impl ReadJob {
     /// Calls `reserve_bytes` with the total that the read is about to hold. If that returns `false`, the outcome is `Retry`.
     pub async fn execute_bounded(self, reserve_bytes: &mut (dyn FnMut(usize) -> bool + Send)) -> ReadOutcome {
         let Self { mut read, snapshot, batches, may_wait } = self;
-        let mut covers_skipped_key = false;
+        let (mut covers_skipped_key, mut is_continued) = (false, false);
         let (request_id, unfolded) = (read.request_id, &read.request.unfolded);
         let encode_response =
             |response: ReadResponse| (get_visible_until(&response), EncodedResponse::new(request_id, Ok(response)));
@@ -157,6 +157,7 @@ impl ReadJob {
             query @ Query::Scan { .. } => snapshot.execute_scan(query, unfolded, reserve_bytes).await.map(|page| {
                 covers_skipped_key =
                     read.skipped_keys.as_ref().is_some_and(|keys| covers_written_key(query, &page, keys));
+                is_continued = is_continued_at_position(query, &page, read.request.consistency);
                 (page.visible_until, page.into_response(request_id, snapshot.get_position(), snapshot.get_time()))
             }),
             query => snapshot.execute_bounded_query(query, unfolded, reserve_bytes).await.map(encode_response),
@@ -164,7 +165,10 @@ impl ReadJob {
         let response = match result {
             Ok((visible_until, response)) => {
                 let is_outdated_by = |head: &mut LogHead| {
-                    head.position > snapshot.get_position() && (covers_skipped_key || head.time >= visible_until)
+                    // Any later log time may expire a row of a page that has not been read.
+                    let may_expire_row =
+                        head.time >= visible_until || (is_continued && head.time > snapshot.get_time());
+                    head.position > snapshot.get_position() && (covers_skipped_key || may_expire_row)
                 };
                 if let Some(head) = read.skipped_head.take_if(is_outdated_by) {
                     read.request.min_position = head.position;
@@ -181,6 +185,14 @@ impl ReadJob {
         };
         ReadOutcome::Respond { connection_id: read.connection_id, response }
     }
+}
+
+/// Whether the caller may read the rest of the range at the page's position, and rely on that being current.
+fn is_continued_at_position(query: &Query, page: &EncodedPage, consistency: Consistency) -> bool {
+    let is_full = matches!(query, Query::Scan { limit, .. } if page.get_row_count() == *limit as usize);
+    page.remaining.is_some()
+        && !(is_full && consistency == Consistency::StrongPage)
+        && !is_planted(PlantedBug::StrongScanIgnoresLaterExpiries)
 }
 
 /// A page with fewer rows than its limit may be continued at its position, so it covers the whole range.

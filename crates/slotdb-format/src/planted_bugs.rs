@@ -14,6 +14,8 @@ pub enum PlantedBug {
     StrongReadTrustsLease,
     /// A `StrongPage` scan does not wait for uncommitted writes of its own keys.
     StrongPageIgnoresWrites,
+    /// A strong scan waits for uncommitted batches only if they expire a row of its first page.
+    StrongScanIgnoresLaterExpiries,
     DeleteFences,
     /// A compaction omits removals although an older run may have their keys.
     DropRemovalAboveOlderRun,

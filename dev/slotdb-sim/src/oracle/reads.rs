@@ -223,9 +223,14 @@ impl Oracle {
         let is_snapshot = read.consistency == Consistency::StrongSnapshot;
         require!(!is_snapshot, Linearizability, "{read:?} returned the outdated position {position}");
         let tables = &self.evaluator.tables;
-        let result = tables.execute_query(&read.query, position, &[]);
+        let mut query = read.query.clone();
+        // The later pages of a strong scan are read at the position of its first.
+        if let (Query::Scan { limit, .. }, Consistency::Strong) = (&mut query, read.consistency) {
+            *limit = u32::MAX;
+        }
+        let result = tables.execute_query(&query, position, &[]);
         let mut candidates = (read.revealed_position.0..=tables.get_position().0).map(Position);
-        match candidates.find(|candidate| tables.execute_query(&read.query, *candidate, &[]) == result) {
+        match candidates.find(|candidate| tables.execute_query(&query, *candidate, &[]) == result) {
             Some(linearization_point) => self.reveal_position(linearization_point),
             None => fail!(Linearizability, "{read:?} returned the outdated {result:?} of position {position}"),
         }

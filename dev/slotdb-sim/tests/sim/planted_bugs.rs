@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use slotdb_format::model::Route;
+use slotdb_format::model::{Consistency, KeyRange, MutationKind, Query, Route};
 use slotdb_format::planted_bugs::{PlantedBug, set_planted_bug};
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::StoreFaults;
 use slotdb_sim::oracle::{CheckResult, Property};
 use slotdb_sim::process::{ClientSettings, CommandKind, Interruption, Trigger};
 use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Simulation, Target, run_scenario};
-use slotdb_sim::workload::{Workload, create_order, create_schema};
+use slotdb_sim::workload::{
+    SEATS, Workload, create_mutation, create_order, create_read, create_schema, create_transaction, create_value,
+};
 
 /// The search stops at the first seed that shows the bug, which is usually below 100.
 const MAX_SEED_COUNT: u64 = 3000;
@@ -74,6 +76,30 @@ fn run_reads_ahead_of_the_leader(seed: u64) -> CheckResult<RunReport> {
     let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
     simulation.inject_fault(Fault::Node(Target::Followers, partition));
     (0..9).for_each(|index| simulation.add_client(ClientSettings::new_pinned(index % 3), Workload::new_random()));
+    simulation.run_for(Duration::from_secs(5))?;
+    simulation.run_to_end()
+}
+
+/// As [`run_reads_ahead_of_the_leader`], with strong scans whose first page has the only seat that never expires.
+fn run_paged_scans_of_expiring_rows(seed: u64) -> CheckResult<RunReport> {
+    let store_faults = StoreFaults { lost_response_probability: 0.3, slow_probability: 0.05, ..StoreFaults::default() };
+    let mut simulation =
+        Simulation::new(Scenario { store_faults, put_latency_ms: 30, ..Scenario::new_healthy(seed, 3) });
+    simulation.run_scripts(0..3, |_| create_schema())?;
+    let holds = (0..20_i64).map(|seat| {
+        let ttl_ms = (seat > 0).then_some(250 * seat as u64);
+        create_mutation(SEATS, (0, seat), MutationKind::Put { value: create_value([("cart", 1.0)]), ttl_ms })
+    });
+    let hold = create_transaction(Vec::new(), holds.collect());
+    simulation.run_scripts(0..1, |_| vec![hold.clone()])?;
+    let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
+    simulation.inject_fault(Fault::Node(Target::Followers, partition));
+    let scan = Query::Scan { table: SEATS.into(), index: None, range: KeyRange::all(), is_reverse: false, limit: 1 };
+    let write = create_transaction(Vec::new(), Vec::new());
+    for index in 0..18 {
+        let request = if index < 6 { write.clone() } else { create_read(scan.clone(), Consistency::Strong) };
+        simulation.add_client(ClientSettings::new_pinned(index % 3), Workload::new_scripted(vec![request; 60]));
+    }
     simulation.run_for(Duration::from_secs(5))?;
     simulation.run_to_end()
 }
@@ -159,6 +185,12 @@ fn deleting_an_inbox_object_before_its_fold_commits_is_caught() {
 #[test]
 fn strong_read_that_trusts_the_lease_is_caught() {
     assert_caught(PlantedBug::StrongReadTrustsLease, run_random_faults, Property::Linearizability);
+}
+
+#[test]
+fn strong_scan_that_ignores_the_expiries_of_its_later_pages_is_caught() {
+    let bug = PlantedBug::StrongScanIgnoresLaterExpiries;
+    assert_caught(bug, run_paged_scans_of_expiring_rows, Property::Linearizability);
 }
 
 #[test]
