@@ -23,8 +23,12 @@ enum ObservedLease {
 pub(super) struct LeaseWatch {
     node_id: NodeId,
     observed: Option<ObservedLease>,
+    /// Of the last lease that was read. Unlike `observed`, it outlasts an attempt to win the lease.
+    last_version: Option<ObjectVersion>,
     /// No earlier than the write of the observed lease.
     pub changed_at: Instant,
+    /// The next lease that this node reads counts as just written, whatever its modification time is.
+    pub is_change_recent: bool,
     /// When this node first read a lease of the present holder without followers, if it has had none since.
     pub followerless_since: Option<Instant>,
     /// How many different leases this node has read.
@@ -46,7 +50,9 @@ impl LeaseWatch {
         Self {
             node_id,
             observed: None,
+            last_version: None,
             changed_at: read_at,
+            is_change_recent: false,
             followerless_since: None,
             version_count: 0,
             request: None,
@@ -140,12 +146,16 @@ impl LeaseWatch {
         self.is_won |= self.is_acquisition_unknown && lease.node_id == self.node_id && !lease.has_followers;
         if self.get_lease() != Some(&lease) {
             // After a step back of the store's clock, every lease would otherwise look old.
-            self.changed_at = now - if self.observed.is_some() { age.min(POLL_INTERVAL) } else { age };
+            let is_recent = std::mem::take(&mut self.is_change_recent)
+                || self.observed.is_some()
+                || self.last_version.as_ref().is_some_and(|last| *last != version);
+            self.changed_at = now - if is_recent { age.min(POLL_INTERVAL) } else { age };
             self.version_count += 1;
         }
         let is_same_holder = self.get_lease().is_some_and(|previous| previous.node_id == lease.node_id);
         let since = self.followerless_since.filter(|_| is_same_holder).unwrap_or(now);
         self.followerless_since = (!lease.has_followers && !lease.address.is_empty()).then_some(since);
+        self.last_version = Some(version.clone());
         self.observed = Some(ObservedLease::Present { lease, version });
     }
 }

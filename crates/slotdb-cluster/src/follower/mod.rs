@@ -99,6 +99,8 @@ impl Follower {
     ) -> Self {
         let mut search = Search::new(now, config.node_id, now, false);
         search.activity.was_deposed = true;
+        // If the successor's lease looked old, two nodes that cannot reach each other would take over in turn.
+        search.lease.is_change_recent = true;
         let mut follower = Self { search: Some(search), is_partitioned, ..Self::new(now, config) };
         successor_address.into_iter().for_each(|address| follower.links.add_address(address));
         follower

@@ -125,3 +125,22 @@ fn restarts_after_a_backward_step_of_the_store_clock_miss_that_step_once() {
         simulation.run_to_end().unwrap();
     }
 }
+
+#[test]
+fn partitioned_nodes_keep_one_leader_after_a_backward_step_of_the_store_clock() {
+    for seed in 0..10 {
+        let mut simulation = Simulation::new(Scenario::new_healthy(seed, 2));
+        simulation.set_put_latency([8, 80][seed as usize % 2]);
+        simulation.run_scripts(0..2, |_| create_schema()).unwrap();
+        simulation.run_for(SECOND).unwrap();
+        simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -DAY_MS });
+        let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+        simulation.inject_fault(Fault::Node(Target::Followers, NodeFault::BlockPathTo(leader_index)));
+        // The follower takes over for this write.
+        simulation.run_scripts([1 - leader_index], |_| vec![create_hold(3_600_000)]).unwrap();
+        simulation.run_for(20 * SECOND).unwrap();
+        let epoch_count = simulation.get_statistics().epoch_count;
+        assert!(epoch_count <= 2, "seed {seed}: epoch_count is {epoch_count}");
+        simulation.run_to_end().unwrap();
+    }
+}
