@@ -2,6 +2,60 @@
 
 Current figures are in `docs/multi-machine.md`, and those of the first two rehearsals at the end of this page. No checked run lost, duplicated or misjudged a write.
 
+## The rehearsal of 0.3.0
+
+Commit `616ee17e` against release `fe09d3d`, alternately on the same 64 machines, with the method of `docs/multi-machine.md`.
+Each build ran its own workers and checker, and both used the new emulator. No run had a violation or a failed write.
+
+| | 0.3.0 | `fe09d3d` |
+|---|---|---|
+| Peak load, hold p50 / p99 | 52 / 70, 61 / 90, 50 / 66 | 59 / 83, 67 / 98, 58 / 80 |
+| Ten kills: slowest hold, median / worst | 295 / 391 | 506 / 1,183 |
+| Ten pauses | 207 / 254 | 763 / 817 |
+| Ten shutdowns | 158 / 238 | 314 / 393 |
+
+| Slowest hold of each fault in 0.3.0 | One bucket | Zonal buckets |
+|---|---|---|
+| Kill | 188, 198, 229, 322, 338, 230, 391, 282, 307, 338 | 305, 234, 273, 308, 383, 240, 285, 298, 243, 250 |
+| Pause | 211, 254, 198, 233, 226, 195, 177, 220, 203, 192 | 441, 266, 207, 209, 258, 227, 221, 230, 211, 238 |
+| Shutdown | 151, 210, 144, 238, 158, 126, 146, 158, 235, 186 | 180, 254, 180, 171, 208, 186, 156, 193, 150, 173 |
+| Kill beside a random neighbour | 760, 1,726, 568, 403, 1,124, 1,089, 602, 1,497, 978, 666 | 200, 868, 899, 354, 1,245, 1,069, 315, 913, 733, 486 |
+
+- **The first emulator machine was replaced.** Its host took 53% of its CPU time. On it, peak load gave 62 / 114 and 52 / 78, zonal buckets 21 / 47, and the
+  release 73 / 133 and 68 / 99. Steal time is worth reading before any other figure.
+- **A kill is slower than a pause here.** In the five kills whose logs were read, the followers saw the closed connection 50 to 105 ms after the leader's last
+  message, and the takeover took 105 to 145 ms more. Why the close is that late was not measured.
+- **Slow terms after a kill.** With one bucket, three of the four terms of one machine had a p50 of 90 to 120; in one, the leader wrote 555 slots in 3.5 s.
+  The release had slow terms in the next run too. The machines' counters were sampled only afterwards, and none of the 36 terms examined after a pause or a shutdown
+  had a p50 above 67. So the kill or the host can be the cause.
+- **Kills beside a random neighbour cost 0.8 to 0.9 s, and the cause was not isolated.** The neighbour ran on the emulator's machine, so it competed for the store's link.
+  - With one bucket its requests included increments of 499 kB rows, rejected creates and gets. Takeovers took up to 399 ms, and a term's p50 was 91 to 487.
+  - With zonal buckets it sent existence checks and gets of 1,297 keys. The three terms that followed a kill of the neighbour's own node had p50 340 to 521, and the others 20 to 43.
+    The delay began before that node restarted, which fits the neighbour's reconnection attempts, which have no backoff, loading the emulator's machine.
+  - Next to try: the neighbour on a machine of its own, and a run without kills.
+- **The leader's role is read 1.4 s before each fault,** because `slotdb status` samples for a second. An earlier driver asked 0.3 s before it. With a `status` that slow,
+  its faults came late and its pauses lasted under 1.2 s.
+
+Earlier series compared development builds of 0.3.0 with the release:
+
+| | Development build | `fe09d3d` |
+|---|---|---|
+| Peak load, hold p50 / p99 | 50 / 66, 48 / 63, 49 / 65 | 57 / 80, 60 / 83, 60 / 81 |
+| Kills, median / worst | 241-247 / 334 | 386 / 448 |
+| Pauses | 280 / 352 | 836 / 1,054, on other machines |
+| Shutdowns | 178 / 352 | 369 / 463 |
+| Kills with six worker machines | 189 / 371 | 396 / 661 |
+| 200,000/s from 60 machines: thousands acknowledged/s; hold p99 | 200, 199, 216; 349, 271, 2,437 | 57, 113, 108; 1,300, 2,858, 982 |
+| 300,000/s from 10 machines | 300; 318 | 252; 649 |
+| 400,000/s from 10 machines | 396, 394, 296; 553, 763, 6,216 | 153, 196, 186; 2,088, 1,555, 2,750 |
+| 700,000/s from 10 machines | 342; 9,449 | 212; 1,804 |
+| Three sites and one bucket, hold p50 / p99 | 48 / 67 | 60 / 87 |
+| Sixty nodes | 74 / 133 | 82 / 146 |
+| Sixty-three nodes with kills: hold p50 / p99 / max | 75 / 332 / 1,967, with 3 kills | 66 / 299 / 2,360, with 5 |
+
+With six worker machines, pauses gave 203 / 213 and shutdowns 139 / 213. There, the median hold had its usual latency again 200 ms after each of four
+outages of the store, which lasted 5 s against a request timeout of 1 s. [takeover-bytes.md](takeover-bytes.md) has the time of each step.
+
 ## Admission refused writes on a detached node (fixed)
 
 A leader cut off from its peers only is deposed but keeps its clients, whose holds then take about
