@@ -97,6 +97,10 @@ impl Driver {
         }
         self.client.close();
         self.send_settlement();
+        self.apply_outputs();
+        // A command that enters the channel while its receiver is dropped would stay there, and its caller would wait for ever.
+        self.commands.close();
+        while self.commands.recv().await.is_some() {}
     }
 
     /// Does not wait for the socket: verdicts that stay unconfirmed expire instead.

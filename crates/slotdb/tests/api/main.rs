@@ -1,6 +1,7 @@
 //! The public API against real nodes on the emulator.
 
 mod allocation;
+mod closing;
 mod closures;
 mod cluster;
 mod conformance;
