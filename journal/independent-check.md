@@ -271,6 +271,20 @@ slotdb-audit run SLOTDB_BINARY --overload-writes 20000 --backups 2 --retire-writ
 |---|---|---|
 | After a purge, a stored rejection for an absent row read as `exhausted`, because the erased key was the empty one that marks an exhausted pool | Read from the code while writing the checker, then 2 of 2 runs. The simulation's oracle erases keys with the product's own function, so it agreed | Fixed: such a rejection gets the key `[""]` |
 | A purge never finished on a node whose cache directory had been deleted while it ran. The node emptied its open file, but could not write the record of that | 2 of 2 runs waited for 240 s; the log of one was read | Fixed: without the record, the next process only erases again |
+| A later page of a strong scan returned a row that had expired at a position which a cut-off node had already reported. The scan had skipped the batches in flight, because they expired no row of its first page. The previous release has the same code | 1 run. The simulation's oracle compared only the first page; it now compares the range, and finds the planted defect with seed 21 | Fixed: that first page waits for any batch with a later log time. The added latency, at most one commit, was not measured |
+| A request that raced with `close` never ended. Tokio keeps a message that is sent while the receiver is dropped | 2 runs hung after closing their clients. A stress test hung in 6 of 6 processes within seconds; that the runs had this cause is inferred | Fixed: the driver closes its channel and drains it |
+| A candidate with one void claim stayed a candidate for 144 s, until it was killed, while two other nodes led in turn. It answered no request, index builds did not finish within 60 s, and it was still writing a slot far behind the log's end after 18 s. The leader's collections failed on a missing checkpoint meanwhile | 1 run on 84c31d2, `--seed 6501 --duration-s 45 --burst-writes 300000`. 12 repeats passed | **Open.** The cause is unknown. A guess is that it never catches up with a writing leader, and has no rule to step down |
+| On `slow`, stalls with a healthy node of 6.8 to 8.6 s | 4 of 19 runs, three runs to 8 cores. In the one examined, an impaired candidate held the lease for 2.2 s, and the cut-off healthy node then waited for the lease and took over in 1.3 s | **Open.** The documents state no bound; the audit's is 6 s |
+| Direct rows were invisible for up to 1.08 s | 2 runs. In both, requests that a fault had delayed by 2 s can still have been in flight, but the audit restarts its second when the fault is removed | Probably outside the guarantee. The check is unchanged |
+
+Runs took 40 to 70 s with 3 to 5 nodes, on `brief`, `s3`, `gcs`, `tail`, `slow` and both zonal profiles. No run lost or repeated a write, or applied a refused one.
+
+| Binary | Runs | Faults | Write calls | Reads | Restores | Purges | Runs with a finding |
+|---|---|---|---|---|---|---|---|
+| 13ac7a0, with the audit before these additions | 40 | 1,410 | 6.8 million | 1.8 million | 38 | | 0 |
+| With the two fixes of purges | 114 | 4,169 | 20.0 million | 5.5 million | 207 | 20 | 4, one of them the checker's error |
+| 280931a | 80 | 2,857 | 14.1 million | 4.0 million | 150 | 14 | 2, and one more run hung |
+| 84c31d2, with the fix of strong scans | 69 | 2,522 | 13.4 million | 3.3 million | 115 | 16 | 3, and one more run hung |
 
 Tests that others had changed were reviewed:
 
