@@ -8,6 +8,7 @@ use futures::TryStreamExt;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use slotdb_checkpoint::{CheckpointBucket, decode_block, read_newest, read_retained};
+use slotdb_emulator::{Fault, FaultKind, Operation};
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::Slot;
 use slotdb_lsm::table::{TableCursor, TableStore};
@@ -130,9 +131,15 @@ fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
 
     let addresses = [&running.addresses, &leader.addresses, &absent.addresses].map(String::as_str).join(",");
     let mut command = running.create_client_command(&["purge", "--json", "--timeout-ms", "15000"]);
+    // Otherwise the purge could finish before the leader is killed.
+    for operation in [Operation::Delete, Operation::BulkDelete] {
+        let (operation, key_substring) = (Some(operation), Some("/tables/".to_owned()));
+        store.emulator.add_fault(Fault { operation, key_substring, ..Fault::new(FaultKind::Hold) }).unwrap();
+    }
     let purge = command.env("SLOTDB_NODES", addresses).spawn().unwrap();
     wait_until("the purge has started", || run_client(&running, &["retention"])[0]["purge_position"] != 0);
     leader.stop(Signal::KILL);
+    store.emulator.clear_faults();
     let result = Output::from(purge.wait_with_output().unwrap()).expect_exit_code(0).parse_lines().remove(0);
     assert_eq!(result["absent_nodes"].as_array().unwrap().len(), 2);
 
