@@ -39,6 +39,8 @@ pub(super) struct LogClock {
     next_request_at: Instant,
     /// The estimate rests on the checkpoint alone, and the reading in the lease replaces it.
     is_provisional: bool,
+    /// There was no lease, so the estimate rests on one sample of the store's clock. A later lease replaces it.
+    is_awaiting_lease: bool,
 }
 
 impl LogClock {
@@ -52,6 +54,7 @@ impl LogClock {
             store_uncertainty: STORE_RESOLUTION + (sample.answered_at - sample.sent_at),
             next_request_at: now.instant,
             is_provisional: true,
+            is_awaiting_lease: false,
         };
         match checkpoint_time {
             Timestamp(0) => clock.reading.log_time = clock.estimate_store_time(),
@@ -78,19 +81,20 @@ impl LogClock {
         Duration::from_millis(self.get_store_time(now).0.saturating_sub((modified_at + STORE_RESOLUTION).0))
     }
 
-    /// Only the first successful read of the lease counts.
+    /// Only the first lease that is found counts.
     pub fn record_lease_response(&mut self, now: Now, response: &StoreResponse) {
         match response {
             StoreResponse::Found(object) => {
                 self.record_lease(now, decode_clock_reading(&object.bytes));
             }
-            StoreResponse::NotFound => self.record_lease(now, None),
+            StoreResponse::NotFound => self.is_awaiting_lease |= std::mem::take(&mut self.is_provisional),
             _ => {}
         }
     }
 
     fn record_lease(&mut self, now: Now, previous: Option<ClockReading>) {
-        if let (true, Some(previous)) = (std::mem::take(&mut self.is_provisional), previous) {
+        let is_first = std::mem::take(&mut self.is_provisional) | std::mem::take(&mut self.is_awaiting_lease);
+        if let (true, Some(previous)) = (is_first, previous) {
             self.set_time(now, previous.log_time);
             self.resume_from(previous);
             let elapsed_ms = self.reading.log_time.get_offset_ms(previous.log_time);
@@ -102,6 +106,11 @@ impl LogClock {
             }
             self.correct_offset(Duration::ZERO, get_wall_offset_ms(previous));
         }
+    }
+
+    /// This node's estimate is the log's from now on.
+    pub fn start_leading(&mut self) {
+        self.is_awaiting_lease = false;
     }
 
     /// Continues from `head_time`, the time of the last committed batch, if the estimate is well behind it.
@@ -140,7 +149,7 @@ impl LogClock {
     ) {
         let round_trip = now.instant - requested_at;
         if round_trip <= REQUEST_INTERVAL {
-            self.is_provisional = false;
+            (self.is_provisional, self.is_awaiting_lease) = (false, false);
             self.set_time(now, self.get_time(now.instant).clamp(time, time + round_trip));
             let (earliest_time, latest_time) = store_time.into_inner();
             if self.reading.store_time > earliest_time + round_trip {
@@ -282,6 +291,21 @@ mod tests {
     fn list_starts() -> impl Iterator<Item = (i64, i64)> {
         let max_probe_ms = MAX_CLOCK_SAMPLE_DURATION.as_millis() as i64;
         [0, 499, 999].into_iter().flat_map(move |phase_ms| [0, 80, 1200, 2500, max_probe_ms].map(|ms| (phase_ms, ms)))
+    }
+
+    #[test]
+    fn first_lease_corrects_a_node_that_found_none_and_has_not_led() {
+        let (now, reading) = (create_now(0, 0), start_clock(0, 0, Timestamp(0)).get_reading());
+        for (has_led, expected_ms) in [(false, 0), (true, DAY_MS)] {
+            let mut clock = start_clock(0, DAY_MS, Timestamp(0));
+            clock.record_lease_response(now, &StoreResponse::NotFound);
+            assert!(!clock.is_provisional());
+            if has_led {
+                clock.start_leading();
+            }
+            clock.record_lease(now, Some(reading));
+            assert_eq!(clock.get_time(now.instant), ORIGIN.add_offset_ms(expected_ms));
+        }
     }
 
     #[test]

@@ -216,6 +216,7 @@ impl Node {
                 let leader =
                     Leader::new(instant, &self.config, plan, credit_limit, &mut self.replica, &mut self.effects);
                 self.role = Role::Leader(Box::new(leader));
+                self.clock.start_leading();
                 self.handle_leader_change(instant);
             } else if follower.take_relay_loss() {
                 self.ingress.forward_pending();
