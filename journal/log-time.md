@@ -113,3 +113,8 @@ two fixes of early expiry, and 62 and 1 after them.
 Seed 526281 put log time a day ahead. The database was created with the store's clock a day behind, so only the lease or a leader could tell a starting node the log time.
 Its GET of the lease failed, it found the leader by a claim, and that leader died before it answered. The node took over with its estimate from the checkpoint.
 A node now takes over only once it has the lease or the leader's estimate. That delays only a node that has followed for less than a round trip.
+
+## A node that found no lease
+
+Zonal seed 6522281 put log time a day ahead too. In a new database a node started while the store's clock was wrong, found no lease, and took that as final.
+It never got the leader's estimate, and later took over with its own. An absent lease now lets the node take over, but the first lease that it finds before it leads still replaces its estimate.
