@@ -83,3 +83,8 @@ allocation above 256 MB.
 A separate read of the three changes to the test accepted two. It rejected the longer progress timeout,
 which applied whenever a node was cut off from the store and so would have passed a 60 s failover. It now
 applies only to seeds that draw the small memory limit.
+
+## A seed that still fails
+
+In the last sweep of version 0.3.0, 107,999 of 108,000 seeds passed. Seed 8002176 fails `Freshness`: an acknowledged direct insert is not in the log after 1 s.
+It has not been diagnosed, and it also fails without the last change to the log's clock.
