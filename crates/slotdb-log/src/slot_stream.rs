@@ -176,11 +176,6 @@ impl SlotStream {
         self.pacer.set_link_delay(delay);
     }
 
-    /// By how much recent PUTs were slower than usual.
-    pub fn get_put_delay(&self) -> Duration {
-        self.pacer.get_put_delay()
-    }
-
     /// Makes the PUT of every missing slot due at once.
     pub fn cancel_backoff(&mut self) {
         self.missing_slots.values_mut().for_each(|missing| missing.retry = Backoff::default());

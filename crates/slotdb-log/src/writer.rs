@@ -264,11 +264,6 @@ impl LogWriter {
         self.get_commit_stream_mut().set_link_delay(delay);
     }
 
-    /// By how much recent PUTs were slower than usual.
-    pub fn get_put_delay(&self) -> Duration {
-        self.get_commit_stream().get_put_delay()
-    }
-
     /// Makes the PUT of every missing slot due at once.
     pub fn cancel_backoff(&mut self) {
         self.stream.cancel_backoff();

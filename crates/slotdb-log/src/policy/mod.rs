@@ -204,6 +204,7 @@ impl Pacer {
     }
 
     /// By how much recent PUTs were slower than usual.
+    #[cfg(test)]
     pub fn get_put_delay(&self) -> Duration {
         self.puts.get_delay()
     }

@@ -67,6 +67,7 @@ impl PutLatency {
     }
 
     /// By how much recent PUTs were slower than usual.
+    #[cfg(test)]
     pub fn get_delay(&self) -> Duration {
         self.latency.get_typical().saturating_sub(self.baseline)
     }
