@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::process::Signal;
@@ -11,6 +11,7 @@ use serde_json::json;
 use slotdb::{ConnectOptions, Database, NodeRole};
 use slotdb_emulator::{Emulator, EmulatorConfig};
 
+use crate::identity::wait_until;
 use crate::process::{Output, Server, create_command};
 use crate::security::{read_token, run_init, run_with_token, start_node};
 
@@ -28,14 +29,6 @@ pub fn add_token(directory: &Path, arguments: &[&str]) -> String {
 pub fn create_http_client(authorities: &str) -> reqwest::Client {
     let authorities = reqwest::Certificate::from_pem_bundle(authorities.as_bytes()).unwrap();
     reqwest::Client::builder().no_proxy().tls_certs_only(authorities).build().unwrap()
-}
-
-async fn wait_until(description: &str, is_reached: impl AsyncFn() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while !is_reached().await {
-        assert!(Instant::now() < deadline, "timed out waiting until {description}");
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
 }
 
 #[tokio::test]

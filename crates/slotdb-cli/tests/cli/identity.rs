@@ -73,7 +73,7 @@ async fn send_get(node: &Server, path: &str, database_id: Option<&str>) -> (u16,
     (response.status().as_u16(), response.text().await.unwrap())
 }
 
-async fn wait_until(condition: &str, mut is_met: impl AsyncFnMut() -> bool) {
+pub async fn wait_until(condition: &str, mut is_met: impl AsyncFnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !is_met().await {
         assert!(Instant::now() < deadline, "timed out waiting until {condition}");
