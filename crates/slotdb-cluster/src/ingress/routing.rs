@@ -66,20 +66,25 @@ impl Ingress {
         }
     }
 
+    /// A client takes an error as proof that its attempt was not applied. If an entry that this node has skipped may
+    /// have applied it, the connection is closed instead, which leaves the outcome unknown. An abort applies no write.
     pub(super) fn fail_pending(&mut self, intent_id: IntentId, error: RequestError, effects: &mut Effects) {
         let Some(pending) = self.remove_pending(intent_id) else { return };
-        let RequestError::Refused(refusal @ Refusal::WriterRetired { .. }) = &error else {
-            return pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
-        };
+        let may_be_applied = Some(pending.received_at) <= self.skipped_at && !pending.submission.is_abort();
         for connection_id in pending.iter_connections() {
-            if Some(pending.received_at) <= self.skipped_at {
-                // A skipped entry may have applied this attempt. A closed connection leaves its outcome unknown.
+            if may_be_applied {
                 effects.push(Output::DisconnectClient(connection_id));
-            } else {
-                let is_known = self.credits.has_dated_writer(connection_id);
-                let error = if is_known { error.clone() } else { InvalidInput(refusal.to_string()).into() };
-                effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
+                continue;
             }
+            let error = match &error {
+                RequestError::Refused(refusal @ Refusal::WriterRetired { .. })
+                    if !self.credits.has_dated_writer(connection_id) =>
+                {
+                    InvalidInput(refusal.to_string()).into()
+                }
+                error => error.clone(),
+            };
+            effects.respond(connection_id, ClientResponse::SubmitFailed { intent_id, error });
         }
     }
 

@@ -3,4 +3,5 @@
 mod elections;
 mod folds;
 mod script;
+mod skipped_entries;
 mod upgrades;
