@@ -12,15 +12,12 @@ export class Database {
   readonly #native: NativeDatabase;
 
   private constructor(native: NativeDatabase, options: types.Options) {
-    this.#native = callNative(() => native.withOptions(encodeJson({ ...wire.requireObject("options", options) })));
+    this.#native = callNative(() => native.withOptions(encodeJson(wire.readOptions(options))));
   }
 
   /** `addresses` are `host:port` strings, or one string with commas between them. The first request connects. */
   static connect(addresses: string | readonly string[], options: types.ConnectOptions = {}): Database {
-    const { token, caCertificatePem, tlsServerName, databaseId, ...handleOptions } = wire.requireObject(
-      "options",
-      options,
-    );
+    const { token, caCertificatePem, tlsServerName, databaseId, ...handleOptions } = wire.readOptions(options);
     const list = typeof addresses === "string" ? addresses.split(",").map((address) => address.trim()) : addresses;
     if (!Array.isArray(list)) throw new InvalidInputError(`addresses must be a string or an array, not ${list}`);
     const argumentsJson = encodeJson([list, token, caCertificatePem, tlsServerName, databaseId]);

@@ -106,9 +106,7 @@ export class TransactionBuilder {
   /** Deletes the rows of a range, at most 10,000. The verdict's `results` have their number. */
   deleteRange(table: string, options: DeleteRangeOptions): this {
     const { limit, ...range } = wire.validateOptions(options, "prefix", "start", "end", "limit");
-    if (limit === undefined && "limit" in options) {
-      throw new InvalidInputError("limit must be an integer, not undefined");
-    }
+    wire.rejectMissingInteger(options, "limit");
     return this.#addMutation({ op: "delete_range", table, ...wire.encodeRange(range), limit });
   }
 
@@ -124,8 +122,7 @@ export class TransactionBuilder {
   allocate(table: string, value: unknown, options: AllocateOptions): this {
     const names = ["pool", "prefix", "ranges", "count", "adjacent", "ttlMs"] as const;
     const { pool, prefix, ranges, count, adjacent, ttlMs } = wire.validateOptions(options, ...names);
-    if (count === undefined && "count" in options)
-      throw new InvalidInputError("count must be an integer, not undefined");
+    wire.rejectMissingInteger(options, "count");
     return this.#addMutation({
       op: "allocate",
       ...wire.encodeRow(table, [], value),

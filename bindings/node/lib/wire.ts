@@ -125,7 +125,7 @@ export function encodeRange(range: KeyRange): object {
 }
 
 export function encodeScan(scanOptions: ScanOptions): object {
-  const { prefix, start, end, ...options } = requireObject("options", scanOptions);
+  const { prefix, start, end, ...options } = readOptions(scanOptions);
   return { ...options, prefix: encodeBound(prefix), start: encodeBound(start), end: encodeBound(end) };
 }
 
@@ -146,11 +146,34 @@ function encodeBound(bound?: ScanBound): unknown[] | undefined {
 
 /** Ignoring a misspelled option, such as a floor or an expiry, would commit a write without it. */
 export function validateOptions<T extends object>(options: T, ...names: (keyof T)[]): T {
-  for (const name in requireObject("options", options)) {
+  const properties = readOptions(options);
+  for (const name in properties) {
     if (!names.includes(name))
       throw new InvalidInputError(`${name} is not an option of this method: ${names.join(", ")}`);
   }
-  return options;
+  return properties;
+}
+
+/** Copies every property but methods, once. The spread syntax omits inherited ones, such as the getters of a class. */
+export function readOptions<T extends object>(options: T): T {
+  const properties = Object.create(null);
+  let owner = requireObject("options", options);
+  for (; owner !== null && owner !== Object.prototype; owner = Object.getPrototypeOf(owner)) {
+    for (const name of Object.getOwnPropertyNames(owner)) {
+      // An object of another realm inherits `__proto__` from another `Object.prototype`.
+      if (name in properties || (name === "__proto__" && owner !== options)) continue;
+      const value = Reflect.get(options, name);
+      if (typeof value !== "function" || owner === options) properties[name] = value;
+    }
+  }
+  return properties;
+}
+
+/** Refuses an option that is present without a value, if its default would write more or other rows. */
+export function rejectMissingInteger<T extends object>(options: T, name: keyof T & string): void {
+  if (name in options && (options[name] === undefined || options[name] === null)) {
+    throw new InvalidInputError(`${name} must be an integer, not ${options[name]}`);
+  }
 }
 
 /** Destructuring a number, an array or a `Map` would find no property and raise no error. */
