@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use pyo3::exceptions::{PyRuntimeError, PyStopIteration};
 use pyo3::prelude::*;
-use slotdb::host::HostRuntime;
+use slotdb::host::{HostRuntime, ProcessIdentity};
 
 use crate::event_loop::Waiter;
 use crate::objects::FractionType;
@@ -103,12 +103,12 @@ impl Operation {
 /// This process's runtime. A forked child starts its own, and leaves its copy of the parent's untouched.
 /// The lock is held only under the GIL, as `os.fork` is, so a child never inherits it locked.
 pub fn get_runtime(_py: Python<'_>) -> std::io::Result<&'static HostRuntime> {
-    static RUNTIME: Mutex<Option<(u32, &HostRuntime)>> = Mutex::new(None);
+    static RUNTIME: Mutex<Option<(ProcessIdentity, &HostRuntime)>> = Mutex::new(None);
     let mut current = lock_mutex(&RUNTIME);
-    let process_id = std::process::id();
+    let process = ProcessIdentity::get_current();
     match *current {
-        Some((owner_id, runtime)) if owner_id == process_id => Ok(runtime),
-        _ => Ok(current.insert((process_id, Box::leak(Box::new(HostRuntime::start()?)))).1),
+        Some((owner, runtime)) if owner == process => Ok(runtime),
+        _ => Ok(current.insert((process, Box::leak(Box::new(HostRuntime::start()?)))).1),
     }
 }
 

@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 use slotdb_format::model::{Name, Query, QueryResult, ReadResponse, WatchQuery};
 
 use super::{Database, create_mismatch_error};
+use crate::runtime::ProcessIdentity;
 use crate::{ChangeSet, Consistency, KeyRange, Position, Result, TableChange, TableChangeSet};
 
 /// How long a node holds a read of changes while there are none.
@@ -65,7 +66,7 @@ pub struct Watch<T = ChangeSet> {
     partial: Option<TableChangeSet>,
     /// The read in flight and the process that started it. It outlives a dropped `next_change_set`,
     /// so that a caller with a short timeout neither multiplies reads nor misses their errors.
-    pending_read: Option<(u32, BoxFuture<'static, Result<ReadResponse>>)>,
+    pending_read: Option<(ProcessIdentity, BoxFuture<'static, Result<ReadResponse>>)>,
 }
 
 /// What a [`Watch`] returns.
@@ -147,8 +148,8 @@ impl<T: WatchItem> Watch<T> {
     }
 
     async fn read_changes(&mut self) -> Result<()> {
-        let process_id = std::process::id();
-        self.pending_read.take_if(|(owner_id, _)| *owner_id != process_id);
+        let process = ProcessIdentity::get_current();
+        self.pending_read.take_if(|(owner, _)| *owner != process);
         let (_, read) = self.pending_read.get_or_insert_with(|| {
             let (database, query) = (self.database.clone(), self.query.clone());
             let read = async move {
@@ -159,7 +160,7 @@ impl<T: WatchItem> Watch<T> {
                 }
                 database.query(query).await
             };
-            (process_id, Box::pin(read))
+            (process, Box::pin(read))
         });
         let result = read.await;
         self.pending_read = None;

@@ -1,8 +1,8 @@
 //! Opens connections to nodes. All of one client's connections go to the same database.
 
 use std::net::SocketAddr;
-use std::sync::OnceLock;
 
+use once_cell::race::OnceBox;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, Hello};
@@ -27,7 +27,8 @@ pub(crate) struct Connector {
     /// See [`ConnectOptions::database_id`].
     pinned_id: Option<DatabaseId>,
     /// `pinned_id`, or else the database that all answering addresses served before the first request was sent.
-    database_id: OnceLock<DatabaseId>,
+    /// Setting it takes no lock, which a fork could copy while it is held.
+    database_id: OnceBox<DatabaseId>,
 }
 
 /// What reports that a socket is readable.
@@ -46,7 +47,7 @@ enum Target {
     #[cfg(feature = "embedded")]
     Embedded {
         node: slotdb_node::NodeHandle,
-        process_id: u32,
+        process: super::ProcessIdentity,
     },
 }
 
@@ -64,24 +65,32 @@ impl Connector {
             (None, Some(_)) => return Err(InvalidInput::new("a TLS server name requires a CA certificate")),
             (None, None) => None,
         };
+        if tls.is_none()
+            && options.token.is_some()
+            && let Some(address) = addresses.iter().find(|address| !is_loopback(address))
+        {
+            return Err(InvalidInput(format!(
+                "a token requires a CA certificate, which enables TLS, because {address:?} is not a loopback address"
+            )));
+        }
         let tls = tls.transpose().map_err(|error| InvalidInput(error.to_string()))?;
         Ok(Self { tls, token: options.token.clone(), ..Self::new(Target::Remote { addresses }, options) })
     }
 
     fn new(target: Target, options: &ConnectOptions) -> Self {
-        let database_id = options.database_id.map_or_else(OnceLock::new, OnceLock::from);
+        let database_id = options.database_id.map(Box::new).map_or_else(OnceBox::new, OnceBox::with_value);
         Self { target, tls: None, token: None, pinned_id: options.database_id, database_id }
     }
 
     #[cfg(feature = "embedded")]
     pub fn for_node(node: slotdb_node::NodeHandle, options: &ConnectOptions) -> Self {
-        Self::new(Target::Embedded { node, process_id: std::process::id() }, options)
+        Self::new(Target::Embedded { node, process: super::ProcessIdentity::get_current() }, options)
     }
 
     #[cfg(feature = "embedded")]
     pub fn get_node(&self) -> Option<&slotdb_node::NodeHandle> {
         match &self.target {
-            Target::Embedded { node, process_id } if *process_id == std::process::id() => Some(node),
+            Target::Embedded { node, process } if process.is_current() => Some(node),
             _ => None,
         }
     }
@@ -108,7 +117,7 @@ impl Connector {
 
     /// Binds the client to `database_id`, unless it is bound.
     pub(super) fn bind_database(&self, database_id: DatabaseId) {
-        self.database_id.get_or_init(|| database_id);
+        self.database_id.get_or_init(|| Box::new(database_id));
     }
 
     /// Whether the addresses may lead to more than one node.
@@ -177,6 +186,12 @@ impl Connector {
         let accepted_id = connection.send_hello(&hello).await?;
         Ok(Handshake { connection, database_id: accepted_id, socket_address: None })
     }
+}
+
+/// Any other host name may resolve to another machine by the time of a connection.
+fn is_loopback(address: &str) -> bool {
+    address.parse::<SocketAddr>().is_ok_and(|address| address.ip().to_canonical().is_loopback())
+        || address.rsplit_once(':').is_some_and(|(host, _)| host.eq_ignore_ascii_case("localhost"))
 }
 
 fn is_host_and_port(address: &str) -> bool {

@@ -6,6 +6,7 @@ mod driver;
 #[cfg(feature = "host")]
 pub mod host;
 mod options;
+mod process;
 mod session;
 mod survey;
 mod timer;
@@ -13,6 +14,7 @@ mod timer;
 pub(crate) use command::Completion;
 pub(crate) use connector::Connector;
 pub use options::ConnectOptions;
+pub use process::ProcessIdentity;
 pub(crate) use session::{Sessions, StartedRequest};
 
 /// Reads the operating system's generator, because a user-space one repeats itself after a fork.

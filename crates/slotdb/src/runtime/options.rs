@@ -12,6 +12,7 @@ pub struct ConnectOptions {
     /// The client uses only nodes of this database. By default it compares the databases of all its addresses,
     /// refuses requests while they differ, and otherwise keeps to the one that it found.
     pub database_id: Option<DatabaseId>,
+    /// Requires `ca_certificate_pem`, unless every address is a loopback address or `localhost`.
     pub token: Option<String>,
     /// Enables TLS. The nodes' certificates must chain to one of these.
     pub ca_certificate_pem: Option<Vec<u8>>,

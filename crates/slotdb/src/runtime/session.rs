@@ -4,10 +4,11 @@
 //! with a new writer id and connection. Finding the session takes no lock, because a lock that was
 //! held during the fork would never be released.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use once_cell::race::OnceBox;
 use slotdb_client::{Client, ClientConfig, ClientLimits, RefusalReason, Reply, Request};
 use slotdb_format::ids::Position;
 use tokio::sync::{mpsc, oneshot};
@@ -17,27 +18,27 @@ use tokio::time::Instant;
 use super::command::{COMMAND_CAPACITY, Command, Completion};
 use super::connector::Reactor;
 use super::driver::Driver;
-use super::{Connector, generate_random};
+use super::{Connector, ProcessIdentity, generate_random};
 use crate::Result;
 
 pub(crate) struct Sessions {
     pub connector: Arc<Connector>,
     limits: ClientLimits,
     last_position: Arc<AtomicU64>,
-    first: OnceLock<Box<Session>>,
+    first: OnceBox<Session>,
 }
 
 struct Session {
-    process_id: u32,
+    process: ProcessIdentity,
     commands: Option<mpsc::Sender<Command>>,
     /// The session of a descendant process, in that process's copy of the memory.
-    next: OnceLock<Box<Session>>,
+    next: OnceBox<Session>,
 }
 
 /// A request that runs whether or not its caller waits.
 #[derive(Debug)]
 pub(crate) struct StartedRequest {
-    process_id: u32,
+    process: ProcessIdentity,
     receiver: oneshot::Receiver<Completion>,
 }
 
@@ -45,7 +46,7 @@ impl StartedRequest {
     /// Returns `None` if no driver will answer: the client is closed, or this process is a forked child.
     /// It may be called again only if its future was dropped.
     pub async fn wait_for_result(&mut self) -> Option<Result<Reply>> {
-        if self.process_id != std::process::id() {
+        if !self.process.is_current() {
             return None;
         }
         Some((&mut self.receiver).await.ok()?.result)
@@ -54,7 +55,7 @@ impl StartedRequest {
 
 impl Sessions {
     pub fn new(connector: Connector, limits: ClientLimits) -> Self {
-        Self { connector: Arc::new(connector), limits, last_position: Arc::default(), first: OnceLock::new() }
+        Self { connector: Arc::new(connector), limits, last_position: Arc::default(), first: OnceBox::new() }
     }
 
     /// If the future is dropped, a request that has reached the driver continues and its result is discarded.
@@ -80,7 +81,7 @@ impl Sessions {
         let (session, (responder, receiver)) = (self.get_session(), oneshot::channel());
         let command = Command::Start { request, start: Instant::now(), timeout, responder };
         session.commands.as_ref()?.try_send(command).ok()?;
-        Some(StartedRequest { process_id: session.process_id, receiver })
+        Some(StartedRequest { process: session.process, receiver })
     }
 
     pub async fn close(&self) {
@@ -98,19 +99,18 @@ impl Sessions {
     }
 
     fn get_session(&self) -> &Session {
-        let process_id = std::process::id();
+        let process = ProcessIdentity::get_current();
         let mut slot = &self.first;
         loop {
-            let session = slot.get_or_init(|| Box::new(self.start_session(process_id)));
-            // Only the last session can be this process's: an ancestor's process id may have been reused.
-            if session.process_id == process_id && session.next.get().is_none() {
+            let session = slot.get_or_init(|| Box::new(self.start_session(process)));
+            if session.process == process {
                 return session;
             }
             slot = &session.next;
         }
     }
 
-    fn start_session(&self, process_id: u32) -> Session {
+    fn start_session(&self, process: ProcessIdentity) -> Session {
         let node_count = self.connector.get_node_count();
         let origin_time = crate::Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         let client =
@@ -118,7 +118,7 @@ impl Sessions {
         let (sender, receiver) = mpsc::channel(COMMAND_CAPACITY);
         let (connector, last_position) = (self.connector.clone(), self.last_position.clone());
         spawn_driver(|reactor| Driver::new(client, connector, reactor, last_position, receiver));
-        Session { process_id, commands: Some(sender), next: OnceLock::new() }
+        Session { process, commands: Some(sender), next: OnceBox::new() }
     }
 }
 
@@ -132,7 +132,7 @@ fn spawn_driver(create_driver: impl FnOnce(Reactor) -> Driver) {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        if self.process_id != std::process::id() {
+        if !self.process.is_current() {
             // Closing the channel would wake a task of the parent's runtime, which does not run here.
             std::mem::forget(self.commands.take());
         }

@@ -14,6 +14,7 @@ mod manual;
 mod proxy;
 mod reads;
 mod rejections;
+mod tokens;
 mod transactions;
 mod values;
 mod watches;

@@ -24,6 +24,8 @@ use task::DriverTask;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+pub use super::ProcessIdentity;
+
 thread_local! {
     static CURRENT_POLL: RefCell<Option<HostPoll>> = const { RefCell::new(None) };
 }

@@ -1,0 +1,64 @@
+//! Tells a process from the ancestors whose memory it has inherited.
+//!
+//! A process id alone cannot: that of an exited ancestor is used again, and a PID namespace has its own.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+/// The number of forks between the first ancestor that used the client and this process.
+static FORK_GENERATION: AtomicU64 = AtomicU64::new(0);
+
+/// Differs from the identity of every ancestor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProcessIdentity {
+    fork_generation: u64,
+    /// Detects a `clone` system call, which runs no fork handler.
+    process_id: u32,
+}
+
+impl ProcessIdentity {
+    pub fn get_current() -> Self {
+        #[cfg(unix)]
+        register_fork_handler();
+        Self { fork_generation: FORK_GENERATION.load(Ordering::Relaxed), process_id: std::process::id() }
+    }
+
+    pub fn is_current(self) -> bool {
+        self == Self::get_current()
+    }
+}
+
+/// Racing threads each register one, which is harmless. A child could inherit a `Once` in its running state.
+#[cfg(unix)]
+#[allow(unsafe_code)]
+fn register_fork_handler() {
+    static IS_REGISTERED: AtomicBool = AtomicBool::new(false);
+    extern "C" fn advance_generation() {
+        FORK_GENERATION.fetch_add(1, Ordering::Relaxed);
+    }
+    if !IS_REGISTERED.load(Ordering::Acquire) {
+        // SAFETY: the handler only increments an atomic integer, which is async-signal-safe.
+        let status = unsafe { libc::pthread_atfork(None, None, Some(advance_generation)) };
+        assert_eq!(status, 0, "pthread_atfork failed");
+        IS_REGISTERED.store(true, Ordering::Release);
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[allow(unsafe_code)]
+    fn a_descendant_with_the_process_id_of_its_ancestor_has_another_identity() {
+        let ancestor = ProcessIdentity::get_current();
+        let mut status = -1;
+        // SAFETY: the child only reads atomic integers and its process id before it exits.
+        unsafe {
+            match libc::fork() {
+                0 => libc::_exit(ProcessIdentity { process_id: std::process::id(), ..ancestor }.is_current().into()),
+                child_id => assert_eq!(libc::waitpid(child_id, &raw mut status, 0), child_id),
+            }
+        }
+        assert_eq!((status, ancestor.is_current()), (0, true));
+    }
+}
