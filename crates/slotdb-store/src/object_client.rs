@@ -18,7 +18,7 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload};
 use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError};
 use slotdb_format::log::ZonalBucketId;
 use slotdb_format::store::{
-    ObjectName, PutCondition, StoreRequest, StoreResponse, StoredObject, ZONAL_BUCKET_DIRECTORY,
+    INBOX_DIRECTORY, ObjectName, PutCondition, StoreRequest, StoreResponse, StoredObject, ZONAL_BUCKET_DIRECTORY,
 };
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
@@ -28,7 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::bucket::counters::RequestCounters;
 use crate::bucket::rate_limits::{RateLimits, RequestClass};
 use crate::bucket::retry::{Access, Backoff, attempt_put, retry_transient_errors};
-use crate::bucket::to_stored_object;
+use crate::bucket::{parse_inbox_path, to_stored_object};
 use crate::deletion::delete_paths;
 use crate::hedge::GetHedger;
 use crate::read_budgets::ReadBudgets;
@@ -37,6 +37,7 @@ use crate::{Bucket, BucketError};
 
 /// Some stores accept one write a second to one object.
 const FLOOR_INTERVAL: Duration = Duration::from_secs(1);
+const ABORT_LIST_DIRECTORY: &str = "aborts";
 
 #[derive(Clone, Debug)]
 pub struct ObjectClient {
@@ -193,25 +194,30 @@ impl CheckpointBucket for ObjectClient {
     }
 
     /// Unlike the other requests, a listing runs on the caller's runtime. Not every store lists in
-    /// order, so a retry starts over and skips the objects that were already returned.
+    /// order, so a retry starts over and skips the objects that were already returned. A listing of the inbox or of the
+    /// abort lists omits the names that slotdb does not write.
     fn list_objects(
         &self,
         directory: &str,
         start_after: Option<String>,
     ) -> impl Stream<Item = Result<ListedObject, StorageError>> {
+        let is_listed = match directory {
+            INBOX_DIRECTORY => |path: &Path| parse_inbox_path(path).is_some(),
+            ABORT_LIST_DIRECTORY => is_abort_list_path,
+            _ => |_: &Path| true,
+        };
         let (store, directory, start_after) = (self.store.clone(), Path::from(directory), start_after.map(Path::from));
         let start_listing = move || match &start_after {
             Some(path) => store.list_with_offset(Some(&directory), path),
             None => store.list(Some(&directory)),
         };
         let state = (start_listing(), start_listing, HashSet::new());
-        stream::try_unfold(state, |(mut objects, start_listing, mut returned_paths)| async move {
+        stream::try_unfold(state, move |(mut objects, start_listing, mut returned_paths)| async move {
             let mut backoff = Backoff::new(Access::Read);
             while let Some(result) = objects.next().await {
                 match result {
                     Ok(object) => {
-                        let is_new = returned_paths.insert(object.location.clone());
-                        if is_new {
+                        if is_listed(&object.location) && returned_paths.insert(object.location.clone()) {
                             let object = ListedObject { path: object.location.into(), byte_count: object.size };
                             return Ok(Some((object, (objects, start_listing, returned_paths))));
                         }
@@ -231,6 +237,11 @@ impl CheckpointBucket for ObjectClient {
         let deletion = delete_paths(self.store.clone(), paths.into_iter().map(Path::from).collect());
         self.run_request(deletion.map_err(to_storage_error)).await
     }
+}
+
+fn is_abort_list_path(path: &Path) -> bool {
+    let version = path.filename().and_then(|name| name.parse().ok());
+    version.is_some_and(|version| ObjectName::AbortList(version).to_string() == path.as_ref())
 }
 
 pub(crate) fn to_storage_error(error: impl ToString) -> StorageError {

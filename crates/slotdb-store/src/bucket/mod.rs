@@ -5,17 +5,22 @@
 //! exists". The other client serves [`crate::ObjectClient`], which retries, and its large transfers
 //! never occupy the log's connections.
 
+mod checksum;
 pub(crate) mod counters;
 mod credentials;
 mod federation;
+mod http_client;
 mod measurement;
 mod options;
 mod providers;
 pub(crate) mod rate_limits;
+#[cfg(test)]
+mod response_tests;
 mod responses;
 pub(crate) mod retry;
 mod session;
 mod startup;
+mod success;
 #[cfg(test)]
 mod tests;
 mod transport;
@@ -200,7 +205,7 @@ impl Bucket {
     }
 
     async fn list_inbox(&self) -> Result<Vec<InboxName>, BucketError> {
-        self.list_directory(INBOX_DIRECTORY, |object| InboxName::parse(object.location.filename()?)).await
+        self.list_directory(INBOX_DIRECTORY, |object| parse_inbox_path(&object.location)).await
     }
 
     /// One attempt for each page. Objects that `parse_object` skips do not count toward `MAX_LISTED_INBOX_OBJECTS`,
@@ -240,6 +245,11 @@ impl std::fmt::Debug for Bucket {
 
 fn to_path(name: ObjectName) -> Path {
     Path::from(name.to_string())
+}
+
+/// `None` for any path that slotdb does not write, such as a directory marker or an object under a nested prefix.
+pub(crate) fn parse_inbox_path(path: &Path) -> Option<InboxName> {
+    InboxName::parse(path.filename()?).filter(|name| to_path(ObjectName::Inbox(*name)) == *path)
 }
 
 fn to_put_mode(condition: PutCondition) -> PutMode {

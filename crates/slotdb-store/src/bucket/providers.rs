@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider, Checksum};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::memory::InMemory;
@@ -19,7 +19,7 @@ use super::credentials::refresh_in_background;
 use super::federation::read_federation_file;
 use super::options::BucketClass;
 use super::session::{SessionConnector, create_bucket_endpoint, parse_zone_id};
-use super::transport::Connector;
+use super::transport::{Connector, Server};
 use super::{BucketError, BucketOptions};
 
 /// Loading the system's root certificates takes tens of milliseconds, and plain HTTP needs none.
@@ -31,7 +31,7 @@ const DEFAULT_REGION: &str = "us-east-1";
 /// In multiples of the timeout of a log request.
 const STALL_TIMEOUT_FACTOR: u32 = 10;
 
-/// The log client, which takes its credentials from the bulk client, and the bulk client.
+/// The log client and the bulk client. Both take their credentials from a third client, which sends no request to the store.
 type Clients = [Box<dyn ObjectStore>; 2];
 
 /// Returns the log's store and the store for large transfers. Neither retries.
@@ -46,11 +46,11 @@ pub(super) fn create_stores(
     }
     let BucketUrl { scheme, bucket_name, prefix } = parse_bucket_url(&options.url)?;
     let stall_timeout = options.request_timeout * STALL_TIMEOUT_FACTOR;
-    let connector = Connector { counters: counters.clone(), stall_timeout };
+    let connector = Connector { counters: counters.clone(), stall_timeout, server: Server::CredentialSource };
     let clients = match scheme.as_str() {
         "s3" => create_s3_clients(options, class, &bucket_name, connector)?,
         "gs" => create_google_clients(options, &bucket_name, connector)?,
-        _ => create_azure_clients(options, &bucket_name, connector)?,
+        _ => create_azure_clients(MicrosoftAzureBuilder::from_env(), options, &bucket_name, connector)?,
     };
     Ok(clients.map(|client| Arc::new(PrefixStore::new(client, prefix.clone())) as Arc<dyn ObjectStore>))
 }
@@ -84,10 +84,10 @@ fn create_s3_clients(
     bucket_name: &str,
     connector: Connector,
 ) -> Result<Clients, BucketError> {
-    // Objects carry their own checksums, so hashing each payload for the signature adds only latency.
+    // The store refuses a body that does not match its signed hash. Not every store knows the checksum headers.
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket_name)
-        .with_unsigned_payload(true)
+        .with_unsigned_payload(false)
         .with_retry(disable_retries())
         .with_http_connector(connector.clone());
     if let Some(endpoint) = &options.endpoint {
@@ -118,14 +118,20 @@ fn create_s3_clients(
             builder = builder.with_access_key_id("anonymous").with_secret_access_key("none").with_skip_signature(true);
         }
     }
+    let (credentials, connector) = (builder.clone().build()?.credentials().clone(), connector.with_server(Server::S3));
+    builder = builder.with_http_connector(connector.clone());
     if class == BucketClass::Zonal {
-        builder = configure_zonal_bucket(builder, bucket_name, endpoint, connector)?;
+        builder = configure_zonal_bucket(builder, bucket_name, endpoint, connector, &credentials)?;
     }
-    let bulk_client = builder.clone().build()?;
-    let builder = builder.with_disable_bulk_delete(true);
+    if builder.get_config_value(&AmazonS3ConfigKey::SkipSignature).is_some_and(|value| value != "false")
+        && builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none()
+    {
+        builder = builder.with_checksum_algorithm(Checksum::SHA256);
+    }
+    let log_builder = builder.clone().with_disable_bulk_delete(true);
     Ok([
-        Box::new(builder.with_credentials(refresh_in_background(bulk_client.credentials())).build()?),
-        Box::new(bulk_client),
+        Box::new(log_builder.with_credentials(refresh_in_background(&credentials)).build()?),
+        Box::new(builder.with_credentials(credentials).build()?),
     ])
 }
 
@@ -135,6 +141,7 @@ fn configure_zonal_bucket(
     bucket_name: &str,
     endpoint: Option<String>,
     connector: Connector,
+    credentials: &AwsCredentialProvider,
 ) -> Result<AmazonS3Builder, BucketError> {
     let host_style = builder.get_config_value(&AmazonS3ConfigKey::VirtualHostedStyleRequest);
     if endpoint.is_some() && host_style.is_some_and(|value| value != "false") {
@@ -144,8 +151,7 @@ fn configure_zonal_bucket(
     let Some(zone_id) = parse_zone_id(bucket_name) else { return Ok(builder) };
     let region = builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| DEFAULT_REGION.to_owned());
     let bucket_endpoint = create_bucket_endpoint(endpoint.as_deref(), bucket_name, zone_id, &region);
-    let credentials = builder.clone().build()?.credentials().clone();
-    let connector = SessionConnector::new(connector, &bucket_endpoint, region, &credentials);
+    let connector = SessionConnector::new(connector, &bucket_endpoint, region, credentials);
     Ok(builder
         .with_config(AmazonS3ConfigKey::S3Endpoint, bucket_endpoint)
         .with_virtual_hosted_style_request(true)
@@ -178,23 +184,25 @@ fn create_google_clients(
     {
         builder = builder.with_credentials(credentials);
     }
-    let bulk_client = builder.clone().build()?;
-    let builder = builder.with_disable_bulk_delete(true);
+    let credentials = builder.clone().build()?.credentials().clone();
+    let builder = builder.with_http_connector(connector.with_server(Server::Google));
+    let log_builder = builder.clone().with_disable_bulk_delete(true);
     Ok([
-        Box::new(builder.with_credentials(refresh_in_background(bulk_client.credentials())).build()?),
-        Box::new(bulk_client),
+        Box::new(log_builder.with_credentials(refresh_in_background(&credentials)).build()?),
+        Box::new(builder.with_credentials(credentials).build()?),
     ])
 }
 
-fn create_azure_clients(
+pub(super) fn create_azure_clients(
+    builder: MicrosoftAzureBuilder,
     options: &BucketOptions,
     container_name: &str,
     connector: Connector,
 ) -> Result<Clients, BucketError> {
-    let mut builder = MicrosoftAzureBuilder::from_env()
+    let mut builder = builder
         .with_container_name(container_name)
         .with_retry(disable_retries())
-        .with_http_connector(connector);
+        .with_http_connector(connector.clone());
     if let Some(endpoint) = &options.endpoint {
         builder = builder.with_endpoint(endpoint.clone());
     }
@@ -205,10 +213,11 @@ fn create_azure_clients(
             builder = builder.with_bearer_token_authorization("none").with_skip_signature(true);
         }
     }
-    let bulk_client = builder.clone().build()?;
+    let credentials = builder.clone().build()?.credentials().clone();
+    let builder = builder.with_http_connector(connector.with_server(Server::Azure(credentials.clone())));
     Ok([
-        Box::new(builder.with_credentials(refresh_in_background(bulk_client.credentials())).build()?),
-        Box::new(bulk_client),
+        Box::new(builder.clone().with_credentials(refresh_in_background(&credentials)).build()?),
+        Box::new(builder.with_credentials(credentials).build()?),
     ])
 }
 

@@ -1,6 +1,7 @@
 //! Inspects a store's error responses before `object_store` reduces them to their status.
 
 use object_store::client::{HttpError, HttpErrorKind, HttpResponse};
+use reqwest::header::LOCATION;
 
 /// The codes with which S3, Google Cloud Storage and Azure report a missing object.
 const MISSING_OBJECT_CODES: [&str; 3] = ["NoSuchKey", "BlobNotFound", "PathNotFound"];
@@ -8,6 +9,18 @@ const MISSING_OBJECT_CODES: [&str; 3] = ["NoSuchKey", "BlobNotFound", "PathNotFo
 #[derive(Debug, thiserror::Error)]
 #[error("status 404 with {0} does not report a missing object; check the bucket name and the endpoint")]
 struct UnexpectedNotFound(String);
+
+#[derive(Debug, thiserror::Error)]
+#[error("status {0} is a redirect, which is never followed; check the endpoint and the region")]
+struct Redirect(u16);
+
+/// The error is transient, because a load balancer can redirect to an error page during an outage.
+pub(super) fn check_redirect(response: &HttpResponse) -> Result<(), HttpError> {
+    if response.status().is_redirection() && response.headers().contains_key(LOCATION) {
+        return Err(HttpError::new(HttpErrorKind::Unknown, Redirect(response.status().as_u16())));
+    }
+    Ok(())
+}
 
 /// Fails for a 404 that is not the store's own report of a missing object.
 ///

@@ -12,6 +12,7 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload, RetryError};
 use slotdb_format::store::PutCondition;
 use tokio::time::Instant;
 
+use super::responses::find_element_text;
 use super::{BucketError, to_put_error, to_put_mode};
 
 /// Counts from the first failure, so that an attempt that stalled for longer is retried too.
@@ -19,6 +20,9 @@ pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_DELAY: Duration = Duration::from_millis(50);
 /// Also the delay after a write gets status 429, with which some stores limit a key to one write a second.
 const MAX_DELAY: Duration = Duration::from_secs(1);
+/// With status 400, stores report an upload that stalled, ended early or was damaged in transit.
+const UPLOAD_ERROR_CODES: [&str; 5] =
+    ["RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "Md5Mismatch"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -86,10 +90,9 @@ pub(crate) async fn attempt_put(
 pub(super) fn is_transient(error: &Error) -> bool {
     match find_status(error) {
         Some(408 | 409 | 429) => true,
-        // S3 reports an upload that stalled with status 400.
         Some(400) => {
             let body = find_source::<RetryError>(error).and_then(RetryError::body);
-            body.is_some_and(|body| body.contains("<Code>RequestTimeout</Code>"))
+            body.and_then(|body| find_element_text(body, "Code")).is_some_and(|code| UPLOAD_ERROR_CODES.contains(&code))
         }
         Some(300..=499 | 501) => false,
         // S3 can also report an internal error in the body of a response with status 200.

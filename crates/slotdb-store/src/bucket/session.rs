@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::credentials::{MAX_AGE, refresh_in_background};
 use super::responses::find_element_text;
 use super::retry::is_transient;
-use super::transport::Connector;
+use super::transport::{Connector, create_invalid_request_error};
 
 const SIGNING_SERVICE: &str = "s3express";
 const TOKEN_HEADER: &str = "x-amz-s3session-token";
@@ -159,10 +159,6 @@ impl fmt::Debug for SessionSource {
 
 fn create_error(kind: HttpErrorKind, message: String) -> HttpError {
     HttpError::new(kind, std::io::Error::other(message))
-}
-
-fn create_invalid_request_error(error: impl std::error::Error + Send + Sync + 'static) -> HttpError {
-    HttpError::new(HttpErrorKind::InvalidRequest, error)
 }
 
 #[cfg(test)]

@@ -6,9 +6,9 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use super::*;
 
-const SLOT: ObjectName = ObjectName::Slot(SlotNumber(7));
+pub(super) const SLOT: ObjectName = ObjectName::Slot(SlotNumber(7));
 
-fn start_emulator() -> Emulator {
+pub(super) fn start_emulator() -> Emulator {
     Emulator::start(EmulatorConfig::default()).unwrap()
 }
 
@@ -211,7 +211,7 @@ async fn start_scripted_server(response: Vec<String>, delay: Duration) -> String
     endpoint
 }
 
-fn create_head(status: u16, headers: &str, content_length: usize) -> String {
+pub(super) fn create_head(status: u16, headers: &str, content_length: usize) -> String {
     format!("HTTP/1.1 {status} Status\r\n{headers}connection: close\r\ncontent-length: {content_length}\r\n\r\n")
 }
 
@@ -312,7 +312,7 @@ async fn a_federation_file_gives_a_token_after_an_exchange_that_gets_no_response
 async fn a_download_times_out_only_when_it_stalls() {
     let download = async |sent_count: usize| {
         // The stall timeout is 2 s, and the whole body takes 3 s.
-        let parts = [vec![create_head(200, "", 150)], vec!["x".to_owned(); sent_count]].concat();
+        let parts = [vec![create_head(200, "etag: 1\r\n", 150)], vec!["x".to_owned(); sent_count]].concat();
         let endpoint = start_scripted_server(parts, Duration::from_millis(20)).await;
         let store = open_scripted_bucket("s3://test/db", &endpoint, Duration::from_millis(200)).get_object_store();
         store.get(&Path::from("table")).await?.bytes().await
@@ -320,6 +320,24 @@ async fn a_download_times_out_only_when_it_stalls() {
     let (slow, stalled) = tokio::join!(download(150), download(1));
     assert_eq!(slow.unwrap().len(), 150);
     assert!(stalled.unwrap_err().to_string().contains("sent nothing for 2000 ms"));
+}
+
+#[tokio::test]
+async fn listings_of_the_inbox_and_the_abort_lists_omit_foreign_objects() {
+    let emulator = start_emulator();
+    let (bucket, name) = (open_bucket(&emulator, "db"), InboxName { node_id: NodeId(0xab), number: 1 });
+    let client = crate::ObjectClient::new(bucket.get_object_store());
+    for (directory, object_name) in [("inbox", ObjectName::Inbox(name)), ("aborts", ObjectName::AbortList(0))] {
+        let own_path = object_name.to_string();
+        let foreign_names = ["", "README.txt", "7", "ab-2", &format!("copy/{own_path}")];
+        for path in foreign_names.map(|name| format!("{directory}/{name}")).iter().chain([&own_path]) {
+            let request = reqwest::Client::new().put(format!("{}/test/db/{path}", emulator.get_endpoint()));
+            request.send().await.unwrap().error_for_status().unwrap();
+        }
+        let paths = client.list_objects(directory, None).map(|object| object.unwrap().path);
+        assert_eq!(paths.collect::<Vec<_>>().await, [own_path]);
+    }
+    assert_eq!(bucket.list_inbox().await.unwrap(), [name]);
 }
 
 #[tokio::test]

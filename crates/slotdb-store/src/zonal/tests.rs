@@ -1,7 +1,6 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use object_store::ObjectStoreExt;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, Operation};
 use slotdb_format::ids::{DatabaseId, EpochId, NodeId, SlotNumber};
 use slotdb_format::log::ZonalBucketId;
@@ -67,7 +66,9 @@ async fn id_without_its_url_fails_instead_of_missing() {
     let (_, [first_id, second_id, _]) = register_buckets(&emulator).await;
     let regional = open_regional(&emulator);
     let [first_path, second_path] = [first_id, second_id].map(|id| format!("zonal-buckets/{:016x}", id.0).into());
-    regional.get_object_store().rename(&first_path, &second_path).await.unwrap();
+    let first_url = regional.get_object(&first_path).await.unwrap().unwrap().bytes;
+    regional.put_object(&second_path, vec![first_url], PutCondition::Overwrite).await.unwrap();
+    regional.delete_object(&first_path).await.unwrap();
     let buckets = ZonalBuckets::new(regional);
     for request in [create_get(first_id), create_put(first_id), create_get(second_id), create_put(second_id)] {
         assert_eq!(buckets.execute(request).await, StoreResponse::Failed);

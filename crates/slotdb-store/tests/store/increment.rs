@@ -38,7 +38,7 @@ async fn increments_keep_every_position_restorable_after_the_source_has_given_it
     for index in 0..20 {
         database.run_rounds(index % 3).await;
         database.write_batches(index % 2).await;
-        let inbox_path = format!("inbox/1-{index}");
+        let inbox_path = format!("inbox/{:032}-{index:012}", 1);
         database.store.put(&inbox_path.as_str().into(), inbox_object.clone().into()).await.unwrap();
         let summary = extend_backup(&database.client, &backup, &drop).await.unwrap();
         assert_eq!((summary.first_position, summary.last_position), (first_position, database.cursor.head.position));

@@ -26,6 +26,8 @@ use tokio::net::TcpStream;
 use crate::database::{TestDatabase, WRITER_ID, list_paths, recover_restored_rows, recover_rows};
 use crate::proxy::{Failure, Proxy, open_bucket};
 
+const INBOX_PATH: &str = "inbox/00000000000000000000000000000001-000000000001";
+
 fn create_destination() -> (Arc<dyn ObjectStore>, ObjectClient) {
     let store: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
     (store.clone(), ObjectClient::new(store))
@@ -49,14 +51,14 @@ async fn a_backup_restores_to_every_position_that_it_covers() {
         database.write_fence().await;
         database.write_batches(2).await;
         let inbox_object = encode_object(ObjectKind::Inbox, &Vec::<Submission>::new());
-        database.store.put(&"inbox/1-1".into(), inbox_object.into()).await.unwrap();
+        database.store.put(&INBOX_PATH.into(), inbox_object.into()).await.unwrap();
         let oldest_position = read_newest(&database.client).await.unwrap().record.get_oldest_head().position;
 
         let (backup_store, backup) = create_destination();
         let history_start = Some(LogPoint::Position(oldest_position));
         let summary = back_up_database(&database.client, &backup, history_start, &drop).await.unwrap();
         assert_eq!((summary.first_position, summary.last_position), (oldest_position, database.cursor.head.position));
-        assert_eq!(list_paths(&backup_store, "inbox").await, ["inbox/1-1"]);
+        assert_eq!(list_paths(&backup_store, "inbox").await, [INBOX_PATH]);
         assert_eq!(recover_rows(&backup_store).await, recover_rows(&database.store).await);
 
         for position in oldest_position.0.max(1)..=summary.last_position.0 {
@@ -87,7 +89,7 @@ async fn a_restore_of_the_end_has_the_inbox_and_shares_no_later_position() {
     database.run_rounds(2).await;
     database.write_batches(2).await;
     let inbox_object = encode_object(ObjectKind::Inbox, &Vec::<Submission>::new());
-    database.store.put(&"inbox/1-1".into(), inbox_object.into()).await.unwrap();
+    database.store.put(&INBOX_PATH.into(), inbox_object.into()).await.unwrap();
     let (mut source, mut source_position) = (database.client.clone(), database.cursor.head.position);
     for _ in 0..3 {
         let (store, destination) = create_destination();
@@ -96,7 +98,7 @@ async fn a_restore_of_the_end_has_the_inbox_and_shares_no_later_position() {
             recover_restored_rows(&store, summary).await,
             (source_position, database.history.last().unwrap().clone())
         );
-        assert_eq!(list_paths(&store, "inbox").await, ["inbox/1-1"]);
+        assert_eq!(list_paths(&store, "inbox").await, [INBOX_PATH]);
         assert!((source_position.0 + (1 << 39)..1 << 53).contains(&summary.first_position.0), "{summary:?}");
         let sibling = restore_database(&source, &create_destination().1, None, &drop).await.unwrap();
         assert_ne!(sibling.first_position, summary.first_position);

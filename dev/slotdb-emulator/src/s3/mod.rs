@@ -1,5 +1,6 @@
 //! The S3 wire protocol: the subset that `object_store` uses, with path-style addressing.
 
+mod checksum;
 pub mod error;
 mod list;
 pub mod operations;

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use super::error::S3Error;
 use super::request::{COPY_SOURCE_HEADER, S3Request, parse_path};
 use super::response::{Response, XmlDocument, create_empty_response, format_iso_date};
-use super::{list, read, session};
+use super::{checksum, list, read, session};
 use crate::Operation;
 use crate::storage::multipart::UploadKey;
 use crate::storage::{StagedBody, Storage, StoredHeaders};
@@ -16,6 +16,9 @@ const MAX_PART_NUMBER: u32 = 10_000;
 
 pub fn execute_request(storage: &Storage, request: S3Request) -> Result<Response, S3Error> {
     session::check_token(storage, &request)?;
+    if !matches!(request.operation, Operation::Get | Operation::Head | Operation::List) {
+        checksum::verify_checksums(&request)?;
+    }
     let path = request.resolve_path(&request.key);
     match request.operation {
         Operation::CreateSession => session::create_session(storage, &request),

@@ -1,5 +1,6 @@
 //! Drives the emulator through the S3 client of `object_store`.
 
+mod checksums;
 mod control;
 mod disk;
 mod faults;
