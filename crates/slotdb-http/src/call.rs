@@ -10,9 +10,10 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
-use axum::extract::{FromRequestParts, RawPathParams, Request};
+use axum::body::{BodyDataStream, HttpBody};
+use axum::extract::{FromRequestParts, RawPathParams};
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE, ETAG, VARY};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -66,12 +67,12 @@ impl Call {
     /// `query_names` and `header_names` are those that the endpoint uses.
     pub async fn receive_request(
         context: Arc<Context>,
-        request: Request,
+        mut parts: Parts,
+        body: &mut BodyDataStream,
         access: &Access,
         query_names: &[&str],
         header_names: &[&str],
     ) -> Result<Self, ApiError> {
-        let (mut parts, body) = request.into_parts();
         let mut parameters = parse_query(parts.uri.query().unwrap_or_default(), query_names)?;
         let path_parameters = RawPathParams::from_request_parts(&mut parts, &()).await;
         let path_parameters = path_parameters.map_err(|error| ApiError::for_invalid_input(error.body_text()))?;
@@ -101,15 +102,14 @@ impl Call {
         Ok(call)
     }
 
-    async fn receive_body(&mut self, body: Body) -> Result<(), ApiError> {
-        let (size_bytes, stall_timeout) = (check_body_size(body.size_hint().lower())?, self.context.stall_timeout);
+    async fn receive_body(&mut self, body: &mut BodyDataStream) -> Result<(), ApiError> {
+        let (size_bytes, stall_timeout) =
+            (check_body_size(HttpBody::size_hint(body).lower())?, self.context.stall_timeout);
         if size_bytes > MAX_UNQUEUED_BYTES {
             let (started_at, max_wait) = (Instant::now(), self.parse_timeout()? / 2);
             let [own, shared] = &self.caller.body_queues;
             let acquire = async { vec![own.acquire_permit(size_bytes).await, shared.acquire_permit(size_bytes).await] };
             let Ok(permits) = timeout(max_wait, acquire).await else {
-                // A caller that is still sending might not read the refusal.
-                _ = timeout(stall_timeout, body.into_data_stream().try_for_each(|_| async { Ok(()) })).await;
                 return Err(ApiError::for_overload("the body waited for earlier ones for half of its timeout"));
             };
             (self.body_permits, self.queue_time) = (permits, started_at.elapsed().min(max_wait));
@@ -271,6 +271,13 @@ impl Call {
     }
 }
 
+/// Reads the rest of a refused request, because a caller that is still sending might not read the refusal.
+pub fn discard_body(body: BodyDataStream, stall_timeout: Duration) {
+    if !body.is_end_stream() {
+        tokio::spawn(timeout(stall_timeout, body.try_for_each(|_| async { Ok(()) })));
+    }
+}
+
 fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
     let create_error = |cause: &dyn Display| ApiError::for_invalid_input(format!("invalid request body: {cause}"));
     let json = match body.trim_ascii_start() {
@@ -314,8 +321,12 @@ fn check_body_size(size_bytes: u64) -> Result<usize, ApiError> {
 }
 
 /// Reserves bytes as they arrive, so a declared length alone takes nothing from other callers.
-async fn read_body(caller: &Caller, body: Body, reservation: &mut Reservation) -> Result<Bytes, ApiError> {
-    let (mut chunks, mut buffer) = (body.into_data_stream(), Vec::new());
+async fn read_body(
+    caller: &Caller,
+    chunks: &mut BodyDataStream,
+    reservation: &mut Reservation,
+) -> Result<Bytes, ApiError> {
+    let mut buffer = Vec::new();
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(|error| ApiError::for_invalid_input(format!("cannot read the body: {error}")))?;
         let size_bytes = buffer.len() + chunk.len();

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Router;
+use axum::body::BodyDataStream;
 use axum::extract::Request;
 use axum::http::header::{CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
+use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::{MethodFilter, on};
@@ -16,7 +18,7 @@ use slotdb_node::Access;
 use slotdb_node::Permission::{self, Admin, ReadOnly, ReadWrite};
 
 use crate::access::{check_access, end_on_revocation};
-use crate::call::{Call, CallResult, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH, LAST_EVENT_ID};
+use crate::call::{Call, CallResult, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH, LAST_EVENT_ID, discard_body};
 use crate::context::Context;
 use crate::error::ApiError;
 use crate::handlers::{operations, read, schema, watch, write};
@@ -34,6 +36,17 @@ struct Endpoint {
     header_names: &'static [&'static str],
     handler: fn(Call) -> BoxFuture<'static, CallResult>,
 }
+
+impl Endpoint {
+    fn takes_body(&self) -> bool {
+        ![Method::GET, Method::DELETE].contains(&self.method) && self.path != "/v1/wait-until-folded"
+    }
+}
+
+/// Ignoring a field, such as a key in the body of a DELETE, would widen the request.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EmptyBody {}
 
 macro_rules! define_endpoints {
     ($($method:ident $path:literal => $module:ident::$name:ident, $permission:expr, $query:expr, $headers:expr;)*) => {
@@ -115,16 +128,37 @@ pub fn create_router(context: &Arc<Context>) -> Router {
 
 async fn run_endpoint(context: Arc<Context>, endpoint: &Endpoint, request: Request) -> CallResult {
     let grant = check_access(context.node.get_security(), endpoint.permission, request.headers())?;
+    let access = grant.as_ref().map_or(Access::ADMIN, |grant| grant.access.clone());
+    let ((parts, body), stall_timeout) = (request.into_parts(), context.stall_timeout);
+    let mut body = body.into_data_stream();
+    let call = admit_request(context, endpoint, parts, &mut body, &access).await;
+    let call = call.inspect_err(|error| {
+        if !error.is_request_timeout() {
+            discard_body(body, stall_timeout);
+        }
+    })?;
+    Ok(end_on_revocation((endpoint.handler)(call).await?, grant))
+}
+
+async fn admit_request(
+    context: Arc<Context>,
+    endpoint: &Endpoint,
+    parts: Parts,
+    body: &mut BodyDataStream,
+    access: &Access,
+) -> Result<Call, ApiError> {
     // The database id is shown only to callers that have a token.
     if endpoint.permission.is_some() {
-        check_expected_database(&context.node, request.headers())?;
+        check_expected_database(&context.node, &parts.headers)?;
     }
     if endpoint.path.starts_with("/v1/") && endpoint.path != "/v1/status" {
         check_serving(&context.node)?;
     }
-    let access = grant.as_ref().map_or(Access::ADMIN, |grant| grant.access.clone());
-    let call = Call::receive_request(context, request, &access, endpoint.query_names, endpoint.header_names).await?;
-    Ok(end_on_revocation((endpoint.handler)(call).await?, grant))
+    let call = Call::receive_request(context, parts, body, access, endpoint.query_names, endpoint.header_names).await?;
+    if !endpoint.takes_body() {
+        let EmptyBody {} = call.convert_body(Ok).await?;
+    }
+    Ok(call)
 }
 
 #[cfg(test)]
@@ -150,6 +184,8 @@ mod tests {
                     let parameter = target.unwrap_or(parameter);
                     format!("{}:{}", get_text(&parameter["in"]), get_text(&parameter["name"]))
                 });
+                let endpoint = ENDPOINTS.iter().find(|endpoint| operation["operationId"] == endpoint.name).unwrap();
+                assert_eq!(operation["requestBody"].is_object(), endpoint.takes_body(), "{method} {path}");
                 let token_file = operation["x-token"].as_str().map(|level| format!("{level}.token"));
                 let description = (get_text(&operation["operationId"]), token_file, parameters.collect());
                 described.insert((method.to_uppercase(), path.clone()), description);

@@ -44,6 +44,10 @@ impl ApiError {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
     }
 
+    pub fn is_request_timeout(&self) -> bool {
+        self.status == StatusCode::REQUEST_TIMEOUT
+    }
+
     pub fn with_position(self, position: Position) -> Self {
         Self { position: Some(position), ..self }
     }

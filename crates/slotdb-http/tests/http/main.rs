@@ -2,6 +2,7 @@
 
 mod allocation;
 mod cluster;
+mod ignored_input;
 mod limits;
 mod polling;
 mod rows;

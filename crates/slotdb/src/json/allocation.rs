@@ -2,15 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::JsonKey;
+use super::{JsonKey, deserialize_present};
 use crate::{InvalidInput, KeyRange, MutationResult, create_key_range};
 
 /// The keys under `prefix`, from `start`, inclusive, to `end`, exclusive.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct JsonRange {
+    #[serde(default, deserialize_with = "deserialize_present")]
     prefix: Option<JsonKey>,
+    #[serde(default, deserialize_with = "deserialize_present")]
     start: Option<JsonKey>,
+    #[serde(default, deserialize_with = "deserialize_present")]
     end: Option<JsonKey>,
 }
 

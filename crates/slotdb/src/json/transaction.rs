@@ -119,13 +119,14 @@ struct JsonMutation {
     floor: Option<i64>,
     ceiling: Option<i64>,
     pool: Option<Name>,
-    // A bound that is `null` is an error, because it would widen the range.
+    // A bound or limit that is `null` is an error, because it would widen the range.
     #[serde(default, deserialize_with = "deserialize_present")]
     prefix: Option<JsonKey>,
     #[serde(default, deserialize_with = "deserialize_present")]
     start: Option<JsonKey>,
     #[serde(default, deserialize_with = "deserialize_present")]
     end: Option<JsonKey>,
+    #[serde(default, deserialize_with = "deserialize_present")]
     limit: Option<u32>,
     ranges: Option<Vec<JsonRange>>,
     count: Option<u32>,

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
 
-use super::{JsonKey, JsonObject, JsonRow, JsonValue, ObjectWriter, append_array};
+use super::{JsonKey, JsonObject, JsonRow, JsonValue, ObjectWriter, append_array, deserialize_present};
 use crate::model::Name;
 use crate::{InvalidInput, KeyRange, Position, TableChangeKind, TableChangeSet, WatchOptions, create_key_range};
 
@@ -17,8 +17,11 @@ pub struct JsonWatchRanges(pub WatchOptions);
 #[serde(deny_unknown_fields, expecting = "a table's name, or an object with table, prefix, start and end")]
 struct TableRange {
     table: Name,
+    #[serde(default, deserialize_with = "deserialize_present")]
     prefix: Option<JsonKey>,
+    #[serde(default, deserialize_with = "deserialize_present")]
     start: Option<JsonKey>,
+    #[serde(default, deserialize_with = "deserialize_present")]
     end: Option<JsonKey>,
 }
 
