@@ -5,7 +5,9 @@ mod connect;
 mod history;
 mod indexes;
 pub mod output;
+mod pinned_table;
 pub mod read;
+mod retries;
 mod schema;
 mod status;
 mod transfer;
@@ -91,7 +93,23 @@ impl<T: clap::Args> Invocation<T> {
         self,
         command: impl AsyncFnOnce(T, &slotdb::Database, &mut Printer) -> anyhow::Result<ExitCode>,
     ) -> anyhow::Result<ExitCode> {
-        let mut printer = Printer::new(self.json);
+        let printer = Printer::new(self.json);
+        self.run_with_printer(printer, command).await
+    }
+
+    async fn run_write(
+        self,
+        command: impl AsyncFnOnce(T, &slotdb::Database, &mut Printer) -> anyhow::Result<ExitCode>,
+    ) -> anyhow::Result<ExitCode> {
+        let printer = Printer::for_write(self.json);
+        self.run_with_printer(printer, command).await
+    }
+
+    async fn run_with_printer(
+        self,
+        mut printer: Printer,
+        command: impl AsyncFnOnce(T, &slotdb::Database, &mut Printer) -> anyhow::Result<ExitCode>,
+    ) -> anyhow::Result<ExitCode> {
         let exit_code = command(self.args, &self.connection.connect().await?, &mut printer).await?;
         printer.flush()?;
         Ok(exit_code)
@@ -101,29 +119,29 @@ impl<T: clap::Args> Invocation<T> {
 pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> {
     match command {
         DataCommand::Tables(invocation) => invocation.run(schema::list_tables).await,
-        DataCommand::CreateTable(invocation) => invocation.run(schema::create_table).await,
-        DataCommand::CreateIndex(invocation) => invocation.run(schema::create_index).await,
-        DataCommand::DropTable(invocation) => invocation.run(schema::drop_table).await,
-        DataCommand::DropIndex(invocation) => invocation.run(schema::drop_index).await,
-        DataCommand::SetRetention(invocation) => invocation.run(schema::set_retention).await,
+        DataCommand::CreateTable(invocation) => invocation.run_write(schema::create_table).await,
+        DataCommand::CreateIndex(invocation) => invocation.run_write(schema::create_index).await,
+        DataCommand::DropTable(invocation) => invocation.run_write(schema::drop_table).await,
+        DataCommand::DropIndex(invocation) => invocation.run_write(schema::drop_index).await,
+        DataCommand::SetRetention(invocation) => invocation.run_write(schema::set_retention).await,
         DataCommand::IndexViolations(invocation) => invocation.run(indexes::list_violations).await,
-        DataCommand::RetireWriters(invocation) => invocation.run(history::retire_writers).await,
+        DataCommand::RetireWriters(invocation) => invocation.run_write(history::retire_writers).await,
         DataCommand::Retention(invocation) => invocation.run(history::show_retention).await,
         DataCommand::Purge(Invocation { args, json, connection }) => {
-            history::purge_history(args, &connection, &mut Printer::new(json)).await
+            history::purge_history(args, &connection, &mut Printer::for_write(json)).await
         }
-        DataCommand::RestoreTable(invocation) => invocation.run(transfer::restore_table).await,
+        DataCommand::RestoreTable(invocation) => invocation.run_write(transfer::restore_table).await,
         DataCommand::Get(invocation) => invocation.run(read::get_row).await,
         DataCommand::Scan(invocation) => invocation.run(read::scan_rows).await,
         DataCommand::Watch(invocation) => invocation.run(read::watch_changes).await,
         DataCommand::Conflicts(invocation) => invocation.run(read::list_conflicts).await,
-        DataCommand::Put(invocation) => invocation.run(write::put_row).await,
-        DataCommand::Delete(invocation) => invocation.run(write::delete_row).await,
-        DataCommand::DeleteRange(invocation) => invocation.run(write::delete_range).await,
-        DataCommand::Transaction(invocation) => invocation.run(write::commit_transaction).await,
-        DataCommand::Resolve(invocation) => invocation.run(write::resolve_outcome).await,
-        DataCommand::LookupKey(invocation) => invocation.run(write::lookup_key).await,
-        DataCommand::Import(invocation) => invocation.run(transfer::import_rows).await,
+        DataCommand::Put(invocation) => invocation.run_write(write::put_row).await,
+        DataCommand::Delete(invocation) => invocation.run_write(write::delete_row).await,
+        DataCommand::DeleteRange(invocation) => invocation.run_write(write::delete_range).await,
+        DataCommand::Transaction(invocation) => invocation.run_write(write::commit_transaction).await,
+        DataCommand::Resolve(invocation) => invocation.run_write(write::resolve_outcome).await,
+        DataCommand::LookupKey(invocation) => invocation.run_write(write::lookup_key).await,
+        DataCommand::Import(invocation) => invocation.run_write(transfer::import_rows).await,
         DataCommand::Export(invocation) => invocation.run(transfer::export_rows).await,
         DataCommand::Status(Invocation { args, json, connection }) => {
             status::show_status(args, &connection, &mut Printer::new(json)).await

@@ -16,37 +16,82 @@ const EXIT_OUTCOME_UNKNOWN: u8 = 4;
 /// The capacity of a pipe.
 const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 
+/// The error of a command that may have applied some of its writes.
+#[derive(Debug)]
+pub struct Incomplete(String);
+
+impl Incomplete {
+    /// Keeps only the text of `cause`, because `advice` replaces the step that follows an unknown outcome.
+    pub fn new(cause: &anyhow::Error, advice: &str) -> Self {
+        Self(format!("{cause:#}\n{advice}"))
+    }
+}
+
+impl std::fmt::Display for Incomplete {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Incomplete {}
+
 pub struct Printer {
     is_json: bool,
+    /// The exit status reports a write, so a failure to print must not change it.
+    reports_write: bool,
     stdout: BufWriter<Stdout>,
     line: Vec<u8>,
 }
 
 impl Printer {
     pub fn new(is_json: bool) -> Self {
-        Self { is_json, stdout: BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout()), line: Vec::new() }
+        let stdout = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout());
+        Self { is_json, reports_write: false, stdout, line: Vec::new() }
+    }
+
+    /// A printer for the result of a write. It reports its errors on standard error and does not return them.
+    pub fn for_write(is_json: bool) -> Self {
+        Self { reports_write: true, ..Self::new(is_json) }
     }
 
     /// Prints `item` as one line of JSON, or as the text that `format_text` returns.
     pub fn print_item<T: Serialize>(&mut self, item: &T, format_text: impl FnOnce(&T) -> String) -> io::Result<()> {
-        let text = if self.is_json { serde_json::to_string(item)? } else { format_text(item) };
-        writeln!(self.stdout, "{text}")
+        let text = if self.is_json { serde_json::to_string(item) } else { Ok(format_text(item)) };
+        let result = text.map_err(io::Error::from).and_then(|text| writeln!(self.stdout, "{text}"));
+        self.check_result(result)
     }
 
     /// As [`Self::print_item`], for an item that holds row values.
     pub fn print_object<T: JsonObject>(&mut self, item: &T, format_text: impl FnOnce(&T) -> String) -> io::Result<()> {
-        if !self.is_json {
-            return writeln!(self.stdout, "{}", format_text(item));
-        }
         self.line.clear();
-        item.append_to(&mut self.line)?;
+        let result = match self.is_json {
+            true => item.append_to(&mut self.line).map_err(io::Error::from),
+            false => self.line.write_all(format_text(item).as_bytes()),
+        };
         self.line.push(b'\n');
-        self.stdout.write_all(&self.line)
+        let result = result.and_then(|()| self.stdout.write_all(&self.line));
+        self.check_result(result)
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        self.stdout.flush()
+        let result = self.stdout.flush();
+        self.check_result(result)
     }
+
+    fn check_result(&self, result: io::Result<()>) -> io::Result<()> {
+        match result {
+            Err(error) if self.reports_write => {
+                print_message(format_args!("cannot print the result, which the exit status still reports: {error}"));
+                Ok(())
+            }
+            result => result,
+        }
+    }
+}
+
+/// Unlike `eprintln!`, does not panic if standard error fails, which would replace the exit status.
+pub fn print_message(message: impl std::fmt::Display) {
+    _ = writeln!(io::stderr(), "{message}");
 }
 
 /// Prints the error and returns the exit status for it.
@@ -55,12 +100,12 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
         return ExitCode::FAILURE;
     }
-    eprintln!("error: {error:#}");
+    print_message(format_args!("error: {error:#}"));
     if let Some(slotdb::Error::OutcomeUnknown { intent_id, .. }) = error.downcast_ref() {
-        eprintln!("to get its final verdict, run: slotdb resolve --intent-id {intent_id}");
+        print_message(format_args!("to get its final verdict, run: slotdb resolve --intent-id {intent_id}"));
         return ExitCode::from(EXIT_OUTCOME_UNKNOWN);
     }
-    ExitCode::FAILURE
+    if error.is::<Incomplete>() { ExitCode::from(EXIT_OUTCOME_UNKNOWN) } else { ExitCode::FAILURE }
 }
 
 /// Tab-separated key, value, version and expiry.

@@ -1,16 +1,19 @@
 //! Gets, scans, watches and the conflicts listing.
 
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
 use slotdb::json::{JsonBound, JsonChangeSet, JsonConflict, JsonKey, JsonRow, JsonWatchRanges};
 use slotdb::model::Query;
-use slotdb::{Consistency, CursorPage, Database, KeyRange, Position, Scan, TableChangeSet, Timestamp, Watch};
+use slotdb::{Consistency, CursorPage, Database, KeyRange, Position, Scan, Timestamp};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
-use super::output::{EXIT_NEGATIVE, Printer, format_key, format_row, format_value};
+use super::output::{EXIT_NEGATIVE, Printer, format_key, format_row, format_value, print_message};
 
 const CONFLICT_PAGE_ROWS: u32 = 1000;
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -114,7 +117,7 @@ pub struct SnapshotArgs {
     local: bool,
     /// Read as of this retained position.
     #[arg(long, value_name = "POSITION")]
-    at_position: Option<u64>,
+    pub at_position: Option<u64>,
     /// Read as of this retained time, such as 2027-01-07T13:00:00Z.
     #[arg(long, value_name = "TIME")]
     at_time: Option<chrono::DateTime<chrono::FixedOffset>>,
@@ -172,34 +175,41 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
         Some(position) => Position(position),
         None => database.query(Query::Tables).await?.position,
     };
-    let mut stop_signal = register_stop_signals()?;
+    let printed_position = Arc::new(AtomicU64::new(after.0));
+    let mut stop_signal = register_stop_signals(printed_position.clone())?;
     let (names_tables, range) = (args.names.len() != 1, args.range.into_range(false));
     let options = args.tables.map(|tables| tables.0).unwrap_or_default().include_previous(args.previous);
     let options = args.names.iter().fold(options, |options, name| options.table(name, range.clone()));
     let names = Vec::from_iter(options.get_ranges().iter().map(|(name, _)| &**name)).join(", ");
     eprintln!("watching table {names} after position {after}");
     let mut watch = database.watch_tables(options, after);
-    let describe_stop =
-        |watch: &Watch<TableChangeSet>| format!("the watch stopped at --after {}", watch.get_resume_position());
     for _ in 0..args.limit.unwrap_or(u64::MAX) {
         let result = tokio::select! {
             biased;
             exit_status = &mut stop_signal => {
-                eprintln!("{}", describe_stop(&watch));
+                print_message(describe_stop(watch.get_resume_position().0));
                 return Ok(ExitCode::from(exit_status?));
             }
             result = watch.next_change_set() => result,
         };
-        let change_set = result.with_context(|| describe_stop(&watch))?;
-        printer.print_object(&JsonChangeSet::new(change_set, names_tables), format_change_set)?;
-        printer.flush()?;
+        let change_set = result.with_context(|| describe_stop(watch.get_resume_position().0))?;
+        let position = change_set.position.0;
+        // Any earlier position may have left the history while the range had no change.
+        printed_position.store(position - 1, Relaxed);
+        let result = printer.print_object(&JsonChangeSet::new(change_set, names_tables), format_change_set);
+        result.and_then(|()| printer.flush()).inspect_err(|_| print_message(describe_stop(position - 1)))?;
+        printed_position.store(position, Relaxed);
     }
     Ok(ExitCode::SUCCESS)
 }
 
+fn describe_stop(resume_position: u64) -> String {
+    format!("the watch stopped at --after {resume_position}")
+}
+
 /// The receiver gets the shell's exit status for the first SIGINT or SIGTERM. A caller that is
 /// blocked in a write to a full pipe cannot react, so the process exits `STOP_TIMEOUT` later anyway.
-fn register_stop_signals() -> std::io::Result<oneshot::Receiver<u8>> {
+fn register_stop_signals(printed_position: Arc<AtomicU64>) -> std::io::Result<oneshot::Receiver<u8>> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (sender, receiver) = oneshot::channel();
     tokio::spawn(async move {
@@ -209,6 +219,9 @@ fn register_stop_signals() -> std::io::Result<oneshot::Receiver<u8>> {
         };
         let _ = sender.send(exit_status);
         tokio::time::sleep(STOP_TIMEOUT).await;
+        // Standard error may be the same full pipe.
+        let report = tokio::task::spawn_blocking(move || print_message(describe_stop(printed_position.load(Relaxed))));
+        _ = tokio::time::timeout(STOP_TIMEOUT / 4, report).await;
         std::process::exit(exit_status.into())
     });
     Ok(receiver)

@@ -6,14 +6,15 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
-use slotdb::json::{JsonMutationResult, JsonTransaction, JsonVerdict};
+use anyhow::{Context, anyhow, bail, ensure};
+use slotdb::json::{JsonBound, JsonMutationResult, JsonTransaction, JsonVerdict};
 use slotdb::limits::{MAX_FRAME_BYTES, MAX_VALUE_BYTES};
-use slotdb::model::MutationKind;
-use slotdb::{Database, IntentId, Position, Scan, TransactionBuilder, Value};
+use slotdb::model::{Mutation, MutationKind, RangeDeletion, Transaction};
+use slotdb::{Database, IntentId, Key, KeyRange, MutationResult, Position, Scan, TransactionBuilder, Value};
 
-use super::output::{EXIT_NEGATIVE, Printer, escape_controls, format_key, format_row};
-use super::read::{RangeArgs, RowArgs};
+use super::output::{EXIT_NEGATIVE, Incomplete, Printer, escape_controls, format_key, format_row};
+use super::pinned_table::PinnedTable;
+use super::read::RowArgs;
 
 #[derive(clap::Args)]
 pub struct PutArgs {
@@ -47,8 +48,15 @@ pub struct DeleteArgs {
 #[command(group(clap::ArgGroup::new("bounds").args(["prefix", "start", "end"]).required(true).multiple(true)))]
 pub struct DeleteRangeArgs {
     table: String,
-    #[command(flatten)]
-    range: RangeArgs,
+    /// Only this key and the keys that extend it with more parts.
+    #[arg(long, allow_negative_numbers = true, value_name = "KEY", value_parser = parse_deletion_bound)]
+    prefix: Option<Key>,
+    /// The first key, inclusive.
+    #[arg(long, allow_negative_numbers = true, value_name = "KEY", value_parser = parse_deletion_bound)]
+    start: Option<Key>,
+    /// The last key, exclusive.
+    #[arg(long, allow_negative_numbers = true, value_name = "KEY", value_parser = parse_deletion_bound)]
+    end: Option<Key>,
     /// Delete a range of any size, in transactions of this many rows (at most 10,000). It is then not atomic.
     #[arg(long, value_name = "COUNT")]
     batch_size: Option<u32>,
@@ -118,27 +126,74 @@ pub async fn delete_range(
     database: &Database,
     printer: &mut Printer,
 ) -> anyhow::Result<ExitCode> {
-    let (mut range, mut row_count) = (args.range.into_range(false), 0);
-    let position = loop {
-        let verdict = database.transaction().delete_range(&args.table, range.clone(), args.batch_size).commit().await;
-        let verdict = match row_count {
-            0 => verdict?,
-            _ => verdict.with_context(|| format!("a transaction failed after {row_count} rows were deleted"))?,
-        };
-        let batch_count = verdict.get_counter().context("the verdict has no number of deleted rows")?;
-        row_count += batch_count;
-        if args.batch_size.is_none_or(|batch_size| batch_count < batch_size.into()) {
-            break verdict.position;
+    let (range, mut row_count) = (slotdb::create_deleted_range(args.prefix, args.start, args.end)?, 0);
+    let position = match args.batch_size {
+        None => {
+            let verdict = database.transaction().delete_range(&args.table, range, None).commit().await?;
+            row_count = get_deleted_count(&verdict.results)?;
+            verdict.position
         }
-        // The next batch starts at its first row, so that it passes none of the keys deleted so far.
-        match database.scan(Scan::new(&args.table, range.clone()).limit(1)).await?.rows.first() {
-            Some(row) => range.start = row.key.as_bytes().clone(),
-            None => break verdict.position,
+        Some(batch_size) => {
+            let table = PinnedTable::open(database, &args.table).await?;
+            let result = delete_batches(&table, range, batch_size, &mut row_count).await;
+            result.map_err(|error| match row_count {
+                0 => error,
+                _ => {
+                    let advice = format!("at least {row_count} rows were deleted before the command failed");
+                    Incomplete::new(&error, &advice).into()
+                }
+            })?
         }
     };
     let summary = serde_json::json!({ "deleted": row_count, "position": position });
     printer.print_item(&summary, |_| format!("deleted {row_count} rows at position {position}"))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Adds each batch's rows to `row_count`, and returns the position of the last batch.
+async fn delete_batches(
+    table: &PinnedTable<'_>,
+    mut range: KeyRange,
+    batch_size: u32,
+    row_count: &mut i64,
+) -> anyhow::Result<Position> {
+    loop {
+        let kind = MutationKind::DeleteRange(Box::new(RangeDeletion { range: range.clone(), limit: Some(batch_size) }));
+        let mutations = vec![Mutation { table: table.name.into(), key: Key::default(), kind }];
+        let verdict = table.commit_transaction(Transaction { mutations, ..Transaction::default() }).await?;
+        let batch_count = get_deleted_count(&verdict.results)?;
+        *row_count += batch_count;
+        if batch_count < batch_size.into() {
+            return Ok(verdict.position);
+        }
+        // The next batch starts at its first row, so that it passes none of the keys deleted so far.
+        match table.database.scan(Scan::new(table.name, range.clone()).limit(1)).await?.rows.first() {
+            Some(row) => range.start = row.key.as_bytes().clone(),
+            None => return table.verify_identity().await.map(|()| verdict.position),
+        }
+    }
+}
+
+fn get_deleted_count(results: &[MutationResult]) -> anyhow::Result<i64> {
+    let [MutationResult::Counter(row_count)] = results else {
+        bail!(Incomplete::new(&anyhow!("the verdict has no number of deleted rows"), "run the command again"));
+    };
+    Ok(*row_count)
+}
+
+/// Strings sort before integers, so text that was meant as another value would widen the deletion.
+fn parse_deletion_bound(text: &str) -> anyhow::Result<Key> {
+    let key = text.parse::<JsonBound>()?.into_key(false);
+    let word = text.trim().to_ascii_lowercase();
+    let is_ambiguous = word.len() != text.len()
+        || word.replace([',', '_', ' '], "").parse::<f64>().is_ok()
+        || ["", "true", "false", "null", "none", "nil", "undefined"].contains(&word.as_str());
+    ensure!(
+        !is_ambiguous || key != Key::from(text),
+        "the bound is ambiguous; pass an integer in its shortest form, JSON such as '[true]', or '{}' for the string",
+        serde_json::Value::from(text)
+    );
+    Ok(key)
 }
 
 pub async fn commit_transaction(

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::process::Server;
+use crate::process::{Output, Server};
 use crate::store::*;
 
 fn scan_rows(node: &Server, arguments: &[&str]) -> Vec<Value> {
@@ -71,4 +71,40 @@ fn a_time_selects_the_rows_and_no_existing_table_is_written() {
         [json!([0, 1]), json!([]), json!([0, 2])]
     );
     assert_eq!(run_client(&node, &["tables"]).len(), 3);
+}
+
+#[test]
+fn a_snapshot_that_cannot_be_read_ends_the_command() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "3600000");
+    run_client(&node, &["create-table", "rows"]);
+    let positions = ["1", "2", "3"].map(|key| put_row(&node, &["rows", key, "0"]));
+    drop(node);
+    let node = store.start_node(LIVE, "100");
+    store.wait_for_checkpoint(&positions[2]);
+    drop(node);
+    for path in store.list_paths("archive") {
+        store.write_object(&path, vec![0; store.read_object(&path).len()]);
+    }
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["tables"]);
+    let arguments = ["restore-table", "rows", "--as", "copy", "--at-position"];
+    node.run_client(&[&arguments[..], &["1000000000"]].concat()).expect_exit_code(1).expect_error("past the end");
+    let output = node.run_client(&[&arguments[..], &[&positions[0].to_string(), "--timeout-ms", "3000"]].concat());
+    output.expect_exit_code(1).expect_error("archive/");
+}
+
+#[test]
+fn an_index_whose_build_later_failed_does_not_stop_the_copy() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "rows"]);
+    let puts = (0..1000).map(|key| json!({"op": "put", "table": "rows", "key": key, "value": {"n": key.min(998)}}));
+    let transaction = json!({ "mutations": Vec::from_iter(puts) }).to_string();
+    let output = Output::collect(&mut node.create_client_command(&["transaction", "--json"]), transaction.as_bytes());
+    let build_start = (output.parse_lines()[0]["position"].as_u64().unwrap() + 1).to_string();
+    node.run_client(&["create-index", "rows", "by_n", "n", "--unique"]).expect_error("cannot be built");
+    let output = node.run_client(&["restore-table", "rows", "--as", "copy", "--at-position", &build_start]);
+    assert!(output.expect_exit_code(0).stderr.contains("index \"by_n\" was still being built"));
+    assert_eq!(scan_rows(&node, &["copy"]), scan_rows(&node, &["rows"]));
 }

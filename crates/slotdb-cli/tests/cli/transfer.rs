@@ -281,12 +281,12 @@ fn killed_import_resumes_and_writes_each_row_once() {
 }
 
 impl Fixture {
-    fn write_numbered_rows(&self, row_count: usize) {
+    pub fn write_numbered_rows(&self, row_count: usize) {
         let text: String = (0..row_count).map(|id| format!("{{\"id\":{id}}}\n")).collect();
         std::fs::write(self.directory.path().join("rows.jsonl"), text).unwrap();
     }
 
-    fn recreate_table(&self, table: &str) {
+    pub fn recreate_table(&self, table: &str) {
         self.run_command(&format!("drop-table {table}")).expect_exit_code(0);
         self.run_command(&format!("create-table {table}")).expect_exit_code(0);
     }
@@ -318,7 +318,7 @@ fn import_fails_if_its_table_is_replaced_while_it_runs() {
     fixture.recreate_table("t");
     kill_process(Pid::from_child(&import), Signal::CONT).unwrap();
     let output = import.wait_with_output().unwrap();
-    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert_eq!(output.status.code(), Some(4), "{output:?}");
     // Without --replace, this also fails if it repeats a batch that went into the new table.
     fixture.run_command("import t rows.jsonl --key id").expect_exit_code(0);
     assert_eq!(fixture.export_table("t").stdout.lines().count(), ROW_COUNT);

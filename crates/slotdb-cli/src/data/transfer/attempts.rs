@@ -6,24 +6,40 @@
 //!
 //! A batch counts only if it committed after the table's creation; an earlier one went into a dropped table.
 //!
+//! Databases share the file, because a cut-over changes the database's id but keeps its idempotency keys. An import
+//! that finishes or restarts ends only the attempts of its own database.
+//!
 //! Invariant: an attempt sends its batches in order, and only the first [`WINDOW_BATCHES`] of those
 //! that it has not seen commit.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use futures::future::try_join_all;
 use slotdb::{Database, Position};
 
 pub const WINDOW_BATCHES: usize = 128;
 
-/// The attempts at one import, each on a line of `ID:TABLE_POSITION`. The file is locked while this exists.
+/// Starts the line `end:DATABASE_ID`.
+const END_PREFIX: &str = "end:";
+
+/// The attempts at one import, each on a line of `ID:TABLE_POSITION:DATABASE_ID`. It is only appended to, and is locked
+/// while this exists.
 pub struct StateFile {
     path: PathBuf,
     file: File,
+    text: String,
+    database_id: String,
+}
+
+struct Attempt<'a> {
+    id: AttemptId,
+    table_position: Position,
+    database_id: &'a str,
 }
 
 #[derive(Clone)]
@@ -37,7 +53,7 @@ impl AttemptId {
 
 impl StateFile {
     /// `fingerprint` identifies the table and the rows.
-    pub fn open(directory: Option<PathBuf>, fingerprint: u128) -> anyhow::Result<Self> {
+    pub fn open(directory: Option<PathBuf>, fingerprint: u128, database_id: String) -> anyhow::Result<Self> {
         let directory = directory
             .or_else(|| Some(Path::new(&std::env::var_os("XDG_STATE_HOME")?).join("slotdb")))
             .or_else(|| Some(std::env::home_dir()?.join(".local/state/slotdb")))
@@ -48,38 +64,39 @@ impl StateFile {
             let file = File::options().read(true).append(true).create(true).open(&path)?;
             File::open(&directory)?.sync_all().map(|()| file)
         };
-        let file = open_file().with_context(|| format!("cannot create {}; pass --state-directory", path.display()))?;
+        let mut file =
+            open_file().with_context(|| format!("cannot create {}; pass --state-directory", path.display()))?;
         file.try_lock()
             .map_err(|error| anyhow!("cannot lock {}: {error}; is the same import running?", path.display()))?;
-        Ok(Self { path, file })
+        ensure!(file.metadata()?.nlink() > 0, "another run of the same import has just finished");
+        let mut text = String::new();
+        file.read_to_string(&mut text).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self { path, file, text, database_id })
     }
 
-    pub fn clear_attempts(&mut self) -> anyhow::Result<()> {
-        Ok(self.file.set_len(0)?)
+    /// Later runs in this database ignore every attempt so far, and those in other databases ignore its own.
+    pub fn end_attempts(&mut self) -> anyhow::Result<()> {
+        self.append_line(&format!("{END_PREFIX}{}", self.database_id))
     }
 
     /// The indexes of the batches that no recorded attempt has committed, or can still commit, into the table
     /// that was created at `table_position`.
     pub async fn find_remaining_batches(
-        &mut self,
+        &self,
         database: &Database,
         batch_count: usize,
         table_position: Position,
     ) -> anyhow::Result<BTreeSet<usize>> {
-        let mut text = String::new();
-        self.file.read_to_string(&mut text).with_context(|| format!("cannot read {}", self.path.display()))?;
         // `Position(0)` stands for a batch that has not committed.
         let mut commit_positions = vec![Position(0); batch_count];
         let list_remaining = |commit_positions: &[Position], table_position: Position| -> Vec<usize> {
             (0..batch_count).filter(|index| commit_positions[*index] <= table_position).collect()
         };
-        for line in text.split_whitespace() {
-            // An attempt whose line is incomplete sent nothing.
-            let (id, position_text) = line.split_once(':').unwrap_or((line, ""));
-            let attempt_id = AttemptId(id.to_owned());
-            let planned_indexes = list_remaining(&commit_positions, Position(position_text.parse().unwrap_or(0)));
+        let own_end = format!("{END_PREFIX}{}", self.database_id);
+        for attempt in list_open_attempts(self.text.rsplit(&own_end).next().unwrap_or_default()) {
+            let planned_indexes = list_remaining(&commit_positions, attempt.table_position);
             for window in planned_indexes.chunks(WINDOW_BATCHES) {
-                let keys: Vec<String> = window.iter().map(|index| attempt_id.create_idempotency_key(*index)).collect();
+                let keys: Vec<String> = window.iter().map(|index| attempt.id.create_idempotency_key(*index)).collect();
                 let verdicts = try_join_all(keys.iter().map(|key| database.resolve_key(key))).await?;
                 // The attempt never saw this window's first batch commit, so it sent none past the window.
                 if !verdicts.iter().any(slotdb::Verdict::is_committed) {
@@ -95,14 +112,41 @@ impl StateFile {
 
     pub fn begin_attempt(&mut self, table_position: Position) -> anyhow::Result<AttemptId> {
         let id = format!("{:032x}", rand::random::<u128>());
-        // The leading line break ends a line that a crash left incomplete.
-        let result =
-            self.file.write_all(format!("\n{id}:{table_position}").as_bytes()).and_then(|()| self.file.sync_all());
-        result.with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.append_line(&format!("{id}:{table_position}:{}", self.database_id))?;
         Ok(AttemptId(id))
     }
 
-    pub fn remove_file(self) -> anyhow::Result<()> {
-        std::fs::remove_file(&self.path).with_context(|| format!("cannot remove {}", self.path.display()))
+    /// Removes the file unless another database has an unfinished import in it.
+    pub fn finish_import(mut self) -> anyhow::Result<()> {
+        self.end_attempts()?;
+        if list_open_attempts(&self.text).is_empty() {
+            std::fs::remove_file(&self.path).with_context(|| format!("cannot remove {}", self.path.display()))?;
+        }
+        Ok(())
     }
+
+    fn append_line(&mut self, line: &str) -> anyhow::Result<()> {
+        // The leading line break ends a line that a crash left incomplete.
+        let text = format!("\n{line}");
+        self.text += &text;
+        let result = self.file.write_all(text.as_bytes()).and_then(|()| self.file.sync_all());
+        result.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+}
+
+/// The attempts in `text` that their own database has not ended.
+fn list_open_attempts(text: &str) -> Vec<Attempt<'_>> {
+    let mut attempts: Vec<Attempt<'_>> = Vec::new();
+    for line in text.split_whitespace() {
+        if let Some(database_id) = line.strip_prefix(END_PREFIX) {
+            attempts.retain(|attempt| attempt.database_id != database_id);
+            continue;
+        }
+        // An attempt whose line is incomplete sent nothing.
+        let mut fields = line.split(':');
+        let [id, position_text, database_id] = std::array::from_fn(|_| fields.next().unwrap_or_default());
+        let table_position = Position(position_text.parse().unwrap_or(0));
+        attempts.push(Attempt { id: AttemptId(id.to_owned()), table_position, database_id });
+    }
+    attempts
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::Hash;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::builder::RangedU64ValueParser;
@@ -17,8 +17,8 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use slotdb::json::JsonKey;
 use slotdb::limits::{MAX_MUTATIONS, MAX_TTL_MS};
-use slotdb::model::MutationKind;
-use slotdb::{Database, Error, FailedCheck, FailureReason, RefusalReason};
+use slotdb::model::{Mutation, MutationKind, Transaction};
+use slotdb::{Database, FailedCheck, FailureReason, Outcome};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -26,14 +26,11 @@ use super::attempts::{AttemptId, StateFile, WINDOW_BATCHES};
 use super::create_progress_bar;
 use super::row::SourceRow;
 use super::source::{Source, SourceArgs};
-use crate::data::output::{Printer, format_key};
+use crate::data::output::{Incomplete, Printer, format_key};
+use crate::data::pinned_table::PinnedTable;
 
 /// A batch ends with the row that takes it to this size.
 pub(super) const BATCH_BYTES: usize = 256 << 10;
-/// How often a batch is sent again after an unknown outcome.
-const MAX_UNKNOWN_RETRY_COUNT: u32 = 5;
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 const CHANGED_FILE_MESSAGE: &str = "the file changed after it was checked";
 
 #[derive(clap::Args)]
@@ -83,18 +80,17 @@ struct Batch {
 }
 
 struct Writer<'a> {
-    database: &'a Database,
-    table: &'a str,
+    table: &'a PinnedTable<'a>,
     attempt_id: AttemptId,
     replaces_rows: bool,
     concurrency: usize,
 }
 
 pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
-    let table = args.table.as_str();
     let mut source = Source::open(args.source)?;
-    let has_table = database.list_tables().await?.iter().any(|info| *info.name == *table);
-    ensure!(has_table, "table {table:?} does not exist; create it with `slotdb create-table`");
+    let has_table = database.list_tables().await?.iter().any(|info| *info.name == *args.table);
+    ensure!(has_table, "table {:?} does not exist; create it with `slotdb create-table`", args.table);
+    let table = PinnedTable::open(database, &args.table).await?;
     let digests = check_rows(&mut source).context("nothing was imported")?;
     let mut summary = Summary { row_count: digests.iter().map(|digest| digest.row_count).sum(), ..Summary::default() };
     if args.dry_run {
@@ -103,29 +99,29 @@ pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Pr
     }
 
     let mut fingerprint = Xxh3::new();
-    (table, &digests).hash(&mut fingerprint);
-    let mut state_file = StateFile::open(args.state_directory, fingerprint.digest128())?;
+    (table.name, &digests).hash(&mut fingerprint);
+    let database_id = database.get_status().await?.database_id;
+    let mut state_file = StateFile::open(args.state_directory, fingerprint.digest128(), database_id)?;
     if args.restart {
-        state_file.clear_attempts()?;
+        state_file.end_attempts()?;
     }
-    let table_position = database.get_table_creation_position(table).await?;
+    let table_position = table.creation_position;
     let remaining = state_file.find_remaining_batches(database, digests.len(), table_position).await?;
     summary.resumed_count = summary.row_count - remaining.iter().map(|index| digests[*index].row_count).sum::<u64>();
     let writer = Writer {
-        database,
-        table,
+        table: &table,
         attempt_id: state_file.begin_attempt(table_position)?,
         replaces_rows: args.replace,
         concurrency: args.concurrency,
     };
-    // Not `context`: resolving a batch's unknown outcome is the next run's job, not the user's.
-    (writer.commit_batches(source, digests, remaining, &mut summary).await)
-        .map_err(|error| anyhow!("{error:#}\nthe import is incomplete; run it again to continue where it stopped"))?;
-    ensure!(
-        database.get_table_creation_position(table).await? == table_position,
-        "table {table:?} was dropped and created again during the import; run it again to send the dropped rows"
-    );
-    state_file.remove_file()?;
+    let result = async {
+        writer.commit_batches(source, digests, remaining, &mut summary).await?;
+        table.verify_identity().await?;
+        state_file.finish_import()
+    };
+    (result.await).map_err(|error| {
+        Incomplete::new(&error, "the import is incomplete; run it again to continue where it stopped")
+    })?;
     printer.print_item(&summary, format_summary)?;
     Ok(ExitCode::SUCCESS)
 }
@@ -225,9 +221,8 @@ impl Writer<'_> {
     /// Returns the numbers of written and of expired rows.
     async fn commit_batch(&self, batch: Batch) -> anyhow::Result<(u64, u64)> {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        let mut transaction =
-            self.database.transaction().idempotency_key(self.attempt_id.create_idempotency_key(batch.index));
-        let mut imported_count = 0;
+        let idempotency_key = Some(self.attempt_id.create_idempotency_key(batch.index));
+        let mut transaction = Transaction { idempotency_key, ..Transaction::default() };
         for row in batch.rows.iter().filter(|row| row.expires_at_ms.is_none_or(|time_ms| time_ms > now_ms)) {
             let (value, ttl_ms) =
                 (row.value.clone(), row.expires_at_ms.map(|time_ms| (time_ms - now_ms).min(MAX_TTL_MS)));
@@ -235,38 +230,18 @@ impl Writer<'_> {
                 true => MutationKind::Put { value, ttl_ms },
                 false => MutationKind::Create { value, ttl_ms },
             };
-            transaction = transaction.add_mutation(self.table, &row.key, kind);
-            imported_count += 1;
+            transaction.mutations.push(Mutation { table: self.table.name.into(), key: row.key.clone(), kind });
         }
+        let imported_count = transaction.mutations.len() as u64;
         let describe_batch = || format!("the batch that starts on line {}", batch.rows[0].line_number);
-        let verdict = commit_with_retries(|| transaction.clone().commit()).await.with_context(describe_batch)?;
-        if let Some(failed_check) = verdict.get_failed_check() {
+        let verdict = self.table.commit_transaction(transaction).await.with_context(describe_batch)?;
+        if let Outcome::Rejected(failed_check) = &verdict.outcome {
             let row = batch.rows.iter().find(|row| row.key == failed_check.key);
             let location = row.map_or_else(describe_batch, |row| format!("line {}", row.line_number));
             bail!("{location}: {}", describe_rejection(failed_check));
         }
         ensure!(verdict.is_committed(), "{} was aborted by another run of this import", describe_batch());
         Ok((imported_count, batch.digest.row_count - imported_count))
-    }
-}
-
-/// The idempotency key makes a repeat safe, even after an unknown outcome. An overloaded node is making
-/// progress and has applied nothing of a refused batch, so refusals for overload are retried without a limit.
-pub(super) async fn commit_with_retries<T, F>(mut commit: impl FnMut() -> F) -> Result<T, Error>
-where
-    F: Future<Output = Result<T, Error>>,
-{
-    let (mut unknown_count, mut retry_delay) = (0, FIRST_RETRY_DELAY);
-    loop {
-        match commit().await {
-            Err(Error::Refused(
-                RefusalReason::Overloaded | RefusalReason::LimitReached(_) | RefusalReason::QueueFull,
-            )) => {}
-            Err(Error::OutcomeUnknown { .. }) if unknown_count < MAX_UNKNOWN_RETRY_COUNT => unknown_count += 1,
-            result => return result,
-        }
-        tokio::time::sleep(retry_delay).await;
-        retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
     }
 }
 
@@ -284,27 +259,4 @@ fn format_summary(summary: &Summary) -> String {
     let notes = [(summary.resumed_count, "were committed by an earlier run"), (summary.expired_count, "had expired")];
     let notes = notes.iter().filter(|(count, _)| *count > 0).map(|(count, note)| format!("; {count} more {note}"));
     format!("imported {} rows{}", summary.imported_count, notes.collect::<String>())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::future::ready;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn only_refusals_for_overload_are_retried_without_a_limit() {
-        for (reason, expected) in [
-            (RefusalReason::Overloaded, Some(1001)),
-            (RefusalReason::QueueFull, Some(1001)),
-            (RefusalReason::Closed, None),
-        ] {
-            let mut send_count = 0;
-            let commit = || {
-                send_count += 1;
-                ready(if send_count > 1000 { Ok(send_count) } else { Err(Error::Refused(reason.clone())) })
-            };
-            assert_eq!(commit_with_retries(commit).await.ok(), expected, "{reason}");
-        }
-    }
 }

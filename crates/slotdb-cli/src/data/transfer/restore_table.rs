@@ -2,27 +2,32 @@
 //!
 //! The snapshot never changes, so every run has the same batches. Each batch has an idempotency key that names the
 //! new table, the snapshot and its index, so the database alone records the progress. A further key, committed
-//! before any batch, marks the new table as this copy's. No row is ever replaced. See `journal/table-restore.md`.
+//! before any batch, marks the new table as this copy's, and two around its creation let a rerun adopt a table that
+//! has no mark yet. No row is ever replaced. See `journal/table-restore.md`.
 
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::builder::RangedU64ValueParser;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use slotdb::json::JsonKey;
 use slotdb::limits::MAX_MUTATIONS;
-use slotdb::model::MutationKind;
+use slotdb::model::{Mutation, MutationKind, Query, Transaction};
 use slotdb::{
-    Consistency, Database, Error, IndexDefinition, IndexInfo, KeyRange, Page, Pages, Position, RefusalReason, Row,
-    Scan, TableInfo,
+    Consistency, Database, Error, IndexDefinition, IndexInfo, KeyRange, Outcome, Page, Pages, Position, RefusalReason,
+    Row, Scan, TableInfo, Value,
 };
+use slotdb_format::wire::Refusal;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::attempts::WINDOW_BATCHES;
 use super::create_progress_bar;
-use super::import::{BATCH_BYTES, commit_with_retries};
-use crate::data::output::{Printer, format_key};
+use super::import::BATCH_BYTES;
+use crate::data::output::{EXIT_NEGATIVE, Incomplete, Printer, format_key, print_message};
+use crate::data::pinned_table::PinnedTable;
 use crate::data::read::SnapshotArgs;
+use crate::data::retries::commit_with_retries;
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("point").args(["at_position", "at_time"]).required(true)))]
@@ -49,6 +54,8 @@ struct Summary {
     /// Rows of the batches that an earlier run committed.
     resumed_count: u64,
     index_count: usize,
+    /// Rows whose JSON text only format 1 accepted. The copy has that text as bytes.
+    converted_count: u64,
 }
 
 /// A table at one position.
@@ -61,9 +68,7 @@ struct Source {
 
 /// The new table.
 struct Destination<'a> {
-    database: &'a Database,
-    table: &'a str,
-    creation_position: Position,
+    table: PinnedTable<'a>,
     /// The key that marks the table as this copy's. The keys of the batches extend it.
     idempotency_key: String,
     is_resumed: bool,
@@ -74,46 +79,80 @@ pub async fn restore_table(
     database: &Database,
     printer: &mut Printer,
 ) -> anyhow::Result<ExitCode> {
+    if let Some(position) = args.snapshot.at_position {
+        let last_position = database.query(Query::Tables).await?.position;
+        ensure!(position <= last_position.0, "position {position} is past the end of the log, {last_position}");
+    }
     let source = Source::open(database, &args.snapshot.apply_to(database), &args.table).await?;
     let destination = Destination::open(database, &args.destination, &source).await?;
-    // Not `context`: resolving a batch's unknown outcome is the next run's job, not the user's.
     let summary = copy_table(&source, &destination, args.concurrency).await.map_err(|error| {
-        anyhow!("{error:#}\ntable {:?} is incomplete; run the command again to continue, or drop it", args.destination)
+        let name = &args.destination;
+        Incomplete::new(
+            &error,
+            &format!("the copy into table {name:?} is incomplete; run the command again to continue"),
+        )
     })?;
-    printer.print_item(&summary, |Summary { position, row_count, resumed_count, index_count }| {
+    printer.print_item(&summary, |Summary { position, row_count, resumed_count, index_count, .. }| {
         let note = (*resumed_count > 0).then(|| format!("; an earlier run had committed {resumed_count} of the rows"));
         format!(
             "restored {row_count} rows and {index_count} indexes as of position {position}{}",
             note.unwrap_or_default()
         )
     })?;
-    Ok(ExitCode::SUCCESS)
+    Ok(if summary.converted_count == 0 { ExitCode::SUCCESS } else { ExitCode::from(EXIT_NEGATIVE) })
 }
 
 async fn copy_table(source: &Source, destination: &Destination<'_>, concurrency: usize) -> anyhow::Result<Summary> {
-    let (database, mut summary) = (destination.database, Summary { position: source.position, ..Summary::default() });
+    let (database, mut summary) =
+        (destination.table.database, Summary { position: source.position, ..Summary::default() });
     let progress = create_progress_bar(None, "restoring {spinner} {human_pos} rows {per_sec:0} {elapsed}")?;
     let pages = source.snapshot.scan_incrementally(Scan::new(&source.table.name, KeyRange::all()));
     let batches = read_batches(database, pages).enumerate();
-    let results = batches.map(async |(batch_index, rows)| destination.commit_batch(batch_index, rows?).await);
+    let results = batches.map(async |(batch_index, rows)| {
+        let mut rows = rows?;
+        let (row_count, converted_count) = (rows.len() as u64, convert_invalid_values(&mut rows));
+        destination.commit_batch(batch_index, rows).await.map(|is_resumed| (row_count, converted_count, is_resumed))
+    });
     let mut results = std::pin::pin!(results.buffer_unordered(concurrency));
-    while let Some((row_count, is_resumed)) = results.try_next().await? {
+    while let Some((row_count, converted_count, is_resumed)) = results.try_next().await? {
+        summary.converted_count += converted_count;
         summary.row_count += row_count;
         summary.resumed_count += if is_resumed { row_count } else { 0 };
         progress.inc(row_count);
     }
     // After the rows, so that no batch can pass the limit on the size of its index entries.
-    for IndexInfo { name, paths, is_unique, .. } in
+    for IndexInfo { name, paths, is_unique, is_ready, .. } in
         source.table.indexes.iter().filter(|index| index.build_error.is_none())
     {
         let index = IndexDefinition::new(name, paths);
         let index = if *is_unique { index.unique() } else { index };
-        commit_with_retries(|| database.create_index(destination.table, index.clone())).await?;
-        summary.index_count += 1;
+        destination.table.verify_identity().await?;
+        match commit_with_retries(|| database.create_index(destination.table.name, index.clone())).await {
+            Ok(()) => summary.index_count += 1,
+            Err(Error::InvalidInput(error)) if !is_ready => {
+                print_message(format_args!("index {name:?} was still being built at that point, and fails: {error}"));
+            }
+            Err(error) => return Err(error.into()),
+        }
     }
-    let creation_position = database.get_table_creation_position(destination.table).await?;
-    ensure!(creation_position == destination.creation_position, "the table was dropped and created again meanwhile");
+    destination.table.verify_identity().await?;
     Ok(summary)
+}
+
+/// Turns each JSON value that a write cannot carry into bytes, and returns their number.
+fn convert_invalid_values(rows: &mut [Row]) -> u64 {
+    let mut converted_count = 0;
+    for row in rows {
+        if let (Value::Json(text), Err(error)) = (&row.value, row.value.validate()) {
+            let key = format_key(&JsonKey(row.key.clone()));
+            print_message(format_args!(
+                "row {key} is copied as bytes, because its JSON is no longer accepted: {error}"
+            ));
+            row.value = Value::Bytes(text.clone());
+            converted_count += 1;
+        }
+    }
+    converted_count
 }
 
 impl Source {
@@ -129,55 +168,85 @@ impl Source {
 }
 
 impl<'a> Destination<'a> {
-    async fn open(database: &'a Database, table: &'a str, source: &Source) -> anyhow::Result<Self> {
+    async fn open(database: &'a Database, name: &'a str, source: &Source) -> anyhow::Result<Self> {
+        let snapshot_id = format!("{}:{}", source.creation_position, source.position);
+        let creation_key = find_creation_key(database, name, &snapshot_id).await?;
+        let existing = database.list_tables().await?.into_iter().find(|info| *info.name == *name);
+        let own_position = match existing {
+            Some(_) => None,
+            None => {
+                commit_key(database, &creation_key).await?;
+                Some(commit_with_retries(|| database.create_table(name, source.table.options)).await?)
+            }
+        };
+        let table = PinnedTable::open(database, name).await?;
+        let idempotency_key = format!("restore-table:{}:{snapshot_id}", table.creation_position);
         // Creating a table that exists has no effect, so only its creation position shows who created it.
-        let own_position = match database.list_tables().await?.iter().any(|info| *info.name == *table) {
-            true => None,
-            false => Some(database.create_table(table, source.table.options).await?),
-        };
-        let creation_position = database.get_table_creation_position(table).await?;
-        let idempotency_key =
-            format!("restore-table:{creation_position}:{}:{}", source.creation_position, source.position);
-        let is_resumed = own_position != Some(creation_position);
-        let is_marked = match is_resumed {
-            true => database.lookup_key(&idempotency_key).await?.is_some_and(|verdict| verdict.is_committed()),
-            false => commit_with_retries(|| database.transaction().idempotency_key(&idempotency_key).commit())
-                .await?
-                .is_committed(),
-        };
-        ensure!(
-            is_marked,
-            "table {table:?} exists, and is not a copy of table {:?} at position {}; choose another name, or drop it",
-            source.table.name,
-            source.position
-        );
-        Ok(Self { database, table, creation_position, idempotency_key, is_resumed })
+        let is_resumed = own_position != Some(table.creation_position);
+        if is_resumed && find_commit(database, &idempotency_key).await?.is_none() {
+            let announced_position = find_commit(database, &creation_key).await?;
+            ensure!(
+                announced_position.is_some_and(|position| position < table.creation_position)
+                    && existing.is_none_or(|info| info.options == source.table.options && info.indexes.is_empty())
+                    && database.scan(Scan::new(name, KeyRange::all()).limit(1)).await?.rows.is_empty(),
+                "table {name:?} exists, and is not a copy of table {:?} at position {}; choose another name, or drop it",
+                source.table.name,
+                source.position
+            );
+        }
+        commit_key(database, &idempotency_key).await?;
+        commit_key(database, &format!("{creation_key}:end")).await?;
+        Ok(Self { table, idempotency_key, is_resumed })
     }
 
-    /// Returns the number of `rows`, and whether an earlier run has committed them.
-    async fn commit_batch(&self, batch_index: usize, rows: Vec<Row>) -> anyhow::Result<(u64, bool)> {
-        let (idempotency_key, row_count) = (format!("{}:{batch_index}", self.idempotency_key), rows.len() as u64);
-        if self.is_resumed
-            && self.database.lookup_key(&idempotency_key).await?.is_some_and(|verdict| verdict.is_committed())
-        {
-            return Ok((row_count, true));
+    /// Returns whether an earlier run has committed the batch.
+    async fn commit_batch(&self, batch_index: usize, rows: Vec<Row>) -> anyhow::Result<bool> {
+        let idempotency_key = format!("{}:{batch_index}", self.idempotency_key);
+        if self.is_resumed && find_commit(self.table.database, &idempotency_key).await?.is_some() {
+            return Ok(true);
         }
-        let mut transaction = self.database.transaction().idempotency_key(idempotency_key);
-        for Row { key, value, expires_at, .. } in rows {
+        let mutations = rows.into_iter().map(|Row { key, value, expires_at, .. }| {
             let kind = match expires_at {
                 Some(expires_at) => MutationKind::CreateUntil { value, expires_at },
                 None => MutationKind::Create { value, ttl_ms: None },
             };
-            transaction = transaction.add_mutation(self.table, key, kind);
+            Mutation { table: self.table.name.into(), key, kind }
+        });
+        let transaction =
+            Transaction { checks: Vec::new(), mutations: mutations.collect(), idempotency_key: Some(idempotency_key) };
+        match self.table.commit_transaction(transaction).await?.outcome {
+            Outcome::Committed => Ok(false),
+            Outcome::Rejected(failed_check) => {
+                let key = format_key(&JsonKey(failed_check.key));
+                bail!("another writer has created row {key} in the new table; delete that row, or drop the table")
+            }
+            _ => bail!("batch {batch_index} was aborted; drop the table"),
         }
-        let verdict = commit_with_retries(|| transaction.clone().commit()).await?;
-        if let Some(failed_check) = verdict.get_failed_check() {
-            let key = format_key(&JsonKey(failed_check.key.clone()));
-            bail!("another writer has created row {key} in the new table, so this copy cannot be completed");
-        }
-        ensure!(verdict.is_committed(), "batch {batch_index} was aborted, so this copy cannot be completed");
-        Ok((row_count, false))
     }
+}
+
+/// The key that announces the next creation of table `name` as a copy of `snapshot_id`. With the suffix `:end` it
+/// records that the table has its mark, after which no other table of that name is adopted.
+async fn find_creation_key(database: &Database, name: &str, snapshot_id: &str) -> Result<String, Error> {
+    let mut generation = 0;
+    loop {
+        let key = format!("restore-table:{:032x}:{snapshot_id}:{generation}", xxh3_128(name.as_bytes()));
+        if find_commit(database, &format!("{key}:end")).await?.is_none() {
+            return Ok(key);
+        }
+        generation += 1;
+    }
+}
+
+async fn find_commit(database: &Database, idempotency_key: &str) -> Result<Option<Position>, Error> {
+    let verdict = database.lookup_key(idempotency_key).await?;
+    Ok(verdict.filter(|verdict| verdict.is_committed()).map(|verdict| verdict.position))
+}
+
+async fn commit_key(database: &Database, idempotency_key: &str) -> anyhow::Result<()> {
+    let verdict = commit_with_retries(|| database.transaction().idempotency_key(idempotency_key).commit()).await?;
+    ensure!(verdict.is_committed(), "idempotency key {idempotency_key:?} was aborted; choose another name");
+    Ok(())
 }
 
 /// The boundaries depend on the rows alone. Those of pages also depend on how a node stores them.
@@ -199,14 +268,31 @@ fn read_batches(database: &Database, pages: Pages) -> impl Stream<Item = Result<
 }
 
 /// A node's replay of the log can outlast any timeout, and continues when its read is repeated.
-/// So `read` is repeated for as long as the nodes answer other reads.
+/// So `read` is repeated for as long as the nodes answer other reads, unless they refuse it twice in a row.
 async fn read_history<T>(database: &Database, mut read: impl AsyncFnMut() -> Result<T, Error>) -> Result<T, Error> {
+    let (refusal_text, mut was_refused) = (Refusal::Unavailable(String::new()).to_string(), false);
     loop {
-        match read().await {
-            Err(Error::Refused(RefusalReason::Unavailable(cause))) if database.list_tables().await.is_ok() => {
-                eprintln!("still reading the history: {cause}");
-            }
-            result => return result,
+        let result = read().await;
+        let Err(Error::Refused(RefusalReason::Unavailable(cause))) = &result else { return result };
+        let is_refused = cause.contains(&refusal_text);
+        if is_refused && was_refused || database.list_tables().await.is_err() {
+            return result;
         }
+        was_refused = is_refused;
+        print_message(format_args!("still reading the history: {cause}"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn json_that_only_format_1_accepted_keeps_its_text_as_bytes() {
+        let create_row = |value| Row { key: 1.into(), value, version: Position(1), expires_at: None };
+        let (valid, invalid) = (r#""\ud83d\ude00""#, r#""\ud83d""#);
+        let mut rows = [Value::Json(valid.into()), Value::Json(invalid.into())].map(create_row);
+        assert_eq!(convert_invalid_values(&mut rows), 1);
+        assert_eq!(rows.map(|row| row.value), [Value::Json(valid.into()), Value::Bytes(invalid.into())]);
     }
 }

@@ -1,0 +1,93 @@
+//! A table that a command writes in several transactions.
+//!
+//! A transaction names its table, and a drop can give that name to another table at any moment. So each one checks an
+//! empty range at a position where the name still referred to the pinned table. The leader fails that check after a
+//! drop, and also once the position has left its memory; the position is then verified again.
+
+use std::cell::Cell;
+
+use anyhow::{bail, ensure};
+use slotdb::model::{Operation, Query, QueryResult, Transaction};
+use slotdb::{Acknowledgement, Check, Database, Error, FailureReason, KeyRange, KeyVerdict, Outcome, Position};
+
+use super::retries::{MAX_UNKNOWN_RETRY_COUNT, commit_with_retries, retry_overloaded};
+
+pub struct PinnedTable<'a> {
+    pub database: &'a Database,
+    pub name: &'a str,
+    pub creation_position: Position,
+    verified_position: Cell<Position>,
+}
+
+impl<'a> PinnedTable<'a> {
+    pub async fn open(database: &'a Database, name: &'a str) -> anyhow::Result<Self> {
+        let creation_position = database.get_table_creation_position(name).await?;
+        let table = Self { database, name, creation_position, verified_position: Cell::new(creation_position) };
+        table.verify_identity().await?;
+        Ok(table)
+    }
+
+    /// Fails if the table has been dropped.
+    pub async fn verify_identity(&self) -> anyhow::Result<()> {
+        let response = self.database.query(Query::TableCreation { table: self.name.into() }).await?;
+        ensure!(
+            response.result == QueryResult::TableCreation(self.creation_position),
+            "table {:?} was dropped and created again meanwhile",
+            self.name
+        );
+        self.record_verified_position(response.position);
+        Ok(())
+    }
+
+    /// Decides `transaction`, which has no range check, in this table or not at all. If its idempotency key has a
+    /// verdict already, returns that one. Only a commit uses the key. An invalid transaction is an error.
+    pub async fn commit_transaction(&self, transaction: Transaction) -> anyhow::Result<KeyVerdict> {
+        let mut abort_count = 0;
+        loop {
+            let verdict = self.send_transaction(transaction.clone()).await?;
+            match (&verdict.outcome, &transaction.idempotency_key) {
+                (Outcome::Committed, _) => {
+                    self.record_verified_position(verdict.position);
+                    return Ok(verdict);
+                }
+                (Outcome::Invalid(error), _) => return Err(Error::from(error.clone()).into()),
+                (Outcome::Aborted, _) if abort_count < MAX_UNKNOWN_RETRY_COUNT => abort_count += 1,
+                (Outcome::Aborted, _) => bail!("a transaction timed out {} times, and was aborted", abort_count + 1),
+                // The rejection of an attempt whose key is used names no table.
+                (Outcome::Rejected(check), Some(idempotency_key)) if check.table.is_empty() => {
+                    if let Some(first_verdict) = self.database.lookup_key(idempotency_key).await? {
+                        return Ok(first_verdict);
+                    }
+                }
+                (Outcome::Rejected(check), _) if check.reason == FailureReason::RangeChanged => {
+                    self.verify_identity().await?;
+                }
+                (Outcome::Rejected(_), _) => return Ok(verdict),
+            }
+        }
+    }
+
+    /// Resolves an unknown outcome, so the verdict is that of this one intent.
+    async fn send_transaction(&self, mut transaction: Transaction) -> Result<KeyVerdict, Error> {
+        let (range, position) = (KeyRange::between(0, 0), self.verified_position.get());
+        transaction.checks.push(Check::RangeUnchanged { table: self.name.into(), index: None, range, position });
+        let operation = match transaction.idempotency_key {
+            Some(_) => Operation::Attempt(transaction),
+            None => Operation::Transaction(transaction),
+        };
+        match retry_overloaded(|| async { self.database.submit(operation.clone()).await.result }).await {
+            Ok(Acknowledgement::Decided(slotdb::model::Verdict { position, outcome, results })) => {
+                Ok(KeyVerdict { position, outcome, results })
+            }
+            Ok(Acknowledgement::Stored) => unreachable!("only an insert takes the direct path"),
+            Err(Error::OutcomeUnknown { intent_id, .. }) => {
+                commit_with_retries(|| self.database.resolve_intent(intent_id)).await.map(KeyVerdict::from)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn record_verified_position(&self, position: Position) {
+        self.verified_position.set(position.max(self.verified_position.get()));
+    }
+}
