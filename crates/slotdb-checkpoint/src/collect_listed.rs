@@ -47,7 +47,7 @@ pub(crate) async fn delete_numbered_objects(
 }
 
 /// `None` for an object that this database did not write, such as one of a database under a nested prefix.
-fn parse_number(directory: &str, path: &str) -> Option<u64> {
+pub(crate) fn parse_number(directory: &str, path: &str) -> Option<u64> {
     let name = path.strip_prefix(directory)?.strip_prefix('/').filter(|name| !name.contains('/'))?;
     name.get(..NUMBER_WIDTH)?.parse().ok()
 }

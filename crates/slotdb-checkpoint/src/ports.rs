@@ -62,9 +62,7 @@ pub enum StorageError {
     Missing { path: String },
     #[error("object {path} cannot be read: {source}")]
     Damaged { path: String, source: DecodeError },
-    #[error(
-        "a backup or restore into this prefix has not finished; if it has stopped, delete the prefix and run it again"
-    )]
+    #[error("a backup or restore into this prefix has not finished; if it has stopped, run it again into a new prefix")]
     IncompleteCopy,
     #[error(transparent)]
     Log(#[from] LogError),

@@ -25,14 +25,15 @@ pub async fn publish_record(
     move_floor(bucket, create_record(bucket, record).await?, floor_condition).await
 }
 
-/// As [`publish_record`], but returns `None` if the object holds another checkpoint. Where numbers may be skipped,
+/// As [`publish_record`], but reads the object back, and returns `None` if it holds another checkpoint. Where numbers may be skipped,
 /// that one may be derived from an older parent than `record` is.
 pub async fn publish_own_record(
     bucket: &impl CheckpointBucket,
     record: CheckpointRecord,
     floor_condition: PutCondition,
 ) -> Result<Option<Publication>, StorageError> {
-    match create_record(bucket, record.clone()).await?.encode() == record.encode() {
+    create_record(bucket, record.clone()).await?;
+    match read_record(bucket, record.number).await?.encode() == record.encode() {
         true => move_floor(bucket, record, floor_condition).await,
         false => Ok(None),
     }

@@ -1,12 +1,18 @@
-//! Finding published checkpoints. No function here lists or writes.
+//! Finding published checkpoints. No function here writes.
 
-use slotdb_format::ids::CheckpointNumber;
+use std::pin::pin;
+
+use futures::TryStreamExt;
+use slotdb_format::ids::{CheckpointNumber, SlotNumber};
 use slotdb_format::log::{Floor, LogPoint};
 use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_lsm::table::TABLE_DIRECTORY;
 
+use crate::archive::ARCHIVE_DIRECTORY;
+use crate::collect_listed::parse_number;
 use crate::ports::{CheckpointBucket, StorageError};
 use crate::record::{CheckpointRecord, INCOMPLETE_COPY};
-use crate::retained::{RetainedCheckpoint, get_checkpoint_path};
+use crate::retained::{CHECKPOINT_DIRECTORY, RetainedCheckpoint, get_checkpoint_path};
 
 /// Each further attempt means that a checkpoint was collected between two consecutive requests.
 const MAX_READ_ATTEMPTS: usize = 8;
@@ -37,6 +43,42 @@ pub async fn read_newest(bucket: &impl CheckpointBucket) -> Result<Newest, Stora
         }
     }
     Err(StorageError::Unavailable(format!("the newest checkpoint was collected {MAX_READ_ATTEMPTS} times in a row")))
+}
+
+/// Fails if the floor is lost, which [`read_newest`] takes for checkpoint 0. A process calls this before it uses a prefix.
+pub async fn require_floor(bucket: &impl CheckpointBucket) -> Result<(), StorageError> {
+    let path = ObjectName::Floor.to_string();
+    let is_absent = async || bucket.get_object(&path).await.map(|object| object.is_none());
+    // The first floor may land between the two reads.
+    if is_absent().await? && has_published_floor(bucket).await? && is_absent().await? {
+        return Err(StorageError::Missing { path });
+    }
+    Ok(())
+}
+
+/// Whether the prefix has objects that a database without a floor cannot have. Until its first floor lands, a database
+/// has its whole log, and no checkpoint but the first.
+async fn has_published_floor(bucket: &impl CheckpointBucket) -> Result<bool, StorageError> {
+    let has_object = async |directory: &str, min_number: u64| {
+        let mut objects = pin!(bucket.list_objects(directory, None));
+        while let Some(object) = objects.try_next().await? {
+            if parse_number(directory, &object.path).is_some_and(|number| number >= min_number) {
+                return Ok(true);
+            }
+        }
+        Ok::<_, StorageError>(false)
+    };
+    let first_slot_path = ObjectName::Slot(SlotNumber(0)).to_string();
+    if bucket.get_object(&first_slot_path).await?.is_some() {
+        return has_object(CHECKPOINT_DIRECTORY, 2).await;
+    }
+    let (has_checkpoint, has_table, has_archive) = futures::try_join!(
+        has_object(CHECKPOINT_DIRECTORY, 0),
+        has_object(TABLE_DIRECTORY, 0),
+        has_object(ARCHIVE_DIRECTORY, 0)
+    )?;
+    // A new database may have written its first slot and these objects since that slot was read.
+    Ok((has_checkpoint || has_table || has_archive) && bucket.get_object(&first_slot_path).await?.is_none())
 }
 
 /// The floor, and the condition under which it may be replaced.

@@ -15,7 +15,11 @@ pub struct BucketArgs {
 
 impl BucketArgs {
     pub fn open_bucket(&self) -> Result<Bucket, BucketError> {
-        Bucket::open(&BucketOptions { endpoint: self.endpoint.clone(), ..BucketOptions::new(&self.bucket) })
+        Bucket::open(&self.to_options())
+    }
+
+    pub fn to_options(&self) -> BucketOptions {
+        BucketOptions { endpoint: self.endpoint.clone(), ..BucketOptions::new(&self.bucket) }
     }
 }
 

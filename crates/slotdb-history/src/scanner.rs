@@ -102,12 +102,19 @@ impl<B: HistoryBucket> HistoryScanner<B> {
     /// Returns `None` at the end of the filter or of the log. A later call continues the log, as does a call after
     /// [`StorageError::Unavailable`] or after this future was dropped.
     pub async fn read_batch(&mut self) -> Result<Option<CommittedBatch>, StorageError> {
+        let mut missing_error = None;
         while !self.has_reached_end() {
             let batch = match self.read_from_source().await {
                 Ok(Some(batch)) if batch.get_head().position <= self.head.position => continue,
                 Ok(Some(batch)) => batch.copy_after(self.head.position),
                 Ok(None) => break,
                 Err(error @ (StorageError::Missing { .. } | StorageError::NotRetained { .. })) => {
+                    // Garbage collection deletes nothing that a checkpoint needs which is read afterwards.
+                    if matches!(error, StorageError::Missing { .. })
+                        && missing_error.replace(error.clone()).is_some_and(|earlier| earlier == error)
+                    {
+                        return Err(error);
+                    }
                     let newest = read_newest(&self.client).await?.record;
                     if newest.number == self.newest.number {
                         return Err(error);

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::DatabaseSeal;
 use slotdb_net::NetError;
-use slotdb_store::maintenance::is_backup;
+use slotdb_store::maintenance::{PrefixKind, classify_prefix};
 use slotdb_store::{Bucket, ObjectClient};
 
 use crate::{NodeError, NodeOptions};
@@ -60,10 +60,10 @@ impl Identity {
     }
 }
 
-/// Fails if `bucket` holds a backup.
+/// Fails if `bucket` holds a backup or an unfinished copy.
 pub async fn refuse_backup(bucket: &Bucket) -> Result<(), NodeError> {
     let client = ObjectClient::new(bucket.get_object_store());
-    if is_backup(&client).await.map_err(|error| NodeError::from_bucket(bucket, &error))? {
+    if classify_prefix(&client).await.map_err(|error| NodeError::from_bucket(bucket, &error))? == PrefixKind::Backup {
         let url = bucket.get_url();
         return Err(NodeError::InvalidOptions(format!(
             "{url} holds a backup, which a node would change; run `slotdb restore --bucket {url} --to NEW_URL`, and \

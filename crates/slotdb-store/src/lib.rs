@@ -24,7 +24,7 @@ pub use bucket::{
 pub use config::StorageConfig;
 pub use history::{HistoryScanner, LogScanner, recover_state};
 pub use object_client::ObjectClient;
-pub use seal::seal_database;
+pub use seal::{read_seal, seal_database};
 pub use service::CheckpointService;
 pub use sizes::estimate_sizes;
 pub use slotdb_checkpoint::StorageError;

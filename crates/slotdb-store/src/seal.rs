@@ -4,7 +4,7 @@
 //! from committing, and makes every later candidate read the seal. See `journal/database-identity.md`.
 
 use futures::TryStreamExt;
-use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest};
+use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError, read_newest, require_floor};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{DatabaseSeal, Slot};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest};
@@ -32,7 +32,7 @@ pub async fn seal_database(
         return Err(StorageError::InvalidArgument(message));
     }
     // A database that cannot be read is left unchanged.
-    read_newest(client).await?;
+    read_seal(client).await?;
     close_direct_path(client).await?;
     loop {
         // A seal counts once a reader has verified it, since a late one may be a stray below the floor.
@@ -55,6 +55,17 @@ pub async fn seal_database(
     }
 }
 
+/// The seal of the database, if it had one before the call. It writes nothing.
+pub async fn read_seal(client: &ObjectClient) -> Result<Option<DatabaseSeal>, StorageError> {
+    require_floor(client).await?;
+    loop {
+        match read_to_end(client).await {
+            Err(StorageError::NotRetained { .. }) => {}
+            result => return Ok(result?.get_seal().map(|(_, seal)| seal.clone())),
+        }
+    }
+}
+
 fn is_live_epoch_zonal(tail: &LogTail) -> bool {
     tail.get_live_epoch().is_some_and(|epoch| epoch.zonal.is_some())
 }
@@ -63,9 +74,7 @@ fn is_live_epoch_zonal(tail: &LogTail) -> bool {
 /// acknowledged was in the inbox before this returns.
 async fn close_direct_path(client: &ObjectClient) -> Result<(), StorageError> {
     loop {
-        // The objects have no gaps and are never deleted.
-        let count_object = async |count, _| Ok(count + 1);
-        let object_count: u64 = client.list_objects("aborts", None).try_fold(0, count_object).await?;
+        let object_count = count_abort_lists(client).await?;
         let path = ObjectName::AbortList(object_count.saturating_sub(1)).to_string();
         let latest = if object_count == 0 { None } else { client.get_object(&path).await? };
         if object_count > 0 && latest.is_none() {
@@ -75,6 +84,16 @@ async fn close_direct_path(client: &ObjectClient) -> Result<(), StorageError> {
         let Some(request) = request.map_err(|source| StorageError::Damaged { path, source })? else { return Ok(()) };
         execute_request(client, request).await?;
     }
+}
+
+/// The objects of the abort list are numbered from 0 without gaps, and are never deleted.
+pub(crate) async fn count_abort_lists(client: &ObjectClient) -> Result<u64, StorageError> {
+    let is_abort_list = |path: &str| {
+        let number = path.strip_prefix("aborts/").and_then(|name| name.parse().ok());
+        number.is_some_and(|number| ObjectName::AbortList(number).to_string() == path)
+    };
+    let count_object = async |count, object: ListedObject| Ok(count + u64::from(is_abort_list(&object.path)));
+    client.list_objects("aborts", None).try_fold(0, count_object).await
 }
 
 async fn read_to_end(client: &ObjectClient) -> Result<LogTail, StorageError> {

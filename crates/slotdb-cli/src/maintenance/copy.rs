@@ -2,21 +2,20 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, bail};
-use futures::TryStreamExt;
+use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use slotdb::Position;
-use slotdb_checkpoint::CheckpointBucket;
 use slotdb_format::time::Timestamp;
 use slotdb_store::maintenance::{
-    CopySummary, LogPoint, back_up_database, extend_backup, is_backup, restore_database, verify_database,
+    CopySummary, LogPoint, back_up_database, cut_over_database, extend_backup, is_backup, restore_database,
+    validate_destination,
 };
-use slotdb_store::{Bucket, ObjectClient, StorageError};
+use slotdb_store::{Bucket, ObjectClient, read_seal};
 
-use super::Source;
 use super::seal::{confirm_seal, seal_source};
 use super::verify::describe_unconfirmed;
+use super::{Source, require_database};
 use crate::bucket_args::BucketArgs;
 use crate::confirmation::ConfirmationArgs;
 use crate::data::output::Printer;
@@ -75,84 +74,79 @@ type OnProgress<'a> = &'a (dyn Fn(u64) + Sync);
 
 pub async fn run_backup(args: BackupArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     let history_start = args.from_position.map(|position| LogPoint::Position(Position(position)));
-    let copy = async |destination: &ObjectClient, on_progress: OnProgress<'_>| {
-        back_up_database(&source.client, destination, history_start, on_progress).await
-    };
     let bucket = open_destination(args.destination, source)?;
-    let destination = ObjectClient::new(bucket.get_object_store());
-    if !args.incremental || !is_backup(&destination).await? {
-        return create_database(&bucket, printer, copy).await;
-    }
-    let progress = create_progress_bar()?;
-    let summary = extend_backup(&source.client, &destination, &|byte_count| progress.set_position(byte_count)).await?;
-    progress.finish_and_clear();
-    print_summary(&bucket, printer, summary).await
+    let summary = run_copy(&bucket, async |destination, on_progress| {
+        Ok(match args.incremental && is_backup(destination).await? {
+            true => extend_backup(&source.client, destination, on_progress).await?,
+            false => back_up_database(&source.client, destination, history_start, on_progress).await?,
+        })
+    });
+    print_summary(&bucket, printer, summary.await?).await
 }
 
 pub async fn run_restore(args: RestoreArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     let time = args.time.map(|time| LogPoint::Time(Timestamp(time.timestamp_millis().try_into().unwrap_or(0))));
     let point = args.position.map(|position| LogPoint::Position(Position(position))).or(time);
     let bucket = open_destination(args.destination, source)?;
-    if args.seal_source {
-        confirm_seal(&args.confirmation, source).await?;
-    }
-    // A seal cannot be undone, so whatever can fail is tried before it.
-    if args.seal_source && point.is_none() {
-        check_destination(&bucket).await?;
-        seal_source(source, Some(bucket.get_url().to_owned())).await?;
-    }
-    let copy = async |destination: &ObjectClient, on_progress: OnProgress<'_>| {
-        restore_database(&source.client, destination, point, on_progress).await
+    let restore = async |destination: &ObjectClient, on_progress: OnProgress<'_>| {
+        Ok(restore_database(&source.client, destination, point, on_progress).await?)
     };
-    let exit_code = create_database(&bucket, printer, copy).await?;
-    if args.seal_source && point.is_some() {
-        seal_source(source, Some(bucket.get_url().to_owned())).await.context("the source is not sealed")?;
+    if !args.seal_source {
+        return print_summary(&bucket, printer, run_copy(&bucket, restore).await?).await;
     }
+    confirm_seal(&args.confirmation, source).await?;
+    // A seal cannot be undone, so whatever can fail is tried before it.
+    bucket.probe_conditional_puts().await.context("cannot write to the destination; the source was not changed")?;
+    let successor = Some(bucket.get_url().to_owned());
+    if point.is_none() {
+        return print_summary(&bucket, printer, cut_over(source, &bucket, successor).await?).await;
+    }
+    let summary = run_copy(&bucket, restore).await.context("the source was not changed")?;
+    let exit_code = print_summary(&bucket, printer, summary).await?;
+    seal_source(source, successor).await.context("the source is not sealed")?;
     Ok(exit_code)
+}
+
+/// Seals `source` and restores its last state into `bucket`. An error says how to continue.
+async fn cut_over(source: &Source, bucket: &Bucket, successor: Option<String>) -> anyhow::Result<CopySummary> {
+    const SEALED_ADVICE: &str = "restore it into a new prefix, without --seal-source";
+    let mut state = "the source was not changed".to_owned();
+    if let Some(seal) = read_seal(&source.client).await.context(state.clone())? {
+        ensure!(seal.successor == successor, "the earlier seal cannot be changed: {seal}; {SEALED_ADVICE}");
+        state = format!("the source is sealed; {SEALED_ADVICE}");
+    }
+    let result = run_copy(bucket, async |destination, on_progress| {
+        let seal = async || {
+            state = "the source may be sealed; run the command again into a new prefix".to_owned();
+            seal_source(source, successor).await?;
+            state = format!("the source is sealed; {SEALED_ADVICE}");
+            Ok(())
+        };
+        cut_over_database(&source.client, destination, seal, on_progress).await
+    });
+    result.await.context(state)
 }
 
 fn open_destination(args: DestinationArgs, source: &Source) -> anyhow::Result<Bucket> {
     let endpoint = args.to_endpoint.or_else(|| source.args.endpoint.clone());
-    BucketArgs { bucket: args.to, endpoint }.open_bucket().context("cannot open the destination")
+    let options = BucketArgs { bucket: args.to, endpoint }.to_options();
+    validate_destination(&source.args.to_options(), &options).context("invalid --to")?;
+    Bucket::open(&options).context("cannot open the destination")
 }
 
-/// Fails unless `bucket` is empty and can hold a database.
-async fn check_destination(bucket: &Bucket) -> anyhow::Result<()> {
-    let client = ObjectClient::new(bucket.get_object_store());
-    let objects = client.list_objects("", None).try_filter(|object| std::future::ready(!object.path.is_empty()));
-    if let Some(object) = Box::pin(objects).try_next().await? {
-        bail!("the destination is not empty: it has {:?}; the source was not changed", object.path);
-    }
-    bucket.probe_conditional_puts().await.context("cannot write to the destination; the source was not changed")?;
-    Ok(())
-}
-
-/// Runs `copy` and reads the result back.
-async fn create_database(
+/// Runs `copy` with a client of `bucket` and a progress bar.
+async fn run_copy(
     bucket: &Bucket,
-    printer: &mut Printer,
-    copy: impl AsyncFnOnce(&ObjectClient, OnProgress<'_>) -> Result<CopySummary, StorageError>,
-) -> anyhow::Result<ExitCode> {
-    let destination = ObjectClient::new(bucket.get_object_store());
-    let progress = create_progress_bar()?;
-    let summary = copy(&destination, &|byte_count| progress.set_position(byte_count)).await?;
-    progress.set_message("; verifying");
-    let report = verify_database(&destination).await?;
+    copy: impl AsyncFnOnce(&ObjectClient, OnProgress<'_>) -> anyhow::Result<CopySummary>,
+) -> anyhow::Result<CopySummary> {
+    let progress = ProgressBar::no_length().with_style(ProgressStyle::with_template("{bytes} copied in {elapsed}")?);
+    let result = copy(&ObjectClient::new(bucket.get_object_store()), &|count| progress.set_position(count)).await;
     progress.finish_and_clear();
-    if let Some(problem) = report.problems.first() {
-        bail!("the copy is damaged: {problem}; run `slotdb verify` on the source");
-    }
-    print_summary(bucket, printer, summary).await
+    result
 }
 
-fn create_progress_bar() -> anyhow::Result<ProgressBar> {
-    Ok(ProgressBar::no_length().with_style(ProgressStyle::with_template("{bytes} copied in {elapsed}{msg}")?))
-}
-
-/// Gives the copy a database id of its own, unless it has one.
 async fn print_summary(bucket: &Bucket, printer: &mut Printer, summary: CopySummary) -> anyhow::Result<ExitCode> {
-    let database_id = bucket.create_database_id().await?.to_string();
-
+    let database_id = require_database(bucket, None).await?.to_string();
     let summary = JsonSummary {
         database_id,
         first_position: summary.first_position,

@@ -7,8 +7,9 @@ mod verify;
 
 use std::process::ExitCode;
 
-use anyhow::Context;
-use slotdb_store::{ObjectClient, StorageError};
+use anyhow::{Context, ensure};
+use slotdb_format::ids::DatabaseId;
+use slotdb_store::{Bucket, ObjectClient, StorageError};
 
 use crate::bucket_args::BucketArgs;
 use crate::data::output::Printer;
@@ -33,6 +34,9 @@ pub struct Invocation<T: clap::Args> {
     bucket: BucketArgs,
     #[command(flatten)]
     args: T,
+    /// Fail unless --bucket holds this database. A backup has an id of its own.
+    #[arg(long, env = "SLOTDB_DATABASE_ID", value_name = "ID")]
+    database_id: Option<DatabaseId>,
     /// Read no zonal bucket. The result lacks the latest commits, so use it only if two of them are lost.
     #[arg(long)]
     regional_only: bool,
@@ -44,6 +48,8 @@ pub struct Invocation<T: clap::Args> {
 /// The database that a command reads.
 struct Source {
     args: BucketArgs,
+    bucket: Bucket,
+    database_id: DatabaseId,
     client: ObjectClient,
     is_regional_only: bool,
 }
@@ -60,16 +66,25 @@ pub fn run_maintenance_command(command: MaintenanceCommand) -> anyhow::Result<Ex
     })
 }
 
+/// The id of the database in `bucket`, which must be `expected_id` if that is set.
+async fn require_database(bucket: &Bucket, expected_id: Option<DatabaseId>) -> anyhow::Result<DatabaseId> {
+    let url = bucket.get_url();
+    let stored_id = bucket.read_database_id().await?.with_context(|| format!("there is no database at {url}"))?;
+    let expected_id = expected_id.unwrap_or(stored_id);
+    ensure!(stored_id == expected_id, "{url} holds database {stored_id}, not {expected_id}");
+    Ok(stored_id)
+}
+
 impl<T: clap::Args> Invocation<T> {
     async fn run(
         self,
         command: impl AsyncFnOnce(T, &Source, &mut Printer) -> anyhow::Result<ExitCode>,
     ) -> anyhow::Result<ExitCode> {
         let bucket = self.bucket.open_bucket()?;
-        bucket.read_database_id().await?.with_context(|| format!("there is no database at {}", bucket.get_url()))?;
+        let database_id = require_database(&bucket, self.database_id).await?;
         let client = ObjectClient::from_bucket(&bucket);
         let client = if self.regional_only { client.ignore_zonal_buckets() } else { client };
-        let source = Source { args: self.bucket, client, is_regional_only: self.regional_only };
+        let source = Source { args: self.bucket, bucket, database_id, client, is_regional_only: self.regional_only };
         let mut printer = Printer::new(self.json);
         let result = command(self.args, &source, &mut printer).await;
         printer.flush()?;

@@ -4,6 +4,7 @@ mod access;
 mod audit;
 mod bench;
 mod confirmation;
+mod copy_guards;
 mod data;
 #[cfg(target_os = "linux")]
 mod descriptors;

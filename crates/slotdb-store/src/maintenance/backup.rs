@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use slotdb_checkpoint::{
     ARCHIVE_DIRECTORY, Archive, ArchiveConfig, ArchiveName, ArchiveWriter, CheckpointBucket, REPLAY_STEP_BYTES,
-    RetainedHistory, StorageError, read_newest,
+    RetainedHistory, StorageError, read_newest, require_floor,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogPoint;
@@ -16,17 +16,11 @@ use slotdb_format::store::PutCondition;
 use slotdb_history::UncopiedBatches;
 
 use super::copy::{CopySummary, DatabaseCopy};
+use super::destination::BACKUP_MARKER_PATH;
 use super::retry::retry_with_older_checkpoints;
 use super::scan::create_scanner;
 use crate::background::start_threads;
 use crate::{HistoryScanner, ObjectClient};
-
-/// The object is empty.
-const MARKER_PATH: &str = "backup";
-
-pub async fn is_backup(client: &ObjectClient) -> Result<bool, StorageError> {
-    Ok(client.get_object(MARKER_PATH).await?.is_some())
-}
 
 /// Copies every write that was acknowledged before the call into the empty `destination`. The
 /// copy's history reaches back at least to `history_start`, or else to the newest checkpoint.
@@ -37,10 +31,11 @@ pub async fn back_up_database(
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<CopySummary, StorageError> {
     // Bad arguments are refused before anything is written.
+    require_floor(source).await?;
     let newest = read_newest(source).await?.record;
     history_start.map(|point| newest.find_checkpoint(point)).transpose()?;
     let copy = &DatabaseCopy::start(source, destination, on_progress).await?;
-    destination.put_object(MARKER_PATH, Bytes::new(), PutCondition::Overwrite).await?;
+    destination.put_object(BACKUP_MARKER_PATH, Bytes::new(), PutCondition::Overwrite).await?;
     copy.copy_inbox().await?;
 
     // Another attempt starts from another checkpoint and copies only the tables that have changed.

@@ -1,27 +1,43 @@
-//! A new database under construction in an empty prefix.
+//! A new database under construction in an empty prefix, or the next checkpoint of a backup.
 //!
-//! Until it is finished its floor names a checkpoint that never exists, so no node can open a
+//! Until a new copy is finished its floor names a checkpoint that never exists, so no node can open a
 //! partial copy and no second copy can start in the same prefix.
+//!
+//! Invariants:
+//! - A run owns its destination while the floor has the version that the run started with. It publishes by `If-Match`
+//!   on that version, after it has read the whole copy back.
+//! - Any write of a run may land after the prefix was deleted and written again. It then fails its condition, repeats
+//!   an object of the source, or has a random name, and it deletes nothing that a later run can copy.
 
 use std::collections::HashSet;
 use std::future::ready;
+use std::pin::pin;
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
-    CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, RetainedHistory, StorageError, TABLE_DIRECTORY,
-    publish_own_record, read_floor,
+    CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, RetainedHistory, RetainedTables, StorageError,
+    TABLE_DIRECTORY, TableName, publish_own_record, read_floor,
 };
-use slotdb_format::ids::{CheckpointNumber, Position, SlotNumber};
+use slotdb_format::codec::{ObjectKind, encode_object};
+use slotdb_format::ids::{DatabaseId, Position, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor};
-use slotdb_format::store::{INBOX_DIRECTORY, ObjectName, PutCondition};
+use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::lease::encode_lease_without_holder;
+use slotdb_history::{read_complete_below, retry_if_collected};
 
+use super::destination::{DATABASE_PATH, create_object};
+use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, list_inbox, read_inbox, reserve_names};
+use super::verify::verify_copy;
 use crate::ObjectClient;
 
 /// Each is held in memory whole.
 const CONCURRENT_TABLE_COPIES: usize = 8;
-const CONCURRENT_SMALL_COPIES: usize = 64;
+/// A database adopts any checkpoint object with its next number. A copy's number has a random gap of up to this size,
+/// so that the late checkpoint of another copy is not among those.
+const MAX_NUMBER_GAP: u64 = 1 << 44;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopySummary {
@@ -39,6 +55,11 @@ pub struct CopySummary {
 pub(super) struct DatabaseCopy<'a> {
     source: &'a ObjectClient,
     pub destination: &'a ObjectClient,
+    /// Holds while this run owns the destination.
+    floor_condition: PutCondition,
+    /// The source's object `database` at the start of the run.
+    source_id: Option<Bytes>,
+    verified_tables: tokio::sync::Mutex<HashSet<TableName>>,
     copied_paths: Mutex<HashSet<String>>,
     copied_bytes: Mutex<u64>,
     on_progress: &'a (dyn Fn(u64) + Sync),
@@ -51,10 +72,13 @@ impl<'a> DatabaseCopy<'a> {
         destination: &'a ObjectClient,
         on_progress: &'a (dyn Fn(u64) + Sync),
     ) -> Result<Self, StorageError> {
-        let refuse =
-            |path: &str| StorageError::InvalidArgument(format!("the destination is not empty: it has {path:?}"));
-        // A provider's console creates a "folder" as an object that is named like the prefix itself.
-        let objects = destination.list_objects("", None).try_filter(|object| ready(!object.path.is_empty()));
+        let refuse = |path: &str| {
+            StorageError::InvalidArgument(format!("the destination is not empty: it has {path:?}; use a new prefix"))
+        };
+        // A provider's console creates a "folder" as an object that is named like the prefix itself. The objects of a
+        // probe can outlast it, and nothing reads them.
+        let is_content = |path: &str| !path.is_empty() && !is_probe_object(path);
+        let objects = destination.list_objects("", None).try_filter(|object| ready(is_content(&object.path)));
         if let Some(object) = Box::pin(objects).try_next().await? {
             return Err(refuse(&object.path));
         }
@@ -62,28 +86,41 @@ impl<'a> DatabaseCopy<'a> {
         let checkpoint_position = Position(rand::random());
         let floor = Floor { checkpoint_number: INCOMPLETE_COPY, checkpoint_position, ..Floor::default() };
         let path = ObjectName::Floor.to_string();
-        match destination.put_object(&path, floor.encode(), PutCondition::CreateOnly).await {
-            Err(error @ StorageError::ConditionFailed { .. }) => match read_floor(destination).await? {
-                (found, _) if found == floor => {}
-                (_, PutCondition::CreateOnly) => return Err(error),
-                _ => return Err(refuse(&path)),
-            },
-            result => result?,
+        let marker = create_object(destination, &path, floor.encode()).await?;
+        if marker.bytes != floor.encode() {
+            return Err(refuse(&path));
         }
-        Ok(Self::resume(source, destination, on_progress))
+        // A node creates this object before it reads the floor, so it or this run sees the other.
+        if destination.get_object(DATABASE_PATH).await?.is_some() {
+            return Err(refuse(DATABASE_PATH));
+        }
+        Self::resume(source, destination, PutCondition::IfMatch(marker.version), on_progress).await
     }
 
-    /// As [`Self::start`], for a `destination` that holds a finished copy.
-    pub fn resume(
+    /// As [`Self::start`], for a `destination` that holds a finished copy whose floor satisfies `floor_condition`.
+    pub async fn resume(
         source: &'a ObjectClient,
         destination: &'a ObjectClient,
+        floor_condition: PutCondition,
         on_progress: &'a (dyn Fn(u64) + Sync),
-    ) -> Self {
-        Self { source, destination, copied_paths: Mutex::default(), copied_bytes: Mutex::new(0), on_progress }
+    ) -> Result<Self, StorageError> {
+        let source_id = read_id(source).await?;
+        let (verified_tables, copied_paths, copied_bytes) = Default::default();
+        Ok(Self {
+            source,
+            destination,
+            floor_condition,
+            source_id,
+            verified_tables,
+            copied_paths,
+            copied_bytes,
+            on_progress,
+        })
     }
 
-    pub fn has_object(&self, path: &str) -> bool {
-        self.copied_paths.lock().contains(path)
+    pub async fn require_ownership(&self) -> Result<(), StorageError> {
+        let is_owned = read_floor(self.destination).await?.1 == self.floor_condition;
+        is_owned.then_some(()).ok_or_else(create_ownership_error)
     }
 
     /// Copies the tables that are not here yet. The newest go first, since they are compacted and
@@ -103,16 +140,22 @@ impl<'a> DatabaseCopy<'a> {
         missing_path.into_inner().map_or(Ok(()), |path| Err(StorageError::Missing { path }))
     }
 
-    /// Call it before reading the log: an inbox object that disappears has been committed, so the log then has it.
+    /// Call it before reading the log; see [`read_inbox`].
     pub async fn copy_inbox(&self) -> Result<(), StorageError> {
-        let inbox = self.source.list_objects(INBOX_DIRECTORY, None).map_ok(|object| object.path);
-        self.copy_existing(inbox.try_collect::<Vec<_>>().await?.into_iter()).await
+        let mut chunks = pin!(read_inbox(self.source, list_inbox(self.source).await?).chunks(CONCURRENT_INBOX_COPIES));
+        while let Some(objects) = chunks.next().await {
+            let reservations = self.reserve_inbox(objects.into_iter().collect::<Result<_, _>>()?).await?;
+            self.require_ownership().await?;
+            try_join_all(reservations.into_iter().map(|reservation| reservation.write_object(self.destination)))
+                .await?;
+        }
+        Ok(())
     }
 
-    /// Skips the objects that do not exist.
-    async fn copy_existing(&self, paths: impl Iterator<Item = String>) -> Result<(), StorageError> {
-        let copy_object = async |path: String| self.copy_object(&path).await.map(drop);
-        stream::iter(paths).map(Ok).try_for_each_concurrent(CONCURRENT_SMALL_COPIES, copy_object).await
+    /// Reserves the names of `objects`, which then count as copied.
+    pub async fn reserve_inbox(&self, objects: Vec<InboxObject>) -> Result<Vec<Reservation>, StorageError> {
+        objects.iter().for_each(|object| self.record_object(object.path.clone(), object.bytes.len() as u64));
+        reserve_names(self.destination, objects).await
     }
 
     /// Makes an object that the caller has written count as a copied one.
@@ -123,10 +166,21 @@ impl<'a> DatabaseCopy<'a> {
         (self.on_progress)(*copied_bytes);
     }
 
-    /// Deletes the copied tables that `record` does not need.
+    /// Deletes the copied tables that neither `record` nor any later copy of the source needs.
     pub async fn retain_tables(&self, record: &CheckpointRecord) -> Result<(), StorageError> {
-        let tables: HashSet<String> = record.engine.tables.iter().map(ToString::to_string).collect();
-        self.retain_objects(|path| !path.starts_with(TABLE_DIRECTORY) || tables.contains(path)).await
+        let mut tables: HashSet<String> = record.engine.tables.iter().map(ToString::to_string).collect();
+        let is_needed =
+            |path: &str, tables: &HashSet<String>| !path.starts_with(TABLE_DIRECTORY) || tables.contains(path);
+        if self.copied_paths.lock().iter().all(|path| is_needed(path, &tables)) {
+            return Ok(());
+        }
+        let list_tables = async |newest| RetainedTables::default().list_tables(self.source, &newest).await;
+        // Damage in the source's other checkpoints leaves unused tables in the copy, and does not fail it.
+        let Ok(source_tables) = retry_if_collected(self.source, list_tables).await else { return Ok(()) };
+        tables.extend(source_tables.keys().map(ToString::to_string));
+        // Any later run in this prefix starts after the source has given up the other tables.
+        self.require_ownership().await?;
+        self.retain_objects(|path| is_needed(path, &tables)).await
     }
 
     /// Deletes the copied objects that `is_needed` rejects.
@@ -135,33 +189,50 @@ impl<'a> DatabaseCopy<'a> {
         self.destination.delete_objects(paths).await
     }
 
-    /// Publishes `record` as the copy's only checkpoint. The copy's log is the archive of `record`.
-    pub async fn finish(&self, record: CheckpointRecord) -> Result<CopySummary, StorageError> {
-        self.publish_checkpoint(record, read_floor(self.destination).await?.1).await
+    /// Reads back the archive of `record`, its checkpoints, and the tables that no earlier call has read.
+    pub async fn verify_record(&self, record: &CheckpointRecord) -> Result<(), StorageError> {
+        // A deleted source reads as an empty database.
+        if read_id(self.source).await? != self.source_id {
+            return Err(StorageError::InvalidArgument("the source was deleted or replaced during the copy".to_owned()));
+        }
+        let result = verify_copy(self.destination, record, &mut *self.verified_tables.lock().await).await;
+        self.require_ownership().await?;
+        result.map_err(|error| match error {
+            StorageError::Unavailable(_) => error,
+            _ => StorageError::InvalidArgument(format!(
+                "the copy is damaged: {error}; run `slotdb verify` on the source, and copy it into a new prefix"
+            )),
+        })
     }
 
-    /// Makes `record` the copy's newest checkpoint, if `floor_condition` holds.
-    pub async fn publish_checkpoint(
-        &self,
-        record: CheckpointRecord,
-        floor_condition: PutCondition,
-    ) -> Result<CopySummary, StorageError> {
-        // The lease keeps log time from jumping to real time.
-        let lease_path = ObjectName::Lease.to_string();
-        let source_lease = self.source.get_object(&lease_path).await?;
-        let lease = encode_lease_without_holder(SlotNumber(0), source_lease.as_ref().map(|object| &object.bytes[..]));
-        self.destination.put_object(&lease_path, lease, PutCondition::Overwrite).await?;
+    /// Publishes `record` as the only checkpoint of a database with a new id. The copy's log is the archive of `record`.
+    pub async fn finish(&self, record: CheckpointRecord) -> Result<CopySummary, StorageError> {
+        self.verify_record(&record).await?;
+        create_object(self.destination, &ObjectName::Lease.to_string(), self.create_lease().await?).await?;
+        read_complete_below(self.destination).await?;
+        let database_id = encode_object(ObjectKind::Database, &DatabaseId(rand::random()));
+        create_object(self.destination, DATABASE_PATH, database_id).await?;
+        let number = record.number + rand::random_range(1..=MAX_NUMBER_GAP);
+        self.publish_checkpoint(CheckpointRecord { number, ..record }).await
+    }
+
+    /// The copy's lease, which keeps log time from jumping to real time.
+    pub async fn create_lease(&self) -> Result<Bytes, StorageError> {
+        let source_lease = self.source.get_object(&ObjectName::Lease.to_string()).await?;
+        Ok(encode_lease_without_holder(SlotNumber(0), source_lease.as_ref().map(|object| &object.bytes[..])))
+    }
+
+    /// Makes `record`, which [`Self::verify_record`] has accepted, the copy's newest checkpoint.
+    pub async fn publish_checkpoint(&self, record: CheckpointRecord) -> Result<CopySummary, StorageError> {
         let cursor = LogCursor { head: record.cursor.head, ..LogCursor::default() };
         let record = CheckpointRecord {
-            // An empty database has no checkpoint object, but the floor must name one to replace the marker.
-            number: record.number.max(CheckpointNumber(1)),
             cursor,
             collected_below: SlotNumber(0),
             history: RetainedHistory { floor_cursor: cursor, ..record.history },
             ..record
         };
-        if publish_own_record(self.destination, record.clone(), floor_condition).await?.is_none() {
-            return Err(StorageError::Unavailable("another process is writing to the destination".to_owned()));
+        if publish_own_record(self.destination, record.clone(), self.floor_condition.clone()).await?.is_none() {
+            return Err(create_ownership_error());
         }
         let copied_bytes = *self.copied_bytes.lock();
         let (first_position, last_position) =
@@ -179,8 +250,22 @@ impl<'a> DatabaseCopy<'a> {
     async fn copy_object(&self, path: &str) -> Result<bool, StorageError> {
         let Some(object) = self.source.get_object(path).await? else { return Ok(false) };
         let byte_count = object.bytes.len() as u64;
+        self.require_ownership().await?;
         self.destination.put_object(path, object.bytes, PutCondition::Overwrite).await?;
         self.record_object(path.to_owned(), byte_count);
         Ok(true)
     }
+}
+
+async fn read_id(client: &ObjectClient) -> Result<Option<Bytes>, StorageError> {
+    Ok(client.get_object(DATABASE_PATH).await?.map(|object| object.bytes))
+}
+
+fn create_ownership_error() -> StorageError {
+    StorageError::InvalidArgument("another process has written to the destination, or has deleted it".to_owned())
+}
+
+/// Excludes the objects of a database under a nested prefix.
+fn is_probe_object(path: &str) -> bool {
+    path.strip_prefix("probe/").is_some_and(|name| u128::from_str_radix(name, 16).is_ok())
 }

@@ -1,28 +1,33 @@
 //! Extends a backup by what its source has committed since.
 //!
-//! The new objects are written and read back first, and a new checkpoint then publishes them by `If-Match`. So an
-//! interrupted or concurrent run leaves the backup as it was. The hash chain proves that the source continues its log.
+//! The new objects are written and the whole backup is read back first, and a new checkpoint then publishes them by
+//! `If-Match`. So a run that stops before that, or loses to a concurrent one, leaves the backup as it was. The inbox
+//! follows the log that precedes it, in fold order. The hash chain proves that the source continues the backup's log.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use slotdb_checkpoint::{
-    ArchiveReader, ArchiveScan, BatchFilter, CHECKPOINT_DIRECTORY, CheckpointBucket, CheckpointRecord, Newest,
-    RetainedHistory, RetainedTables, StorageError, get_checkpoint_path, read_newest,
+    ArchiveReader, CheckpointBucket, CheckpointRecord, Newest, RetainedTables, StorageError, get_checkpoint_path,
+    read_newest, require_floor,
 };
-use slotdb_format::ids::{CheckpointNumber, Position};
+use slotdb_format::ids::Position;
 use slotdb_format::log::LogHead;
-use slotdb_format::store::INBOX_DIRECTORY;
-use slotdb_history::{UncopiedBatches, retry_if_collected};
-use slotdb_lsm::table::{TableInfo, TableName, verify_table};
+use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_history::{UncopiedBatches, read_complete_below, retry_if_collected};
+use slotdb_lsm::table::{TableInfo, TableName};
 
-use super::backup::{copy_log, is_backup};
+use super::backup::copy_log;
 use super::copy::{CopySummary, DatabaseCopy};
+use super::destination::{is_backup, require_finished_copy};
+use super::inbox::{InboxObject, list_inbox, read_inbox};
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
 use crate::ObjectClient;
 
-const CONCURRENT_TABLE_CHECKS: usize = 8;
+/// The random gap between the numbers of a backup's checkpoints, which avoids those of interrupted runs.
+const MAX_NUMBER_GAP: u64 = 1 << 24;
 
 /// Adds every write that `source` had acknowledged before the call to the backup in `destination`, which can then
 /// be restored at every position from its first on.
@@ -34,16 +39,19 @@ pub async fn extend_backup(
     if !is_backup(destination).await? {
         return Err(StorageError::InvalidArgument("the destination is not a backup".to_owned()));
     }
+    futures::try_join!(require_floor(source), require_floor(destination), require_finished_copy(destination))?;
     let Newest { record: ref previous, floor_condition } = read_newest(destination).await?;
     let previous_end = previous.history.archive.get_end().unwrap_or(previous.cursor.head);
     retry_if_collected(source, |newest| check_source(source, newest, previous, previous_end)).await?;
 
-    let copy = &DatabaseCopy::resume(source, destination, on_progress);
+    let copy = &DatabaseCopy::resume(source, destination, floor_condition, on_progress).await?;
     let old_tables = &RetainedTables::default().list_tables(destination, previous).await?;
     old_tables.keys().for_each(|name| copy.record_object(name.to_string(), 0));
-    let mut obsolete_paths = list_paths(destination, INBOX_DIRECTORY).await?;
-    copy.copy_inbox().await?;
-    obsolete_paths.retain(|path| !copy.has_object(path));
+    // An object that has left the source's inbox since this listing is in the log that this run copies.
+    let mut obsolete_paths = list_inbox(destination).await?;
+    let inbox: Vec<InboxObject> = read_inbox(source, list_inbox(source).await?).try_collect().await?;
+    let inbox_paths: HashSet<&String> = inbox.iter().map(|object| &object.path).collect();
+    obsolete_paths.retain(|path| !inbox_paths.contains(path));
 
     let (mut record, replaced_names, unconfirmed_after) =
         retry_with_older_checkpoints(source, |newest, choice| async move {
@@ -61,23 +69,32 @@ pub async fn extend_backup(
             if choice == CheckpointChoice::LATEST && newest.cursor.head.position > position && log_bytes >= table_bytes
             {
                 copy.copy_tables(&newest).await?;
-                verify_tables(destination, new_tables).await?;
                 history.checkpoints.push(previous.to_retained());
                 record = newest;
             }
             Ok((CheckpointRecord { history, ..record }, replaced_names, scanner.get_unconfirmed_after()))
         })
         .await?;
-    // A merge has also written the entries of the objects that it replaces.
-    let written_after = replaced_names.iter().map(|name| name.position).fold(previous_end.position, Position::min);
-    verify_log_after(destination, &record.history, written_after).await?;
+    let reservations = copy.reserve_inbox(inbox).await?;
+    copy.verify_record(&record).await?;
+    let lease_path = ObjectName::Lease.to_string();
+    let (old_lease, lease) = (destination.get_object(&lease_path).await?, copy.create_lease().await?);
 
-    // A checkpoint's number is at least the generations of its tables. An interrupted run may have taken the next one.
-    record.number = record.number.max(find_last_number(destination).await?.max(previous.number).next());
+    // A checkpoint's number is at least the generations of its tables.
+    record.number = record.number.max(previous.number) + rand::random_range(1..=MAX_NUMBER_GAP);
     if record.history.checkpoints.len() == previous.history.checkpoints.len() {
         obsolete_paths.push(get_checkpoint_path(previous.number));
     }
-    let summary = copy.publish_checkpoint(record, floor_condition).await?;
+    let summary = copy.publish_checkpoint(record).await?;
+    for reservation in reservations {
+        reservation.write_object(destination).await?;
+    }
+    let lease_condition = old_lease.map_or(PutCondition::CreateOnly, |object| PutCondition::IfMatch(object.version));
+    match destination.put_object(&lease_path, lease, lease_condition).await {
+        // The lease of any run continues the source's log time.
+        Ok(()) | Err(StorageError::ConditionFailed { .. }) => read_complete_below(destination).await?,
+        Err(error) => return Err(error),
+    };
     obsolete_paths.extend(replaced_names.iter().map(ToString::to_string));
     destination.delete_objects(obsolete_paths).await?;
     Ok(CopySummary { unconfirmed_after, ..summary })
@@ -116,30 +133,4 @@ fn list_new_tables(
     is_old: impl Fn(&TableName) -> bool,
 ) -> Result<Vec<(TableName, TableInfo)>, StorageError> {
     Ok(record.decode_manifest()?.runs.into_iter().flatten().filter(|(name, _)| !is_old(name)).collect())
-}
-
-async fn verify_tables(client: &ObjectClient, tables: Vec<(TableName, TableInfo)>) -> Result<(), StorageError> {
-    let checks = stream::iter(tables).map(|(name, info)| verify_table(Arc::new(client.clone()), name, info));
-    Ok(checks.buffer_unordered(CONCURRENT_TABLE_CHECKS).try_for_each(async |_| Ok(())).await?)
-}
-
-async fn verify_log_after(
-    client: &ObjectClient,
-    history: &RetainedHistory,
-    after: Position,
-) -> Result<(), StorageError> {
-    let reader = ArchiveReader::new(Arc::new(client.clone()));
-    let mut scan = ArchiveScan::new(reader, history.archive.iter_roots(), after, BatchFilter::default());
-    while scan.read_batch().await?.is_some() {}
-    Ok(())
-}
-
-async fn find_last_number(client: &ObjectClient) -> Result<CheckpointNumber, StorageError> {
-    let paths = list_paths(client, CHECKPOINT_DIRECTORY).await?;
-    let numbers = paths.iter().filter_map(|path| path.rsplit_once('/')?.1.parse().ok());
-    Ok(CheckpointNumber(numbers.max().unwrap_or(0)))
-}
-
-async fn list_paths(client: &ObjectClient, directory: &str) -> Result<Vec<String>, StorageError> {
-    client.list_objects(directory, None).map_ok(|object| object.path).try_collect().await
 }

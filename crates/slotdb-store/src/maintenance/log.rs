@@ -1,6 +1,6 @@
 //! Reads the retained log entry by entry.
 
-use slotdb_checkpoint::{BatchFilter, StorageError, read_checkpoint_before};
+use slotdb_checkpoint::{BatchFilter, StorageError, read_checkpoint_before, require_floor};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{CommittedBatch, Entry, LogPoint};
 use slotdb_history::{UncopiedBatches, retry_if_collected};
@@ -26,6 +26,7 @@ pub async fn scan_log<E: From<StorageError>>(
     limit: u64,
     mut on_entry: impl FnMut(LogEntry<'_>) -> Result<(), E>,
 ) -> Result<(), E> {
+    require_floor(client).await?;
     let (mut catalog, mut scanner, mut next_batch) = retry_if_collected(client, |newest| async move {
         let point = LogPoint::Position(after.unwrap_or(newest.get_oldest_head().position));
         let record = read_checkpoint_before(client, &newest, point).await?;

@@ -2,6 +2,8 @@
 
 mod backup;
 mod copy;
+mod destination;
+mod inbox;
 mod increment;
 mod log;
 mod restore;
@@ -9,10 +11,11 @@ mod retry;
 mod scan;
 mod verify;
 
-pub use backup::{back_up_database, is_backup};
+pub use backup::back_up_database;
 pub use copy::CopySummary;
+pub use destination::{PrefixKind, classify_prefix, is_backup, validate_destination};
 pub use increment::extend_backup;
 pub use log::{LogEntry, scan_log};
-pub use restore::restore_database;
+pub use restore::{cut_over_database, restore_database};
 pub use slotdb_format::log::LogPoint;
 pub use verify::{VerifyReport, verify_database};

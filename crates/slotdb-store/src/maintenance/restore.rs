@@ -4,8 +4,12 @@
 //! entries, and consumers may have stored them. The new database refuses them like any history that it does not retain,
 //! and none of its rows gets one as a version.
 
+use std::future::ready;
+
+use futures::TryStreamExt;
 use slotdb_checkpoint::{
     BatchFilter, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError, read_newest,
+    require_floor,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogPoint;
@@ -14,6 +18,7 @@ use slotdb_lsm::compaction::TreeConfig;
 use tokio::sync::OnceCell;
 
 use super::copy::{CopySummary, DatabaseCopy};
+use super::inbox::{list_inbox, read_inbox};
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
 use crate::{ObjectClient, StorageConfig, create_table_cache, start_engine};
@@ -29,6 +34,7 @@ pub async fn restore_database(
     point: Option<LogPoint>,
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<CopySummary, StorageError> {
+    require_floor(source).await?;
     let copy = OnceCell::new();
     let start_copy = || copy.get_or_try_init(|| DatabaseCopy::start(source, destination, on_progress));
     if point.is_none() {
@@ -37,11 +43,44 @@ pub async fn restore_database(
         start_copy().await?.copy_inbox().await?;
     }
     // Another attempt starts from another checkpoint before `point`, if one is retained.
-    let (mut record, unconfirmed_after) = retry_with_older_checkpoints(source, |newest, choice| {
+    let (record, unconfirmed_after) = retry_with_older_checkpoints(source, |newest, choice| {
         write_state(source, destination, newest, choice, point, start_copy())
     })
     .await?;
     let copy = copy.into_inner().expect("a successful attempt has started the copy");
+    finish_restore(&copy, record, unconfirmed_after).await
+}
+
+/// As [`restore_database`] without a point, for a source that `seal_source` seals. A seal cannot be undone, so it is
+/// called only after a restore into `destination` has succeeded but for its publication.
+pub async fn cut_over_database<E: From<StorageError>>(
+    source: &ObjectClient,
+    destination: &ObjectClient,
+    seal_source: impl AsyncFnOnce() -> Result<(), E>,
+    on_progress: &(dyn Fn(u64) + Sync),
+) -> Result<CopySummary, E> {
+    require_floor(source).await?;
+    read_newest(source).await?;
+    let copy = &DatabaseCopy::start(source, destination, on_progress).await?;
+    let write_last_state = || {
+        retry_with_older_checkpoints(source, |newest, choice| {
+            write_state(source, destination, newest, choice, None, ready(Ok(copy)))
+        })
+    };
+    // The second pass copies and verifies only the tables that have changed.
+    copy.verify_record(&write_last_state().await?.0).await?;
+    read_inbox(source, list_inbox(source).await?).try_for_each(|_| ready(Ok(()))).await?;
+    seal_source().await?;
+    copy.copy_inbox().await?;
+    let (record, unconfirmed_after) = write_last_state().await?;
+    Ok(finish_restore(copy, record, unconfirmed_after).await?)
+}
+
+async fn finish_restore(
+    copy: &DatabaseCopy<'_>,
+    mut record: CheckpointRecord,
+    unconfirmed_after: Option<Position>,
+) -> Result<CopySummary, StorageError> {
     copy.retain_tables(&record).await?;
     let source_position = record.cursor.head.position;
     record.cursor.head.position = draw_start_position(source_position);
@@ -68,8 +107,11 @@ async fn write_state<'a, 'b: 'a>(
     start_copy: impl Future<Output = Result<&'a DatabaseCopy<'b>, StorageError>>,
 ) -> Result<(CheckpointRecord, Option<Position>), StorageError> {
     let mut record = choice.read_checkpoint(source, &newest, point).await?;
-    // A purge that the checkpoint has not finished starts again in the new database.
-    let position = record.history.purge.finished_position;
+    // A purge that the checkpoint has not finished starts again in the new database. A purge's base records no
+    // progress, but every checkpoint that is retained after a purge is free of its values.
+    let progress = newest.history.purge;
+    let erased_position = if progress.is_collecting() { progress.position } else { progress.finished_position };
+    let position = erased_position.min(record.catalog.get_purge_position());
     let purge = PurgeProgress { position, finished_position: position, ..PurgeProgress::default() };
     record.history = RetainedHistory { purge, ..RetainedHistory::default() };
     let scanner = create_scanner(source, newest, record.cursor.head, UncopiedBatches::Include);
@@ -81,6 +123,12 @@ async fn write_state<'a, 'b: 'a>(
         if is_last { scanner.require_end() } else { Ok(()) }.map(|()| (batches, is_last))
     };
     let (mut batches, mut is_last) = read_step().await?;
+    if let Some(LogPoint::Time(time)) = point
+        && record.cursor.head.position == Position(0)
+        && batches.is_empty()
+    {
+        return Err(StorageError::InvalidArgument(format!("time {} ms is before the first entry of the log", time.0)));
+    }
     start_copy.await?.copy_tables(&record).await?;
 
     let cache = create_table_cache(destination.clone(), &StorageConfig::default());

@@ -2,22 +2,28 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::ops::RangeInclusive;
-
-use futures::{StreamExt, TryStreamExt, stream};
-use slotdb_checkpoint::{
-    CheckpointBucket, CheckpointRecord, RetainedCheckpoint, StorageError, TableName, read_newest, read_retained,
-};
-use slotdb_format::codec::{DecodeError, ObjectKind, decode_object};
-use slotdb_format::ids::Position;
-use slotdb_format::model::Submission;
-use slotdb_format::store::INBOX_DIRECTORY;
-use slotdb_history::retry_if_collected;
-use slotdb_lsm::table::verify_table;
+use std::pin::pin;
 use std::sync::Arc;
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use slotdb_checkpoint::{
+    ArchiveReader, ArchiveScan, BatchFilter, CheckpointBucket, CheckpointRecord, RetainedCheckpoint, StorageError,
+    TableName, read_newest, read_retained, require_floor,
+};
+use slotdb_format::codec::DecodeError;
+use slotdb_format::ids::Position;
+use slotdb_format::log::{LogHead, ZonalBucketId};
+use slotdb_format::store::{ObjectName, ZONAL_BUCKET_DIRECTORY};
+use slotdb_format::stored::abort_list::AbortList;
+use slotdb_history::retry_if_collected;
+use slotdb_lsm::table::{TableInfo, verify_table};
 use tokio::sync::Mutex;
 
+use super::inbox::{list_inbox, read_inbox};
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
+use crate::seal::count_abort_lists;
+use crate::zonal::parse_url_path;
 use crate::{ObjectClient, UncopiedBatches};
 
 const CONCURRENT_READS: usize = 16;
@@ -42,6 +48,7 @@ pub struct VerifyReport {
 /// tables of at least one checkpoint are all checked.
 pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, StorageError> {
     let mut report = VerifyReport::default();
+    require_floor(client).await?;
     read_newest(client).await?;
     let positions = retry_if_collected(client, |newest| verify_log(client, newest)).await;
     let (log_positions, unconfirmed_after) = report.record_result(positions)?.unzip();
@@ -53,7 +60,27 @@ pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, Stor
     })
     .await?;
     verify_inbox(client, &mut report).await?;
+    verify_abort_lists(client, &mut report).await?;
+    verify_zonal_urls(client, &mut report).await?;
     Ok(report)
+}
+
+/// Checks what the unpublished `record` of a copy refers to, except for `verified_tables`, which it extends.
+pub(super) async fn verify_copy(
+    client: &ObjectClient,
+    record: &CheckpointRecord,
+    verified_tables: &mut HashSet<TableName>,
+) -> Result<(), StorageError> {
+    let (reader, roots) = (ArchiveReader::new(Arc::new(client.clone())), record.history.archive.iter_roots());
+    let mut scan = ArchiveScan::new(reader, roots, record.get_oldest_head().position, BatchFilter::default());
+    verify_chain(record, async || Ok(scan.read_batch().await?.map(|(_, batch)| batch.get_head()))).await?;
+    let mut manifests = vec![record.decode_manifest()?];
+    for checkpoint in &record.history.checkpoints {
+        manifests.push(read_retained(client, checkpoint).await?.decode_manifest()?);
+    }
+    let tables = manifests.into_iter().flat_map(|manifest| manifest.runs).flatten();
+    let tables: Vec<_> = tables.filter(|(name, _)| verified_tables.insert(*name)).collect();
+    verify_tables(client, &tables).try_for_each(async |_| Ok(())).await
 }
 
 impl VerifyReport {
@@ -91,15 +118,24 @@ async fn verify_log(
     client: &ObjectClient,
     newest: CheckpointRecord,
 ) -> Result<(RangeInclusive<Position>, Option<Position>), StorageError> {
-    let (mut expected, start): (VecDeque<_>, _) = (newest.iter_retained().collect(), newest.get_oldest_head());
-    let mut scanner = create_scanner(client, newest, start, UncopiedBatches::Include);
-    let mut head = start;
+    let start = newest.get_oldest_head();
+    let mut scanner = create_scanner(client, newest.clone(), start, UncopiedBatches::Include);
+    let end = verify_chain(&newest, async || Ok(scanner.read_batch().await?.map(|batch| batch.get_head()))).await?;
+    Ok((start.position..=end, scanner.get_unconfirmed_after()))
+}
+
+/// Checks that every checkpoint of `newest` is among the results of `read_head`, and returns the last position.
+async fn verify_chain(
+    newest: &CheckpointRecord,
+    mut read_head: impl AsyncFnMut() -> Result<Option<LogHead>, StorageError>,
+) -> Result<Position, StorageError> {
+    let (mut expected, mut head): (VecDeque<_>, _) = (newest.iter_retained().collect(), newest.get_oldest_head());
     loop {
         while expected.pop_front_if(|checkpoint| checkpoint.cursor.head == head).is_some() {}
-        let Some(batch) = scanner.read_batch().await? else { break };
-        head = batch.get_head();
+        let Some(next_head) = read_head().await? else { break };
+        head = next_head;
     }
-    expected.front().map_or(Ok((start.position..=head.position, scanner.get_unconfirmed_after())), |checkpoint| {
+    expected.front().map_or(Ok(head.position), |checkpoint| {
         let position = checkpoint.cursor.head.position;
         let message = format!("the log has no batch that ends at its position {position} with its hash");
         Err(StorageError::Damaged { path: checkpoint.to_path(), source: DecodeError::Malformed(message) })
@@ -129,14 +165,10 @@ async fn verify_checkpoints(
             };
             let new_tables: Vec<_> =
                 manifest.runs.into_iter().flatten().filter(|(name, _)| !verified_tables.contains(name)).collect();
-            let checks = new_tables
-                .iter()
-                .map(|(name, info)| tokio::spawn(verify_table(Arc::new(client.clone()), *name, info.clone())));
-            let results: Vec<_> = stream::iter(checks).buffered(CONCURRENT_READS).collect().await;
+            let results: Vec<_> = verify_tables(client, &new_tables).collect().await;
             // Every result is recorded before a failure is returned, so that another attempt repeats none.
             let mut outcome = Ok(());
             for ((name, _), result) in new_tables.into_iter().zip(results) {
-                let result = result.map_err(|error| StorageError::Engine(error.to_string()))?.map_err(Into::into);
                 match report.record_unless_collected(client, &checkpoint, result).await {
                     Ok(entry_count) => {
                         verified_tables.insert(name);
@@ -156,15 +188,50 @@ async fn verify_checkpoints(
     Ok(())
 }
 
+/// The number of entries of each of `tables`.
+fn verify_tables(
+    client: &ObjectClient,
+    tables: &[(TableName, TableInfo)],
+) -> impl Stream<Item = Result<u64, StorageError>> {
+    let checks =
+        tables.iter().map(|(name, info)| tokio::spawn(verify_table(Arc::new(client.clone()), *name, info.clone())));
+    let results = stream::iter(checks).buffered(CONCURRENT_READS);
+    results.map(|result| Ok(result.map_err(|error| StorageError::Engine(error.to_string()))??))
+}
+
 async fn verify_inbox(client: &ObjectClient, report: &mut VerifyReport) -> Result<(), StorageError> {
-    let read_object = async |path: String| Ok((client.get_object(&path).await?, path));
-    let objects = client.list_objects(INBOX_DIRECTORY, None).map_ok(|object| read_object(object.path));
-    let mut objects = Box::pin(objects.try_buffered(CONCURRENT_READS));
-    while let Some((object, path)) = objects.try_next().await? {
-        let Some(object) = object else { continue };
-        let result = decode_object::<Vec<Submission>>(ObjectKind::Inbox, &object.bytes);
-        report.record_result(result.map_err(|source| StorageError::Damaged { path, source }))?;
+    let mut objects = pin!(read_inbox(client, list_inbox(client).await?));
+    while let Some(result) = objects.next().await {
+        report.record_result(result)?;
         report.inbox_object_count += 1;
+    }
+    Ok(())
+}
+
+async fn verify_abort_lists(client: &ObjectClient, report: &mut VerifyReport) -> Result<(), StorageError> {
+    let verify_object = async |number| {
+        let path = ObjectName::AbortList(number).to_string();
+        let Some(object) = client.get_object(&path).await? else { return Err(StorageError::Missing { path }) };
+        AbortList::decode(&object.bytes).map_err(|source| StorageError::Damaged { path, source })
+    };
+    let mut results = stream::iter(0..count_abort_lists(client).await?).map(verify_object).buffered(CONCURRENT_READS);
+    while let Some(result) = results.next().await {
+        report.record_result(result)?;
+    }
+    Ok(())
+}
+
+async fn verify_zonal_urls(client: &ObjectClient, report: &mut VerifyReport) -> Result<(), StorageError> {
+    let paths: Vec<_> =
+        client.list_objects(ZONAL_BUCKET_DIRECTORY, None).map_ok(|object| object.path).try_collect().await?;
+    for path in paths {
+        if let Some(bucket_id) = parse_url_path(&path)
+            && let Some(object) = client.get_object(&path).await?
+            && std::str::from_utf8(&object.bytes).map(ZonalBucketId::from_name) != Ok(bucket_id)
+        {
+            let source = DecodeError::Malformed("its name is not the hash of its URL".to_owned());
+            report.problems.push(StorageError::Damaged { path, source });
+        }
     }
     Ok(())
 }
@@ -173,7 +240,7 @@ async fn verify_inbox(client: &ObjectClient, report: &mut VerifyReport) -> Resul
 fn read_records<'a>(
     client: &'a ObjectClient,
     newest: &CheckpointRecord,
-) -> impl futures::Stream<Item = (RetainedCheckpoint, Result<CheckpointRecord, StorageError>)> + use<'a> {
+) -> impl Stream<Item = (RetainedCheckpoint, Result<CheckpointRecord, StorageError>)> + use<'a> {
     stream::iter(Vec::from_iter(newest.iter_retained().rev()))
         .map(move |checkpoint| async move { (checkpoint, read_retained(client, &checkpoint).await) })
         .buffered(CONCURRENT_READS)

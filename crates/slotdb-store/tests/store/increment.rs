@@ -98,7 +98,9 @@ async fn an_increment_that_fails_at_any_write_leaves_a_backup_that_the_next_one_
 
         let proxy = Proxy::start(&emulator, fail_first_put(path_part, Failure::Status(403))).await;
         extend_backup(&database.client, &create_client(&proxy.open_bucket(&prefix)), &drop).await.expect_err(path_part);
-        assert_eq!(recover_rows(&store).await, previous);
+        // The lease is written after the publication.
+        let expected = if path_part == "/lease" { recover_rows(&database.store).await } else { previous };
+        assert_eq!(recover_rows(&store).await, expected);
         database.write_batches(1).await;
         extend_backup(&database.client, &backup, &drop).await.unwrap();
         assert_eq!(recover_rows(&store).await, recover_rows(&database.store).await);

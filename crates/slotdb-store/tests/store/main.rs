@@ -2,11 +2,14 @@
 
 mod archive;
 mod cache_stress;
+mod copy_checks;
 mod counting_store;
 mod database;
 mod erasure;
 mod history;
 mod increment;
+mod interrupting_store;
+mod interruptions;
 mod maintenance;
 mod protocol;
 mod proxy;

@@ -1,0 +1,143 @@
+//! What the bucket commands and a starting node refuse, and that `verify` reports whatever stops a node.
+
+use rustix::process::Signal;
+use serde_json::json;
+use slotdb_checkpoint::{CheckpointBucket, get_checkpoint_path, read_newest};
+use slotdb_format::codec::{ObjectKind, encode_object};
+use slotdb_format::model::Submission;
+
+use crate::process::{Output, create_command};
+use crate::store::*;
+
+const COPY: &str = "s3://test/copy";
+
+fn assert_node_refused(store: &Store, message: &str) {
+    let read_objects = || store.list_paths("").iter().map(|path| store.read_object(path)).collect::<Vec<_>>();
+    let objects = read_objects();
+    let mut node = store.create_command(LIVE, &["bench", "node"]).args(ISOLATION).spawn().unwrap();
+    let node_cell = std::cell::RefCell::new(&mut node);
+    let has_exited = || node_cell.borrow_mut().try_wait().unwrap().is_some();
+    wait_until("the node exits or leads", || has_exited() || store.list_paths("log").len() > objects.len());
+    node.kill().unwrap();
+    Output::from(node.wait_with_output().unwrap()).expect_error(message);
+    assert_eq!(read_objects(), objects);
+}
+
+#[test]
+fn a_destination_that_is_not_the_named_bucket_is_refused() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    for arguments in [&["backup"][..], &["restore", "--seal-source"]] {
+        store.run_command(LIVE, &[arguments, &["--to", "memory"]].concat()).expect_error("invalid bucket URL");
+    }
+    // The emulator has no host names for buckets, so the endpoint names the bucket in its path.
+    let endpoint = format!("{}/test", store.emulator.get_endpoint());
+    let back_up = |arguments: &[&str]| {
+        let mut command = create_command(&[&["backup", "--bucket", LIVE, "--endpoint", &endpoint], arguments].concat());
+        Output::collect(command.env("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true"), b"")
+    };
+    back_up(&["--to", "s3://backups/daily"]).expect_error("--to-endpoint");
+    back_up(&["--to", COPY]).expect_exit_code(0);
+    let other_endpoint = format!("{}/backups", store.emulator.get_endpoint());
+    back_up(&["--to", "s3://backups/daily", "--to-endpoint", &other_endpoint]).expect_exit_code(0);
+    store.run_command("s3://backups/daily", &["verify"]).expect_exit_code(0);
+    run_client(&node, &["create-table", "seats"]);
+}
+
+#[test]
+fn a_bucket_command_refuses_another_database_than_the_pinned_one() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    let summary = store.run_command(LIVE, &["restore", "--to", COPY, "--json"]).expect_exit_code(0).parse_lines();
+    let run_pinned = |url, arguments| {
+        let mut command = store.create_command(url, arguments);
+        Output::collect(command.env("SLOTDB_DATABASE_ID", summary[0]["database_id"].as_str().unwrap()), b"")
+    };
+    let seal = &["seal", "--no-successor"][..];
+    for arguments in [seal, &["restore", "--to", "s3://test/a", "--seal-source"], &["backup", "--to", "s3://test/b"]] {
+        run_pinned(LIVE, arguments).expect_error("holds database");
+    }
+    run_pinned(COPY, seal).expect_exit_code(0);
+    run_client(&node, &["create-table", "seats"]);
+}
+
+#[test]
+fn a_cut_over_of_a_source_with_another_successor_says_how_to_continue() {
+    let store = Store::start();
+    run_client(&store.start_node(LIVE, "100"), &["create-table", "seats"]);
+    store.run_command(LIVE, &["seal", "--successor", "s3://test/interrupted"]).expect_exit_code(0);
+    store.run_command(LIVE, &["restore", "--to", COPY, "--seal-source"]).expect_error("without --seal-source");
+    store.run_command(LIVE, &["restore", "--to", COPY]).expect_exit_code(0);
+}
+
+#[test]
+fn a_node_refuses_a_backup_of_an_earlier_format() {
+    let (store, directory) = (Store::start(), get_fixture_directory(1).with_file_name("format-1-upgrade/backup"));
+    store.upload_directory(&directory, &directory);
+    assert_node_refused(&store, "holds a backup");
+}
+
+#[test]
+fn a_node_refuses_a_restored_copy_without_its_floor_or_its_id() {
+    for (path, message) in [("floor", "object floor is missing"), ("database", "has not finished")] {
+        let store = Store::start();
+        run_client(&store.start_node(COPY, "100"), &["create-table", "seats"]);
+        store.run_command(COPY, &["restore", "--to", LIVE]).expect_exit_code(0);
+        store.runtime.block_on(store.client.delete_objects(vec![path.to_owned()])).unwrap();
+        assert_node_refused(&store, message);
+    }
+}
+
+#[test]
+fn a_node_deletes_an_inbox_object_that_a_copy_has_only_reserved() {
+    let store = Store::start();
+    store.write_inbox_object(1, "a", json!(1));
+    store.write_object(
+        &store.list_paths("inbox")[0],
+        encode_object(ObjectKind::Inbox, &Vec::<Submission>::new()).into(),
+    );
+    let node = store.start_node(LIVE, "100");
+    store.wait_for_fold();
+    run_client(&node, &["create-table", "seats"]);
+}
+
+#[test]
+fn verify_names_each_kind_of_object_unless_a_node_works_without_it() {
+    let original = Store::start();
+    let mut node = original.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "orders", "--direct"]);
+    run_client(&node, &["retire-writers"]);
+    (1..3).for_each(|key| original.wait_for_checkpoint(&put_row(&node, &["orders", &key.to_string(), "1"])));
+    node.stop(Signal::KILL);
+    let mut node = original.start_node(LIVE, "600000");
+    (3..5).for_each(|key| drop(put_row(&node, &["orders", &key.to_string(), "1"])));
+    node.stop(Signal::KILL);
+    original.write_inbox_object(1, "unfolded", json!(1));
+
+    let newest = original.runtime.block_on(read_newest(&original.client)).unwrap().record;
+    let mut paths = Vec::from(["database", "floor", "lease"].map(str::to_owned));
+    paths.extend(["aborts", "inbox"].map(|directory| original.list_paths(directory).remove(0)));
+    paths.extend([get_checkpoint_path(newest.number), newest.history.checkpoints.last().unwrap().to_path()]);
+    paths.push(newest.engine.tables[0].to_string());
+    paths.push(newest.history.archive.iter_roots().next().unwrap().name.to_string());
+    paths.push(slotdb_format::store::ObjectName::Slot(newest.cursor.resume_slot).to_string());
+    let objects = Vec::from_iter(original.list_paths("").into_iter().map(|path| (original.read_object(&path), path)));
+    for (path, is_deleted) in paths.iter().flat_map(|path| [(path, false), (path, true)]) {
+        let store = Store::start();
+        for (mut bytes, object_path) in objects.iter().filter(|(_, other)| !is_deleted || other != path).cloned() {
+            bytes[10] ^= u8::from(object_path == *path);
+            store.write_object(&object_path, bytes);
+        }
+        let output = store.run_command(LIVE, &["verify"]);
+        // The bucket then looks as it does in a database that never had the object.
+        if is_deleted && ["lease", "aborts/", "inbox/"].iter().any(|prefix| path.starts_with(prefix)) {
+            output.expect_exit_code(0);
+            let node = store.start_node(LIVE, "100");
+            put_row(&node, &["orders", "5", "1"]);
+            assert_eq!(scan_values(&node, &["orders", "--start", "1", "--end", "9"]), json!([1, 1, 1, 1, 1]), "{path}");
+        } else {
+            let Output { stdout, stderr, .. } = output.expect_exit_code(1);
+            assert!(stdout.contains(path) || stderr.contains(path), "{path}: {stdout}{stderr}");
+        }
+    }
+}

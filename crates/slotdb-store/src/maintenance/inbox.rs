@@ -1,0 +1,83 @@
+//! Copies inbox objects.
+//!
+//! A database applies whatever its inbox holds, so a copy's PUT must not land in a later database of the same prefix.
+//! A copy therefore *reserves* each name with an object that has no submission, checks that it still owns the
+//! destination, and then replaces that object by `If-Match`. The deletion of the prefix makes a late PUT fail.
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use slotdb_checkpoint::{CheckpointBucket, StorageError};
+use slotdb_format::codec::{ObjectKind, encode_object};
+use slotdb_format::model::Submission;
+use slotdb_format::store::{INBOX_DIRECTORY, InboxName, PutCondition, StoredObject};
+use slotdb_format::stored::inbox::decode_inbox_object;
+
+use super::destination::create_object;
+use crate::ObjectClient;
+
+pub(super) const CONCURRENT_INBOX_COPIES: usize = 64;
+
+pub(super) struct InboxObject {
+    pub path: String,
+    pub bytes: Bytes,
+}
+
+/// `current` is what the destination had under the name of `object`.
+pub(super) struct Reservation {
+    object: InboxObject,
+    current: StoredObject,
+}
+
+/// The paths of the inbox objects, in the order in which a leader folds them.
+pub(super) async fn list_inbox(client: &ObjectClient) -> Result<Vec<String>, StorageError> {
+    let parse_name = |path: &str| InboxName::parse(path.strip_prefix(INBOX_DIRECTORY)?.strip_prefix('/')?);
+    let mut paths: Vec<_> =
+        client.list_objects(INBOX_DIRECTORY, None).map_ok(|object| object.path).try_collect().await?;
+    paths.retain(|path| parse_name(path).is_some());
+    paths.sort_by_cached_key(|path| parse_name(path).map(|name| (name.number, name.node_id)));
+    Ok(paths)
+}
+
+/// Reads and checks the objects of `paths` that still exist. A copy does so before it reads the log: an inbox object
+/// that disappears has been committed, so the log then has it.
+pub(super) fn read_inbox(
+    client: &ObjectClient,
+    paths: Vec<String>,
+) -> impl Stream<Item = Result<InboxObject, StorageError>> {
+    let read_object = async |path: String| {
+        let Some(StoredObject { bytes, .. }) = client.get_object(&path).await? else { return Ok(None) };
+        match decode_inbox_object(&bytes) {
+            Ok(_) => Ok(Some(InboxObject { path, bytes })),
+            Err(source) => Err(StorageError::Damaged { path, source }),
+        }
+    };
+    stream::iter(paths).map(read_object).buffered(CONCURRENT_INBOX_COPIES).filter_map(async |result| result.transpose())
+}
+
+/// Returns the reservations in the order of `objects`.
+pub(super) async fn reserve_names(
+    destination: &ObjectClient,
+    objects: Vec<InboxObject>,
+) -> Result<Vec<Reservation>, StorageError> {
+    let reserve_name = async |object: InboxObject| {
+        let placeholder = encode_object(ObjectKind::Inbox, &Vec::<Submission>::new());
+        Ok(Reservation { current: create_object(destination, &object.path, placeholder).await?, object })
+    };
+    stream::iter(objects).map(reserve_name).buffered(CONCURRENT_INBOX_COPIES).try_collect().await
+}
+
+impl Reservation {
+    /// Writes the object and reads it back. The caller has owned `destination` at some time after the reservation.
+    pub async fn write_object(self, destination: &ObjectClient) -> Result<(), StorageError> {
+        let Self { object: InboxObject { path, bytes }, current } = self;
+        if current.bytes == bytes {
+            return Ok(());
+        }
+        // The retry of a PUT whose reply was lost fails its condition.
+        let result = destination.put_object(&path, bytes.clone(), PutCondition::IfMatch(current.version)).await;
+        if destination.get_object(&path).await?.is_some_and(|stored| stored.bytes == bytes) {
+            return Ok(());
+        }
+        result.and(Err(StorageError::Unavailable(format!("object {path} of the copy differs from what was written"))))
+    }
+}
