@@ -1,5 +1,6 @@
 //! Settings of one node.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use slotdb_format::ids::NodeId;
@@ -38,6 +39,8 @@ pub struct NodeTuning {
     pub backlog_bytes: usize,
     /// A node that is behind applies batches of about this total size between its other work.
     pub apply_step_bytes: usize,
+    /// Replaces the number of slots after which a takeover checks the floor. Only the simulation's short logs need it.
+    pub takeover_pass_slot_count: Option<NonZeroU64>,
     /// A local read needs a state that was current this recently.
     pub max_staleness: Duration,
     /// The direct path closes while an acknowledged row is unfolded, or the state is stale, for this long.
@@ -68,6 +71,7 @@ impl Default for NodeTuning {
             max_memory_state_bytes: 2048 << 20,
             backlog_bytes: 128 << 20,
             apply_step_bytes: 2 << 20,
+            takeover_pass_slot_count: None,
             max_staleness: Duration::from_millis(300),
             max_fold_delay: Duration::from_millis(800),
             min_direct_followers: 4,

@@ -51,7 +51,7 @@ pub enum PeerMessage {
     NotLeader {
         /// The working leader that the sender hears, and the time since its last sign of life there.
         leader: Option<(String, Duration)>,
-        /// Another node has replaced the sender, so the ranks that it gave are void.
+        /// The sender has met another node's slot or announcement, so that node may be taking over.
         is_deposed: bool,
     },
     /// The batch's payload ends the message's encoding, so a link sends it from its own buffer.

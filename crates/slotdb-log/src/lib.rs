@@ -14,6 +14,7 @@ mod slot_stream;
 mod tail;
 mod takeover;
 mod unknown_slot;
+mod unverified;
 mod validity;
 mod writer;
 mod zonal;

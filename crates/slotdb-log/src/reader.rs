@@ -18,13 +18,9 @@ use slotdb_format::time::Instant;
 use super::backoff::FailureStreak;
 use super::tail::{FloorCheck, parse_floor};
 use super::takeover::get_max_concurrent_slots;
+use super::unverified::{MAX_UNVERIFIED_SLOTS, UnverifiedSlots};
 use super::zonal::{ScanTag, ZonalRead, ZonalReadStatus};
 use super::{Backoff, LogError, LogTail, get_transfer_time};
-
-/// After this many slots the floor is checked, which lets the tail release them.
-const MAX_UNVERIFIED_SLOTS: u64 = 512;
-/// The same limit in bytes. It includes the reads in flight, at the mean size of the slots found.
-const MAX_UNVERIFIED_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ReaderTag {
@@ -67,8 +63,7 @@ struct Round {
     reads: BTreeMap<SlotNumber, Backoff>,
     /// For each missing slot, whether it was expected.
     missing: BTreeMap<SlotNumber, bool>,
-    found_count: u64,
-    found_bytes: u64,
+    found: UnverifiedSlots,
     floor_read: Option<Backoff>,
     /// With the number of the pass in which it started. It outlives that pass.
     zonal: Option<(u64, Box<ZonalRead>)>,
@@ -123,8 +118,7 @@ impl LogReader {
             next_slot: self.tail.get_cursor().resume_slot,
             reads: BTreeMap::new(),
             missing: BTreeMap::new(),
-            found_count: 0,
-            found_bytes: 0,
+            found: UnverifiedSlots::default(),
             floor_read: None,
             zonal: None,
         });
@@ -188,7 +182,7 @@ impl LogReader {
             retry.is_due(now).then(|| retry.start_hedged_attempt(now, hedge_delay))?;
             (Target::Floor(tail.start_floor_check()), ObjectName::Floor)
         } else {
-            let transfer_time = get_transfer_time(round.estimate_in_flight_bytes() as usize);
+            let transfer_time = get_transfer_time(round.found.estimate_bytes(round.reads.len()) as usize);
             let (&slot_number, retry) =
                 round.reads.iter_mut().take(self.failures.get_request_limit()).find(|(_, retry)| retry.is_due(now))?;
             retry.start_hedged_attempt(now, hedge_delay + transfer_time);
@@ -213,8 +207,7 @@ impl LogReader {
                 match response {
                     StoreResponse::Found(object) => {
                         self.events.push_back(ReaderEvent::SlotFound(self.tail.insert_object(slot_number, &object)?));
-                        round.found_count += 1;
-                        round.found_bytes += object.bytes.len() as u64;
+                        round.found.record_slot(object.bytes.len());
                     }
                     StoreResponse::NotFound => drop(round.missing.insert(slot_number, was_expected)),
                     _ => {
@@ -279,18 +272,14 @@ impl LogReader {
 
 impl Round {
     fn is_truncated(&self) -> bool {
-        self.found_count >= MAX_UNVERIFIED_SLOTS || self.found_bytes >= MAX_UNVERIFIED_BYTES
-    }
-
-    fn estimate_in_flight_bytes(&self) -> u64 {
-        self.reads.len() as u64 * self.found_bytes / self.found_count.max(1)
+        !self.found.has_capacity(0, MAX_UNVERIFIED_SLOTS)
     }
 
     /// Always true for a pass that is not truncated and has no read in flight.
     fn may_add_read(&self, window: u32) -> bool {
         !self.is_truncated()
             && self.reads.len() < get_max_concurrent_slots(window)
-            && self.found_bytes + self.estimate_in_flight_bytes() < MAX_UNVERIFIED_BYTES
+            && self.found.has_capacity(self.reads.len(), u64::MAX)
     }
 
     fn schedule_reads(&mut self, tail: &LogTail) {
@@ -302,7 +291,7 @@ impl Round {
         // grows with the number of slots found, to catch up quickly. Before the first epoch, reading past
         // slot 0 tells an empty log from one whose first slot was lost.
         let window = tail.get_max_window();
-        let end_slot = tail.get_end_slot() + u64::from(window.max(2)).max(self.found_count);
+        let end_slot = tail.get_end_slot() + u64::from(window.max(2)).max(self.found.slot_count);
         self.next_slot = self.next_slot.max(tail.get_cursor().resume_slot);
         while self.next_slot < end_slot && self.may_add_read(window) {
             if !tail.is_known(self.next_slot) {
@@ -325,10 +314,10 @@ mod tests {
         let mut reader = LogReader::new(LogCursor::default());
         reader.start_round(Instant(1));
         let round = reader.round.as_mut().unwrap();
-        (round.found_count, round.found_bytes) = (100, 200 << 20);
+        round.found = UnverifiedSlots { slot_count: 100, byte_count: 200 << 20 };
         round.schedule_reads(&reader.tail);
         assert_eq!(round.reads.len(), 28);
-        round.found_bytes = MAX_UNVERIFIED_BYTES;
+        round.found.byte_count = crate::unverified::MAX_UNVERIFIED_BYTES;
         assert!(round.is_truncated());
     }
 

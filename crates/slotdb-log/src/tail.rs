@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use slotdb_format::codec::DecodeError;
-use slotdb_format::ids::SlotNumber;
+use slotdb_format::ids::{EpochId, SlotNumber};
 use slotdb_format::log::{
     DatabaseSeal, EncodedBatch, EpochHeader, Floor, LiveEpoch, LogCursor, LogHead, SealedBatch, Slot,
 };
@@ -297,6 +297,12 @@ impl LogTail {
 
     pub(crate) fn has_decided_seal(&self) -> bool {
         self.slots.values().any(|held| held.class == Some(SlotClass::Seal))
+    }
+
+    /// Whether a held slot after the claim of `epoch_id` is not that epoch's. Its leader steps down at that slot.
+    pub(crate) fn has_foreign_slot_after_claim(&self, epoch_id: EpochId) -> bool {
+        let mut later_slots = self.slots.range(epoch_id.claim_slot..).map(|(_, held)| held.slot.get_header());
+        later_slots.any(|header| header.is_none_or(|header| header.epoch_id != epoch_id))
     }
 
     /// At least the live epoch's window, whichever of the held claims are valid.

@@ -3,8 +3,12 @@
 //! Until a claim is sent, its slot moves past every epoch that the slots show, by that epoch's window.
 //! The floor check starts only after every lower slot, and a claim that was sent, is known. Before that, a PUT
 //! could still succeed in a slot that is deleted after the check.
+//!
+//! A long backlog is taken in passes, as a reader takes it. The floor check between two passes starts while a slot
+//! below the claim's is unknown, so it lets the tail release slots and never decides the claim.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,12 +23,13 @@ use crate::backoff::{Backoff, FailureStreak};
 use crate::error::LogError;
 use crate::tail::{FloorCheck, LogTail, parse_floor};
 use crate::unknown_slot::{HedgeDelays, SlotRequest, UnknownSlot};
+use crate::unverified::{MAX_UNVERIFIED_SLOTS, UnverifiedSlots};
 use crate::validity::get_fence_count;
 use crate::writer::EarlySlot;
 
 /// Catching up on a log with a small window needs this many requests in flight too.
 const MIN_CONCURRENT_SLOTS: usize = 128;
-const MAX_MARGIN: u64 = 1024;
+pub(crate) const MAX_MARGIN: u64 = 1024;
 /// Every verdict of a new leader waits for the floor, so this many GETs race.
 const FLOOR_READ_COPIES: usize = 3;
 
@@ -57,6 +62,11 @@ pub enum TakeoverTag {
         is_speculative: bool,
     },
     Floor(FloorCheck),
+    /// Ends the pass that had scheduled the slots below `end_slot`.
+    PassFloor {
+        check: FloorCheck,
+        end_slot: SlotNumber,
+    },
 }
 
 fn create_read_tag(slot_number: SlotNumber, is_speculative: bool) -> TakeoverTag {
@@ -82,7 +92,7 @@ enum FloorRead {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Takeover {
     /// The old leader had started the slots below this one.
-    started_below: SlotNumber,
+    pub(crate) started_below: SlotNumber,
     /// Every lower slot is known or in `unknown_slots`.
     next_slot: SlotNumber,
     /// Every lower slot is known, or has had its speculative read queued.
@@ -96,6 +106,13 @@ pub struct Takeover {
     /// The floor is checked before the claim only if a decision depends on it.
     pub(crate) may_defer_floor_check: bool,
     pub(crate) announced: AnnouncedSlots,
+    /// Replaces the number of slots in a pass.
+    pub(crate) pass_slot_count: Option<NonZeroU64>,
+    /// This slot and the higher ones are read, and not fenced.
+    pub(crate) fence_limit: Option<SlotNumber>,
+    pass: UnverifiedSlots,
+    /// `Some` while the floor check after a pass runs.
+    pass_floor_read: Option<Backoff>,
     unknown_slots: BTreeMap<SlotNumber, UnknownSlot>,
     speculative_reads: BTreeSet<SlotNumber>,
     /// The slots of this candidate's void epochs, which serve as fences, and those in flight of its own epoch that it ends.
@@ -121,6 +138,10 @@ impl Takeover {
             is_leader_writing: false,
             may_defer_floor_check: false,
             announced: AnnouncedSlots::default(),
+            pass_slot_count: None,
+            fence_limit: None,
+            pass: UnverifiedSlots::default(),
+            pass_floor_read: None,
             unknown_slots: BTreeMap::new(),
             speculative_reads: BTreeSet::new(),
             void_slots: BTreeMap::new(),
@@ -155,6 +176,15 @@ impl Takeover {
         self.next_slot >= self.claim_slot
             && self.unknown_slots.keys().all(|&slot_number| tail.is_known(slot_number))
             && (self.is_claim_sent || self.get_required_end(tail) <= self.claim_slot)
+    }
+
+    /// Whether a read has found the first unknown slot after `slot_number` missing.
+    pub(crate) fn has_found_gap_after(&self, slot_number: SlotNumber) -> bool {
+        self.unknown_slots.range(slot_number.next()..).next().is_some_and(|(_, unknown)| unknown.was_missing)
+    }
+
+    pub(crate) fn has_put_in_flight_after(&self, slot_number: SlotNumber) -> bool {
+        self.unknown_slots.range(slot_number.next()..).any(|(_, unknown)| unknown.has_put_in_flight())
     }
 
     /// A claim that names no predecessor is valid wherever it lands, and another node's claim may have changed the live epoch.
@@ -206,11 +236,14 @@ impl Takeover {
     /// When `poll_request` next has a retry to return.
     pub fn get_deadline(&self) -> Instant {
         let floor_due_at = if let FloorRead::Running(retry) = self.floor_read { retry.due_at } else { Instant::NEVER };
+        let floor_due_at = self.pass_floor_read.map_or(floor_due_at, |retry| retry.due_at.min(floor_due_at));
         let unknown_slots = self.unknown_slots.values().rev().take(self.failures.get_request_limit());
         unknown_slots.map(|unknown| unknown.get_due_time(self.delays)).fold(floor_due_at, Instant::min)
     }
 
     /// Returns the highest slots first. They are certain to need their fences, and the lower ones mostly exist.
+    ///
+    /// The caller must drain the committed batches of `tail` between calls, or a long backlog makes no progress.
     pub fn poll_request(
         &mut self,
         now: Instant,
@@ -221,12 +254,18 @@ impl Takeover {
         self.schedule_slots(tail);
         let mut unknown_slots = self.unknown_slots.iter_mut().rev().take(self.failures.get_request_limit());
         if let Some((&slot_number, unknown)) = unknown_slots.find(|(_, unknown)| unknown.get_due_time(delays) <= now) {
+            if self.fence_limit.is_some_and(|limit| slot_number >= limit) {
+                unknown.replace_fence_with_read();
+            }
             if unknown.start_request(now, delays) == SlotRequest::Read {
                 return Some(self.create_read(slot_number, false));
             }
             let name = ObjectName::Slot(slot_number);
             let request = StoreRequest::Put { name, chunks: Slot::Fence.encode(), condition: PutCondition::CreateOnly };
             return Some((TakeoverTag::Fence(slot_number), request));
+        }
+        if let Some(request) = self.poll_pass_floor_read(now, tail) {
+            return Some(request);
         }
         if self.floor_read == FloorRead::NotStarted && self.is_floor_check_due(tail) {
             self.floor_read = FloorRead::Running(Backoff::default());
@@ -240,6 +279,19 @@ impl Takeover {
             self.queued_reads.extend(std::iter::repeat_n(read, copy_count));
         }
         self.queued_reads.pop_front()
+    }
+
+    /// A pass ends when its slots are known and their batches applied, and another slot is left.
+    fn poll_pass_floor_read(&mut self, now: Instant, tail: &mut LogTail) -> Option<(TakeoverTag, StoreRequest)> {
+        let has_pass_ended = self.next_slot < self.claim_slot && self.unknown_slots.is_empty();
+        if !has_pass_ended || tail.iter_committed().next().is_some() {
+            self.pass_floor_read = None;
+            return None;
+        }
+        let retry = self.pass_floor_read.get_or_insert_default();
+        retry.is_due(now).then(|| retry.start_hedged_attempt(now, self.delays.get))?;
+        let tag = TakeoverTag::PassFloor { check: tail.start_floor_check(), end_slot: self.next_slot };
+        Some((tag, StoreRequest::Get(ObjectName::Floor)))
     }
 
     fn create_read(&self, slot_number: SlotNumber, is_speculative: bool) -> (TakeoverTag, StoreRequest) {
@@ -264,9 +316,22 @@ impl Takeover {
         }
         let window = tail.get_max_window();
         self.unknown_slots.retain(|&slot_number, _| !tail.is_known(slot_number));
-        while self.next_slot < self.claim_slot && self.unknown_slots.len() < get_max_concurrent_slots(window) {
-            if !tail.is_known(self.next_slot) {
-                self.unknown_slots.entry(self.next_slot).or_default();
+        let max_concurrent_count = get_max_concurrent_slots(window);
+        let default_count = MAX_UNVERIFIED_SLOTS.max(2 * max_concurrent_count as u64);
+        let pass_slot_count = self.pass_slot_count.map_or(default_count, NonZeroU64::get);
+        // The old leader had long confirmed nearly all lower slots.
+        let expected_below = SlotNumber(self.started_below.0.saturating_sub(max_concurrent_count as u64));
+        self.next_read = self.next_read.max(expected_below);
+        while self.next_slot < self.claim_slot {
+            if !tail.is_known(self.next_slot) && !self.unknown_slots.contains_key(&self.next_slot) {
+                let in_flight_count = self.unknown_slots.len();
+                if in_flight_count >= max_concurrent_count || !self.pass.has_capacity(in_flight_count, pass_slot_count)
+                {
+                    break;
+                }
+                let is_expected = self.next_slot < expected_below;
+                let unknown = if is_expected { UnknownSlot::new_expected() } else { UnknownSlot::default() };
+                self.unknown_slots.insert(self.next_slot, unknown);
             }
             self.next_slot = self.next_slot.next();
         }
@@ -345,9 +410,17 @@ impl Takeover {
         self.failures.record_response(*response == StoreResponse::Failed);
         let is_refused = *response == StoreResponse::ConditionFailed;
         if *response == StoreResponse::Done || (is_refused && is_planted(PlantedBug::FailedFenceNotRead)) {
+            self.record_slot(tail, slot_number, 0);
             tail.insert_slot(slot_number, slot);
         } else if let Some(unknown) = self.unknown_slots.get_mut(&slot_number) {
             unknown.record_put_failure(now, is_refused);
+        }
+    }
+
+    /// Call it before the slot is added to `tail`.
+    fn record_slot(&mut self, tail: &LogTail, slot_number: SlotNumber, byte_count: usize) {
+        if !tail.is_known(slot_number) {
+            self.pass.record_slot(byte_count);
         }
     }
 
@@ -363,6 +436,18 @@ impl Takeover {
         }
         match (tag, response) {
             (TakeoverTag::Floor(check), response) => return self.handle_floor(now, tail, check, &response),
+            (TakeoverTag::PassFloor { check, end_slot }, response) => {
+                let Some(retry) = self.pass_floor_read.as_mut().filter(|_| end_slot == self.next_slot) else {
+                    return Ok(None);
+                };
+                match parse_floor(&response)? {
+                    None => retry.record_failure(now),
+                    Some(floor) if !tail.finish_floor_check(check, floor)? => {
+                        return Ok(Some(TakeoverEvent::BelowFloor));
+                    }
+                    Some(_) => (self.pass, self.pass_floor_read) = (UnverifiedSlots::default(), None),
+                }
+            }
             (TakeoverTag::ReadPrefix { slot_number, is_speculative }, StoreResponse::Found(object)) => {
                 self.handle_prefix(tail, slot_number, is_speculative, &object.bytes)
             }
@@ -381,6 +466,7 @@ impl Takeover {
                 StoreResponse::Found(object),
             ) => {
                 self.failures.record_response(false);
+                self.record_slot(tail, slot_number, object.bytes.len());
                 tail.insert_object(slot_number, &object)?;
             }
             // The old leader's PUT is in flight. Waiting for it to refuse the fence would add a GET to the slowest PUT.
@@ -392,6 +478,9 @@ impl Takeover {
             }
             (TakeoverTag::SpeculativeRead(_), _) => {}
             (TakeoverTag::Read(slot_number), response) => {
+                if self.fence_limit.is_some() {
+                    self.failures.record_response(response == StoreResponse::Failed);
+                }
                 if let Some(unknown) = self.unknown_slots.get_mut(&slot_number) {
                     unknown.record_read_failure(now, response == StoreResponse::NotFound);
                 }
@@ -404,6 +493,7 @@ impl Takeover {
     fn handle_prefix(&mut self, tail: &mut LogTail, slot_number: SlotNumber, is_speculative: bool, prefix: &Bytes) {
         self.failures.record_response(false);
         if let Some(slot) = self.announced.complete_slot(slot_number, prefix, tail) {
+            self.record_slot(tail, slot_number, prefix.len());
             tail.insert_slot(slot_number, Arc::new(slot));
         }
         if !tail.is_known(slot_number) {

@@ -42,10 +42,25 @@ pub(crate) struct UnknownSlot {
     /// While the first PUT is unanswered. Its hedge follows the latency of the fences that land meanwhile.
     first_sent_at: Option<Instant>,
     needs_read: bool,
+    pub was_missing: bool,
     unanswered_put_count: u32,
 }
 
 impl UnknownSlot {
+    /// A slot that almost certainly exists. It is fenced only if a read finds it missing.
+    pub fn new_expected() -> Self {
+        Self { needs_read: true, ..Self::default() }
+    }
+
+    pub fn has_put_in_flight(&self) -> bool {
+        self.unanswered_put_count > 0
+    }
+
+    /// Makes the due request a read. A PUT that is still unanswered by then counts as lost.
+    pub fn replace_fence_with_read(&mut self) {
+        (self.needs_read, self.unanswered_put_count) = (true, 0);
+    }
+
     pub fn get_due_time(&self, delays: HedgeDelays) -> Instant {
         self.first_sent_at.map_or(self.retry.due_at, |sent_at| sent_at + delays.fence)
     }
@@ -80,6 +95,7 @@ impl UnknownSlot {
     /// `is_missing` says that the GET was answered and found no object.
     pub fn record_read_failure(&mut self, now: Instant, is_missing: bool) {
         self.needs_read &= !is_missing;
+        self.was_missing |= is_missing;
         self.retry.record_failure(now);
     }
 }

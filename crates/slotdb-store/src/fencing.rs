@@ -66,6 +66,7 @@ pub(crate) async fn fence_log(client: &ObjectClient, tail: &mut LogTail) -> Resu
     let mut takeover = Takeover::new(tail, tail.get_end_slot(), 0);
     let mut requests = FuturesUnordered::new();
     loop {
+        while tail.poll_committed()?.is_some() {}
         while let Some((tag, request)) = takeover.poll_request(get_now(), tail, HedgeDelays::default()) {
             requests.push(async move { (tag, execute_request(client, request).await) });
         }

@@ -2,7 +2,8 @@
 //!
 //! A standby takes over when its leader has failed, one takeover timeout later for each standby ahead of it. The
 //! leader has failed if it has stopped, if it is silent and a second node agrees, or if it has lost the store and the
-//! standby has not. No read of the log precedes that. Any other node must win the lease first.
+//! standby has not. No read of the log precedes that. A leader that was deposed has failed if the log shows no claim
+//! of a successor. Any other node must win the lease first.
 
 use std::time::Duration;
 
@@ -36,6 +37,10 @@ pub(super) struct Succession {
     pub put_latency: Duration,
     /// When another follower last reported this leader as silent.
     pub pre_vote_at: Option<Instant>,
+    /// The leader had completed its takeover.
+    pub was_active: bool,
+    /// When it first said that it was deposed. The fence that it met may be of a candidate that has given up.
+    pub deposed_at: Option<Instant>,
 }
 
 /// What a follower has observed of a leader that it does not hear.
@@ -46,6 +51,8 @@ pub(super) struct Silence {
     pub timeout: Duration,
     /// The latest fence that this node has found. It shows another node's takeover.
     pub fence_found_at: Instant,
+    /// The start of the latest round that reached the end of the log.
+    pub log_read_at: Option<Instant>,
 }
 
 impl Succession {
@@ -70,11 +77,16 @@ impl Succession {
         // Without agreement, this node may be the one that is cut off.
         let is_agreed = !self.has_other_follower
             || self.pre_vote_at.is_some_and(|voted_at| voted_at > silence.started_at.max(now - silence.timeout));
-        let (failed_at, reason) = match () {
-            () if !self.is_standby() => return None,
-            () if links.is_not_leader(&self.leader_address) => (silence.started_at, "the leader has stopped"),
-            () if is_agreed => (silence.started_at + silence.timeout, "the leader is silent"),
-            () => return None,
+        let (failed_at, reason) = match self.deposed_at {
+            _ if !self.is_standby() => return None,
+            // A successor's claim would have ended this node's rank, had the round found one.
+            Some(deposed_at) if silence.log_read_at >= Some(deposed_at) => (
+                deposed_at.max(silence.fence_found_at) + timeouts.get_takeover_timeout(),
+                "the leader was deposed, and no claim has followed",
+            ),
+            None if links.is_not_leader(&self.leader_address) => (silence.started_at, "the leader has stopped"),
+            None if is_agreed => (silence.started_at + silence.timeout, "the leader is silent"),
+            _ => return None,
         };
         Some((
             failed_at.max(silence.fence_found_at) + self.get_rank_delay(links, timeouts.get_takeover_timeout()),

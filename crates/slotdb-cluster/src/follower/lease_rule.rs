@@ -14,10 +14,10 @@ pub(super) struct LeaderActivity {
     /// The latest new slot, or other evidence that some leader works. An outage of this node's store counts too,
     /// since it could have hidden one.
     pub seen_at: Instant,
-    /// Since when the node at each known address has refused connections or said that it does not lead.
-    pub absent_since: Option<Instant>,
-    /// The lease's holder has denied this node's protocol version, so a later refusal shows that it has stopped.
-    pub was_denied: bool,
+    /// The node at each known address refuses connections or says that it does not lead.
+    pub is_absent: bool,
+    /// When the program at the lease's address last denied this node's handshake. It need not be a node of this database.
+    pub denied_at: Instant,
     /// This node has led, and has not heard its successor.
     pub was_deposed: bool,
 }
@@ -27,7 +27,7 @@ pub(super) fn get_acquisition_time(activity: &LeaderActivity, watch: &LeaseWatch
     let takeover_timeout = timeouts.get_takeover_timeout();
     let lease_timeout = watch.get_lease().map_or(RENEWAL_INTERVAL, Lease::get_renewal_interval) + takeover_timeout;
     // A holder that renews the lease although its address refuses connections has advertised a wrong address.
-    let has_holder_stopped = activity.absent_since.is_some()
+    let has_holder_stopped = activity.is_absent
         && !activity.was_deposed
         && !watch.is_renewed()
         && watch.get_lease().is_some_and(|lease| !lease.address.is_empty());
@@ -39,16 +39,10 @@ pub(super) fn get_acquisition_time(activity: &LeaderActivity, watch: &LeaseWatch
     lease_expiry.max(activity.seen_at + takeover_timeout).min(isolation_expiry.unwrap_or(Instant::NEVER))
 }
 
-/// The same while the last claim has an older format. That takeover cannot be undone, so the leader must have stopped,
-/// or have shown no sign of life for two lease timeouts.
+/// The same while the last claim has an older format. That takeover cannot be undone, so the leader must have shown no
+/// sign of life for two lease timeouts, or for one if its address refuses connections. A refusal alone may be a proxy's.
 pub(super) fn get_upgrade_time(activity: &LeaderActivity, watch: &LeaseWatch, timeouts: &Timeouts) -> Instant {
     let lease_timeout = RENEWAL_INTERVAL + timeouts.get_takeover_timeout();
-    let has_standby = watch.get_lease().is_some_and(|lease| lease.has_followers);
-    match activity.absent_since {
-        None => activity.seen_at.max(watch.changed_at) + lease_timeout * 2,
-        Some(_) if !activity.was_denied => (watch.changed_at + lease_timeout).max(activity.seen_at),
-        // The old leader's standby takes over at once, and each of its steps is a slot in the log.
-        Some(since) if has_standby => since.max(activity.seen_at) + timeouts.get_store_timeout() * 2,
-        Some(since) => since,
-    }
+    let active_at = activity.seen_at.max(activity.denied_at).max(watch.changed_at);
+    active_at + lease_timeout * if activity.is_absent { 1 } else { 2 }
 }

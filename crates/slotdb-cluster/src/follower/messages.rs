@@ -149,8 +149,12 @@ impl Follower {
         self.session.take_if(|session| session.link == link);
         let is_from_own_leader =
             self.links.get_address(link) == self.succession.as_ref().map(|succession| &*succession.leader_address);
-        if is_from_own_leader && (is_deposed || leader.is_some()) {
-            self.discard_rank();
+        match self.succession.as_mut().filter(|_| is_from_own_leader && (is_deposed || leader.is_some())) {
+            Some(succession) if succession.was_active && leader.is_none() => {
+                _ = succession.deposed_at.get_or_insert(now)
+            }
+            Some(succession) => succession.rank = None,
+            None => {}
         }
         // While this node hears a leader, the answer is that of the standby, which names the same one.
         if let Some((leader_address, silence)) = leader.filter(|_| self.get_responsive_session().is_none()) {
@@ -218,6 +222,8 @@ impl Follower {
             next_slot: heartbeat.next_slot,
             put_latency: heartbeat.put_latency,
             pre_vote_at: None,
+            was_active: heartbeat.cursor.is_some(),
+            deposed_at: None,
         });
         self.session = Some(LeaderSession { link, heartbeat, is_leader_receiving: true });
         (!is_same_link).then(|| {

@@ -32,7 +32,7 @@ impl Search {
     pub fn new(now: Instant, node_id: NodeId, read_at: Instant, is_starting: bool) -> Self {
         Self {
             lease: LeaseWatch::new(node_id, read_at),
-            activity: LeaderActivity { seen_at: now, absent_since: None, was_denied: false, was_deposed: false },
+            activity: LeaderActivity { seen_at: now, is_absent: false, denied_at: Instant(0), was_deposed: false },
             fence_found_at: Instant(0),
             log_read_at: None,
             claim: None,
@@ -67,7 +67,7 @@ impl Search {
     /// Only the lease's holder counts, because a restored log names the addresses of its source's nodes.
     pub fn record_denial(&mut self, now: Instant, address: &str) {
         if self.lease.get_lease().is_some_and(|lease| lease.address == address) {
-            (self.activity.seen_at, self.activity.was_denied) = (now, true);
+            self.activity.denied_at = now;
         }
     }
 

@@ -26,8 +26,12 @@ impl Follower {
             Some(_) if is_lease_won => "this node won the lease",
             Some(search) => {
                 let timeout = self.get_silence_timeout(timeouts);
-                let silence =
-                    Silence { started_at: self.silence_started_at, timeout, fence_found_at: search.fence_found_at };
+                let silence = Silence {
+                    started_at: self.silence_started_at,
+                    timeout,
+                    fence_found_at: search.fence_found_at,
+                    log_read_at: search.log_read_at,
+                };
                 let (due_at, reason) =
                     self.succession.as_ref()?.get_takeover_time(now, &silence, &self.links, timeouts)?;
                 effects.poll_deadline(now, due_at).then_some(reason)?
@@ -54,8 +58,11 @@ impl Follower {
             put_latency: self.succession.as_ref().map(|succession| succession.put_latency),
             started_below: self.succession.as_ref().map_or(SlotNumber(0), |succession| succession.next_slot),
             // A leader of several followers has stopped starting slots. Two standbys must not claim one slot.
-            is_leader_alive: (self.succession.as_ref())
-                .is_some_and(|succession| (is_sending && !succession.has_other_follower) || succession.rank != Some(0)),
+            is_leader_alive: (self.succession.as_ref()).is_some_and(|succession| {
+                (is_sending && !succession.has_other_follower)
+                    || succession.rank != Some(0)
+                    || succession.deposed_at.is_some()
+            }),
         })
     }
 
@@ -99,7 +106,7 @@ impl Follower {
             links.add_address(address);
             is_absent &= links.is_not_leader(address);
         }
-        search.activity.absent_since = is_absent.then(|| search.activity.absent_since.unwrap_or(now));
+        search.activity.is_absent = is_absent;
         // The lease rule has waited for the detection delay already, and its conditional PUT picks one of two nodes.
         let turn = timeouts.get_takeover_timeout() - timeouts.get_detection_delay();
         let rank_delay =

@@ -50,6 +50,8 @@ impl LeaderEpoch {
             is_leader_alive: plan.is_leader_alive,
             announced: replica.iter_uncopied().cloned().chain(announced).collect(),
             announced_below,
+            yields_to_rivals: true,
+            pass_slot_count: config.tuning.takeover_pass_slot_count,
         };
         let log = Epoch::new(&replica.reader.tail, candidacy);
         Self {
@@ -93,11 +95,11 @@ impl LeaderEpoch {
                 }
             }
         }
-        if !self.log.is_claim_due(&replica.reader.tail) {
-            return Ok(());
+        let is_claim_due = self.log.is_claim_due(&replica.reader.tail);
+        if is_claim_due || replica.is_replaying() {
+            self.progress_at = now;
         }
-        self.progress_at = now;
-        if !replica.is_replaying() && !replica.is_streamed_batch_next() {
+        if is_claim_due && !replica.is_replaying() && !replica.is_streamed_batch_next() {
             self.log.send_claim(now, &mut replica.reader.tail)?;
             let batches = self.log.get_writer().into_iter().flat_map(|writer| writer.iter_uncommitted());
             let inherited: Vec<_> = batches.map(|sealed| sealed.batch.clone()).collect();

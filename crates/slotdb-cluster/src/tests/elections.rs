@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use slotdb_format::ids::{ConnectionId, SlotNumber};
+use slotdb_format::codec::FORMAT_VERSION;
+use slotdb_format::ids::{ConnectionId, EpochId, NodeId, SlotNumber};
+use slotdb_format::log::{EpochHeader, LogHead, Slot};
 use slotdb_format::store::ObjectName;
 use slotdb_format::wire::NodeRole;
 
-use super::script::{LEADER, OTHER, OWN_ADDRESS, Peer, Script, encode_lease};
+use super::script::{LEADER, OTHER, OWN_ADDRESS, Peer, Script, create_cursor, encode_lease};
 use crate::wire::PeerMessage;
 use crate::{Input, PeerLink};
 
@@ -19,6 +21,12 @@ const AS_RANK_2: &[&str] = &[OTHER, "second", OWN_ADDRESS];
 fn pause_leader(script: &mut Script) {
     script.fail_leader(Peer::Paused);
     script.is_other_voting = true;
+}
+
+pub fn store_fences(script: &mut Script, slot_numbers: std::ops::Range<u64>) {
+    for slot_number in slot_numbers.map(SlotNumber) {
+        script.store_object(ObjectName::Slot(slot_number), Slot::Fence.encode().concat().into());
+    }
 }
 
 fn lose_leader_store(script: &mut Script) {
@@ -190,11 +198,42 @@ fn follower_joins_the_standby_when_it_announces_its_takeover() {
 }
 
 #[test]
-fn standby_of_a_deposed_leader_has_no_rank() {
+fn standby_of_a_deposed_leader_has_no_rank_once_it_has_read_a_claim() {
     let mut script = Script::new_follower(AS_STANDBY);
+    let (slot_number, node_id) = (SlotNumber(5), NodeId(3));
+    let epoch_id = EpochId { claim_slot: slot_number, node_id };
+    let claim: Slot = Slot::Claim {
+        header: EpochHeader { slot_number, epoch_id, window: 4, complete_below: SlotNumber(0) },
+        start: LogHead::default(),
+        leader_address: OTHER.to_owned(),
+        format_version: FORMAT_VERSION,
+        predecessor: create_cursor().epoch.map(|epoch| epoch.id),
+        zonal: None,
+        batches: Vec::new(),
+    };
+    store_fences(&mut script, 1..5);
+    script.store_object(ObjectName::Slot(slot_number), claim.encode().concat().into());
+    script.fail_leader(Peer::Deposed);
+    script.expect_takeover(700..=800);
+    assert_eq!(script.put_names[0], ObjectName::Lease);
+}
+
+#[test]
+fn standby_replaces_a_leader_that_an_abandoned_fence_has_deposed_without_the_lease() {
+    let mut script = Script::new_follower(AS_STANDBY);
+    store_fences(&mut script, 1..3);
     script.fail_leader(Peer::Deposed);
     script.expect_takeover(400..=700);
-    assert_eq!(script.put_names[0], ObjectName::Lease);
+    assert!(!script.put_names.contains(&ObjectName::Lease));
+}
+
+#[test]
+fn program_that_denies_the_handshake_at_the_address_in_the_lease_delays_no_election() {
+    let mut script = Script::new();
+    script.store_object(ObjectName::Lease, encode_lease(script.get_now().instant, true));
+    script.store_object(ObjectName::Slot(SlotNumber(0)), Slot::Fence.encode().concat().into());
+    script.set_peer(LEADER, Peer::OtherRelease);
+    script.expect_takeover(500..=1800);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use slotdb_format::codec::{ObjectKind, decode_object, encode_object};
 use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
-use slotdb_format::log::{LogCursor, LogHead, Slot};
+use slotdb_format::log::{LogCursor, LogHead};
 use slotdb_format::model::Operation;
 use slotdb_format::store::ObjectName;
 use slotdb_format::stored::lease::{ClockReading, Lease};
@@ -11,6 +11,7 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, NodeRole, Refusal, RequestError};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::elections::store_fences;
 use super::script::{LEADER, Peer, Script, encode_lease};
 
 const OLD_WINDOW: u32 = 4;
@@ -84,11 +85,36 @@ fn unreachable_old_leader_is_kept_through_an_outage_of_the_store() {
 }
 
 #[test]
-fn old_leader_that_is_stopped_is_replaced_within_half_a_second() {
+fn old_leader_that_is_stopped_is_replaced_when_it_has_missed_one_renewal() {
     let mut script = start_beside_old_leader(Peer::OtherRelease);
     script.run_for(5050);
     script.fail_leader(Peer::Stopped);
-    script.expect_takeover(1..=500);
+    script.expect_takeover(1200..=1700);
+}
+
+#[test]
+fn old_leader_that_renews_its_lease_is_kept_although_its_address_starts_to_refuse_connections() {
+    for has_followers in [false, true] {
+        let mut script = start_beside_old_leader(Peer::OtherRelease);
+        if has_followers {
+            script.lease_encoder = Some(|now| convert_lease_to_format_2(encode_lease(now, true)));
+        }
+        script.run_for(5050);
+        script.set_peer(LEADER, Peer::Stopped);
+        script.expect_no_takeover();
+    }
+}
+
+#[test]
+fn old_leader_that_answers_is_kept_through_a_second_of_refusals_although_it_does_not_renew_its_lease() {
+    let mut script = start_beside_old_leader(Peer::OtherRelease);
+    script.run_for(1000);
+    script.fail_leader(Peer::OtherRelease);
+    script.run_for(5000);
+    script.set_peer(LEADER, Peer::Stopped);
+    assert_eq!(script.wait_for_takeover(1000), None);
+    script.set_peer(LEADER, Peer::OtherRelease);
+    script.expect_no_takeover();
 }
 
 #[test]
@@ -106,9 +132,7 @@ fn old_standby_that_replaces_a_stopped_old_leader_is_kept() {
     script.run_for(5050);
     script.fail_leader(Peer::Stopped);
     script.run_for(80);
-    (1..=4).for_each(|index| {
-        script.store_object(ObjectName::Slot(SlotNumber(index)), Slot::Fence.encode().concat().into())
-    });
+    store_fences(&mut script, 1..5);
     script.run_for(100);
     store_old_claim(&mut script, SlotNumber(5));
     script.set_peer(LEADER, Peer::OtherRelease);

@@ -5,9 +5,13 @@
 //! After a void claim it starts again past its own slots. See `journal/parallel-takeover.md`.
 //! [`zonal`] has the steps that precede, start and end an epoch with zonal buckets.
 
+mod rivals;
+#[cfg(test)]
+mod tests;
 mod zonal;
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
@@ -16,6 +20,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 
+use self::rivals::Rival;
 use self::zonal::{ZonalState, ZonalTag};
 use crate::announced::AnnouncedSlots;
 use crate::error::LogError;
@@ -47,6 +52,10 @@ pub struct Candidacy {
     pub announced: Vec<SealedBatch>,
     /// The slots below this one hold no batch after `announced` and the tail's head.
     pub announced_below: SlotNumber,
+    /// The candidacy ends when it finds a leader at work that it has not stopped. Otherwise it outruns any leader.
+    pub yields_to_rivals: bool,
+    /// Replaces the number of slots after which the floor is checked, so that a short log takes several passes.
+    pub pass_slot_count: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -113,7 +122,7 @@ impl Epoch {
             (false, true) => cursor.window,
         };
         let mut takeover = Takeover::new(tail, candidacy.started_below.max(known_below), margin.into());
-        takeover.may_defer_floor_check = true;
+        (takeover.may_defer_floor_check, takeover.pass_slot_count) = (true, candidacy.pass_slot_count);
         if !is_zonal {
             let batches = candidacy.announced.iter().map(|batch| batch.encoded.clone()).collect();
             takeover.announced = AnnouncedSlots { end_slot: candidacy.announced_below, batches };
@@ -258,7 +267,10 @@ impl Epoch {
         if self.has_scan_missed_applied_batches(tail) {
             self.takeover.as_mut()?.require_floor_check();
         }
-        let (tag, request) = self.takeover.as_mut()?.poll_request(now, tail, delays)?;
+        let rival = self.find_rival(tail);
+        let takeover = self.takeover.as_mut()?;
+        takeover.fence_limit = rival.and_then(|rival| rival.get_fence_limit(takeover));
+        let (tag, request) = takeover.poll_request(now, tail, delays)?;
         Some((EpochTag::Takeover(tag), request))
     }
 
@@ -285,8 +297,19 @@ impl Epoch {
             _ if self.has_predecessor_passed_claim(tail) => Some(self.abandon_claim(now, tail)),
             // Until the lower slots are known, the foreign one may be the old leader's and not a rival's.
             _ if self.has_foreign_slot && self.is_fenced(tail) => self.handle_foreign_slot(tail),
+            _ if self.has_rival_won(tail) => Some(EpochEvent::Ended(WriterEvent::Deposed)),
             _ => None,
         })
+    }
+
+    /// `None` while a claim is sent, since the slots then decide it.
+    fn find_rival(&self, tail: &LogTail) -> Option<Rival> {
+        let takeover = self.takeover.as_ref().filter(|_| self.candidacy.yields_to_rivals && self.writer.is_none())?;
+        Rival::find(tail, self.candidacy.node_id, takeover.started_below)
+    }
+
+    fn has_rival_won(&self, tail: &LogTail) -> bool {
+        self.find_rival(tail).zip(self.takeover.as_ref()).is_some_and(|(rival, takeover)| rival.has_won(takeover))
     }
 
     fn handle_writer_response(&mut self, now: Instant, tail: &mut LogTail, tag: StreamTag, response: StoreResponse) {

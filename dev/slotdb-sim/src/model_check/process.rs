@@ -1,5 +1,6 @@
 //! One process of the model: the real reader and epoch, connected as a node connects them.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use slotdb_format::ids::{EpochId, NodeId, Position, SlotNumber};
@@ -55,6 +56,9 @@ pub struct ProcessBounds {
     pub restart_count: u8,
     pub probe_count: u8,
     pub early_floor_read: Option<EarlyFloorRead>,
+    /// As in [`Candidacy`].
+    pub yields_to_rivals: bool,
+    pub pass_slot_count: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -186,7 +190,9 @@ impl Process {
 
     fn create_candidacy(&mut self) -> Candidacy {
         let policy = create_policy(self.bounds.window, self.bounds.repeats_batches);
-        let candidacy = Candidacy { node_id: self.node_id, policy, ..Candidacy::default() };
+        let ProcessBounds { yields_to_rivals, pass_slot_count, .. } = self.bounds;
+        let candidacy =
+            Candidacy { node_id: self.node_id, policy, yields_to_rivals, pass_slot_count, ..Candidacy::default() };
         let (announced, announced_below) = std::mem::take(&mut self.announced);
         let started_below = announced_below.max(self.get_cursor().resume_slot);
         match self.bounds.assumption {

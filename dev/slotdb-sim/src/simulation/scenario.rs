@@ -3,6 +3,7 @@
 //! Each seed enables a random subset of the fault kinds, because a run with every kind at once makes
 //! too little progress to reach deep states.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use slotdb_checkpoint::{ArchiveConfig, Retention};
@@ -141,7 +142,7 @@ impl Scenario {
         }
         let shared = draw_node_settings(random);
         let are_nodes_alike = random.draw_bool(0.4);
-        Self {
+        let mut scenario = Self {
             seed,
             nodes: (0..node_count)
                 .map(|_| if are_nodes_alike { shared.clone() } else { draw_node_settings(random) })
@@ -158,7 +159,13 @@ impl Scenario {
             lasting_faults: (0..random.choose(&[0, 0, 1, 1, 2, 3]))
                 .map(|_| draw_lasting_fault(node_count, random))
                 .collect(),
+        };
+        // A takeover then checks the floor between its fences, as after a long backlog.
+        let pass_slot_count = NonZeroU64::new(8).filter(|_| seed % 11 == 4);
+        for node in scenario.nodes.iter_mut().filter(|node| node.tuning.slot_policy.window <= 4) {
+            node.tuning.takeover_pass_slot_count = pass_slot_count;
         }
+        scenario
     }
 
     /// Without any fault, as a base for directed tests. It has no clients.

@@ -1,5 +1,7 @@
 //! The log rules hold in every interleaving within the bounds, and removing any rule breaks them.
 
+use std::num::NonZeroU64;
+
 use slotdb_sim::model_check::{
     Assumption, Bounds, EarlyFloorRead, OldReleaseBounds, ProcessBounds, check_model, sample_model,
 };
@@ -29,6 +31,11 @@ fn create_cautious_standby() -> ProcessBounds {
 /// A candidate that starts from the newest checkpoint, and sends its claim beside its fences if it may.
 fn create_restarted(window: u32, data_slot_count: u8) -> ProcessBounds {
     ProcessBounds { assumption: Assumption::NoLaterSlot, restart_count: 1, ..create_leader(window, data_slot_count) }
+}
+
+/// The same candidate with a floor check after each `slot_count` slots. It yields to rivals, as a node does.
+fn limit_passes(candidate: ProcessBounds, slot_count: u64) -> ProcessBounds {
+    ProcessBounds { pass_slot_count: NonZeroU64::new(slot_count), yields_to_rivals: true, ..candidate }
 }
 
 fn create_reader(read_round_count: u8) -> ProcessBounds {
@@ -92,6 +99,24 @@ fn deposed_leader_can_lead_again() {
 #[test]
 fn three_candidates_are_safe() {
     assert_safe(&create_bounds(&[create_leader(1, 1), create_standby(1, 0), create_standby(1, 0)], 7), 3);
+}
+
+#[test]
+fn takeover_in_several_passes_is_safe() {
+    for candidate in [create_standby(1, 1), create_early_standby(1, 1)] {
+        let processes = [create_leader(2, 2), limit_passes(candidate, 1)];
+        assert_safe(&Bounds { floor_raise_count: 2, ..create_led_bounds(&processes, 8) }, 2);
+    }
+}
+
+#[test]
+#[ignore = "part of the long mode"]
+fn three_candidates_with_several_passes_are_safe() {
+    for slot_count in [1, 2] {
+        let [early, restarted] =
+            [create_early_standby(1, 1), create_restarted(1, 1)].map(|candidate| limit_passes(candidate, slot_count));
+        assert_safe(&create_led_bounds(&[create_leader(1, 1), early, restarted], 7), 3);
+    }
 }
 
 #[test]
@@ -236,7 +261,10 @@ fn assert_walks_safe(seeds: std::ops::Range<u64>) {
     let upgrade = create_upgrade_bounds(old_release, &[reading_candidate, create_restarted(1, 0)], 9);
     let takeover = create_bounds(&[ProcessBounds { probe_count: 1, ..create_leader(2, 3) }, create_standby(2, 1)], 8);
     let reading = create_bounds(&[ProcessBounds { repeats_batches: true, ..create_leader(2, 3) }, create_reader(2)], 4);
+    let mut passes = create_three_candidate_bounds();
+    passes.processes.iter_mut().for_each(|process| *process = limit_passes(*process, 2));
     for (bounds, expected_epoch_count) in [
+        (passes, 3),
         (create_three_candidate_bounds(), 3),
         (create_repeated_claim_bounds(), 2),
         (Bounds { checkpoint_count: 1, ..upgrade }, 4),
