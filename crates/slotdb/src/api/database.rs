@@ -140,7 +140,7 @@ impl Database {
 
     /// Closes the connection of all handles. Unfinished and later requests fail; acknowledged writes are unaffected.
     pub async fn close(&self) {
-        self.sessions.close().await;
+        self.sessions.close();
     }
 
     pub(super) fn execute_request(&self, request: Request) -> impl Future<Output = Completion> {

@@ -28,7 +28,7 @@ impl Database {
             if let Some(verdict) = transaction.use_idempotency_key(idempotency_key).await? {
                 return Ok(KeyedRun { verdict, value: None });
             }
-            let value = body(transaction.clone()).await.inspect_err(|_| transaction.abort())?;
+            let value = body(transaction.create_closure_handle()).await.inspect_err(|_| transaction.abort())?;
             match transaction.commit_or_retry().await? {
                 Some(next_attempt) => transaction = next_attempt,
                 None => {

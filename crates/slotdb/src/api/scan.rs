@@ -82,7 +82,7 @@ pub struct Page {
     table: Name,
     index: Option<Name>,
     /// The part of the scan's range in which `rows` are all the rows.
-    covered_range: KeyRange,
+    pub(super) covered_range: KeyRange,
 }
 
 impl Page {

@@ -7,8 +7,8 @@ use slotdb_format::writer_day::WriterDay;
 
 use super::{Database, convert_to_ms, create_mismatch_error};
 use crate::{
-    Consistency, IndexBuildInfo, IndexInfo, InvalidInput, Position, Result, RetentionStatus, TableInfo, TableOptions,
-    Timestamp,
+    Consistency, Error, IndexBuildInfo, IndexInfo, InvalidInput, Position, Result, RetentionStatus, TableInfo,
+    TableOptions, Timestamp, Verdict,
 };
 
 /// The interval between checks of an index doubles from the first to the second.
@@ -45,16 +45,23 @@ impl Database {
     }
 
     /// Builds an index on a live table and waits until it is ready, however long the build takes.
-    /// If the wait fails or is dropped, the build continues, and the same call waits again.
+    /// If the wait fails or is dropped, the build continues, and the same call waits again. A failed wait is
+    /// [`Error::OutcomeUnknown`], with the id of the committed change.
     /// The error of a failed build lists the first results of [`Self::find_index_violations`].
     pub async fn create_index(&self, table: &str, index: IndexDefinition) -> Result<()> {
         let IndexDefinition { name, paths, is_unique } = index;
-        self.change_schema(Operation::CreateIndex { table: table.into(), name: name.clone(), paths, is_unique })
-            .await?;
+        let operation = Operation::CreateIndex { table: table.into(), name: name.clone(), paths, is_unique };
+        let intent_id = self.commit_schema_change(operation).await?.intent_id;
+        let convert_error = |error| Error::OutcomeUnknown {
+            intent_id,
+            cause: format!(
+                "index {name:?} was created, but the wait for its build failed; create it again to wait ({error})"
+            ),
+        };
         let database = self.with_consistency(Consistency::Local);
         let mut interval = MIN_INDEX_POLL_INTERVAL;
         loop {
-            match database.get_index(table, &name).await? {
+            match database.get_index(table, &name).await.map_err(convert_error)? {
                 IndexInfo { build_error: Some(cause), .. } => {
                     let mut message = format!("index {name:?} cannot be built: {cause}");
                     match self.find_index_violations(table, &name, MAX_LISTED_VIOLATIONS).await {
@@ -150,8 +157,12 @@ impl Database {
     }
 
     async fn change_schema(&self, operation: Operation) -> Result<Position> {
+        Ok(self.commit_schema_change(operation).await?.position)
+    }
+
+    async fn commit_schema_change(&self, operation: Operation) -> Result<Verdict> {
         match self.commit_operation(operation).await? {
-            verdict if verdict.is_committed() => Ok(verdict.position),
+            verdict if verdict.is_committed() => Ok(verdict),
             verdict => Err(InvalidInput(format!("the change was not applied: {:?}", verdict.outcome)).into()),
         }
     }

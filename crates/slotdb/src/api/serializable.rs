@@ -4,21 +4,21 @@
 //! until the commit, which sends both as one intent. If the checks hold at its position, the attempt
 //! is equivalent to running there. An attempt without writes or an idempotency key is serialized at its snapshot.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use futures::future::{self, BoxFuture, FutureExt};
 use serde::Serialize;
 use slotdb_format::model::json::{Document, EditFailure};
 use slotdb_format::model::{FieldUpdate, Mutation, MutationKind, Name, Operation, Transaction};
 
 use super::{Database, Scan, Verdict, convert_to_ms};
-use crate::runtime::generate_random;
+use crate::runtime::{Mutex, generate_random};
 use crate::value::encode_text;
 use crate::{
-    Check, Consistency, Error, FailedCheck, FailureReason, InvalidInput, Key, KeyVerdict, Position, RefusalReason,
-    Result, Row, Value,
+    Check, Consistency, Error, FailedCheck, FailureReason, IndexInfo, InvalidInput, Key, KeyVerdict, Position,
+    RefusalReason, Result, Row, Value,
 };
 
 const MAX_ATTEMPTS: u32 = 32;
@@ -31,13 +31,22 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// A row that the transaction has written is read back with version 0. It has an expiry time only if it
 /// keeps the stored one, because a `ttl` counts from the commit.
 #[derive(Clone, Debug)]
-pub struct ReadWriteTransaction(Arc<Shared>);
+pub struct ReadWriteTransaction(Arc<Shared>, Owner);
+
+/// Who holds a handle. An error of a closure writes nothing, so a closure cannot commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Owner {
+    Caller,
+    Closure,
+}
+
+/// Gives `None` if there was nothing to send.
+type Commit = future::Shared<BoxFuture<'static, Result<Option<Verdict>>>>;
 
 #[derive(Debug)]
 struct Shared {
     database: Database,
-    /// Held for the whole of the first read, which sets it.
-    snapshot_position: tokio::sync::Mutex<Option<Position>>,
+    snapshot_position: Mutex<Option<Position>>,
     attempt: Mutex<Attempt>,
 }
 
@@ -52,6 +61,7 @@ struct Attempt {
     writes: BTreeMap<(Name, Key), Vec<(usize, MutationKind)>>,
     write_count: usize,
     idempotency_key: Option<String>,
+    commit: Option<Commit>,
     verdict: Option<Verdict>,
 }
 
@@ -65,7 +75,7 @@ impl Database {
     {
         let mut transaction = self.begin_transaction();
         loop {
-            let value = body(transaction.clone()).await.inspect_err(|_| transaction.abort())?;
+            let value = body(transaction.create_closure_handle()).await.inspect_err(|_| transaction.abort())?;
             match transaction.commit_or_retry().await? {
                 None => return Ok(value),
                 Some(next_attempt) => transaction = next_attempt,
@@ -82,7 +92,11 @@ impl Database {
 impl ReadWriteTransaction {
     fn new(database: Database, earlier_attempt_count: u32) -> Self {
         let attempt = Mutex::new(Attempt { earlier_attempt_count, ..Attempt::default() });
-        Self(Arc::new(Shared { database, snapshot_position: tokio::sync::Mutex::default(), attempt }))
+        Self(Arc::new(Shared { database, snapshot_position: Mutex::default(), attempt }), Owner::Caller)
+    }
+
+    pub(super) fn create_closure_handle(&self) -> Self {
+        Self(self.0.clone(), Owner::Closure)
     }
 
     pub async fn get(&self, table: &str, key: impl Into<Key>) -> Result<Option<Row>> {
@@ -99,19 +113,19 @@ impl ReadWriteTransaction {
 
     /// The commit then also conflicts with a row that appears in the part of the range that was read.
     pub async fn scan(&self, scan: Scan) -> Result<Vec<Row>> {
-        let own_keys: Vec<(Name, Key)> = (self.lock_attempt()?.writes.keys())
-            .filter(|(table, key)| *table == scan.table && (scan.index.is_some() || scan.range.contains(key)))
-            .cloned()
-            .collect();
-        let own_rows = self.get_rows(own_keys.clone()).await?;
-        let own_rows: BTreeMap<Key, Option<Row>> = own_keys.into_iter().map(|(_, key)| key).zip(own_rows).collect();
+        let own_writes = Vec::from_iter(
+            (self.lock_attempt()?.writes.iter())
+                .filter(|((table, key), _)| *table == scan.table && (scan.index.is_some() || scan.range.contains(key)))
+                .map(|(entry, kinds)| (entry.clone(), kinds.clone())),
+        );
         // Each own write can hide one stored row.
-        let stored_scan = scan.clone().limit(scan.limit.saturating_add(own_rows.len()));
-        let page = self
-            .read_snapshot(|database| async move { database.scan(stored_scan).await.map(|page| (page.position, page)) })
-            .await?;
+        let stored_scan = &scan.clone().limit(scan.limit.saturating_add(own_writes.len()));
+        let read_page = |database: Database| async move {
+            database.scan(stored_scan.clone()).await.map(|page| (page.position, page))
+        };
+        let page = self.read_snapshot(read_page).await?;
         self.lock_attempt()?.range_checks.push(page.to_check());
-        if own_rows.is_empty() {
+        if own_writes.is_empty() {
             return Ok(page.rows);
         }
         let index = match &scan.index {
@@ -120,6 +134,19 @@ impl ReadWriteTransaction {
             }
             None => None,
         };
+        // Reading an own write can add a check of its row, so only those that can change the result are read.
+        let stored_keys = BTreeSet::from_iter(page.rows.iter().map(|row| &row.key));
+        let own_keys = Vec::from_iter(own_writes.into_iter().filter_map(|(entry, kinds)| {
+            let is_relevant = match &index {
+                Some(index) => {
+                    stored_keys.contains(&entry.1) || kinds.iter().any(|(_, kind)| may_change_entry(index, kind))
+                }
+                None => page.covered_range.contains(&entry.1),
+            };
+            is_relevant.then_some(entry)
+        }));
+        let own_rows = self.get_rows(own_keys.clone()).await?;
+        let own_rows: BTreeMap<Key, Option<Row>> = own_keys.into_iter().map(|(_, key)| key).zip(own_rows).collect();
         let mut rows = page.rows;
         rows.retain(|row| !own_rows.contains_key(&row.key));
         let mut sorted_rows = BTreeMap::new();
@@ -209,21 +236,15 @@ impl ReadWriteTransaction {
 
     /// Returns the position at which the attempt is serialized, or `None` if something that it read
     /// has changed and nothing was written. A violation of a unique index, a floor or a ceiling, and an update or
-    /// replacement of an absent row, is [`Error::InvalidInput`].
+    /// replacement of an absent row, is [`Error::InvalidInput`]. So is a call from a closure, which commits nothing.
+    /// A repeated call gives the result of the first, also if that one's future was dropped.
     pub async fn commit(&self) -> Result<Option<Position>> {
-        let transaction = self.lock_attempt()?.finish();
-        if transaction.mutations.is_empty() && transaction.idempotency_key.is_none() {
-            let snapshot_position = *self.0.snapshot_position.lock().await;
-            return Ok(Some(snapshot_position.unwrap_or_else(|| self.0.database.get_last_position())));
+        if self.1 == Owner::Closure {
+            return Err(InvalidInput::new("a closure must not commit; its attempt is committed when it returns").into());
         }
-        if transaction.mutations.iter().any(|mutation| matches!(mutation.kind, MutationKind::Replace { .. })) {
-            self.0.database.require_current_nodes("`replace`").await?;
-        }
-        let operation = match transaction.idempotency_key {
-            Some(_) => Operation::Attempt(transaction),
-            None => Operation::Transaction(transaction),
+        let Some(verdict) = self.start_commit()?.await? else {
+            return Ok(Some(self.0.snapshot_position.lock().unwrap_or_else(|| self.0.database.get_last_position())));
         };
-        let verdict = self.0.database.commit_operation(operation).await?;
         self.0.attempt.lock().verdict = Some(verdict.clone());
         match verdict.get_failed_check() {
             Some(FailedCheck { reason: FailureReason::UniqueViolation { index }, table, key, .. }) => {
@@ -281,8 +302,9 @@ impl ReadWriteTransaction {
             .collect();
         let mut lookups = Vec::new();
         if !stored_keys.is_empty() {
+            let stored_keys = &stored_keys;
             let read_rows = |database: Database| async move {
-                database.get_rows(stored_keys).await.map(|lookups| (lookups[0].position, lookups))
+                database.get_rows(stored_keys.clone()).await.map(|lookups| (lookups[0].position, lookups))
             };
             lookups = self.read_snapshot(read_rows).await?;
         }
@@ -297,26 +319,40 @@ impl ReadWriteTransaction {
         rows.collect()
     }
 
-    /// Calls `read` with a handle on the attempt's snapshot. The first read chooses the snapshot.
-    async fn read_snapshot<T, F>(&self, read: impl FnOnce(Database) -> F) -> Result<T>
+    /// Calls `read` with a handle on the attempt's snapshot. The first read that completes chooses the snapshot, and a
+    /// concurrent one is repeated there. It does not wait for the first, which its caller may not be polling.
+    async fn read_snapshot<T, F>(&self, read: impl Fn(Database) -> F) -> Result<T>
     where
         F: Future<Output = Result<(Position, T)>>,
     {
         let database = &self.0.database;
-        let mut snapshot_position = self.0.snapshot_position.lock().await;
-        if let Some(position) = *snapshot_position {
-            drop(snapshot_position);
-            return Ok(read(database.with_consistency(Consistency::AtPosition(position))).await?.1);
+        loop {
+            let snapshot_position = *self.0.snapshot_position.lock();
+            if let Some(position) = snapshot_position {
+                return Ok(read(database.with_consistency(Consistency::AtPosition(position))).await?.1);
+            }
+            // An unfolded row has no version to check, so the snapshot must hold the client's inserts itself.
+            database.wait_until_folded().await?;
+            let consistency = match database.consistency {
+                Consistency::Strong | Consistency::StrongPage => Consistency::StrongSnapshot,
+                consistency => consistency,
+            };
+            let (position, result) = read(Database { consistency, merges_unfolded: false, ..database.clone() }).await?;
+            if *self.0.snapshot_position.lock().get_or_insert(position) == position {
+                return Ok(result);
+            }
         }
-        // An unfolded row has no version to check, so the snapshot must hold the client's inserts itself.
-        database.wait_until_folded().await?;
-        let consistency = match database.consistency {
-            Consistency::Strong | Consistency::StrongPage => Consistency::StrongSnapshot,
-            consistency => consistency,
-        };
-        let (position, result) = read(Database { consistency, merges_unfolded: false, ..database.clone() }).await?;
-        *snapshot_position = Some(position);
-        Ok(result)
+    }
+
+    /// The attempt's only commit, which every call of [`Self::commit`] awaits.
+    fn start_commit(&self) -> Result<Commit> {
+        let mut attempt = self.0.attempt.lock();
+        if let Some(commit) = &attempt.commit {
+            return Ok(commit.clone());
+        }
+        attempt.check_unfinished()?;
+        let commit = send_attempt(self.0.database.clone(), attempt.finish()).boxed().shared();
+        Ok(attempt.commit.insert(commit).clone())
     }
 
     fn add_write(&self, table: &str, key: Key, kind: MutationKind) -> Result<()> {
@@ -331,16 +367,20 @@ impl ReadWriteTransaction {
         Ok(())
     }
 
-    fn lock_attempt(&self) -> Result<parking_lot::MutexGuard<'_, Attempt>> {
+    fn lock_attempt(&self) -> Result<MutexGuard<'_, Attempt>> {
         let attempt = self.0.attempt.lock();
-        match attempt.is_finished {
-            true => Err(InvalidInput::new("the transaction is already committed or aborted").into()),
-            false => Ok(attempt),
-        }
+        attempt.check_unfinished().map(|()| attempt)
     }
 }
 
 impl Attempt {
+    fn check_unfinished(&self) -> Result<()> {
+        match self.is_finished {
+            true => Err(InvalidInput::new("the transaction is already committed or aborted").into()),
+            false => Ok(()),
+        }
+    }
+
     fn finish(&mut self) -> Transaction {
         self.is_finished = true;
         let checks = std::mem::take(&mut self.row_checks).into_values().chain(self.range_checks.drain(..)).collect();
@@ -355,6 +395,33 @@ impl Attempt {
         mutations.sort_unstable_by_key(|(number, _)| *number);
         let mutations = mutations.into_iter().map(|(_, mutation)| mutation).collect();
         Transaction { checks, mutations, idempotency_key: self.idempotency_key.take() }
+    }
+}
+
+async fn send_attempt(database: Database, transaction: Transaction) -> Result<Option<Verdict>> {
+    if transaction.mutations.is_empty() && transaction.idempotency_key.is_none() {
+        return Ok(None);
+    }
+    if transaction.mutations.iter().any(|mutation| matches!(mutation.kind, MutationKind::Replace { .. })) {
+        database.require_current_nodes("`replace`").await?;
+    }
+    let operation = match transaction.idempotency_key {
+        Some(_) => Operation::Attempt(transaction),
+        None => Operation::Transaction(transaction),
+    };
+    database.commit_operation(operation).await.map(Some)
+}
+
+/// Whether `kind` can add, move or remove the entry of its row in `index`.
+fn may_change_entry(index: &IndexInfo, kind: &MutationKind) -> bool {
+    // One path is the other, or leads to it.
+    let is_indexed = |path: &str| {
+        index.paths.iter().any(|indexed| indexed.split('.').zip(path.split('.')).all(|(left, right)| left == right))
+    };
+    match kind {
+        MutationKind::Increment { path, .. } => is_indexed(path),
+        MutationKind::Update(updates) => updates.iter().any(|update| is_indexed(&update.path)),
+        _ => true,
     }
 }
 

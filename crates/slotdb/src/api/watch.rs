@@ -190,8 +190,8 @@ impl<T: WatchItem> Watch<T> {
         self.buffered.iter()
     }
 
-    /// The stream ends after its first error.
+    /// The stream never ends. After an error it continues as [`Self::next_change_set`] does.
     pub fn into_stream(self) -> impl Stream<Item = Result<T>> + Send {
-        futures::stream::try_unfold(self, |mut watch| async { Ok(Some((watch.next_change_set().await?, watch))) })
+        futures::stream::unfold(self, |mut watch| async { Some((watch.next_change_set().await, watch)) })
     }
 }

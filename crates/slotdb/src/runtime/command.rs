@@ -9,9 +9,8 @@ use tokio::time::Instant;
 
 use crate::Result;
 
-/// Callers wait while this many requests have not reached the driver task.
-pub(super) const COMMAND_CAPACITY: usize = 1024;
-
+/// The channel has no bound, because a caller that is not polled would keep its permit from all others.
+/// The state machine refuses what exceeds the client's limits.
 pub(super) enum Command {
     Start { request: Request, start: Instant, timeout: Duration, responder: oneshot::Sender<Completion> },
     Close,

@@ -18,7 +18,7 @@ use slotdb_format::wire::{ClientRequest, ClientResponse, decode_client_response}
 use slotdb_net::{Connection, NetError};
 use tokio::sync::{mpsc, oneshot};
 
-use super::command::{COMMAND_CAPACITY, Command, Completion};
+use super::command::{Command, Completion};
 use super::connector::{Handshake, HandshakeResult, Reactor};
 use super::survey::Survey;
 use super::timer::Timer;
@@ -27,6 +27,8 @@ use super::{Connector, generate_random};
 /// No further request is encoded while this much is unwritten. It stays in the state machine,
 /// where a failover does not make it ambiguous.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
+/// A burst of requests does not keep the driver from its sockets.
+const MAX_COMMANDS_PER_STEP: usize = 1024;
 /// Bounds the timer, so that a very long timeout cannot overflow the clock.
 const MAX_TIMER_DURATION: Duration = Duration::from_secs(3600);
 
@@ -36,7 +38,7 @@ pub(super) struct Driver {
     reactor: Reactor,
     /// Updated before a caller gets its reply; callers may also raise it.
     last_position: Arc<AtomicU64>,
-    commands: mpsc::Receiver<Command>,
+    commands: mpsc::UnboundedReceiver<Command>,
     command_buffer: Vec<Command>,
     /// By request id.
     responders: SequentialMap<(Option<IntentId>, oneshot::Sender<Completion>)>,
@@ -70,7 +72,7 @@ impl Driver {
         connector: Arc<Connector>,
         reactor: Reactor,
         last_position: Arc<AtomicU64>,
-        commands: mpsc::Receiver<Command>,
+        commands: mpsc::UnboundedReceiver<Command>,
     ) -> Self {
         Self {
             client,
@@ -241,7 +243,7 @@ impl Driver {
 
     fn receive_commands(&mut self, context: &mut Context<'_>) -> bool {
         let mut commands = std::mem::take(&mut self.command_buffer);
-        let received_count = self.commands.poll_recv_many(context, &mut commands, COMMAND_CAPACITY);
+        let received_count = self.commands.poll_recv_many(context, &mut commands, MAX_COMMANDS_PER_STEP);
         self.is_closed |= received_count == Poll::Ready(0);
         self.client.advance_last_position(Position(self.last_position.load(Ordering::Acquire)));
         for command in commands.drain(..) {

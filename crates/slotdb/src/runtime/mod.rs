@@ -5,6 +5,7 @@ mod connector;
 mod driver;
 #[cfg(feature = "host")]
 pub mod host;
+mod mutex;
 mod options;
 mod process;
 mod session;
@@ -13,6 +14,7 @@ mod timer;
 
 pub(crate) use command::Completion;
 pub(crate) use connector::Connector;
+pub(crate) use mutex::Mutex;
 pub use options::ConnectOptions;
 pub use process::ProcessIdentity;
 pub(crate) use session::{Sessions, StartedRequest};

@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::coop;
 use tokio::time::Instant;
 
-use super::command::{COMMAND_CAPACITY, Command, Completion};
+use super::command::{Command, Completion};
 use super::connector::Reactor;
 use super::driver::Driver;
 use super::{Connector, ProcessIdentity, generate_random};
@@ -30,7 +30,7 @@ pub(crate) struct Sessions {
 
 struct Session {
     process: ProcessIdentity,
-    commands: Option<mpsc::Sender<Command>>,
+    commands: Option<mpsc::UnboundedSender<Command>>,
     /// The session of a descendant process, in that process's copy of the memory.
     next: OnceBox<Session>,
 }
@@ -61,11 +61,10 @@ impl Sessions {
     /// If the future is dropped, a request that has reached the driver continues and its result is discarded.
     pub async fn execute_request(&self, request: Request, timeout: Duration) -> Completion {
         let (start, (responder, receiver)) = (Instant::now(), oneshot::channel());
-        // Under Tokio's budget, a task that joins N requests would poll all of them for every 128 that advance.
         if let Some(commands) = &self.get_session().commands
-            && let Ok(permit) = coop::unconstrained(commands.reserve()).await
+            && commands.send(Command::Start { request, start, timeout, responder }).is_ok()
         {
-            permit.send(Command::Start { request, start, timeout, responder });
+            // Under Tokio's budget, a task that joins N requests would poll all of them for every 128 that advance.
             // The driver answers every request that it starts, even when it is dropped.
             if let Ok(completion) = coop::unconstrained(receiver).await {
                 return completion;
@@ -76,17 +75,17 @@ impl Sessions {
         Completion { intent_id: None, result: Err(RefusalReason::Closed.into()) }
     }
 
-    /// Starts a request without waiting. Returns `None` if the driver's queue is full or the client is closed.
+    /// Starts a request without waiting. Returns `None` if the client is closed.
     pub fn try_start_request(&self, request: Request, timeout: Duration) -> Option<StartedRequest> {
         let (session, (responder, receiver)) = (self.get_session(), oneshot::channel());
         let command = Command::Start { request, start: Instant::now(), timeout, responder };
-        session.commands.as_ref()?.try_send(command).ok()?;
+        session.commands.as_ref()?.send(command).ok()?;
         Some(StartedRequest { process: session.process, receiver })
     }
 
-    pub async fn close(&self) {
+    pub fn close(&self) {
         if let Some(commands) = &self.get_session().commands {
-            _ = commands.send(Command::Close).await;
+            _ = commands.send(Command::Close);
         }
     }
 
@@ -115,7 +114,7 @@ impl Sessions {
         let origin_time = crate::Timestamp(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         let client =
             Client::new(ClientConfig { seed: generate_random(), origin_time, node_count, limits: self.limits });
-        let (sender, receiver) = mpsc::channel(COMMAND_CAPACITY);
+        let (sender, receiver) = mpsc::unbounded_channel();
         let (connector, last_position) = (self.connector.clone(), self.last_position.clone());
         spawn_driver(|reactor| Driver::new(client, connector, reactor, last_position, receiver));
         Session { process, commands: Some(sender), next: OnceBox::new() }

@@ -11,6 +11,7 @@ mod failover;
 mod hermitage;
 mod host;
 mod manual;
+mod operations;
 mod proxy;
 mod reads;
 mod rejections;

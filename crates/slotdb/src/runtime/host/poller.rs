@@ -14,10 +14,10 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Registry, Token};
-use parking_lot::Mutex;
 use slotdb_format::collections::HashMap;
 
 use super::task::DriverTask;
+use crate::runtime::Mutex;
 
 /// The token of a socket is its descriptor.
 const INTERRUPT_TOKEN: Token = Token(usize::MAX);
@@ -113,9 +113,10 @@ impl Poller {
     }
 
     /// The newest thread is chosen because its response comes last, so it polls for longest.
+    /// A thread that finds `selector` locked by this test parks, and the unparked one polls for it.
     fn unpark_next_thread(&self) {
         let parked_threads = self.parked_threads.lock();
-        if let Some(thread) = parked_threads.back().filter(|_| !self.selector.is_locked()) {
+        if let Some(thread) = parked_threads.back().filter(|_| self.selector.try_lock().is_some()) {
             thread.unpark();
         }
     }

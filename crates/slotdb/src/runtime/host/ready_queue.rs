@@ -6,10 +6,10 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::Poller;
+use crate::runtime::Mutex;
 
 /// The event loop calls [`Self::take_tokens`] whenever one of [`Self::get_descriptors`] is readable.
 pub struct ReadyQueue {

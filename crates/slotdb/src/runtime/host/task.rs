@@ -5,8 +5,9 @@ use std::task::{Context, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use tokio::sync::Notify;
+
+use crate::runtime::Mutex;
 
 /// A host that starts more requests than this within [`BURST_WINDOW`], with no response in between, leaves
 /// the rest to the background thread, where they share writes.
