@@ -1,8 +1,10 @@
 /** The client and its watches. */
 
+import { checkClosureResult, limitArguments } from "./calls.js";
 import { InvalidInputError } from "./errors.js";
 import { decodeJson, encodeJson } from "./json.js";
 import { awaitNative, callNative, executeCall, type NativeDatabase, type NativeWatch, nativeModule } from "./native.js";
+import { SequentialReader } from "./reader.js";
 import { ReadWriteTransaction, TransactionBuilder } from "./transaction.js";
 import type * as types from "./types.js";
 import * as wire from "./wire.js";
@@ -51,7 +53,7 @@ export class Database {
     let attempt = this.#native.beginTransaction();
     try {
       while (true) {
-        const result = await body(new ReadWriteTransaction(attempt));
+        const result = checkClosureResult(await body(new ReadWriteTransaction(attempt)));
         const nextAttempt = await awaitNative(attempt.commitOrRetry());
         if (nextAttempt === null) return result;
         attempt = nextAttempt;
@@ -71,7 +73,7 @@ export class Database {
       while (true) {
         const first = await executeCall<wire.WireVerdict | null>(attempt, { use_idempotency_key: idempotencyKey });
         if (first) return { verdict: wire.decodeKeyVerdict(first), repeated: true, value: undefined };
-        const value = await body(new ReadWriteTransaction(attempt));
+        const value = checkClosureResult(await body(new ReadWriteTransaction(attempt)));
         const nextAttempt = await awaitNative(attempt.commitOrRetry());
         if (nextAttempt === null) {
           return {
@@ -115,17 +117,22 @@ export class Database {
     }
   }
 
-  /** Reads the matching rows a page at a time, from one snapshot. `pageRows` defaults to 1,000. */
-  async *scanPages<T = unknown>(
+  /**
+   * Reads the matching rows a page at a time, from one snapshot. `pageRows` defaults to 1,000.
+   * After an error, the iterator reads the same page.
+   */
+  scanPages<T = unknown>(
     table: string,
     options: types.ScanOptions & { pageRows?: number } = {},
-  ): AsyncGenerator<types.Page<T>, void> {
+  ): AsyncIterableIterator<types.Page<T>> {
     const pages = callNative(() => this.#native.scanPages(encodeJson([table, wire.encodeScan(options)]), false));
-    while (true) {
+    let isFinished = false;
+    return new SequentialReader(async () => {
+      if (isFinished) return null;
       const page = decodeJson(await awaitNative(pages.readPage())) as wire.WirePage;
-      yield wire.createPage(page, page.rows.map(wire.decodeRow<T>));
-      if (page.is_last) return;
-    }
+      isFinished = page.is_last;
+      return wire.createPage(page, page.rows.map(wire.decodeRow<T>));
+    }).createIterator();
   }
 
   /** Reads at most `limit` rows, by default 1,000. With a page's `cursor`, reads the next page of its snapshot. */
@@ -238,8 +245,7 @@ export class Watch<T = unknown> implements AsyncIterable<types.ChangeSet<T>> {
   readonly #native: NativeWatch;
   #resumePosition: number;
   #isClosed = false;
-  /** Concurrent calls of `readChangeSet` run in order, each after this promise. It never rejects. */
-  #previousRead: Promise<unknown> = Promise.resolve();
+  readonly #reader = new SequentialReader(() => this.#waitForChangeSet());
 
   constructor(native: NativeWatch, after: number) {
     this.#native = native;
@@ -253,17 +259,15 @@ export class Watch<T = unknown> implements AsyncIterable<types.ChangeSet<T>> {
 
   /** Waits for the next transaction. Returns `null` once the watch is closed. */
   readChangeSet(): Promise<types.ChangeSet<T> | null> {
-    const read = this.#previousRead.then(() => this.#waitForChangeSet());
-    this.#previousRead = read.catch(() => null);
-    return read;
+    return this.#reader.read();
   }
 
   async #waitForChangeSet(): Promise<types.ChangeSet<T> | null> {
     while (!this.#isClosed) {
-      const text = await awaitNative(this.#native.readChangeSet());
-      const result = decodeJson(text) as { resume_position: number; change_set?: wire.WireChangeSet };
-      this.#resumePosition = result.resume_position;
-      if (result.change_set) return wire.decodeChangeSet(result.change_set);
+      const [resumePosition, parts] = await awaitNative(this.#native.readChangeSet());
+      const changeSet = wire.decodeChangeSet<T>(parts.map(decodeJson) as wire.WireChangeSet[]);
+      this.#resumePosition = resumePosition;
+      if (changeSet) return changeSet;
     }
     return null;
   }
@@ -274,9 +278,38 @@ export class Watch<T = unknown> implements AsyncIterable<types.ChangeSet<T>> {
     this.#native.close();
   }
 
-  async *[Symbol.asyncIterator](): AsyncGenerator<types.ChangeSet<T>, void> {
-    for (let changeSet = await this.readChangeSet(); changeSet !== null; changeSet = await this.readChangeSet()) {
-      yield changeSet;
-    }
+  [Symbol.asyncIterator](): AsyncIterableIterator<types.ChangeSet<T>> {
+    return this.#reader.createIterator();
   }
 }
+
+limitArguments<Pick<typeof Database, "connect">>(Database, { connect: 2 });
+limitArguments(Watch.prototype, { readChangeSet: 0 });
+limitArguments(Database.prototype, {
+  advanceLastPosition: 1,
+  createIndex: 4,
+  createTable: 2,
+  dropIndex: 2,
+  dropTable: 1,
+  get: 2,
+  getMany: 1,
+  getRetention: 0,
+  getStatus: 0,
+  insert: 3,
+  listConflicts: 1,
+  listTables: 0,
+  lookupKey: 1,
+  resolveIntent: 1,
+  resolveKey: 1,
+  runTransaction: 1,
+  runTransactionOnce: 2,
+  scan: 2,
+  scanPage: 2,
+  scanPageJson: 2,
+  scanPages: 2,
+  setRetention: 1,
+  transaction: 1,
+  waitUntilFolded: 0,
+  watch: 2,
+  withOptions: 1,
+});

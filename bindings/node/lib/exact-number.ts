@@ -5,6 +5,8 @@ const JSON_NUMBER = /^-?(0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?$/;
 /** A JSON number as text. A stored fraction that a `number` would round is read as one, and is written back unchanged. */
 export class ExactNumber {
   readonly text: string;
+  /** `structuredClone` copies no class. No stored value has a NaN, so this identifies a copy as a number. */
+  readonly exactNumberMarker: number = Number.NaN;
 
   constructor(text: string) {
     if (typeof text !== "string" || !JSON_NUMBER.test(text)) {
@@ -27,4 +29,15 @@ export class ExactNumber {
   toJSON(): string {
     return this.text;
   }
+}
+
+/** Whether `value` has exactly the properties of an `ExactNumber`, as a copy without its class does. */
+export function isExactNumberCopy(value: Record<string, unknown>): value is { text: string } {
+  const { exactNumberMarker, text } = value;
+  return (
+    Number.isNaN(exactNumberMarker) &&
+    Object.keys(value).length === 2 &&
+    typeof text === "string" &&
+    JSON_NUMBER.test(text)
+  );
 }

@@ -21,7 +21,8 @@ export interface NativeDatabase extends NativeExecutor {
 }
 
 export interface NativeWatch {
-  readChangeSet(): Promise<string>;
+  /** Gives the resume position, and the parts of a change set if there is one. */
+  readChangeSet(): Promise<[number, string[]]>;
   close(): void;
 }
 

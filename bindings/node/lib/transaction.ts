@@ -1,5 +1,6 @@
 /** The builder of a transaction that is sent once, and the serializable transaction. */
 
+import { limitArguments } from "./calls.js";
 import { InvalidInputError } from "./errors.js";
 import { encodeJson } from "./json.js";
 import { callNative, executeCall, executeEncodedCall, type NativeDatabase, type NativeTransaction } from "./native.js";
@@ -212,6 +213,34 @@ export class ReadWriteTransaction {
     callNative(() => this.#native.addWrite(encodeJson({ delete: [table, wire.encodeKey(key)] })));
   }
 }
+
+limitArguments(TransactionBuilder.prototype, {
+  allocate: 3,
+  checkAbsent: 2,
+  checkExists: 2,
+  checkField: 5,
+  checkRangeUnchanged: 1,
+  checkUnchanged: 3,
+  checkVersion: 3,
+  commit: 0,
+  create: 4,
+  delete: 2,
+  deleteRange: 2,
+  increment: 5,
+  put: 4,
+  setExpiry: 3,
+  update: 4,
+});
+limitArguments(ReadWriteTransaction.prototype, {
+  delete: 2,
+  get: 2,
+  getMany: 1,
+  increment: 5,
+  put: 4,
+  replace: 3,
+  scan: 2,
+  update: 4,
+});
 
 function encodeUpdate(table: string, key: Key, fields: object, options: { remove?: string[] }): object {
   const { remove } = wire.validateOptions(options, "remove");

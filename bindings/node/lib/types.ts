@@ -4,9 +4,9 @@ import type { ExactNumber } from "./exact-number.js";
 
 /** In a row key, a `number` must be a safe integer. A result has a `bigint` only for an integer outside that range. */
 export type KeyPart = string | number | bigint | boolean | Uint8Array;
-/** A tuple, or one part, which means the tuple of that part. Results always hold tuples, and a `Date` as its string. */
-export type Key = KeyPart | Date | readonly (KeyPart | Date)[];
-/** A key whose numbers can have any precision, as indexed values can. */
+/** A tuple, or one part, which means the tuple of that part. Results always hold tuples. */
+export type Key = KeyPart | readonly KeyPart[];
+/** A key whose numbers can have any precision, as indexed values can. Only that of an index can hold a `Date`. */
 export type ScanBound = KeyPart | Date | ExactNumber | readonly (KeyPart | Date | ExactNumber)[];
 export type Operator = "==" | "!=" | "<" | "<=" | ">" | ">=";
 

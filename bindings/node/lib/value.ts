@@ -8,12 +8,19 @@
 import { types } from "node:util";
 
 import { InvalidInputError } from "./errors.js";
-import { ExactNumber } from "./exact-number.js";
+import { ExactNumber, isExactNumberCopy } from "./exact-number.js";
 
 /** The limit of the nodes, which also ends the traversal of a cycle. */
 const MAX_JSON_DEPTH = 64;
 /** `JSON.stringify` escapes a surrogate only if it is unpaired. */
 const LONE_SURROGATE_ESCAPE = /(?<!\\)(?:\\\\)*\\ud/;
+
+export const DATE_RANGE_REASON = "the Date is outside the years 0 to 9999, so its string would not sort by time";
+
+/** The ISO string of such a date starts with a sign. */
+export function isOutsideSortedYears(date: Date): boolean {
+  return date.getUTCFullYear() < 0 || date.getUTCFullYear() > 9999;
+}
 
 /** An error's path starts with `parameter`. */
 export function encodeValue(parameter: string, value: unknown): string {
@@ -46,7 +53,7 @@ function encodePart(part: unknown, path: Path): string {
   if (typeof value === "string") return encodeString(value, path);
   if (typeof value === "number") return encodeNumber(value, path);
   if (typeof value === "boolean" || typeof value === "bigint" || value === null) return String(value);
-  if (value instanceof ExactNumber) return value.text;
+  if (value instanceof ExactNumber || (isPlainObject(value) && isExactNumberCopy(value))) return value.text;
   if (!Array.isArray(value) && !isPlainObject(value)) {
     throw createError(path, `the type ${getTypeName(value)} has no JSON form${getAdvice(value)}`);
   }
@@ -78,6 +85,7 @@ function encodeChild(child: unknown, subscript: string | number, path: Path): st
 function applyToJson(value: unknown, path: Path): unknown {
   if (typeof value !== "object" || value === null || !("toJSON" in value)) return value;
   if (typeof value.toJSON !== "function" || value instanceof ExactNumber || ArrayBuffer.isView(value)) return value;
+  if (types.isDate(value) && isOutsideSortedYears(value)) throw createError(path, DATE_RANGE_REASON);
   let converted: unknown;
   try {
     converted = value.toJSON(path.length > 1 ? String(path.at(-1)) : "value");

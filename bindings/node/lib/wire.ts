@@ -21,7 +21,7 @@ import type {
   TableInfo,
   Verdict,
 } from "./types.js";
-import { encodeValue, getTypeName, isPlainObject } from "./value.js";
+import { DATE_RANGE_REASON, encodeValue, getTypeName, isOutsideSortedYears, isPlainObject } from "./value.js";
 
 type WireKey = (Exclude<KeyPart, Uint8Array> | { base64: string })[];
 
@@ -84,7 +84,7 @@ export const unfoldedValues = new WeakMap<Row, object>();
 export const rangeChecks = new WeakMap<Page, string>();
 
 export function encodeKey(key: Key): WireKey {
-  const parts: readonly (KeyPart | Date)[] = Array.isArray(key) ? key : [key];
+  const parts: readonly KeyPart[] = Array.isArray(key) ? key : [key];
   return [...parts].map(encodeKeyPart);
 }
 
@@ -92,9 +92,16 @@ function encodeKeyPart(part: KeyPart | Date, index: number): WireKey[number] {
   if (part instanceof Uint8Array) return { base64: encodeBase64(part) };
   if (!types.isDate(part)) {
     if (KEY_PART_TYPES.includes(typeof part) || Number.isSafeInteger(part)) return part;
-  } else if (!Number.isNaN(part.getTime())) return part.toISOString();
+  } else if (!Number.isNaN(part.getTime())) {
+    if (isOutsideSortedYears(part)) throw new InvalidInputError(`key[${index}]: ${DATE_RANGE_REASON}`);
+    const text = part.toISOString();
+    throw new InvalidInputError(
+      `key[${index}] is a Date, which has two possible strings; pass "${text}", from toISOString(), for rows ` +
+        `that Node.js has written, or "${text.replace("Z", "000Z")}" for the key of a Python datetime`,
+    );
+  }
   throw new InvalidInputError(
-    `key[${index}] must be a string, safe integer, bigint, boolean, valid Date or Uint8Array, not ${describeArgument(part)}`,
+    `key[${index}] must be a string, safe integer, bigint, boolean or Uint8Array, not ${describeArgument(part)}`,
   );
 }
 
@@ -126,7 +133,8 @@ export function encodeRange(range: KeyRange): object {
 
 export function encodeScan(scanOptions: ScanOptions): object {
   const { prefix, start, end, ...options } = readOptions(scanOptions);
-  return { ...options, prefix: encodeBound(prefix), start: encodeBound(start), end: encodeBound(end) };
+  const bounds = [prefix, start, end].map((bound) => encodeBound(bound, typeof options.index === "string"));
+  return { ...options, prefix: bounds[0], start: bounds[1], end: bounds[2] };
 }
 
 /** The scan and the cursor. */
@@ -135,13 +143,14 @@ export function encodePageOptions(options: PageOptions): [object, unknown] {
   return [encodeScan(scan), cursor];
 }
 
-/** Unlike a row key, a bound can hold any number, as an indexed value can. */
-function encodeBound(bound?: ScanBound): unknown[] | undefined {
+/** Unlike a row key, a bound can hold any number, as an indexed value can. That of an index can also hold a date. */
+function encodeBound(bound: ScanBound | undefined, isIndexScan: boolean): unknown[] | undefined {
   if (bound === undefined) return undefined;
   const parts: readonly (KeyPart | Date | ExactNumber)[] = Array.isArray(bound) ? bound : [bound];
-  return [...parts].map((part, index) =>
-    part instanceof ExactNumber || Number.isFinite(part) ? part : encodeKeyPart(part, index),
-  );
+  return [...parts].map((part, index) => {
+    if (part instanceof ExactNumber || Number.isFinite(part) || (isIndexScan && types.isDate(part))) return part;
+    return encodeKeyPart(part, index);
+  });
 }
 
 /** Ignoring a misspelled option, such as a floor or an expiry, would commit a write without it. */
@@ -244,19 +253,23 @@ export function decodeKeyVerdict({
   return { position, outcome, committed: outcome === "committed", failedCheck, results, counter, allocatedKeys };
 }
 
-export function decodeChangeSet<T>({ position, time_ms, changes }: WireChangeSet): ChangeSet<T> {
+/** Each part has consecutive changes of one transaction. */
+export function decodeChangeSet<T>(parts: WireChangeSet[]): ChangeSet<T> | null {
+  if (parts[0] === undefined) return null;
   return {
-    position,
-    timeMs: time_ms,
-    changes: changes.map((change) => ({
-      table: change.table,
-      key: decodeKey(change.key),
-      deleted: change.op === "delete",
-      expired: change.expired ?? false,
-      value: decodeValue<T>(change),
-      expiresAtMs: change.expires_at_ms ?? null,
-      previous: change.previous ? decodeRow<T>(change.previous) : null,
-    })),
+    position: parts[0].position,
+    timeMs: parts[0].time_ms,
+    changes: parts
+      .flatMap((part) => part.changes)
+      .map((change) => ({
+        table: change.table,
+        key: decodeKey(change.key),
+        deleted: change.op === "delete",
+        expired: change.expired ?? false,
+        value: decodeValue<T>(change),
+        expiresAtMs: change.expires_at_ms ?? null,
+        previous: change.previous ? decodeRow<T>(change.previous) : null,
+      })),
   };
 }
 

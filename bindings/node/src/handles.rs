@@ -10,7 +10,7 @@ use slotdb::{ConnectOptions, CursorPage, DatabaseId, InvalidInput, Position, Tab
 use tokio::sync::{Mutex, watch};
 
 use crate::calls::{DatabaseCall, HandleOptions, ScanOptions, TransactionRead, TransactionWrite};
-use crate::rows::{encode_page, encode_watch_result};
+use crate::rows::{encode_change_set, encode_page};
 use crate::runtime::spawn_promise;
 use crate::text::{convert_error, parse_json};
 
@@ -135,7 +135,8 @@ pub struct Watch {
 
 #[napi]
 impl Watch {
-    /// The result has no change set if the read found none, or once the watch is closed.
+    /// Gives the resume position and the parts of a change set, of which there are none if the read found none, or
+    /// once the watch is closed.
     #[napi]
     pub fn read_change_set<'env>(&self, env: &'env Env) -> Result<Object<'env>> {
         let (watch, is_closed) = (self.watch.clone(), self.is_closed.clone());
@@ -146,7 +147,7 @@ impl Watch {
                 _ = is_closed.wait_for(|is_closed| *is_closed) => None,
                 change_set = watch.next_change_set_or_progress() => change_set?,
             };
-            encode_watch_result(change_set, watch.get_resume_position())
+            Ok((watch.get_resume_position().0 as f64, change_set.map_or(Ok(Vec::new()), encode_change_set)?))
         })
     }
 

@@ -1,9 +1,12 @@
 //! The JSON text of results that hold rows.
 
 use slotdb::json::{JsonChangeSet, JsonObject, JsonRow, ObjectWriter, append_array, append_object, estimate_row_bytes};
-use slotdb::{Page, Position, Result, Row, TableChange, TableChangeSet, Value};
+use slotdb::{Page, Position, Result, Row, TableChangeSet, Value};
 
 use crate::text::{INITIAL_CAPACITY_BYTES, write_json};
+
+/// A part of a change set ends with the change that reaches this size.
+const CHANGE_SET_PART_BYTES: usize = 4 << 20;
 
 /// An absent row is `null`.
 pub fn encode_rows(rows: Vec<Option<Row>>) -> Result<String> {
@@ -25,14 +28,20 @@ pub fn encode_page(page: Page, is_last: bool, cursor: Option<String>) -> Result<
     })
 }
 
-pub fn encode_watch_result(change_set: Option<TableChangeSet>, resume_position: Position) -> Result<String> {
-    let changes = change_set.iter().flat_map(|change_set| &change_set.changes);
-    write_json(INITIAL_CAPACITY_BYTES + 2 * changes.map(TableChange::get_byte_count).sum::<usize>(), |text| {
-        append_object(text, |object| {
-            object.add_field("resume_position", resume_position)?;
-            change_set.map_or(Ok(()), |set| JsonChangeSet::new(set, true).append_to(object.start_field("change_set")))
-        })
-    })
+/// Change sets with consecutive parts of the changes. The text of a whole one can exceed the engine's longest string.
+pub fn encode_change_set(TableChangeSet { position, time, changes }: TableChangeSet) -> Result<Vec<String>> {
+    let (mut changes, mut parts) = (changes.into_iter().peekable(), Vec::new());
+    while parts.is_empty() || changes.peek().is_some() {
+        let mut size_bytes = 0;
+        let part = Vec::from_iter(std::iter::from_fn(|| {
+            changes
+                .next_if(|_| size_bytes < CHANGE_SET_PART_BYTES)
+                .inspect(|change| size_bytes += change.get_byte_count())
+        }));
+        let part = JsonChangeSet::new(TableChangeSet { position, time, changes: part }, true);
+        parts.push(write_json(INITIAL_CAPACITY_BYTES + 2 * size_bytes, |text| part.append_to(text))?);
+    }
+    Ok(parts)
 }
 
 /// A folded row with a JSON value has the fields of the public `Row`, so that `JSON.parse` creates the

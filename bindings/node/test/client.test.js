@@ -7,7 +7,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Worker } from "node:worker_threads";
 
-import { Database, InvalidInputError, OutcomeUnknownError } from "slotdb";
+import { Database, InvalidInputError, OutcomeUnknownError, RefusedError } from "slotdb";
 
 import { BINARY, startServer, TIMEOUT_MS } from "./server.js";
 
@@ -34,19 +34,19 @@ test("concurrent requests each get their own result", async (context) => {
   assert.equal((await database.get("rows", 0))?.value, 4);
 });
 
-test("a Date is its string in keys, bounds and operands", async (context) => {
+test("a Date is its string in values, bounds of an index and operands", async (context) => {
   const { database } = await startDatabase(context);
   const dates = [new Date(0), new Date(999), new Date(1000)];
   await database.createIndex("rows", "by_time", ["at"]);
-  for (const at of dates) await database.transaction().put("rows", ["event", at], { at }).commit();
+  for (const at of dates) await database.transaction().put("rows", ["event", at.toISOString()], { at }).commit();
   const { rows } = await database.scan("rows", { index: "by_time", start: dates[1] });
   assert.deepEqual(
     rows.map((row) => row.key[1]),
     ["1970-01-01T00:00:00.999Z", "1970-01-01T00:00:01.000Z"],
   );
-  const check = database.transaction().checkField("rows", ["event", new Date(0)], "at", "<", dates[1]);
+  const check = database.transaction().checkField("rows", ["event", new Date(0).toISOString()], "at", "<", dates[1]);
   assert.ok((await check.commit()).committed);
-  await assert.rejects(database.get("rows", new Date(Number.NaN)), /valid Date/);
+  await assert.rejects(database.scan("rows", { index: "by_time", start: new Date(Number.NaN) }), /Date is invalid/);
 });
 
 test("update and replace in a closure keep the expiry", async (context) => {
@@ -159,6 +159,49 @@ test("the resume position of a waiting watch follows writes outside its range", 
   const expectedPositions = [await put(1), await put(1)];
   const positions = (await Promise.all(pendingReads)).map((changeSet) => changeSet?.position);
   assert.deepEqual(positions, expectedPositions);
+});
+
+test("a scan and a watch continue after an outage", async (context) => {
+  const { server, database } = await startDatabase(context);
+  const after = database.lastPosition;
+  await database.insert("rows", 1, 1);
+  server.kill("SIGSTOP");
+  const handle = database.withOptions({ timeoutMs: 500 });
+  // The signal takes effect asynchronously.
+  while (await handle.getStatus().catch(() => null));
+  const iterators = [handle.scanPages("rows"), handle.watch("rows", { after })[Symbol.asyncIterator]()];
+  await Promise.all(iterators.map((iterator) => assert.rejects(iterator.next(), RefusedError)));
+  server.kill("SIGCONT");
+  for (const iterator of iterators) {
+    let result;
+    while (!result) result = await iterator.next().catch((error) => assert.ok(error instanceof RefusedError));
+    assert.equal((result.value?.rows ?? result.value?.changes)?.length, 1);
+  }
+});
+
+test("a large change set is decoded in parts, and a watch that loses one keeps failing", async (context) => {
+  const { database } = await startDatabase(context);
+  const keys = Array.from({ length: 16 }, (_, key) => key);
+  for (const key of keys) await database.insert("rows", key, "a".repeat(1_000_000));
+  const after = database.lastPosition;
+  await database.transaction().deleteRange("rows", { prefix: [] }).commit();
+  await database.insert("rows", 0, 0);
+  const parseJson = JSON.parse;
+  // Stands for the engine's limit of 512 MiB on a string.
+  let maxLength = 8_000_000;
+  context.mock.method(JSON, "parse", (/** @type {string} */ text) => {
+    if (text.length > maxLength) throw new RangeError("Invalid string length");
+    return parseJson(text);
+  });
+  const changeSet = await database.watch("rows", { after, previous: true }).readChangeSet();
+  assert.deepEqual(
+    changeSet?.changes.map((change) => change.previous?.key[0]),
+    keys,
+  );
+  maxLength = 1000;
+  const watch = database.watch("rows", { after, previous: true });
+  for (const read of [watch.readChangeSet(), watch.readChangeSet()]) await assert.rejects(read, RangeError);
+  assert.equal(watch.resumePosition, after);
 });
 
 test("a write to a paused node is unknown and resolvable", async (context) => {

@@ -66,3 +66,25 @@ test("a range deletion with an unreadable bound or limit deletes nothing", async
   }
   assert.deepEqual(await scanNumbers(database), NUMBERS);
 });
+
+test("a surplus argument and a closure that has not run are refused, and nothing is written", async (context) => {
+  const database = await startDatabase(context);
+  const position = database.lastPosition;
+  const deleteRow = (/** @type {any} */ transaction) => transaction.delete("rows", [42, 0]);
+  function* deleteOnIteration(/** @type {any} */ transaction) {
+    yield deleteRow(transaction);
+  }
+  const calls = [
+    () => deleteRow(database.transaction()).commit({ idempotencyKey: "a" }),
+    () => database.runTransaction(deleteRow, { idempotencyKey: "a" }),
+    () => database.insert("rows", 1, {}, { ttlMs: 1 }),
+    () => database.runTransaction((/** @type {any} */ attempt) => attempt.replace("rows", [42, 0], {}, { ttlMs: 1 })),
+    () => database.get("rows", 42, 0),
+    async () => database.transaction().deleteRange("rows", { prefix: 42 }, { limit: 1 }).commit(),
+    () => database.runTransaction(deleteOnIteration),
+    () => database.runTransactionOnce("a", deleteOnIteration),
+  ];
+  for (const call of calls) await assert.rejects(call(), InvalidInputError, String(call));
+  assert.equal(database.lastPosition, position);
+  assert.ok(await database.get("rows", [42, 0], undefined));
+});

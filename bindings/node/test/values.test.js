@@ -184,3 +184,26 @@ test("a dropped index and table do not exist", async (context) => {
   assert.ok((await database.dropTable("rows")) > position);
   await assert.rejects(database.dropTable("rows"), InvalidInputError);
 });
+
+test("a Date is refused in a key, and where its string would not sort by time", async (context) => {
+  const { database } = await startDatabase(context);
+  const advice = /"1970-01-01T00:00:00.000Z".*Node.js.*"1970-01-01T00:00:00.000000Z".*Python/;
+  await assert.rejects(database.insert("rows", [new Date(0), "A"], 1), advice);
+  await assert.rejects(database.scan("rows", { start: new Date(0) }), advice);
+  await database.createIndex("rows", "by_time", ["at"]);
+  for (const at of [new Date(8.64e15), new Date("+010000-01-01"), new Date("-000001-12-31")]) {
+    await assertInvalid(() => database.insert("rows", 1, { at }), 'value["at"]: the Date is outside');
+    await assertInvalid(() => database.scan("rows", { index: "by_time", end: at }), "end: the Date is outside");
+  }
+  assert.ok(
+    (await database.insert("rows", 1, [new Date("0000-01-01"), new Date("9999-12-31T23:59:59.999Z")])).accepted,
+  );
+});
+
+test("a structured clone of a row keeps its exact numbers", async (context) => {
+  const { database } = await startDatabase(context);
+  const value = { total: new ExactNumber(AMOUNT), note: { text: "1", exactNumberMarker: null } };
+  await database.insert("rows", 1, value);
+  await database.insert("rows", 2, structuredClone((await database.get("rows", 1)).value));
+  assert.deepEqual((await database.get("rows", 2)).value, value);
+});
