@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyString, PyTuple};
@@ -43,7 +44,7 @@ fn parse_key_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
         parse_signed("an int key part", part).map(KeyPart::Integer)
     } else if let Ok(bytes) = part.cast::<PyBytes>() {
         Ok(KeyPart::Bytes(bytes.as_bytes().to_vec()))
-    } else if let Some(text) = convert_to_text(part).map_err(create_input_error)? {
+    } else if let Some(text) = convert_to_text(part)? {
         Ok(KeyPart::String(text))
     } else {
         let type_name = get_type_name(part);
@@ -55,16 +56,14 @@ fn parse_key_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
 
 /// A key part, or any number. A number has the digits that a row value would store for it.
 fn parse_bound_part(part: &Bound<'_, PyAny>) -> PyResult<KeyPart> {
-    parse_key_part(part).or_else(|error| {
-        let is_number = part.is_instance_of::<PyInt>()
-            || part.is_instance_of::<PyFloat>()
-            || part.is_instance(get_decimal_class(part.py())?)?;
-        if !is_number {
-            return Err(error);
-        }
-        let decimal = String::from_utf8_lossy(&encode_json("bound", part)?).parse::<Decimal>();
-        decimal.map(KeyPart::from).map_err(|error| create_input_error(error.0))
-    })
+    let is_other_number = (part.is_instance_of::<PyInt>() && part.extract::<i64>().is_err())
+        || part.is_instance_of::<PyFloat>()
+        || part.is_instance(get_decimal_class(part.py())?)?;
+    if !is_other_number {
+        return parse_key_part(part);
+    }
+    let decimal = String::from_utf8_lossy(&encode_json("bound", part)?).parse::<Decimal>();
+    decimal.map(KeyPart::from).map_err(|error| create_input_error(error.0))
 }
 
 pub fn parse_keys(keys: &Bound<'_, PyAny>) -> PyResult<Vec<(String, Key)>> {
@@ -84,12 +83,29 @@ pub fn parse_value(value: &Bound<'_, PyAny>) -> PyResult<Value> {
 
 /// Refuses a `bool`, which Python would convert to 0 or 1. `expected` describes `T`.
 fn parse_number<'py, T: FromPyObjectOwned<'py>>(name: &str, expected: &str, value: &Bound<'py, PyAny>) -> PyResult<T> {
-    let number = value.extract().ok().filter(|_| !value.is_instance_of::<PyBool>());
-    number.ok_or_else(|| create_argument_error(name, expected, value))
+    let py = value.py();
+    match value.extract::<T>().map_err(Into::<PyErr>::into) {
+        Ok(number) if !value.is_instance_of::<PyBool>() => Ok(number),
+        // `__index__` and `__float__` can be Python code, in which a signal handler can raise.
+        Err(error)
+            if !error.matches(
+                py,
+                (py.get_type::<PyTypeError>(), py.get_type::<PyValueError>(), py.get_type::<PyOverflowError>()),
+            )? =>
+        {
+            Err(error)
+        }
+        _ => Err(create_argument_error(name, expected, value)),
+    }
 }
 
 fn create_argument_error(name: &str, expected: &str, value: &Bound<'_, PyAny>) -> PyErr {
-    let representation = value.repr().map(|text| text.to_string()).unwrap_or_default();
+    let representation = match value.repr() {
+        Ok(text) => text.to_string(),
+        // An `int` with too many digits has none.
+        Err(error) if error.is_instance_of::<PyValueError>(value.py()) => String::new(),
+        Err(error) => return error,
+    };
     create_input_error(format!("{name} must be {expected}, not {} {representation:.80}", get_type_name(value)))
 }
 
@@ -185,8 +201,12 @@ pub fn parse_bounds(range: &Bound<'_, PyAny>) -> PyResult<[Option<Key>; 3]> {
 pub fn parse_scan(table: &str, options: &Bound<'_, PyDict>) -> PyResult<Scan> {
     let (mut prefix, mut start, mut end) = (None, None, None);
     let (mut index, mut is_reverse, mut limit) = (None::<String>, false, usize::MAX);
-    for (name, value) in options.iter().filter(|(_, value)| !value.is_none()) {
+    for (name, value) in options {
         match &*name.extract::<PyBackedStr>()? {
+            "prefix" if value.is_none() => {
+                return Err(create_input_error("prefix is None; omit it or pass () to scan all rows"));
+            }
+            "start" | "end" | "index" | "reverse" | "limit" if value.is_none() => {}
             "prefix" => prefix = Some(parse_parts(&value, parse_bound_part)?),
             "start" => start = Some(parse_parts(&value, parse_bound_part)?),
             "end" => end = Some(parse_parts(&value, parse_bound_part)?),

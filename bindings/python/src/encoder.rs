@@ -5,12 +5,13 @@
 
 use std::collections::HashSet;
 
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple, PyType};
 use slotdb::limits::MAX_JSON_DEPTH;
 
 use crate::arguments::{create_input_error, get_type_name};
+use crate::imports::get_imports;
 use crate::objects::get_decimal_class;
 
 /// Within this range, neither Python nor `serde_json` writes a float with an exponent.
@@ -20,18 +21,37 @@ const INITIAL_CAPACITY_BYTES: usize = 128;
 type Any<'py> = Bound<'py, PyAny>;
 type EncodeResult = Result<(), Box<Refusal>>;
 
-/// Why the part of a value at `path` cannot be encoded.
-struct Refusal {
-    path: String,
-    reason: String,
+enum Refusal {
+    /// The part of a value at `path` has no JSON form.
+    Invalid { path: String, reason: String },
+    /// Python code has raised an exception, which may be that of a signal handler.
+    Raised(PyErr),
+}
+
+impl From<PyErr> for Box<Refusal> {
+    fn from(error: PyErr) -> Self {
+        Box::new(Refusal::Raised(error))
+    }
+}
+
+impl Refusal {
+    /// `describe` makes a message from the path and the reason.
+    fn into_error(self, describe: impl FnOnce(String, String) -> String) -> PyErr {
+        match self {
+            Self::Invalid { path, reason } => create_input_error(describe(path, reason)),
+            Self::Raised(error) => error,
+        }
+    }
 }
 
 fn create_refusal(reason: impl ToString) -> Box<Refusal> {
-    Box::new(Refusal { path: String::new(), reason: reason.to_string() })
+    Box::new(Refusal::Invalid { path: String::new(), reason: reason.to_string() })
 }
 
 fn prepend_subscript(mut refusal: Box<Refusal>, subscript: impl std::fmt::Debug) -> Box<Refusal> {
-    refusal.path.insert_str(0, &format!("[{subscript:?}]"));
+    if let Refusal::Invalid { path, .. } = &mut *refusal {
+        path.insert_str(0, &format!("[{subscript:?}]"));
+    }
     refusal
 }
 
@@ -39,7 +59,7 @@ fn prepend_subscript(mut refusal: Box<Refusal>, subscript: impl std::fmt::Debug)
 pub fn encode_json(parameter: impl std::fmt::Display, value: &Any<'_>) -> PyResult<Vec<u8>> {
     let mut text = Vec::with_capacity(INITIAL_CAPACITY_BYTES);
     append_value(&mut text, value, 0)
-        .map_err(|refusal| create_input_error(format!("{parameter}{}: {}", refusal.path, refusal.reason)))?;
+        .map_err(|refusal| refusal.into_error(|path, reason| format!("{parameter}{path}: {reason}")))?;
     Ok(text)
 }
 
@@ -64,7 +84,7 @@ fn append_value(text: &mut Vec<u8>, value: &Any<'_>, depth: usize) -> EncodeResu
     } else if let Ok(tuple) = value.cast_exact::<PyTuple>() {
         append_array(text, tuple.iter().map(Ok), depth)
     } else {
-        append_array(text, value.try_iter().map_err(create_refusal)?, depth)
+        append_array(text, value.try_iter()?, depth)
     }
 }
 
@@ -100,27 +120,32 @@ fn append_float(text: &mut Vec<u8>, value: &Bound<'_, PyFloat>) -> EncodeResult 
     if float == 0.0 || POSITIONAL_FLOATS.contains(&float.abs()) {
         serde_json::to_writer(text, &float).map_err(create_refusal)
     } else if float.is_finite() {
-        let representation = PyFloat::new(value.py(), float).repr().map_err(create_refusal)?;
-        text.extend(representation.to_str().map_err(create_refusal)?.as_bytes());
+        let representation = PyFloat::new(value.py(), float).repr()?;
+        text.extend(representation.to_str()?.as_bytes());
         Ok(())
     } else {
         Err(create_refusal(format!("the float {float} is not a JSON number")))
     }
 }
 
-/// The string that stands for a `datetime`, a `date` or a `UUID`; `None` for any other type. An error is its reason.
-pub fn convert_to_text(value: &Any<'_>) -> Result<Option<String>, String> {
-    static CONVERT: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    let py = value.py();
-    let text = CONVERT.import(py, "slotdb._text", "convert_to_text").and_then(|convert| convert.call1((value,)));
-    text.and_then(|text| text.extract()).map_err(|error| error.value(py).to_string())
+/// The string that stands for a `datetime`, a `date` or a `UUID`; `None` for any other type.
+pub fn convert_to_text(value: &Any<'_>) -> PyResult<Option<String>> {
+    try_convert_to_text(value).map_err(|refusal| refusal.into_error(|_, reason| reason))
+}
+
+fn try_convert_to_text(value: &Any<'_>) -> Result<Option<String>, Box<Refusal>> {
+    let result = get_imports(value.py())?.convert_to_text.bind(value.py()).call1((value,))?;
+    if result.is_instance_of::<PyValueError>() {
+        return Err(create_refusal(result.str()?));
+    }
+    Ok(result.extract()?)
 }
 
 /// Refuses any type but `Decimal` and those of [`convert_to_text`].
 fn append_other(text: &mut Vec<u8>, value: &Any<'_>) -> EncodeResult {
-    let class = get_decimal_class(value.py()).map_err(create_refusal)?;
-    if !value.is_instance(class).map_err(create_refusal)? {
-        if let Some(string) = convert_to_text(value).map_err(create_refusal)? {
+    let class = get_decimal_class(value.py())?;
+    if !value.is_instance(class)? {
+        if let Some(string) = try_convert_to_text(value)? {
             return serde_json::to_writer(text, &string).map_err(create_refusal);
         }
         let type_name = get_type_name(value);
@@ -131,7 +156,7 @@ fn append_other(text: &mut Vec<u8>, value: &Any<'_>) -> EncodeResult {
         };
         return Err(create_refusal(format!("the type {type_name} has no JSON form{advice}")));
     }
-    if !class.call_method1("is_finite", (value,)).and_then(|result| result.is_truthy()).map_err(create_refusal)? {
+    if !class.call_method1("is_finite", (value,))?.is_truthy()? {
         return Err(create_refusal(format!("the Decimal {value} is not a JSON number")));
     }
     append_formatted(text, class, "__str__", value)
@@ -139,8 +164,12 @@ fn append_other(text: &mut Vec<u8>, value: &Any<'_>) -> EncodeResult {
 
 /// Appends the result of the `method` of `class`, which the subclass of `value` may have overridden.
 fn append_formatted(text: &mut Vec<u8>, class: &Bound<'_, PyType>, method: &str, value: &Any<'_>) -> EncodeResult {
-    let formatted = class.call_method1(method, (value,)).and_then(|result| result.extract::<String>());
-    text.extend(formatted.map_err(create_refusal)?.as_bytes());
+    let formatted = match class.call_method1(method, (value,)) {
+        // `int` refuses more digits than `sys.get_int_max_str_digits()`.
+        Err(error) if error.is_instance_of::<PyValueError>(value.py()) => return Err(create_refusal(error)),
+        result => result?,
+    };
+    text.extend(formatted.extract::<String>()?.as_bytes());
     Ok(())
 }
 
@@ -154,8 +183,7 @@ fn append_array<'py>(
         if index > 0 {
             text.push(b',');
         }
-        append_value(text, &element.map_err(create_refusal)?, depth + 1)
-            .map_err(|refusal| prepend_subscript(refusal, index))?;
+        append_value(text, &element?, depth + 1).map_err(|refusal| prepend_subscript(refusal, index))?;
     }
     text.push(b']');
     Ok(())
@@ -174,7 +202,7 @@ fn append_dict(text: &mut Vec<u8>, dict: &Bound<'_, PyDict>, depth: usize) -> En
 
 /// A subclass, such as `OrderedDict`, defines its items and their order.
 fn list_items<'py>(dict: &Bound<'py, PyDict>) -> Result<Vec<(Any<'py>, Any<'py>)>, Box<Refusal>> {
-    dict.as_mapping().items().and_then(|items| items.extract()).map_err(create_refusal)
+    Ok(dict.as_mapping().items()?.extract()?)
 }
 
 fn append_members<'py>(

@@ -8,17 +8,19 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::Waker;
 
-use pyo3::intern;
+use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
-use pyo3::types::{IntoPyDict, PyDict};
-use slotdb::host::ReadyQueue;
+use pyo3::types::IntoPyDict;
+use slotdb::host::{ProcessIdentity, ReadyQueue};
 
+use crate::imports::get_imports;
 use crate::operation::{get_runtime, lock_mutex};
 
 /// Resumes the tasks of one event loop. It holds no reference to the loop while no task waits.
 #[pyclass(frozen, module = "slotdb._native")]
 pub struct Dispatcher {
+    /// No other process may read `ready_queue`, which runs this one's clients on their sockets.
+    process: ProcessIdentity,
     ready_queue: ReadyQueue,
     next_token: AtomicU64,
     wakeups: Mutex<HashMap<u64, Wakeup>>,
@@ -42,15 +44,19 @@ pub struct Waiter {
 
 impl Waiter {
     pub fn for_running_loop(py: Python<'_>) -> PyResult<Self> {
-        static GET_RUNNING_LOOP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        static DISPATCHERS: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
-        const MODULE: &str = "slotdb._event_loop";
-        let event_loop = GET_RUNNING_LOOP.import(py, "asyncio", "get_running_loop")?.call0()?;
-        let dispatcher = match DISPATCHERS.import(py, MODULE, "DISPATCHERS")?.get_item(event_loop.as_ptr().addr())? {
+        let imports = get_imports(py)?;
+        let event_loop = imports.get_running_loop.bind(py).call0()?;
+        let dispatcher = match imports.dispatchers.bind(py).get_item(event_loop.as_ptr().addr())? {
             Some(dispatcher) => dispatcher,
-            None => py.import(MODULE)?.call_method1("add_dispatcher", (&event_loop,))?,
+            None => imports.add_dispatcher.bind(py).call1((&event_loop,))?,
         };
         let dispatcher = dispatcher.cast_into::<Dispatcher>()?.unbind();
+        if !dispatcher.get().process.is_current() {
+            // The loop shares its selector with the parent, which would get this process's events.
+            return Err(PyRuntimeError::new_err(
+                "this event loop ran slotdb requests before a fork; create a new event loop in the child process",
+            ));
+        }
         let token = dispatcher.get().next_token.fetch_add(1, Relaxed);
         Ok(Self { event_loop: event_loop.unbind(), dispatcher, token, is_blocking: false.into() })
     }
@@ -102,7 +108,12 @@ impl Dispatcher {
     #[new]
     fn new(py: Python<'_>) -> PyResult<Self> {
         let ready_queue = get_runtime(py)?.create_ready_queue()?;
-        Ok(Self { ready_queue, next_token: AtomicU64::new(0), wakeups: Mutex::default() })
+        Ok(Self {
+            process: ProcessIdentity::get_current(),
+            ready_queue,
+            next_token: AtomicU64::new(0),
+            wakeups: Mutex::default(),
+        })
     }
 
     /// `resume_tasks` is due whenever one of them is readable.
@@ -111,15 +122,22 @@ impl Dispatcher {
     }
 
     fn resume_tasks(&self, py: Python<'_>) -> PyResult<()> {
-        let mut tokens = self.ready_queue.take_tokens().into_iter();
+        let (run_name, is_inherited) = (get_imports(py)?.run_name.bind(py), !self.process.is_current());
+        // An inherited operation raises an error when it is polled.
+        let tokens = if is_inherited {
+            lock_mutex(&self.wakeups).keys().copied().collect()
+        } else {
+            self.ready_queue.take_tokens()
+        };
+        let mut tokens = tokens.into_iter();
         let result = tokens.try_for_each(|token| match self.take_wakeup(token) {
             Some(Wakeup { callback, context, waiter }) => {
-                context.bind(py).call_method1(intern!(py, "run"), (callback, waiter)).map(drop)
+                context.bind(py).call_method1(run_name, (callback, waiter)).map(drop)
             }
             None => Ok(()),
         });
         // A task passes on `KeyboardInterrupt` and `SystemExit`. The other tasks resume if the loop runs again.
-        tokens.for_each(|token| self.ready_queue.create_waker(token).wake());
+        tokens.filter(|_| !is_inherited).for_each(|token| self.ready_queue.create_waker(token).wake());
         result
     }
 }

@@ -7,6 +7,7 @@ mod arguments;
 mod database;
 mod encoder;
 mod event_loop;
+mod imports;
 mod objects;
 mod operation;
 mod results;
@@ -19,6 +20,7 @@ mod _native {
     use crate::{
         database::Database,
         event_loop::Dispatcher,
+        imports::load_imports,
         operation::Operation,
         results::RangeCheck,
         streams::{Pages, Watch},

@@ -3,11 +3,13 @@
 use std::cell::Cell;
 
 use jiter::{FloatMode, PythonParse, StringCacheMode};
+use pyo3::exceptions::PyValueError;
 use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{IntoPyDict, PyFloat, PyInt, PyString, PyTuple, PyType};
 use slotdb::json::{NumberToken, find_long_numbers};
+
+use crate::imports::get_imports;
 
 /// A frozen dataclass of `slotdb._types` with slots and no `__post_init__`.
 pub struct Dataclass {
@@ -79,14 +81,13 @@ pub fn decode_json<'py>(py: Python<'py>, text: &[u8]) -> PyResult<Bound<'py, PyA
 }
 
 fn decode_with_decimals<'py>(py: Python<'py>, text: &[u8]) -> PyResult<Bound<'py, PyAny>> {
-    static DECODE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    let decode = DECODE.get_or_try_init(py, || {
-        let hooks =
-            [("parse_float", wrap_pyfunction!(parse_float, py)?), ("parse_int", wrap_pyfunction!(parse_int, py)?)];
-        let decoder = py.import("json")?.call_method("JSONDecoder", (), Some(&hooks.into_py_dict(py)?))?;
-        decoder.getattr("decode").map(Bound::unbind)
-    })?;
-    decode.bind(py).call1((String::from_utf8_lossy(text),))
+    get_imports(py)?.decode_exactly.bind(py).call1((String::from_utf8_lossy(text),))
+}
+
+/// A function like `json.loads` that rounds no number.
+pub fn create_exact_decoder(py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
+    let hooks = [("parse_float", wrap_pyfunction!(parse_float, py)?), ("parse_int", wrap_pyfunction!(parse_int, py)?)];
+    py.import("json")?.call_method("JSONDecoder", (), Some(&hooks.into_py_dict(py)?))?.getattr("decode")
 }
 
 #[pyfunction]
@@ -102,12 +103,14 @@ fn parse_float<'py>(py: Python<'py>, text: &str) -> PyResult<Bound<'py, PyAny>> 
 /// `int` refuses more digits than `sys.get_int_max_str_digits()`.
 #[pyfunction]
 fn parse_int<'py>(py: Python<'py>, text: &Bound<'py, PyString>) -> PyResult<Bound<'py, PyAny>> {
-    py.get_type::<PyInt>().call1((text,)).or_else(|_| get_decimal_class(py)?.call1((text,)))
+    match py.get_type::<PyInt>().call1((text,)) {
+        Err(error) if error.is_instance_of::<PyValueError>(py) => get_decimal_class(py)?.call1((text,)),
+        result => result,
+    }
 }
 
 pub fn get_decimal_class(py: Python<'_>) -> PyResult<&Bound<'_, PyType>> {
-    static DECIMAL: PyOnceLock<Py<PyType>> = PyOnceLock::new();
-    DECIMAL.import(py, "decimal", "Decimal")
+    Ok(get_imports(py)?.decimal_class.bind(py))
 }
 
 /// Suspends the cycle collector, which would otherwise traverse a growing result many times and free none of it.

@@ -20,12 +20,25 @@ use crate::results::{ToPython, convert_error};
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 type Output = slotdb::Result<Box<dyn ToPython + Send>>;
-type BoxedFuture = Pin<Box<dyn Future<Output = Output> + Send>>;
+
+/// A forked child neither polls nor drops it, because its timers and channels belong to the parent's runtime.
+struct ProcessFuture {
+    process: ProcessIdentity,
+    future: Pin<Box<dyn Future<Output = Output> + Send>>,
+}
+
+impl Drop for ProcessFuture {
+    fn drop(&mut self) {
+        if !self.process.is_current() {
+            std::mem::forget(std::mem::replace(&mut self.future, Box::pin(std::future::pending())));
+        }
+    }
+}
 
 /// A request that starts when it is first polled.
 #[pyclass(frozen, generic, module = "slotdb._native")]
 pub struct Operation {
-    future: Mutex<Option<BoxedFuture>>,
+    future: Mutex<Option<ProcessFuture>>,
     /// Set when it is first awaited.
     waiter: OnceLock<Py<Waiter>>,
     fraction_type: FractionType,
@@ -33,7 +46,8 @@ pub struct Operation {
 
 impl Operation {
     pub fn new<T: ToPython + Send + 'static>(future: impl Future<Output = slotdb::Result<T>> + Send + 'static) -> Self {
-        let future: BoxedFuture = Box::pin(async move { Ok(Box::new(future.await?) as _) });
+        let future = Box::pin(async move { Ok(Box::new(future.await?) as _) });
+        let future = ProcessFuture { process: ProcessIdentity::get_current(), future };
         Self { future: Mutex::new(Some(future)), waiter: OnceLock::new(), fraction_type: FractionType::default() }
     }
 
@@ -47,16 +61,21 @@ impl Operation {
         &self,
         py: Python<'py>,
         runtime: &HostRuntime,
-        future: &mut BoxedFuture,
+        future: &mut ProcessFuture,
         waker: &Waker,
     ) -> PyResult<Option<Bound<'py, PyAny>>> {
-        self.fraction_type.apply_to(|| match runtime.poll_future(future, waker) {
+        if !future.process.is_current() {
+            return Err(PyRuntimeError::new_err(
+                "the request started before a fork; the parent process gets its result",
+            ));
+        }
+        self.fraction_type.apply_to(|| match runtime.poll_future(&mut future.future, waker) {
             Poll::Ready(output) => output.map_err(|error| convert_error(py, error))?.to_python(py).map(Some),
             Poll::Pending => Ok(None),
         })
     }
 
-    fn take_future(&self) -> PyResult<BoxedFuture> {
+    fn take_future(&self) -> PyResult<ProcessFuture> {
         lock_mutex(&self.future).take().ok_or_else(|| PyRuntimeError::new_err("the operation has finished"))
     }
 }

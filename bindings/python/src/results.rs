@@ -2,7 +2,6 @@
 
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyList, PyTuple};
 use slotdb::json::{JsonFailedCheck, JsonPage, JsonVerdict};
 use slotdb::model::KeyPartRef;
@@ -12,25 +11,17 @@ use slotdb::{
     Value, Verdict,
 };
 
-use crate::objects::{CollectorPause, Dataclass, decode_json};
+use crate::imports::get_imports;
+use crate::objects::{CollectorPause, decode_json};
 
 /// A shorter list starts too few collections for a pause of the collector to matter.
 const LARGE_LIST_LENGTH: usize = 500;
 
 /// Creates a dataclass of `slotdb._types` from a tuple of its fields.
 macro_rules! create_instance {
-    ($py:expr, $name:literal, $fields:expr) => {{
-        static CLASS: PyOnceLock<Dataclass> = PyOnceLock::new();
-        CLASS.get_or_try_init($py, || Dataclass::import($py, $name))?.create_instance(&$fields.into_pyobject($py)?)
-    }};
-}
-
-/// Creates an exception of `slotdb._errors`.
-macro_rules! create_error {
-    ($py:expr, $name:literal, $arguments:expr) => {{
-        static CALLABLE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        CALLABLE.import($py, "slotdb._errors", $name)?.call1($arguments)
-    }};
+    ($py:expr, $name:ident, $fields:expr) => {
+        get_imports($py)?.dataclasses.$name.create_instance(&$fields.into_pyobject($py)?)
+    };
 }
 
 /// Implements [`ToPython`] with one expression for each type.
@@ -86,36 +77,36 @@ implement_to_python! {
     Row => |Row { key, value, version, expires_at }, py| {
         let unfolded_value = (version.0 == 0).then(|| PyBytes::new(py, value.as_bytes()));
         let arguments = (key.to_python(py)?, value.to_python(py)?, version.0, expires_at.map(|time| time.0), unfolded_value);
-        create_instance!(py, "Row", arguments)
+        create_instance!(py, Row, arguments)
     };
     Page => |page, py| create_page(page, page.rows.to_python(py)?);
     CursorPage => |CursorPage { page, cursor }, py| {
-        create_instance!(py, "CursorPage", (page.rows.to_python(py)?, page.position.0, RangeCheck(page.to_check()), cursor))
+        create_instance!(py, CursorPage, (page.rows.to_python(py)?, page.position.0, RangeCheck(page.to_check()), cursor))
     };
     JsonPage => |JsonPage { body, position, cursor }, py| {
-        create_instance!(py, "JsonPage", (PyBytes::new(py, body), position.0, cursor))
+        create_instance!(py, JsonPage, (PyBytes::new(py, body), position.0, cursor))
     };
     FailedCheck => |check, py| {
         let JsonFailedCheck { table, key, reason, path, index, .. } = check.clone().into();
         let arguments = (&*table, key.0.to_python(py)?, reason, check.row.to_python(py)?, path, index.as_deref());
-        create_instance!(py, "FailedCheck", arguments)
+        create_instance!(py, FailedCheck, arguments)
     };
     Verdict => |verdict, py| {
         let JsonVerdict { outcome, position, intent_id, .. } = verdict.clone().into();
         let failed_check = verdict.get_failed_check().map(|check| check.to_python(py)).transpose()?;
-        create_instance!(py, "Verdict", (intent_id, position.0, outcome, failed_check, verdict.results.to_python(py)?))
+        create_instance!(py, Verdict, (intent_id, position.0, outcome, failed_check, verdict.results.to_python(py)?))
     };
     KeyVerdict => |verdict, py| {
         let JsonVerdict { outcome, position, .. } = verdict.clone().into();
         let failed_check = if let Outcome::Rejected(check) = &verdict.outcome { Some(check.to_python(py)?) } else { None };
-        create_instance!(py, "KeyVerdict", (position.0, outcome, failed_check, verdict.results.to_python(py)?))
+        create_instance!(py, KeyVerdict, (position.0, outcome, failed_check, verdict.results.to_python(py)?))
     };
     MutationResult => |result, py| match result {
         MutationResult::Counter(value) => value.into_bound_py_any(py),
         MutationResult::Keys(keys) => keys.to_python(py),
     };
     InsertReceipt => |InsertReceipt { verdict }, py| {
-        create_instance!(py, "InsertReceipt", (verdict.to_python(py)?,))
+        create_instance!(py, InsertReceipt, (verdict.to_python(py)?,))
     };
     TableChange => |TableChange { table, key, kind, previous }, py| {
         let (value, expires_at) = match kind {
@@ -124,20 +115,20 @@ implement_to_python! {
         };
         let (table, is_expired) = (jiter::cached_py_string(py, table), *kind == TableChangeKind::Expire);
         let fields = (key.to_python(py)?, value.is_none(), value, expires_at, table, is_expired, previous.to_python(py)?);
-        create_instance!(py, "Change", fields)
+        create_instance!(py, Change, fields)
     };
     TableChangeSet => |TableChangeSet { position, time, changes }, py| {
-        create_instance!(py, "ChangeSet", (position.0, time.0, changes.to_python(py)?))
+        create_instance!(py, ChangeSet, (position.0, time.0, changes.to_python(py)?))
     };
     Conflict => |Conflict { position, intent_id, insert }, py| {
         let (key, value) = (insert.key.to_python(py)?, insert.value.to_python(py)?);
-        create_instance!(py, "Conflict", (position.0, intent_id.to_string(), &*insert.table, key, value))
+        create_instance!(py, Conflict, (position.0, intent_id.to_string(), &*insert.table, key, value))
     };
     IndexInfo => |IndexInfo { name, paths, is_unique, is_ready, build_error }, py| {
-        create_instance!(py, "IndexInfo", (&**name, paths, is_unique, is_ready, build_error))
+        create_instance!(py, IndexInfo, (&**name, paths, is_unique, is_ready, build_error))
     };
     TableInfo => |TableInfo { name, options, indexes }, py| {
-        create_instance!(py, "TableInfo", (&**name, options.direct, indexes.to_python(py)?))
+        create_instance!(py, TableInfo, (&**name, options.direct, indexes.to_python(py)?))
     };
     RetentionStatus => |status, py| Value::from(serde_json::json!(status)).to_python(py);
     NodeStatus => |status, py| Value::from(serde_json::json!(status)).to_python(py);
@@ -146,7 +137,7 @@ implement_to_python! {
 /// A `Page` with the position and the check of `page`.
 pub fn create_page<'py>(page: &Page, rows: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
     let py = rows.py();
-    create_instance!(py, "Page", (rows, page.position.0, RangeCheck(page.to_check())))
+    create_instance!(py, Page, (rows, page.position.0, RangeCheck(page.to_check())))
 }
 
 pub fn convert_error(py: Python<'_>, error: Error) -> PyErr {
@@ -154,13 +145,12 @@ pub fn convert_error(py: Python<'_>, error: Error) -> PyErr {
 }
 
 fn create_exception(py: Python<'_>, error: Error) -> PyResult<Bound<'_, PyAny>> {
+    let errors = get_imports(py)?.errors.bind(py);
     match &error {
-        Error::InvalidInput(cause) => create_error!(py, "InvalidInputError", (&cause.0,)),
-        Error::Refused(cause) => {
-            create_error!(py, "RefusedError", (cause.to_string(), cause.get_code()))
-        }
+        Error::InvalidInput(cause) => errors.call_method1("InvalidInputError", (&cause.0,)),
+        Error::Refused(cause) => errors.call_method1("RefusedError", (cause.to_string(), cause.get_code())),
         Error::OutcomeUnknown { intent_id, .. } => {
-            create_error!(py, "OutcomeUnknownError", (error.to_string(), intent_id.to_string()))
+            errors.call_method1("OutcomeUnknownError", (error.to_string(), intent_id.to_string()))
         }
     }
 }

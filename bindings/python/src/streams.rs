@@ -1,32 +1,81 @@
 //! Paged scans and watches. Concurrent readers of one object take turns.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use slotdb::TableChangeSet;
-use tokio::sync::Mutex;
+use slotdb::host::ProcessIdentity;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::arguments::parse_optional_duration;
 use crate::objects::FractionType;
-use crate::operation::Operation;
+use crate::operation::{Operation, lock_mutex};
 use crate::results::{ToPython, create_page};
 
+struct Reader<S, T> {
+    source: S,
+    /// It stays here until it is converted, which a signal handler or a lack of memory can interrupt.
+    unreturned: RefCell<Option<T>>,
+}
+
+impl<S, T: ToPython> ToPython for OwnedMutexGuard<Reader<S, T>> {
+    fn to_python<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let object = self.unreturned.borrow().to_python(py)?;
+        self.unreturned.take();
+        Ok(object)
+    }
+}
+
+struct SharedReader<S, T> {
+    reader: Arc<Mutex<Reader<S, T>>>,
+    /// The process that last started a read.
+    process: std::sync::Mutex<ProcessIdentity>,
+}
+
+impl<S, T> SharedReader<S, T> {
+    fn new(source: S) -> Self {
+        let reader = Arc::new(Mutex::new(Reader { source, unreturned: RefCell::new(None) }));
+        Self { reader, process: ProcessIdentity::get_current().into() }
+    }
+
+    /// Fails if the lock was held at a fork, since nothing releases it in the child.
+    fn get_reader(&self) -> PyResult<Arc<Mutex<Reader<S, T>>>> {
+        let (mut owner, process) = (lock_mutex(&self.process), ProcessIdentity::get_current());
+        if *owner != process && self.reader.try_lock().is_err() {
+            return Err(PyRuntimeError::new_err(
+                "the scan or watch was being read during a fork; start a new one in the child process",
+            ));
+        }
+        *owner = process;
+        Ok(self.reader.clone())
+    }
+}
+
 #[pyclass(frozen, module = "slotdb._native")]
-pub struct Pages(Arc<Mutex<slotdb::Pages>>, FractionType);
+pub struct Pages(SharedReader<slotdb::Pages, slotdb::Page>, FractionType);
 
 impl Pages {
     pub fn new(pages: slotdb::Pages, fraction_type: FractionType) -> Self {
-        Self(Arc::new(Mutex::new(pages)), fraction_type)
+        Self(SharedReader::new(pages), fraction_type)
     }
 }
 
 #[pymethods]
 impl Pages {
-    fn read_page(&self) -> Operation {
-        let pages = self.0.clone();
-        Operation::new(async move { pages.lock().await.next_page().await }).with_fraction_type(self.1)
+    fn read_page(&self) -> PyResult<Operation> {
+        let reader = self.0.get_reader()?;
+        let read = async move {
+            let mut reader = reader.lock_owned().await;
+            if reader.unreturned.get_mut().is_none() {
+                reader.unreturned = reader.source.next_page().await?.into();
+            }
+            Ok(reader)
+        };
+        Ok(Operation::new(read).with_fraction_type(self.1))
     }
 }
 
@@ -49,6 +98,9 @@ impl MergedPage {
             // The next read is sent when this poll ends.
             tokio::task::yield_now().await;
             converted_rows.push(Python::attach(|py| page.rows.to_python(py).map(Bound::unbind)));
+            if converted_rows.last().is_some_and(Result::is_err) {
+                return Ok(Self { converted_rows, last_page: page });
+            }
         }
     }
 }
@@ -65,21 +117,29 @@ impl ToPython for MergedPage {
     }
 }
 
+type WatchReader = Reader<slotdb::Watch<TableChangeSet>, TableChangeSet>;
+
 #[pyclass(frozen, module = "slotdb._native")]
 pub struct Watch {
-    watch: Arc<Mutex<slotdb::Watch<TableChangeSet>>>,
-    /// A copy that can be read while `watch` is locked by a waiting reader.
+    reader: SharedReader<slotdb::Watch<TableChangeSet>, TableChangeSet>,
+    /// A copy that can be read while `reader` is locked. It covers no change set that was not returned.
     resume_position: Arc<AtomicU64>,
     fraction_type: FractionType,
 }
 
 impl Watch {
     pub fn new(watch: slotdb::Watch<TableChangeSet>, fraction_type: FractionType) -> Self {
-        Self {
-            resume_position: Arc::new(watch.get_resume_position().0.into()),
-            watch: Arc::new(Mutex::new(watch)),
-            fraction_type,
-        }
+        let resume_position = Arc::new(watch.get_resume_position().0.into());
+        Self { reader: SharedReader::new(watch), resume_position, fraction_type }
+    }
+}
+
+/// A change set, whose conversion advances the resume position.
+struct WatchResult(OwnedMutexGuard<WatchReader>, Arc<AtomicU64>);
+
+impl ToPython for WatchResult {
+    fn to_python<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.0.to_python(py).inspect(|_| self.1.store(self.0.source.get_resume_position().0, Ordering::Relaxed))
     }
 }
 
@@ -87,24 +147,22 @@ impl Watch {
 impl Watch {
     fn read_change_set(&self, timeout: Option<&Bound<'_, PyAny>>) -> PyResult<Operation> {
         let timeout = parse_optional_duration("timeout", timeout)?;
-        let (watch, resume_position) = (self.watch.clone(), self.resume_position.clone());
-        Ok(Operation::new(async move {
-            let mut watch = watch.lock().await;
-            let read = async {
-                loop {
-                    let change_set = watch.next_change_set_or_progress().await?;
-                    resume_position.store(watch.get_resume_position().0, Ordering::Relaxed);
-                    if change_set.is_some() {
-                        return slotdb::Result::Ok(change_set);
-                    }
-                }
-            };
+        let (reader, resume_position) = (self.reader.get_reader()?, self.resume_position.clone());
+        let read = async move {
+            let mut reader = reader.lock_owned().await;
+            while reader.unreturned.get_mut().is_none() {
+                resume_position.store(reader.source.get_resume_position().0, Ordering::Relaxed);
+                reader.unreturned = reader.source.next_change_set_or_progress().await?.into();
+            }
+            Ok(Some(WatchResult(reader, resume_position)))
+        };
+        let operation = Operation::new(async move {
             match timeout {
                 Some(timeout) => tokio::time::timeout(timeout, read).await.unwrap_or(Ok(None)),
                 None => read.await,
             }
-        })
-        .with_fraction_type(self.fraction_type))
+        });
+        Ok(operation.with_fraction_type(self.fraction_type))
     }
 
     fn get_resume_position(&self) -> u64 {

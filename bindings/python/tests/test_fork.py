@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
+import pytest
 import slotdb
 from conftest import TIMEOUT_SECONDS
 
@@ -83,3 +84,53 @@ def test_child_continues_a_scan_that_was_reading_ahead(database: slotdb.Database
     child.kill()
     assert child.exitcode == 0
     read_remaining_pages()
+
+
+def test_no_call_initializes_an_import_that_a_fork_could_interrupt(addresses: str, table: str) -> None:
+    program = """
+import asyncio, builtins, collections, contextlib, decimal, sys, uuid, encodings.idna
+import slotdb
+
+loop, names, import_module = asyncio.new_event_loop(), [], builtins.__import__
+builtins.__import__ = lambda name, *arguments: names.append(name) or import_module(name, *arguments)
+database, table = slotdb.AsyncDatabase(sys.argv[1], timeout=60), sys.argv[2]
+value = collections.OrderedDict(amount=decimal.Decimal(1) / 3)
+loop.run_until_complete(database.transaction().put(table, uuid.uuid4(), value).update(table, 1, remove=("a",)).commit())
+loop.run_until_complete(database.insert(table, 1, value))
+for fractions in ("float", "decimal"):
+    loop.run_until_complete(database.with_options(fractions=fractions).get_many(iter([(table, 1)])))
+with contextlib.suppress(slotdb.InvalidInputError):
+    database.transaction().put(table, 1, {1})
+print(names)
+"""
+    output = subprocess.check_output([sys.executable, "-c", program, addresses, table], timeout=TIMEOUT_SECONDS)
+    assert output == b"[]\n"
+
+
+def test_child_gets_errors_for_an_inherited_event_loop_and_its_requests(addresses: str, table: str) -> None:
+    database, loop = slotdb.AsyncDatabase(addresses, timeout=TIMEOUT_SECONDS), asyncio.new_event_loop()
+    watch = database.watch(table, after=loop.run_until_complete(database.create_table(table, direct=True)))
+    pending_read = loop.create_task(watch.read_change_set())
+    loop.run_until_complete(database.list_tables())
+
+    def use_inherited_objects() -> None:
+        with pytest.raises(RuntimeError, match="create a new event loop"):
+            loop.run_until_complete(database.list_tables())
+        with pytest.raises(RuntimeError, match="started before a fork"):
+            loop.run_until_complete(pending_read)
+        with pytest.raises(RuntimeError, match="start a new one"):
+            asyncio.run(watch.read_change_set())
+        assert asyncio.run(database.insert(table, 1, 1))
+
+    child = get_context("fork").Process(target=use_inherited_objects)
+    child.start()
+    child.join(TIMEOUT_SECONDS)
+    child.kill()
+    assert child.exitcode == 0
+    assert loop.run_until_complete(pending_read) is not None
+    loop.close()
+
+
+def test_native_module_has_no_table_of_parked_threads() -> None:
+    """`parking_lot` has one for the process, whose entries crash a child that was forked beside other threads."""
+    assert b"parking_lot" not in Path(slotdb._native.__file__).read_bytes()

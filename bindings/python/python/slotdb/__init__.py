@@ -1,5 +1,6 @@
 """Client for slotdb, a transactional database on object storage. Start with `Database` or `AsyncDatabase`."""
 
+from . import _native
 from ._asyncio import AsyncDatabase, AsyncReadWriteTransaction, AsyncTransactionBuilder, AsyncWatch
 from ._blocking import Database, ReadWriteTransaction, TransactionBuilder, Watch
 from ._errors import Error, InvalidInputError, OutcomeUnknownError, RefusedError
@@ -25,6 +26,8 @@ from ._types import (
     TableInfo,
     Verdict,
 )
+
+_native.load_imports()
 
 __all__ = [
     "AsyncDatabase",

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequen
 from typing import Any, Self, TypeVar, Unpack
 
 from . import _native
-from ._base import BaseDatabase, BaseReadWriteTransaction, BaseTransactionBuilder, BaseWatch
+from ._base import BaseDatabase, BaseReadWriteTransaction, BaseTransactionBuilder, BaseWatch, check_closure_result
 from ._types import (
     ChangeSet,
     Conflict,
@@ -26,6 +26,21 @@ from ._types import (
 )
 
 T = TypeVar("T")
+
+
+class _ReadIterator(AsyncIterator[T]):
+    """Ends only when `read` gives `None`. A generator would also end at its first exception or cancellation."""
+
+    def __init__(self, read: Callable[[], Awaitable[T | None]]) -> None:
+        self._read = read
+
+    async def __anext__(self) -> T:
+        if (item := await self._read()) is None:
+            raise StopAsyncIteration
+        return item
+
+    async def aclose(self) -> None:
+        """For `contextlib.aclosing`. Nodes keep nothing for a scan or a watch."""
 
 
 class AsyncTransactionBuilder(BaseTransactionBuilder):
@@ -48,9 +63,8 @@ class AsyncWatch(BaseWatch):
     async def read_change_set(self, timeout: float | None = None) -> ChangeSet | None:
         return await self._native.read_change_set(timeout)
 
-    async def __aiter__(self) -> AsyncIterator[ChangeSet]:
-        while (change_set := await self.read_change_set()) is not None:
-            yield change_set
+    def __aiter__(self) -> AsyncIterator[ChangeSet]:
+        return _ReadIterator(self.read_change_set)
 
 
 class AsyncDatabase(BaseDatabase):
@@ -63,7 +77,7 @@ class AsyncDatabase(BaseDatabase):
         attempt: _native.ReadWriteTransaction = self._native.begin_transaction()
         try:
             while True:
-                result = await body(AsyncReadWriteTransaction(attempt))
+                result = check_closure_result(await body(AsyncReadWriteTransaction(attempt)))
                 if (next_attempt := await attempt.commit_or_retry()) is None:
                     return result
                 attempt = next_attempt
@@ -76,7 +90,7 @@ class AsyncDatabase(BaseDatabase):
         attempt: _native.ReadWriteTransaction = self._native.begin_transaction()
         try:
             while (verdict := await attempt.use_idempotency_key(idempotency_key)) is None:
-                value = await body(AsyncReadWriteTransaction(attempt))
+                value = check_closure_result(await body(AsyncReadWriteTransaction(attempt)))
                 if (next_attempt := await attempt.commit_or_retry()) is None:
                     return KeyedRun(attempt.get_key_verdict(), False, value)
                 attempt = next_attempt
@@ -96,12 +110,8 @@ class AsyncDatabase(BaseDatabase):
     async def scan(self, table: str, **options: Unpack[ScanOptions]) -> Page:
         return await self._native.scan(table, options)
 
-    async def scan_pages(
-        self, table: str, *, page_rows: int = 1000, **options: Unpack[ScanOptions]
-    ) -> AsyncIterator[Page]:
-        pages = self._native.scan_pages(table, page_rows, options)
-        while (page := await pages.read_page()) is not None:
-            yield page
+    def scan_pages(self, table: str, *, page_rows: int = 1000, **options: Unpack[ScanOptions]) -> AsyncIterator[Page]:
+        return _ReadIterator(self._native.scan_pages(table, page_rows, options).read_page)
 
     async def scan_page(self, table: str, *, cursor: str | None = None, **options: Unpack[ScanOptions]) -> CursorPage:
         return await self._native.scan_page(table, cursor, options)

@@ -1,13 +1,29 @@
 """The methods that perform no I/O, shared by the blocking and the asyncio classes."""
 
 import copy
+import inspect
 import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Self, Unpack
+from typing import Self, TypeVar, Unpack
 
 from . import _native
+from ._errors import InvalidInputError
 from ._types import Key, KeyRange, Operator, Options, Page, Row, WatchedTables
+
+T = TypeVar("T")
+
+
+def check_closure_result(result: T) -> T:
+    """Refuses a result whose code would run only after the commit, or never."""
+    if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
+        if inspect.iscoroutine(result):
+            result.close()
+        raise InvalidInputError(
+            f"body returned an object of type {type(result).__name__}, whose code has not run, so nothing was "
+            "committed; await it with AsyncDatabase, or return a list in place of a generator"
+        )
+    return result
 
 
 class BaseDatabase:

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, Self, TypeVar, Unpack
 
 from . import _native
-from ._base import BaseDatabase, BaseReadWriteTransaction, BaseTransactionBuilder, BaseWatch
+from ._base import BaseDatabase, BaseReadWriteTransaction, BaseTransactionBuilder, BaseWatch, check_closure_result
 from ._types import (
     ChangeSet,
     Conflict,
@@ -48,8 +48,8 @@ class Watch(BaseWatch):
         return self._native.read_change_set(timeout).wait()
 
     def __iter__(self) -> Iterator[ChangeSet]:
-        while (change_set := self.read_change_set()) is not None:
-            yield change_set
+        # A generator would end at its first exception.
+        return iter(self.read_change_set, None)
 
 
 class Database(BaseDatabase):
@@ -64,7 +64,7 @@ class Database(BaseDatabase):
         attempt: _native.ReadWriteTransaction = self._native.begin_transaction()
         try:
             while True:
-                result = body(ReadWriteTransaction(attempt))
+                result = check_closure_result(body(ReadWriteTransaction(attempt)))
                 if (next_attempt := attempt.commit_or_retry().wait()) is None:
                     return result
                 attempt = next_attempt
@@ -76,7 +76,7 @@ class Database(BaseDatabase):
         attempt: _native.ReadWriteTransaction = self._native.begin_transaction()
         try:
             while (verdict := attempt.use_idempotency_key(idempotency_key).wait()) is None:
-                value = body(ReadWriteTransaction(attempt))
+                value = check_closure_result(body(ReadWriteTransaction(attempt)))
                 if (next_attempt := attempt.commit_or_retry().wait()) is None:
                     return KeyedRun(attempt.get_key_verdict(), False, value)
                 attempt = next_attempt
@@ -100,10 +100,9 @@ class Database(BaseDatabase):
         return self._native.scan(table, options).wait()
 
     def scan_pages(self, table: str, *, page_rows: int = 1000, **options: Unpack[ScanOptions]) -> Iterator[Page]:
-        """Reads the matching rows a page at a time, from one snapshot."""
+        """Reads the matching rows a page at a time, from one snapshot. After an error, it reads the same page."""
         pages = self._native.scan_pages(table, page_rows, options)
-        while (page := pages.read_page().wait()) is not None:
-            yield page
+        return iter(lambda: pages.read_page().wait(), None)
 
     def scan_page(self, table: str, *, cursor: str | None = None, **options: Unpack[ScanOptions]) -> CursorPage:
         """Reads at most `limit` rows, by default 1,000. With a page's `cursor`, reads the next page of its snapshot."""

@@ -7,12 +7,18 @@ from datetime import UTC, date, datetime
 from uuid import UUID
 
 
-def convert_to_text(value: object) -> str | None:
-    """Returns `None` for a type without such a string. A `datetime` has a fixed width in UTC, so it sorts by time."""
+def convert_to_text(value: object) -> str | ValueError | None:
+    """Returns `None` for a type without such a string. A `datetime` has a fixed width in UTC, so it sorts by time.
+
+    The error of an invalid value is returned, which tells it from an exception that a signal handler raises.
+    """
     if isinstance(value, UUID):
         return UUID.__str__(value)
     if isinstance(value, datetime):
         if value.utcoffset() is None:
-            raise ValueError(f"the datetime {value} has no time zone")
-        return datetime.isoformat(value.astimezone(UTC), timespec="microseconds").replace("+00:00", "Z")
+            return ValueError(f"the datetime {value} has no time zone")
+        try:
+            return datetime.isoformat(value.astimezone(UTC), timespec="microseconds").replace("+00:00", "Z")
+        except OverflowError:
+            return ValueError(f"the datetime {value} is outside the years 1 to 9999 in UTC")
     return date.isoformat(value) if isinstance(value, date) else None

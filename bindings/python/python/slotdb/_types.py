@@ -52,7 +52,7 @@ class Options(TypedDict, total=False):
 class ScanOptions(TypedDict, total=False):
     """Rows under `prefix`, from `start` inclusive to `end` exclusive. With `index`, these bound the indexed values."""
 
-    prefix: ScanBound | None
+    prefix: ScanBound
     start: ScanBound | None
     end: ScanBound | None
     index: str | None

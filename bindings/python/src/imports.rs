@@ -1,0 +1,78 @@
+//! The Python objects that this module uses, which `import slotdb` loads.
+//!
+//! A `PyOnceLock` releases the GIL while it is initialized, and so does an import. A child that another thread forked
+//! then would wait for that initialization for ever, so none is left for a later call.
+
+use jiter::{FloatMode, PythonParse};
+use pyo3::exceptions::PyTypeError;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyDict, PyIterator, PyMapping, PySequence, PyString, PyTuple, PyType};
+
+use crate::event_loop::Waiter;
+use crate::objects::{Dataclass, create_exact_decoder};
+
+/// Defines [`Dataclasses`] with a field for each class.
+macro_rules! define_dataclasses {
+    ($($name:ident)+) => {
+        #[expect(non_snake_case, reason = "the fields have the names of the classes")]
+        pub struct Dataclasses {
+            $(pub $name: Dataclass,)+
+        }
+
+        impl Dataclasses {
+            fn import(py: Python<'_>) -> PyResult<Self> {
+                Ok(Self { $($name: Dataclass::import(py, stringify!($name))?,)+ })
+            }
+        }
+    };
+}
+
+define_dataclasses! {
+    Change ChangeSet Conflict CursorPage FailedCheck IndexInfo InsertReceipt JsonPage KeyVerdict Page Row TableInfo Verdict
+}
+
+pub struct Imports {
+    pub dataclasses: Dataclasses,
+    /// The module `slotdb._errors`.
+    pub errors: Py<PyModule>,
+    pub decimal_class: Py<PyType>,
+    pub decode_exactly: Py<PyAny>,
+    pub convert_to_text: Py<PyAny>,
+    pub get_running_loop: Py<PyAny>,
+    pub dispatchers: Py<PyDict>,
+    pub add_dispatcher: Py<PyAny>,
+    pub run_name: Py<PyString>,
+}
+
+pub fn get_imports(py: Python<'_>) -> PyResult<&Imports> {
+    static IMPORTS: PyOnceLock<Imports> = PyOnceLock::new();
+    let import = |module: &str, name: &str| py.import(module)?.getattr(name);
+    IMPORTS.get_or_try_init(py, || {
+        Ok(Imports {
+            dataclasses: Dataclasses::import(py)?,
+            errors: py.import("slotdb._errors")?.unbind(),
+            decimal_class: import("decimal", "Decimal")?.cast_into()?.unbind(),
+            decode_exactly: create_exact_decoder(py)?.unbind(),
+            convert_to_text: import("slotdb._text", "convert_to_text")?.unbind(),
+            get_running_loop: import("asyncio", "get_running_loop")?.unbind(),
+            dispatchers: import("slotdb._event_loop", "DISPATCHERS")?.cast_into()?.unbind(),
+            add_dispatcher: import("slotdb._event_loop", "add_dispatcher")?.unbind(),
+            run_name: PyString::intern(py, "run").unbind(),
+        })
+    })
+}
+
+/// Also initializes the cells of `pyo3` and `jiter` that this module's calls reach.
+#[pyfunction]
+pub fn load_imports(py: Python<'_>) -> PyResult<()> {
+    get_imports(py)?;
+    _ = (py.get_type::<Waiter>(), py.get_type::<PySequence>(), py.get_type::<PyMapping>(), py.get_type::<PyIterator>());
+    _ = PyTuple::empty(py).try_iter()?.size_hint();
+    PythonParse { float_mode: FloatMode::Decimal, ..PythonParse::default() }
+        .python_parse(py, b"0.5")
+        .map_err(|error| PyTypeError::new_err(error.to_string()))?;
+    // The first error of an argument's conversion initializes those that add its note.
+    _ = py.get_type::<crate::database::Database>().call1(((), 0, 0, 0, 0));
+    Ok(())
+}

@@ -1,0 +1,162 @@
+"""An error, a signal or a misuse never skips rows, commits nothing, and is reported as what it is."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from datetime import datetime, timedelta, tzinfo
+from decimal import Decimal
+from types import FrameType
+from typing import Any
+
+import pytest
+import slotdb
+from conftest import TIMEOUT_SECONDS, run_server
+
+LONG_FRACTION = Decimal("0.12345678901234567890123")
+
+
+@contextmanager
+def interrupt_function(name: str, error: BaseException) -> Iterator[None]:
+    """Raises `error` in the first call of a Python function, as a signal handler would, and expects it."""
+
+    def trace_call(frame: FrameType, event: str, argument: object) -> None:
+        if frame.f_code.co_name == name:
+            raise error
+
+    sys.settrace(trace_call)
+    try:
+        with pytest.raises(type(error)) as raised:
+            yield
+    finally:
+        sys.settrace(None)
+    assert raised.value is error
+
+
+@pytest.mark.parametrize("error", [KeyboardInterrupt(), SystemExit(), TimeoutError(), ValueError()], ids=repr)
+def test_a_signal_during_encoding_is_not_invalid_input(database: slotdb.Database, error: BaseException) -> None:
+    class Zone(tzinfo):
+        def utcoffset(self, _: datetime | None) -> timedelta:
+            return timedelta()
+
+        dst = tzname = utcoffset  # type: ignore[assignment]
+
+    now = datetime(2027, 1, 2, tzinfo=Zone())
+    calls: list[Callable[[], object]] = [
+        lambda: database.transaction().put("rows", now, 1),
+        lambda: database.transaction().put("rows", 1, {"times": [now]}),
+        lambda: database.scan("rows", start=now),
+    ]
+    for call in calls:
+        with interrupt_function("utcoffset", error):
+            call()
+
+
+def test_an_interrupted_conversion_skips_no_page_or_change_set(database: slotdb.Database, table: str) -> None:
+    start = database.last_position
+    for key in range(2):
+        assert database.transaction().put(table, key, LONG_FRACTION).commit()
+    pages, watch = database.scan_pages(table, page_rows=1), database.watch(table, after=start)
+    change_sets = iter(watch)
+    for iterator in (pages, change_sets):
+        with interrupt_function("raw_decode", KeyboardInterrupt()):
+            next(iterator)
+    assert watch.resume_position == start
+    assert [row.key for page in pages for row in page.rows] == [(0,), (1,)]
+    assert [next(change_sets).changes[0].key for _ in range(2)] == [(0,), (1,)]
+
+
+def test_scans_and_watches_continue_after_an_outage() -> None:
+    async def read_rows(server: subprocess.Popen[str], address: str) -> None:
+        database, async_database = slotdb.Database(address, timeout=1), slotdb.AsyncDatabase(address, timeout=1)
+        writer = database.with_options(timeout=TIMEOUT_SECONDS)
+        start = writer.create_table("rows")
+        assert writer.transaction().put("rows", 0, 0).commit()
+        pages, async_pages = database.scan_pages("rows"), async_database.scan_pages("rows")
+        change_sets = aiter(async_database.watch("rows", after=start))
+        server.send_signal(signal.SIGSTOP)
+        await asyncio.to_thread(os.waitpid, server.pid, os.WUNTRACED)
+        reads = [asyncio.to_thread(next, pages), anext(async_pages), anext(change_sets)]
+        assert [type(error) for error in await asyncio.gather(*reads, return_exceptions=True)] == [
+            slotdb.RefusedError
+        ] * 3
+        server.send_signal(signal.SIGCONT)
+
+        async def retry_read(read: Callable[[], Any]) -> Any:
+            while True:
+                try:
+                    return await read()
+                except slotdb.RefusedError:
+                    continue
+
+        assert len((await retry_read(lambda: asyncio.to_thread(next, pages, None))).rows) == 1
+        assert len((await retry_read(lambda: anext(async_pages))).rows) == 1
+        assert len((await retry_read(lambda: anext(change_sets))).changes) == 1
+
+    with run_server("serve", "--bucket", "memory", "--listen", "127.0.0.1:0") as (server, address):
+        asyncio.run(asyncio.wait_for(read_rows(server, address), TIMEOUT_SECONDS))
+
+
+def test_a_closure_that_has_not_run_commits_nothing(addresses: str, database: slotdb.Database, table: str) -> None:
+    async def write_later(transaction: Any) -> None:
+        transaction.put(table, 1, 1)
+
+    def write_on_iteration(transaction: Any) -> Iterator[None]:
+        yield transaction.put(table, 1, 1)
+
+    async def omit_await(transaction: Any) -> Any:
+        return write_later(transaction)
+
+    async_database = slotdb.AsyncDatabase(addresses, timeout=TIMEOUT_SECONDS)
+    calls: list[Callable[[], object]] = [
+        lambda: database.run_transaction(write_later),
+        lambda: database.run_transaction_once(table, write_later),
+        lambda: database.run_transaction_once(table, write_on_iteration),
+        lambda: asyncio.run(async_database.run_transaction(omit_await)),
+        lambda: asyncio.run(async_database.run_transaction_once(table, omit_await)),
+    ]
+    for call in calls:
+        with pytest.raises(slotdb.InvalidInputError, match="body returned"):
+            call()
+    assert database.lookup_key(table) is None
+
+
+def test_a_prefix_of_none_is_refused(database: slotdb.Database, table: str) -> None:
+    with pytest.raises(slotdb.InvalidInputError, match="prefix is None"):
+        database.scan(table, prefix=None)  # type: ignore[arg-type]
+    assert database.scan(table, start=None, end=None).rows == []
+
+
+def test_the_timeout_of_a_watch_covers_the_wait_for_another_reader(database: slotdb.Database, table: str) -> None:
+    watch = database.watch(table, after=database.last_position)
+    with ThreadPoolExecutor(2) as pool:
+        first_read = pool.submit(watch.read_change_set, 2 * TIMEOUT_SECONDS)
+        time.sleep(0.2)
+        try:
+            assert pool.submit(watch.read_change_set, 0.01).result(TIMEOUT_SECONDS / 4) is None
+        finally:
+            assert database.transaction().put(table, 1, 1).commit()
+        assert first_read.result() is not None
+
+
+def test_event_loops_of_an_exit_handler_get_their_responses(addresses: str) -> None:
+    program = """
+import asyncio, atexit, gc, sys
+import slotdb
+
+def read_repeatedly():
+    for _ in range(30):
+        asyncio.run(database.list_tables())
+        gc.collect()
+    print("done")
+
+atexit.register(read_repeatedly)
+database = slotdb.AsyncDatabase(sys.argv[1], timeout=60)
+asyncio.run(database.list_tables())
+"""
+    assert subprocess.check_output([sys.executable, "-c", program, addresses], timeout=TIMEOUT_SECONDS) == b"done\n"
