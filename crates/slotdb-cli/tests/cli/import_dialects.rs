@@ -111,3 +111,47 @@ true,"NULL","t","4.00638E+12","15%",
     let expected = [json!({ "key": [1], "value_base64": "" }), json!({ "key": [2], "value_base64": "+w==" })];
     assert_eq!(fixture.export_table("t").parse_lines(), expected);
 }
+
+#[test]
+fn a_further_null_text_keeps_the_nulls_of_a_dump() {
+    let fixture = Fixture::start(&["t"]);
+    let expected = json!([{ "id": 1, "n": 4.5, "buyer": null }, { "id": 2, "n": null, "buyer": "Ann" }]);
+    let (text, csv) = ("1\t4.5\t\\N\n2\tNaN\tAnn\n", "1,4.5,\n2,NaN,Ann\n");
+    for (format, input) in [
+        ("mysql-text", text),
+        ("postgres-text", text),
+        ("mysql-csv", "1,4.5,\\N\n2,NaN,\"Ann\"\n"),
+        ("postgres-csv --null=", csv),
+    ] {
+        let options = format!("--format {format} --columns id,n,buyer --null NaN");
+        assert_eq!(fixture.import_values(&options, input.as_bytes()), expected, "{format}");
+    }
+    let command_line = "import t - --key id --format postgres-csv --columns id,n,buyer --null NaN";
+    fixture.run_with_input(command_line, csv.as_bytes()).expect_error("may be NULL or an empty string");
+}
+
+#[test]
+fn a_file_of_one_column_gets_the_checks_of_any_other() {
+    let fixture = Fixture::start(&["t"]);
+    let run_import = |input: &str| fixture.run_with_input("import t - --key id --format csv", input.as_bytes());
+    run_import("id\r\n4.00638E+12\r\n73513537\r\n").expect_error("a spreadsheet has rounded");
+    assert!(run_import("id\n\"42\"\n7\n").expect_exit_code(0).stderr.contains("\"42\" is read as that string"));
+}
+
+#[test]
+fn a_header_is_never_a_record_and_a_record_never_the_header() {
+    let fixture = Fixture::start(&["t"]);
+    let expected = json!([{ "id": 1, "n": 5 }, { "id": 2, "n": 6 }]);
+    for (options, input) in [
+        ("", "\u{feff}id,n\r\n1,5\r\n\u{feff}id,n\r\n2,6\r\n"),
+        ("", "\u{feff}\"id\",\"n\"\n1,5\n\u{feff}\"id\",\"n\"\n2,6\n"),
+        ("--columns id,n", "\u{feff}1,5\n\u{feff}2,6\n"),
+        ("--columns id,n", "ID,N\n1,5\n2,6\n"),
+        ("", "id,n\n1,5\nId,n,\n2,6\n"),
+        ("", "Exported by,Ann\n\nid,n\n1,5\n2,6\n"),
+    ] {
+        assert_eq!(fixture.import_values(&format!("--format csv {options}"), input.as_bytes()), expected, "{input:?}");
+    }
+    let input = b"ticket_id,item\n1,Parking\n2,Ticket\n3,Drink\n";
+    fixture.run_with_input("import t - --key ticket --format csv", input).expect_error("line 3 has the key columns");
+}

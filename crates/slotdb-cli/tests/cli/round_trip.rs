@@ -105,7 +105,11 @@ fn assert_round_trip(fixture: &Fixture, source: &str, options: &[&str]) {
     fixture.run_command(&format!("create-table {copy}")).expect_exit_code(0);
     let mut import = fixture.create_command(&format!("import {copy} -"));
     let output = crate::process::Output::collect(import.args(options), export.stdout.as_bytes());
-    assert_eq!((output.exit_code, &*output.stderr), (Some(0), ""), "{:?}", export.stdout);
+    // A header of one name cannot show that the file is an export, so the reading of an ambiguous key is named.
+    let has_one_column = export.stdout.lines().next().is_some_and(|header| !header.contains(','));
+    let is_expected = |line: &str| has_one_column && line.ends_with("that string, as in an export");
+    let messages = Vec::from_iter(output.stderr.lines().filter(|line| !is_expected(line)));
+    assert_eq!((output.exit_code, messages), (Some(0), Vec::new()), "{:?}", export.stdout);
     let [actual, expected] = [&copy, source].map(|table| fixture.export_table(table).parse_lines());
     assert_eq!(actual, expected, "{:?}", export.stdout);
     fixture.run_command(&format!("drop-table {copy}")).expect_exit_code(0);

@@ -124,7 +124,10 @@ fn postgres_formats_keep_nulls_and_escapes() {
         ("postgres-text --columns id,note,price", text.replace(" a", "\\40\\x61")),
         ("postgres-csv --columns id,note,price", csv.to_owned()),
         ("postgres-csv", format!("id,note,price\n{csv}")),
-        ("postgres-csv --columns id,note,price --null NA", csv.replace("1,,", "1,NA,").replace("\"\",\n", ",NA\n")),
+        (
+            "postgres-csv --columns id,note,price --null NA --empty-cells string",
+            csv.replace("1,,", "1,NA,").replace("\"\",\n", ",NA\n"),
+        ),
         ("csv --columns id,note,price --whitespace keep --backslashes keep", csv.to_owned()),
     ] {
         assert_eq!(fixture.import_values(&format!("--format {options}"), input.as_bytes()), expected, "{options}");

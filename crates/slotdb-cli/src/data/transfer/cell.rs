@@ -77,6 +77,8 @@ pub enum CellForm {
 pub struct CellRules {
     /// The format marks every null, so no other cell is one.
     pub is_dump: bool,
+    /// In PostgreSQL's CSV with `--null`, an unquoted empty cell is NULL unless `COPY` had that text as its option.
+    pub has_ambiguous_empty_cells: bool,
     /// The file is in the notation of `slotdb export`, so each cell shows its own type.
     pub is_exported: bool,
     /// Every name is quoted, as by `slotdb export --verbatim`, which escapes nothing inside quotes.
@@ -94,6 +96,11 @@ pub struct CellRules {
 
 impl CellRules {
     pub fn append_json(&self, cell: Cell<'_>, cell_type: CellType, json: &mut Vec<u8>) -> anyhow::Result<()> {
+        ensure!(
+            !(self.has_ambiguous_empty_cells && cell.form == CellForm::Unquoted && cell.text.is_empty()),
+            "the empty cell may be NULL or an empty string; add --null '' if it is NULL, \
+             or pass --empty-cells string if COPY had a NULL option"
+        );
         match (cell_type, cell.text.trim()) {
             (cell_type, _) if self.is_null(cell, cell_type) => json.extend_from_slice(b"null"),
             (CellType::String, _) => serde_json::to_writer(json, self.parse_string(cell)?)?,

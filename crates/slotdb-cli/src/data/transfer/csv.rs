@@ -10,7 +10,10 @@ use serde_json::value::RawValue;
 use slotdb::json::{JsonKey, parse_value_fields};
 use slotdb::{Key, Value};
 
-use super::cell::{Cell, CellForm, CellRules, CellType, Quoting, TotalRows, Whitespace, get_exported_type, quote_cell};
+use super::cell::{
+    Cell, CellForm, CellRules, CellType, Quoting, TotalRows, Whitespace, get_exported_type, is_canonical_integer,
+    quote_cell,
+};
 use super::csv_args::CsvArgs;
 use super::header::{Header, MAX_HEADER_BYTES};
 use super::inference::{TypeInference, infer_quoting};
@@ -106,7 +109,12 @@ impl Layout {
         if self.key_indexes.is_empty() {
             return Ok(notices);
         } else if self.rules.is_exported {
-            let Err(error) = self.read_records(open_text()?, check_exported_record) else { return Ok(notices) };
+            let mut ambiguity = None;
+            let result = self.read_records(open_text()?, |record| {
+                ambiguity = ambiguity.take().or_else(|| self.describe_ambiguous_key(record));
+                self.check_exported_record(record)
+            });
+            let Err(error) = result else { return Ok(notices.into_iter().chain(ambiguity).collect()) };
             if self.header.names.len() > 1 {
                 notices.push(format!("the file is read as ordinary CSV, not as an export, because of {error:#}"));
             }
@@ -182,6 +190,36 @@ impl Layout {
             }
         }
         Ok(())
+    }
+
+    /// An export leaves only numbers and booleans unquoted, and a number in a key is a canonical integer.
+    fn check_exported_record(&self, record: &Record) -> anyhow::Result<()> {
+        for (index, cell) in record.iter_cells().enumerate() {
+            let is_key_scalar = || is_canonical_integer(cell.text) || matches!(cell.text, "true" | "false");
+            let is_scalar = if self.key_indexes.contains(&index) { is_key_scalar() } else { is_json_scalar(cell.text) };
+            ensure!(
+                cell.form != CellForm::Unquoted || is_absent(cell) || is_scalar,
+                "line {}: {} is text without quotes",
+                record.line_number,
+                quote_cell(cell.text)
+            );
+        }
+        Ok(())
+    }
+
+    /// A header of one name cannot show whether `slotdb export` wrote the file.
+    fn describe_ambiguous_key(&self, record: &Record) -> Option<String> {
+        let Cell { text, form } = record.get_cell(0);
+        let is_ambiguous = text.is_empty() || text != text.trim() || is_canonical_integer(text);
+        (self.header.names.len() == 1 && self.types[0].is_none() && form == CellForm::Quoted && is_ambiguous).then(
+            || {
+                format!(
+                    "line {}: the key {} is read as that string, as in an export",
+                    record.line_number,
+                    quote_cell(text)
+                )
+            },
+        )
     }
 
     /// A spreadsheet's summary row is a valid record, so only the user can tell it from data.
@@ -270,14 +308,4 @@ impl Layout {
 
 fn is_absent(cell: Cell<'_>) -> bool {
     cell.form == CellForm::Unquoted && cell.text.is_empty()
-}
-
-fn check_exported_record(record: &Record) -> anyhow::Result<()> {
-    match record
-        .iter_cells()
-        .find(|cell| cell.form == CellForm::Unquoted && !is_absent(*cell) && !is_json_scalar(cell.text))
-    {
-        Some(cell) => bail!("line {}: {} is text without quotes", record.line_number, quote_cell(cell.text)),
-        None => Ok(()),
-    }
 }

@@ -54,6 +54,7 @@ impl CsvArgs {
         let apostrophes = if is_exported { Apostrophes::Strip } else { Apostrophes::Keep };
         CellRules {
             is_dump,
+            has_ambiguous_empty_cells: format == Format::PostgresCsv && self.empty_cells.is_none(),
             is_exported,
             has_quoted_header: header.is_all_quoted(),
             quoting: Quoting::default(),

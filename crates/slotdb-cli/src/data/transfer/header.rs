@@ -52,6 +52,7 @@ impl Header {
             let line_number = skipped_line_count + 1;
             ensure!(split_count <= 1, "line {line_number}: the header fits more than one delimiter; pass --delimiter");
             if let Some(header) = candidates.into_iter().next().filter(|_| !line.trim_ascii().is_empty()) {
+                header.check_skipped_lines(head, format)?;
                 return Ok(header);
             }
             offset += line.len();
@@ -65,6 +66,20 @@ impl Header {
             "found no header with the columns {required_names:?}; name the key columns with --key, and all columns \
              of a file without a header with --columns. The first line is {first_line:?}"
         )
+    }
+
+    /// A record can have a cell that equals the name of a key column. The lines above it then are records too.
+    fn check_skipped_lines(&self, head: &[u8], format: Format) -> anyhow::Result<()> {
+        let count_names = |header: &Self| header.names.iter().filter(|name| !name.is_empty()).count();
+        let lines = head[..self.offset].split_inclusive(|byte| *byte == b'\n').rev();
+        let counts = lines.map(|line| count_names(&Self::parse(line, format, self.delimiter)));
+        ensure!(
+            counts.take_while(|count| *count > 0).all(|count| count < count_names(self).max(2)),
+            "line {} has the key columns, but may be a record, because a line above it has as many cells; \
+             correct --key, or put an empty line before the header",
+            self.skipped_line_count + 1
+        );
+        Ok(())
     }
 
     /// For a file without a header. The delimiter is the one that gives the first record a cell for each of `names`.
@@ -128,13 +143,18 @@ impl Header {
         self.cells.iter().all(|(_, form)| *form == CellForm::Quoted)
     }
 
-    /// Whether `record` has the header's names. If `is_exact`, their white space and quotes must be equal too.
+    /// Whether `record` has the header's names. Unless `is_exact`, white space, quotes, empty cells at the end and the
+    /// letter case of several names may differ.
     pub fn is_equal_to(&self, record: &Record, is_exact: bool) -> bool {
-        record.count_cells() == self.cells.len()
-            && record.iter_cells().zip(&self.cells).all(|(cell, (text, form))| match is_exact {
-                true => cell.text == text && cell.form == *form,
-                false => cell.text.trim() == text.trim(),
-            })
+        if is_exact {
+            let cells = self.cells.iter().map(|(text, form)| (text.as_str(), *form));
+            return record.iter_cells().map(|cell| (cell.text, cell.form)).eq(cells);
+        }
+        (0..self.cells.len().max(record.count_cells())).all(|index| {
+            let name = self.cells.get(index).map_or("", |(text, _)| text.trim());
+            let text = if index < record.count_cells() { record.get_cell(index).text.trim() } else { "" };
+            text == name || (self.cells.len() > 1 && text.eq_ignore_ascii_case(name))
+        })
     }
 
     /// Whether spaces follow every delimiter of the header, or of all the other records in `head`.

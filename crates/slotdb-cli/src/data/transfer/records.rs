@@ -16,6 +16,7 @@ use super::row::{MAX_RECORD_BYTES, read_line};
 
 /// The line that ends the data in the output of `pg_dump`.
 const END_OF_DATA: &[u8] = br"\.";
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Default)]
 pub struct Record {
@@ -71,15 +72,17 @@ pub struct RecordReader<R> {
 }
 
 impl<R: BufRead> RecordReader<R> {
-    /// `null_texts` replace the NULL marker of a database's format, as the `NULL` option of `COPY` does.
+    /// `null_texts` are further NULL markers of a database's format. In PostgreSQL's CSV they replace the empty cell, which
+    /// is the empty string once `COPY` has its `NULL` option. No format writes its own marker for a string.
     pub fn new(input: R, format: Format, delimiter: u8, null_texts: &[String], first_line_number: u64) -> Self {
-        let null_markers = match (format, null_texts) {
-            (Format::PostgresText | Format::MysqlText, []) => vec![r"\N".to_owned()],
-            (Format::PostgresCsv, []) => vec![String::new()],
-            (Format::MysqlCsv, []) => vec![r"\N".to_owned(), "NULL".to_owned()],
-            _ if format.is_dump() => null_texts.to_vec(),
-            _ => Vec::new(),
+        let own_markers: &[&str] = match format {
+            Format::PostgresText | Format::MysqlText => &[r"\N"],
+            Format::PostgresCsv if null_texts.is_empty() => &[""],
+            Format::MysqlCsv => &[r"\N", "NULL"],
+            _ => &[],
         };
+        let further_markers = null_texts.iter().filter(|_| format.is_dump()).cloned();
+        let null_markers = own_markers.iter().map(|marker| marker.to_string()).chain(further_markers).collect();
         Self {
             input,
             format,
@@ -105,6 +108,11 @@ impl<R: BufRead> RecordReader<R> {
         record.cells.clear();
         (record.spaced_count, record.unspaced_count) = (0, 0);
         if !matches!(self.format, Format::PostgresText | Format::MysqlText) {
+            self.skip_line_breaks()?;
+        }
+        // Joined files have a byte order mark before each header.
+        if self.format == Format::Csv && self.input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+            self.input.consume(BYTE_ORDER_MARK.len());
             self.skip_line_breaks()?;
         }
         record.line_number = self.next_line_number;
