@@ -162,6 +162,15 @@ impl ReadJob {
             }),
             query => snapshot.execute_bounded_query(query, unfolded, reserve_bytes).await.map(encode_response),
         };
+        // The caller reads more rows at this position, and no as-of read waits for an expiry.
+        let may_read_further = is_continued || read.request.consistency == Consistency::StrongSnapshot;
+        let result = match result {
+            Ok((visible_until, response)) if may_read_further && read.is_overdue(snapshot.get_time()) => {
+                let next_expiry = Box::pin(snapshot.find_next_expiry()).await;
+                next_expiry.map(|time| (time.min(visible_until), response)).map_err(RequestError::from)
+            }
+            result => result,
+        };
         let response = match result {
             Ok((visible_until, response)) => {
                 let is_outdated_by = |head: &mut LogHead| {

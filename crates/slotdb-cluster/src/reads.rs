@@ -76,7 +76,7 @@ impl Reads {
         effects.counters.read_count += 1;
         let needs_barrier = match (request.query.get_watch_position(), request.consistency) {
             // The barrier shows whether this node is behind, or `after` is a position of another database.
-            (Some(after), _) => after > replica.state.get_position(),
+            (Some(after), _) => is_watch_ahead(&request.query, after, &replica.state),
             (_, Consistency::Strong | Consistency::StrongSnapshot | Consistency::StrongPage) => {
                 !(is_planted(PlantedBug::StrongReadTrustsLease) && replica.get_staleness(now).is_some())
             }
@@ -248,6 +248,12 @@ impl Reads {
     }
 }
 
+/// Whether a watch names a position or a table that `state` lacks, and that a current state may have.
+fn is_watch_ahead(query: &Query, after: Position, state: &State) -> bool {
+    let mut tables = query.iter_watched_ranges().map(|(table, _)| table);
+    after > state.get_position() || tables.any(|table| state.get_catalog().find_keyspace(table, None).is_none())
+}
+
 fn get_max_wait(read: &ReadRetry) -> Duration {
     match read.request.query {
         Query::Changes { .. } | Query::Watch(_) => MAX_WATCH_WAIT,
@@ -284,7 +290,8 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
         let lacks_previous_rows = matches!(&request.query, Query::Watch(watch) if watch.include_previous)
             && after < state.get_checkpoint().cursor.head.position;
         return match replica.iter_batches_after(after) {
-            _ if position < request.min_position || (position < after && read.needs_barrier) => Plan::Wait(BEHIND),
+            _ if position < request.min_position => Plan::Wait(BEHIND),
+            _ if read.needs_barrier && is_watch_ahead(&request.query, after, state) => Plan::Wait(BEHIND),
             _ if position < after => Plan::Reject(InvalidInput(format!(
                 "position {after} is past the end of the log, position {position}; it may be from another database"
             ))),

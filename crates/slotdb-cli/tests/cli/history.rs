@@ -230,7 +230,7 @@ fn resolving_many_ids_leaves_one_short_abort_list() {
     store.runtime.block_on(async {
         let database = slotdb::Database::connect([&node.addresses]).await.unwrap();
         for round in 1..=3 {
-            let create_id = |number| format!("{round:016x}{number:016x}-0").parse().unwrap();
+            let create_id = |number| format!("{round:016x}{number:016x}-0").parse::<slotdb::IntentId>().unwrap();
             let resolves = (0..500).map(|number| database.resolve_intent(create_id(number)));
             let verdicts = futures::future::try_join_all(resolves).await.unwrap();
             assert!(verdicts.iter().all(|verdict| verdict.outcome == slotdb::Outcome::Aborted));
@@ -238,4 +238,23 @@ fn resolving_many_ids_leaves_one_short_abort_list() {
     });
     let [path] = &store.list_paths("aborts")[..] else { panic!("{:?}", store.list_paths("aborts")) };
     wait_until("the list has at most 64 ids", || store.read_object(path).len() < 65 * 17 + 32);
+}
+
+#[test]
+fn a_lagging_node_does_not_deny_the_table_of_a_watch() {
+    let store = Store::start();
+    let leader = store.start_node(LIVE, "3600000");
+    run_client(&leader, &["create-table", "first"]);
+    let mut command = store.create_command(LIVE, &["bench", "node"]);
+    let follower = crate::process::Server::start(command.args(ISOLATION).env("AWS_ACCESS_KEY_ID", "follower"));
+    run_client(&follower, &["tables"]);
+    let delay = Fault::new(FaultKind::Delay { delay_ms: 3000 }).with_client("follower").with_operation(Operation::Get);
+    store.emulator.add_fault(delay.with_key_substring("/log/")).unwrap();
+    run_client(&leader, &["create-table", "seats"]);
+    let position = put_row(&leader, &["seats", "1", "1"]);
+    let watch = follower.create_client_command(&["watch", "seats", "--after", "0", "--limit", "1", "--json"]).spawn();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    store.emulator.clear_faults();
+    let output = crate::process::Output::from(watch.unwrap().wait_with_output().unwrap());
+    assert_eq!(output.expect_exit_code(0).parse_lines()[0]["position"], position);
 }

@@ -15,7 +15,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::{HeaderReader, LoadError, ScanRequest, Scanner, break_if};
 
 use crate::Snapshot;
-use crate::keyspace::{EXPIRIES, create_ordered_key, parse_expiry_key};
+use crate::keyspace::{EXPIRIES, create_ordered_key, get_key_time, parse_expiry_key};
 
 /// The entries that a search examines in its range, and then in the expiry queue. A page of a scan has fewer rows.
 const MAX_SCANNED_ENTRIES: usize = 16_384;
@@ -61,6 +61,46 @@ pub(super) async fn execute_searches(
     stream::iter(searches).map(execute_search).buffer_unordered(MAX_CONCURRENT_SEARCHES).try_collect().await
 }
 
+impl Snapshot {
+    /// A lower bound on the time at which any row of this snapshot expires.
+    pub async fn find_next_expiry(&self) -> Result<Timestamp, LoadError> {
+        let range = KeyRange { start: create_ordered_key(self.time.0.saturating_add(1), &[]), ..KeyRange::all() };
+        let (mut last_time, mut is_found) = (self.time, false);
+        let visit = |block: &RowBlock, index| {
+            (last_time, is_found) = (get_key_time(block.get_key(index)), block.get_header(index).is_some());
+            !is_found
+        };
+        let is_complete = self.visit_headers(EXPIRIES, range, MAX_SCANNED_ENTRIES, &AtomicUsize::new(0), visit).await?;
+        Ok(if is_complete && !is_found { Timestamp(u64::MAX) } else { last_time })
+    }
+
+    /// Calls `visit` until it returns `false` or a limit is reached. Returns whether no entry of `range` remains.
+    async fn visit_headers(
+        &self,
+        keyspace: KeyspaceId,
+        range: KeyRange,
+        max_entries: usize,
+        load_entry_count: &AtomicUsize,
+        mut visit: impl FnMut(&RowBlock, usize) -> bool,
+    ) -> Result<bool, LoadError> {
+        if load_entry_count.load(Relaxed) >= MAX_LOAD_ENTRIES {
+            return Ok(false);
+        }
+        // The limit only sizes the first read of each run.
+        let request = ScanRequest { keyspace, range, is_reverse: false, limit: 1 };
+        let (reader, mut entry_count) = (HeaderReader(&*self.stack.checkpoint.reader), 0);
+        let mut scanner = Scanner::new(self.get_visible_layers(), self.position, &reader, &request);
+        let visit_entry = |block: &RowBlock, index| {
+            entry_count += 1;
+            let is_load_exhausted = load_entry_count.fetch_add(1, Relaxed) >= MAX_LOAD_ENTRIES;
+            break_if(!visit(block, index) || entry_count >= max_entries || is_load_exhausted)
+        };
+        let last_key = scanner.visit_entries(visit_entry).await?;
+        scanner.finish(last_key.as_ref());
+        Ok(last_key.is_none())
+    }
+}
+
 impl ExpirySearch {
     async fn find_expiry(&self, entry_count: &AtomicUsize) -> Result<(Timestamp, Bytes), LoadError> {
         if let Some(expiry) = self.scan_range(MAX_SCANNED_ENTRIES, entry_count).await? {
@@ -89,6 +129,7 @@ impl ExpirySearch {
             true
         };
         let is_complete = self
+            .snapshot
             .visit_headers(self.checked.keyspace, self.checked.range.clone(), max_entries, entry_count, visit)
             .await?;
         Ok(is_complete.then_some(earliest))
@@ -108,34 +149,9 @@ impl ExpirySearch {
             !is_found
         };
         let is_complete = self
+            .snapshot
             .visit_headers(EXPIRIES, KeyRange { start, ..KeyRange::all() }, MAX_SCANNED_ENTRIES, entry_count, visit)
             .await?;
         Ok((if is_complete && !is_found { Timestamp(u64::MAX) } else { last_time }, Bytes::new()))
-    }
-
-    /// Calls `visit` until it returns `false` or a limit is reached. Returns whether no entry of `range` remains.
-    async fn visit_headers(
-        &self,
-        keyspace: KeyspaceId,
-        range: KeyRange,
-        max_entries: usize,
-        load_entry_count: &AtomicUsize,
-        mut visit: impl FnMut(&RowBlock, usize) -> bool,
-    ) -> Result<bool, LoadError> {
-        if load_entry_count.load(Relaxed) >= MAX_LOAD_ENTRIES {
-            return Ok(false);
-        }
-        // The limit only sizes the first read of each run.
-        let request = ScanRequest { keyspace, range, is_reverse: false, limit: 1 };
-        let (reader, mut entry_count) = (HeaderReader(&*self.snapshot.stack.checkpoint.reader), 0);
-        let mut scanner = Scanner::new(self.snapshot.get_visible_layers(), self.snapshot.position, &reader, &request);
-        let visit_entry = |block: &RowBlock, index| {
-            entry_count += 1;
-            let is_load_exhausted = load_entry_count.fetch_add(1, Relaxed) >= MAX_LOAD_ENTRIES;
-            break_if(!visit(block, index) || entry_count >= max_entries || is_load_exhausted)
-        };
-        let last_key = scanner.visit_entries(visit_entry).await?;
-        scanner.finish(last_key.as_ref());
-        Ok(last_key.is_none())
     }
 }
