@@ -193,7 +193,9 @@ impl Snapshot {
             found_rows.truncate(fitting_rows.count() + 1);
             let rows = reader.read_values(&row_keys, found_rows, page.get_size_bytes()).await?;
             for (entry_key, row) in entry_keys.iter().zip(rows) {
-                page.append_row(&row.ok_or_else(|| LoadError(format!("index entry {entry_key} has no row")))?);
+                let describe_damage =
+                    || format!("index entry {entry_key} has no row; drop the index and create it again");
+                page.append_row(&row.ok_or_else(|| LoadError(describe_damage()))?);
                 if page.get_size_bytes() > MAX_PAGE_BYTES {
                     break 'page Some(entry_key.as_bytes().clone());
                 }

@@ -9,7 +9,8 @@ use serde_json::json;
 use slotdb::json::JsonKey;
 use slotdb::{ConnectOptions, Consistency, Database, IndexBuildInfo};
 
-use super::output::{Printer, escape_controls};
+use super::index_comparison::is_index_damaged;
+use super::output::{EXIT_NEGATIVE, Printer, escape_controls};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -28,6 +29,7 @@ pub async fn list_violations(
     printer: &mut Printer,
 ) -> anyhow::Result<ExitCode> {
     let violations = database.find_index_violations(&args.table, &args.index, args.limit).await?;
+    let is_damaged = is_index_damaged(database, &args.table, &args.index).await?;
     let duplicates = violations.duplicates.iter().map(|group| {
         let row_keys = Vec::from_iter(group.row_keys.iter().cloned().map(JsonKey));
         json!({ "values": JsonKey(group.values.clone()), "row_count": group.row_count, "row_keys": row_keys })
@@ -38,12 +40,14 @@ pub async fn list_violations(
         "duplicates": Vec::from_iter(duplicates),
         "unindexable_row_count": violations.unindexable_row_count,
         "unindexable_rows": violations.unindexable_rows,
+        "is_damaged": is_damaged,
     });
     printer.print_item(&result, |_| match violations.to_string().trim_start() {
+        _ if is_damaged => format!("index {} differs from its table; drop it and create it again", args.index),
         "" => format!("index {} can hold every row", args.index),
         text => Vec::from_iter(text.lines().map(escape_controls)).join("\n"),
     })?;
-    Ok(ExitCode::SUCCESS)
+    Ok(if is_damaged { ExitCode::from(EXIT_NEGATIVE) } else { ExitCode::SUCCESS })
 }
 
 /// Prints the progress of one build to standard error until it is dropped. The wait for the build reports errors.

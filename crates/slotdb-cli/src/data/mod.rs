@@ -3,6 +3,7 @@
 mod activity;
 mod connect;
 mod history;
+mod index_comparison;
 mod indexes;
 pub mod output;
 mod pinned_table;
@@ -35,7 +36,8 @@ pub enum DataCommand {
     DropIndex(Invocation<schema::DropIndexArgs>),
     /// Set how long history and idempotency keys are kept.
     SetRetention(Invocation<schema::RetentionArgs>),
-    /// List the rows that keep an index from being built, such as the duplicates under a unique one.
+    /// List the rows that keep an index from being built, such as the duplicates under a unique one, and compare
+    /// a ready index with its table.
     IndexViolations(Invocation<indexes::ViolationArgs>),
     /// Delete the deduplication records of earlier days' clients, and refuse their writer ids.
     RetireWriters(Invocation<history::RetireWritersArgs>),

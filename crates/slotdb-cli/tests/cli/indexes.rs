@@ -36,3 +36,20 @@ fn a_failed_unique_build_lists_its_duplicates_and_the_table_listing_names_no_row
     assert_eq!((&first["duplicates"], &first["duplicate_value_count"]), (&expected, &json!(31)));
     assert_eq!(first["unindexable_row_count"], 1);
 }
+
+/// Release 0.3.0 wrote the fixture. Its updates set `cart` to `5\n` in table `moved`, and to `null ` in table `surplus`.
+#[test]
+fn an_index_that_a_padded_update_damaged_is_found_and_rebuilt() {
+    let store = Store::start();
+    let directory = get_fixture_directory(3).with_file_name("damaged-index");
+    store.upload_directory(&directory, &directory);
+    let node = store.start_node(LIVE, "100");
+    for table in ["moved", "surplus"] {
+        let output = node.run_client(&["index-violations", table, "by_cart"]).expect_exit_code(3);
+        assert!(output.stdout.contains("differs from its table"), "{output:?}");
+        run_client(&node, &["drop-index", table, "by_cart"]);
+        run_client(&node, &["create-index", table, "by_cart", "cart"]);
+        assert_eq!(run_client(&node, &["index-violations", table, "by_cart"])[0]["is_damaged"], false);
+    }
+    assert_eq!(run_client(&node, &["scan", "moved", "--index", "by_cart", "--prefix", "5"]).len(), 1);
+}

@@ -11,8 +11,8 @@ use slotdb_format::limits::{MAX_EVALUATED_BYTES, MAX_INTENT_BYTES, MAX_READ_ROW_
 use slotdb_format::log::{Effect, StateKey, StoredValue};
 use slotdb_format::model::json::EditFailure;
 use slotdb_format::model::{
-    Check, Condition, FailureReason, InvalidInput, Key, Mutation, MutationKind, MutationResult, Name, RangeDeletion,
-    Transaction, Value,
+    Check, Condition, FailureReason, InvalidInput, Key, Mutation, MutationKind, MutationResult, Name, Outcome,
+    RangeDeletion, Transaction, Value,
 };
 use slotdb_format::time::Timestamp;
 
@@ -198,7 +198,15 @@ impl<'a> Evaluation<'a> {
             if leaves_no_row(&mutation.kind, view.time) && get_live_value(view, current.as_ref()).is_none() {
                 continue;
             }
-            let new = self.apply_mutation(view, table, mutation_index, current.as_ref())?;
+            let mut result = self.apply_mutation(view, table, mutation_index, current.as_ref());
+            // A rejection shows the committed row, also if an earlier mutation has deleted it.
+            if let (Err(Stop::Decided(Outcome::Rejected(check))), Some(index)) = (&mut result, write_index)
+                && check.row.is_none()
+            {
+                let committed = rows.writes[index].old.clone().map(|value| Record { version: view.position, value });
+                check.row = committed.and_then(|record| record.into_row(key.key.clone(), view.time));
+            }
+            let new = result?;
             if self.edit_failure.is_none() && self.links.get(mutation_index).is_some_and(|link| link.is_last_of_row) {
                 final_bytes += new.as_ref().map_or(0, StoredValue::get_value_bytes);
                 check_written_bytes("rows", final_bytes, MAX_INTENT_BYTES)?;

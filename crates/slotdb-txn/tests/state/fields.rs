@@ -190,3 +190,38 @@ fn edits_of_several_rows_apply_in_order_and_the_first_failure_decides() {
     let mutations = [increment(1, -1), create_seat(2, "1", None), increment(1, -9)];
     assert_eq!(expect_rejection(database.execute(write_rows(mutations))).reason, FailureReason::RowExists);
 }
+
+#[test]
+fn white_space_around_an_updated_field_changes_no_index_entry_or_increment() {
+    let mut database = TestDatabase::new();
+    database.commit(create_index("seats", "cart", false));
+    database.finish_background_work();
+    database.commit(write_rows([put_seat(1, "{}")]));
+    let scan_index = |database: &TestDatabase, range| database.scan_keys("seats", Some("cart"), range);
+    for (text, value) in [("5\n", Key::from(5)), (" true", true.into()), ("\t\"a\"\r\n", "a".into())] {
+        database.commit(update_field("cart", Some(text)));
+        assert_eq!(scan_index(&database, KeyRange::prefix(value)), [Key::from(1)], "{text:?}");
+    }
+    database.commit(update_field("cart", Some("null ")));
+    assert_eq!(scan_index(&database, KeyRange::all()), []);
+    let update = MutationKind::Update(vec![FieldUpdate { path: "cart".into(), value: Some(" 5 ".into()) }]);
+    let increment = MutationKind::Increment { path: "cart".into(), delta: 1, floor: None, ceiling: None };
+    database.commit(write_rows([mutate_seat(1, update), mutate_seat(1, increment)]));
+    assert_eq!(scan_index(&database, KeyRange::prefix(6)), [Key::from(1)]);
+}
+
+#[test]
+fn a_rejection_shows_the_committed_row_that_its_transaction_deleted_first() {
+    let mut database = TestDatabase::new();
+    database.commit(write_rows([put_seat(1, r#"{"n":5}"#)]));
+    let range_deletion = MutationKind::DeleteRange(Box::new(RangeDeletion { range: KeyRange::all(), limit: None }));
+    for deletion in [mutate_seat(1, MutationKind::Delete), mutate_seat(Key::default(), range_deletion)] {
+        for kind in [
+            MutationKind::Increment { path: "n".into(), delta: -1, floor: Some(0), ceiling: None },
+            MutationKind::SetExpiry { ttl_ms: None },
+        ] {
+            let verdict = database.execute(write_rows([deletion.clone(), mutate_seat(1, kind)]));
+            assert_eq!(expect_rejection(verdict).row, Some(database.get_row("seats", 1).unwrap()));
+        }
+    }
+}

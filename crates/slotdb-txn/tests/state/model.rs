@@ -126,7 +126,14 @@ impl ModelState {
         let result = (range_failure.map_or(Ok(()), Err))
             .and_then(|()| transaction.checks.iter().try_for_each(|check| self.evaluate_check(check)))
             .and_then(|()| transaction.mutations.iter().try_for_each(|mutation| next.apply_mutation(mutation)))
-            .and_then(|()| next.check_uniqueness());
+            .and_then(|()| next.check_uniqueness())
+            .map_err(|outcome| match outcome {
+                Outcome::Rejected(mut check) if check.row.is_none() && check.reason != FailureReason::RangeChanged => {
+                    check.row = self.get_row(&check.table, &check.key).map(|row| Row { version: self.position, ..row });
+                    Outcome::Rejected(check)
+                }
+                outcome => outcome,
+            });
         result.err().unwrap_or_else(|| {
             *self = next;
             Outcome::Committed

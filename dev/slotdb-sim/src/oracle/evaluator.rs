@@ -269,7 +269,10 @@ impl Evaluator {
         Mutation { table, key, kind }: &Mutation,
         old: Option<&Row>,
     ) -> Evaluation<Option<Row>> {
-        let reject = |reason| Err(create_rejection(table, key, reason, old.cloned()));
+        // The committed row of a key that the transaction has deleted is marked like one that it has written.
+        let position = self.tables.get_position();
+        let get_deleted_row = || self.tables.get_row(table, key, position).map(|row| Row { version: position, ..row });
+        let reject = |reason| Err(create_rejection(table, key, reason, old.cloned().or_else(get_deleted_row)));
         let get_expiry = |ttl_ms: &Option<u64>| ttl_ms.map(|ttl_ms| Timestamp(self.get_time().0 + ttl_ms));
         let mut document = old.map(|row| parse_document(&row.value)).unwrap_or_default();
         let old_expiry = old.and_then(|row| row.expires_at);

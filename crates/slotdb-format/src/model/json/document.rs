@@ -54,7 +54,7 @@ impl Document {
     /// Sets the field at `path` to the valid JSON text `field`, creating missing objects along the
     /// path, or removes it.
     pub fn replace_field(&mut self, path: &str, field: Option<&Bytes>) -> Result<(), EditError> {
-        let span = field.map(|field| self.buffers.add_text(field.clone()));
+        let span = field.map(|field| self.buffers.add_text(field.slice_ref(field.trim_ascii())));
         let object = self.root.get_object(&self.buffers);
         object
             .and_then(|object| object.replace_field(&mut self.buffers, path, span))
