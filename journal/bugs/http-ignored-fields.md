@@ -2,6 +2,8 @@
 
 Found by the `interfaces` tester, a model. Script: `interfaces/http_ignored_fields`.
 
+The `connectors` tester found the allocation again, as `connectors/allocate_null_bound_widens_range`.
+
 **How it showed.** `DELETE /v1/tables/seats` with `{"key": 8}` dropped the table. An allocation with `"ranges": [{"prefix": null}]` took a
 seat of any event.
 

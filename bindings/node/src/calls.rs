@@ -10,8 +10,8 @@ use slotdb::json::{
 };
 use slotdb::model::FieldUpdate;
 use slotdb::{
-    Check, Consistency, Database, IndexDefinition, IntentId, InvalidInput, Key, Lookup, Position, ReadWriteTransaction,
-    Result, Route, Row, Scan, TableOptions, Timestamp, Value, create_key_range,
+    Check, Consistency, Database, IndexDefinition, InvalidInput, Key, Lookup, Position, ReadWriteTransaction, Result,
+    Route, Row, Scan, TableOptions, Timestamp, Value, create_key_range,
 };
 
 use crate::rows::encode_rows;
@@ -64,7 +64,7 @@ impl DatabaseCall {
                 encode_rows(lookups.into_iter().map(|lookup| lookup.row).collect())
             }
             Self::ResolveIntent(text) => {
-                let intent_id = text.parse::<IntentId>().map_err(|error| InvalidInput(error.to_string()))?;
+                let intent_id = text.parse::<slotdb::WriteId>()?;
                 encode_json(JsonVerdict::from(database.resolve_intent(intent_id).await?))
             }
             Self::ResolveKey(key) => encode_json(JsonVerdict::from(database.resolve_key(&key).await?)),

@@ -4,7 +4,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use slotdb::json::JsonPage;
 use slotdb::{
-    ConnectOptions, DatabaseId, IndexDefinition, IntentId, InvalidInput, KeyRange, Position, TableOptions, WatchOptions,
+    ConnectOptions, DatabaseId, IndexDefinition, InvalidInput, KeyRange, Position, TableOptions, WatchOptions,
 };
 
 use crate::arguments::{
@@ -148,7 +148,7 @@ impl Database {
     }
 
     fn resolve_intent(&self, intent_id: &str) -> PyResult<Operation> {
-        let intent_id = intent_id.parse::<IntentId>().map_err(|error| create_input_error(error.to_string()))?;
+        let intent_id = intent_id.parse::<slotdb::WriteId>().map_err(|error| create_input_error(error.to_string()))?;
         Ok(self.create_operation(|database| async move { database.resolve_intent(intent_id).await }))
     }
 

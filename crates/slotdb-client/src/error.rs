@@ -1,8 +1,10 @@
 //! Failures of a request, grouped by the caller's next step.
 
-use slotdb_format::ids::{IntentId, Position};
+use slotdb_format::ids::Position;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::wire::{Refusal, RequestError, WriteLimit};
+
+use super::WriteId;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
@@ -14,7 +16,7 @@ pub enum ClientError {
     Refused(RefusalReason),
     /// The write may have been applied, or may be applied later. Resolve `intent_id` to find out.
     #[error("the outcome of intent {intent_id} is unknown: {cause}")]
-    OutcomeUnknown { intent_id: IntentId, cause: String },
+    OutcomeUnknown { intent_id: WriteId, cause: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,7 +69,7 @@ impl RefusalReason {
 
 impl ClientError {
     /// The error as the caller sees it after an attempt that may have been applied.
-    pub(super) fn into_outcome_unknown(self, intent_id: IntentId) -> Self {
+    pub(super) fn into_outcome_unknown(self, intent_id: WriteId) -> Self {
         let cause = match self {
             Self::InvalidInput(error) => error.0,
             Self::Refused(reason) => reason.to_string(),

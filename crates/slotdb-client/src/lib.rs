@@ -28,6 +28,7 @@ mod sequential_map;
 #[cfg(test)]
 mod tests;
 mod unfolded;
+mod write_id;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -53,6 +54,7 @@ use slotdb_format::model::{
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientRequest, WriteLimit, get_timeout_ms};
 use unfolded::UnfoldedInserts;
+pub use write_id::WriteId;
 
 /// One stuck request keeps every later verdict of its writer in the state, so the client then takes a new writer id.
 const MAX_UNSETTLED_PER_WRITER: u64 = MAX_UNSETTLED_INTENTS / 4;

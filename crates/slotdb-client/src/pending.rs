@@ -101,6 +101,14 @@ impl PendingRequest {
         }
     }
 
+    pub fn get_idempotency_key(&self) -> Option<&str> {
+        let Body::Write(write) = &self.body else { return None };
+        match &write.submission.intent.operation {
+            Operation::ResolveKey(key) => Some(key),
+            operation => operation.get_transaction()?.idempotency_key.as_deref(),
+        }
+    }
+
     pub fn is_abort(&self) -> bool {
         matches!(&self.body, Body::Write(write) if matches!(write.submission.intent.operation, Operation::Abort))
     }

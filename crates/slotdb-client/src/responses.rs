@@ -10,7 +10,7 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 
 use super::pending::{Body, PendingRequest, Phase};
-use super::{Acknowledgement, Client, ClientError, ClientOutput, RefusalReason, Reply};
+use super::{Acknowledgement, Client, ClientError, ClientOutput, RefusalReason, Reply, WriteId};
 
 /// The delay before a refused request is sent again, unless it goes to a node that it has not tried.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -204,7 +204,8 @@ impl Client {
             if intent_id.writer_id == self.intent_ids.get_next_id().writer_id {
                 self.intent_ids.replace_writer();
             }
-            error = error.into_outcome_unknown(intent_id);
+            let idempotency_key = request.get_idempotency_key().map(Arc::from);
+            error = error.into_outcome_unknown(WriteId { intent_id, idempotency_key });
         }
         self.outputs.push_back(ClientOutput::Complete { request_id, result: Err(error) });
     }

@@ -57,7 +57,7 @@ impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         match error {
             Error::InvalidInput(error) => error.into(),
-            Error::OutcomeUnknown { intent_id, .. } => Self {
+            Error::OutcomeUnknown { ref intent_id, .. } => Self {
                 intent_id: Some(intent_id.to_string()),
                 ..Self::new(StatusCode::GATEWAY_TIMEOUT, "outcome_unknown", error.to_string())
             },
@@ -95,7 +95,9 @@ impl From<serde_json::Error> for ApiError {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let mut response = (self.status, Json(&self)).into_response();
-        response.extensions_mut().insert(LoggedError { kind: self.error, intent_id: self.intent_id });
+        // An idempotency key may name a person, so the log omits it.
+        let intent_id = self.intent_id.and_then(|id| id.split(':').next().map(str::to_owned));
+        response.extensions_mut().insert(LoggedError { kind: self.error, intent_id });
         let mut set_header = |name, value| response.headers_mut().insert(name, HeaderValue::from_static(value));
         match self.status {
             StatusCode::SERVICE_UNAVAILABLE => _ = set_header(RETRY_AFTER, "1"),

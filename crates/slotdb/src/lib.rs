@@ -16,7 +16,7 @@ pub use api::{
 pub use runtime::ConnectOptions;
 #[cfg(feature = "host")]
 pub use runtime::host;
-pub use slotdb_client::{Acknowledgement, ClientError as Error, ClientLimits, RefusalReason};
+pub use slotdb_client::{Acknowledgement, ClientError as Error, ClientLimits, RefusalReason, WriteId};
 pub use slotdb_format::ids::{DatabaseId, IntentId, Position};
 pub use slotdb_format::model::{
     Allocation, Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal,

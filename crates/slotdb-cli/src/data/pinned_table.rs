@@ -81,7 +81,7 @@ impl<'a> PinnedTable<'a> {
             }
             Ok(Acknowledgement::Stored) => unreachable!("only an insert takes the direct path"),
             Err(Error::OutcomeUnknown { intent_id, .. }) => {
-                commit_with_retries(|| self.database.resolve_intent(intent_id)).await.map(KeyVerdict::from)
+                commit_with_retries(|| self.database.resolve_intent(intent_id.intent_id)).await.map(KeyVerdict::from)
             }
             Err(error) => Err(error),
         }

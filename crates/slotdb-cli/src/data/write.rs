@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use slotdb::json::{JsonBound, JsonMutationResult, JsonTransaction, JsonVerdict};
 use slotdb::limits::{MAX_FRAME_BYTES, MAX_VALUE_BYTES};
 use slotdb::model::{Mutation, MutationKind, RangeDeletion, Transaction};
-use slotdb::{Database, IntentId, Key, KeyRange, MutationResult, Position, Scan, TransactionBuilder, Value};
+use slotdb::{Database, Key, KeyRange, MutationResult, Position, Scan, TransactionBuilder, Value, WriteId};
 
 use super::output::{EXIT_NEGATIVE, Incomplete, Printer, escape_controls, format_key, format_row};
 use super::pinned_table::PinnedTable;
@@ -95,9 +95,9 @@ pub struct TransactionArgs {
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct ResolveArgs {
-    /// The id in an "outcome is unknown" error. The write is aborted unless it is already applied.
+    /// The id in an "outcome is unknown" error. The write, and its idempotency key, is aborted unless it is applied.
     #[arg(long, value_name = "ID")]
-    intent_id: Option<IntentId>,
+    intent_id: Option<WriteId>,
     /// The write's idempotency key. The key is aborted unless it is already used.
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,

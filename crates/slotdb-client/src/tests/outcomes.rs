@@ -21,7 +21,7 @@ fn refusal_after_an_ambiguous_attempt_is_an_unknown_outcome() {
     scenario.refuse_intent(started, Refusal::PermissionDenied("writes".to_owned()));
     let result = scenario.get_result(started);
     assert!(
-        matches!(result, Some(Err(ClientError::OutcomeUnknown { intent_id, .. })) if Some(*intent_id) == started.intent_id)
+        matches!(result, Some(Err(ClientError::OutcomeUnknown { intent_id, .. })) if Some(intent_id.intent_id) == started.intent_id)
     );
 }
 

@@ -14,7 +14,7 @@ use slotdb::json::{
     JsonKey, JsonTransaction, JsonVerdict, deserialize_present, estimate_row_bytes, parse_value_fields,
 };
 use slotdb::model::{MutationKind, Outcome};
-use slotdb::{FailureReason, IntentId, Position, Route, TransactionBuilder, Value, Verdict};
+use slotdb::{FailureReason, Position, Route, TransactionBuilder, Value, Verdict};
 
 use crate::budget::Reservation;
 use crate::call::{Call, CallResult, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH};
@@ -91,7 +91,7 @@ pub async fn resolve_outcome(call: Call) -> CallResult {
     let database = call.get_database()?;
     let verdict = match call.convert_body(Ok).await? {
         ResolveBody { intent_id: Some(text), idempotency_key: None } => {
-            let intent_id = text.parse::<IntentId>().map_err(|error| ApiError::for_invalid_input(error.to_string()))?;
+            let intent_id = text.parse::<slotdb::WriteId>()?;
             call.run_write(async move { database.resolve_intent(intent_id).await }).await?
         }
         ResolveBody { intent_id: None, idempotency_key: Some(key) } => {

@@ -16,7 +16,8 @@ async fn poll_path(cluster: &Cluster, node_index: usize, path: &str, known_tag: 
 }
 
 async fn write_row(cluster: &Cluster, method: &str, key: &str) {
-    expect_status(cluster.create_request(0, &format!("{method} /v1/tables/t/rows/{key}")).body("0"), 200).await;
+    let body = if method == "PUT" { "0" } else { "" };
+    expect_status(cluster.create_request(0, &format!("{method} /v1/tables/t/rows/{key}")).body(body), 200).await;
 }
 
 #[tokio::test]

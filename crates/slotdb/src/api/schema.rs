@@ -53,7 +53,7 @@ impl Database {
         let operation = Operation::CreateIndex { table: table.into(), name: name.clone(), paths, is_unique };
         let intent_id = self.commit_schema_change(operation).await?.intent_id;
         let convert_error = |error| Error::OutcomeUnknown {
-            intent_id,
+            intent_id: intent_id.into(),
             cause: format!(
                 "index {name:?} was created, but the wait for its build failed; create it again to wait ({error})"
             ),

@@ -5,7 +5,9 @@ use slotdb_client::{Reply, Request};
 use slotdb_format::model::{Insert, Operation};
 
 use super::{Database, create_mismatch_error};
-use crate::{Acknowledgement, FailedCheck, IntentId, Key, MutationResult, Outcome, Position, Result, Value};
+use crate::{
+    Acknowledgement, Error, FailedCheck, IntentId, Key, MutationResult, Outcome, Position, Result, Value, WriteId,
+};
 
 /// What the log decided. It is durable and final.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,8 +117,18 @@ impl Database {
 
     /// The final verdict of the id in an [`crate::Error::OutcomeUnknown`]: its own, or else
     /// [`Outcome::Aborted`], after which it is never applied. Any client may call it, any number of times.
-    pub async fn resolve_intent(&self, intent_id: IntentId) -> Result<Verdict> {
-        self.execute_write(Request::Resolve(intent_id)).await.into_verdict()
+    /// If the write had an idempotency key and this send of it was not applied, the result is that of [`Self::resolve_key`].
+    pub async fn resolve_intent(&self, intent_id: impl Into<WriteId>) -> Result<Verdict> {
+        let write_id: WriteId = intent_id.into();
+        let result = self.execute_write(Request::Resolve(write_id.intent_id)).await.into_verdict();
+        let result = match (result, &write_id.idempotency_key) {
+            (Ok(verdict), Some(key)) if leaves_key_open(&verdict) => self.resolve_key(key).await,
+            (result, _) => result,
+        };
+        result.map_err(|error| match error {
+            Error::OutcomeUnknown { cause, .. } => Error::OutcomeUnknown { intent_id: write_id, cause },
+            error => error,
+        })
     }
 
     /// The first verdict of `idempotency_key`, or else [`Outcome::Aborted`], which every later use of the key then gets.
@@ -145,4 +157,10 @@ impl Database {
             WriteReport { intent_id: completion.intent_id, result }
         })
     }
+}
+
+/// Whether an intent with an idempotency key and this `verdict` may not be the key's first use. The attempt of a closure
+/// is rejected without a table if its key is used.
+fn leaves_key_open(verdict: &Verdict) -> bool {
+    verdict.outcome == Outcome::Aborted || verdict.get_failed_check().is_some_and(|check| check.table.is_empty())
 }

@@ -39,7 +39,7 @@ async fn unknown_outcome_resolves_from_any_client_after_later_writes() {
     let database = connect_to([proxy.address.clone()]).await;
     proxy.set_silent(true);
     let result = increment_counter(&database.with_timeout(Duration::from_secs(1))).await;
-    let Err(Error::OutcomeUnknown { intent_id, .. }) = result else {
+    let Err(Error::OutcomeUnknown { intent_id: slotdb::WriteId { intent_id, .. }, .. }) = result else {
         panic!("expected an unknown outcome: {result:?}")
     };
     proxy.set_silent(false);
@@ -113,4 +113,26 @@ async fn watch_has_no_gap_or_repeat_while_leaders_stop() {
     watch.next_change_set().await.unwrap();
     let mut resumed = database.watch("rows", KeyRange::all(), watch.get_resume_position());
     assert_eq!(resumed.next_change_set().await.unwrap().changes[0].kind, expected_kinds[1]);
+}
+
+#[tokio::test]
+async fn id_of_an_unknown_repeat_or_resolve_gives_the_verdict_of_its_key() {
+    let cluster = Cluster::start(1).await;
+    let pay = |database: &Database, key| database.transaction().idempotency_key(key).put("rows", key, vec![1]).commit();
+    let first_position = pay(&cluster.database, "paid").await.unwrap().position;
+    let proxy = Proxy::start(cluster.nodes[0].get_address()).await;
+    let database = connect_to([proxy.address.clone()]).await.with_timeout(Duration::from_secs(1));
+    proxy.drop_requests();
+    let results = tokio::join!(pay(&database, "paid"), database.resolve_key("paid"), database.resolve_key("cancelled"));
+    let mut verdicts = Vec::new();
+    for result in <[_; 3]>::from(results) {
+        let Err(Error::OutcomeUnknown { intent_id, .. }) = result else { panic!("{result:?}") };
+        let parsed_id: slotdb::WriteId = intent_id.to_string().parse().unwrap();
+        verdicts.push(cluster.database.resolve_intent(parsed_id).await.unwrap());
+    }
+    for verdict in &verdicts[..2] {
+        assert_eq!((&verdict.outcome, verdict.position), (&Outcome::Committed, first_position));
+    }
+    assert_eq!(verdicts[2].outcome, Outcome::Aborted);
+    assert_eq!(pay(&cluster.database, "cancelled").await.unwrap().outcome, Outcome::Aborted);
 }

@@ -319,7 +319,7 @@ impl Client {
                 WriteResult::Stored
             }
             Err(Error::OutcomeUnknown { intent_id: unknown_id, .. }) => {
-                self.recorder.resolve_queue.lock().push(*intent_id.get_or_insert(unknown_id));
+                self.recorder.resolve_queue.lock().push(*intent_id.get_or_insert(unknown_id.intent_id));
                 WriteResult::Unknown
             }
             Err(error) => WriteResult::NotApplied(error.to_string()),

@@ -279,7 +279,11 @@ impl ClientProcess {
             && !matches!(step.request, Request::Resolve(_))
             && context.environment.random.draw_bool(0.5)
         {
-            self.schedule_step(Step::new(Request::Resolve(*intent_id), Continuation::RequireSuccess), delay, context);
+            self.schedule_step(
+                Step::new(Request::Resolve(intent_id.intent_id), Continuation::RequireSuccess),
+                delay,
+                context,
+            );
         }
         if let Some(next) =
             self.workload.continue_step(step, result, self.session.last_position, &mut context.environment.random)?
