@@ -8,13 +8,15 @@ pub struct ZonalArgs {
     /// use the endpoint and credentials of --bucket, which remains the home of the data.
     #[arg(long, env = "SLOTDB_ZONAL_BUCKETS", hide_env_values = true, value_name = "URL,URL,URL")]
     zonal_buckets: Option<String>,
-    /// How many zonal buckets must have a write before it is acknowledged [default: 3]. With 3, any
-    /// one bucket may lose objects. With 2, a lost bucket delays no write, but acknowledged writes
-    /// can be lost if one bucket loses objects, as in a rollback, while another is unreachable
-    /// during a takeover.
-    #[arg(long, env = "SLOTDB_ZONAL_WRITE_QUORUM", value_name = "2|3", requires = "zonal_buckets")]
-    #[arg(value_parser = clap::value_parser!(u8).range(2..=3))]
+    /// How many zonal buckets must have a write before it is acknowledged. It must be 3, the default.
+    #[arg(long, env = "SLOTDB_ZONAL_WRITE_QUORUM", value_name = "3", requires = "zonal_buckets")]
+    #[arg(value_parser = parse_write_quorum)]
     zonal_write_quorum: Option<u8>,
+}
+
+fn parse_write_quorum(text: &str) -> Result<u8, &'static str> {
+    let write_quorum = text.parse().ok().filter(|count| *count == ZonalOptions::DEFAULT_WRITE_QUORUM);
+    write_quorum.ok_or("it must be 3; a lower write quorum can lose acknowledged writes, so remove the setting")
 }
 
 impl ZonalArgs {

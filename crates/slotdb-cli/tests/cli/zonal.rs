@@ -88,8 +88,8 @@ fn invalid_settings_are_refused() {
     run_node(&["--zonal-buckets", "s3://a,s3://b"]).expect_error("takes 3 URLs");
     run_node(&["--zonal-buckets", "s3://a/1,s3://b,s3://a/2"]).expect_error("a is named twice");
     run_node(&["--zonal-buckets", "s3://a,s3://b,s3://test/zonal"]).expect_error("test is the regional bucket");
-    run_node(&[&create_zonal_flag(), "--zonal-write-quorum", "1"]).expect_error("--zonal-write-quorum");
-    run_node(&["--zonal-write-quorum", "2"]).expect_error("--zonal-buckets");
+    run_node(&[&create_zonal_flag(), "--zonal-write-quorum", "2"]).expect_error("must be 3");
+    run_node(&["--zonal-write-quorum", "3"]).expect_error("--zonal-buckets");
     assert_eq!(store.list_paths(""), [""; 0]);
 
     // This endpoint names the regional bucket, which would then receive the requests of all three.
@@ -127,24 +127,22 @@ fn node_without_the_setting_recovers_zonal_commits_after_a_zone_is_lost() {
 
 #[test]
 fn status_and_metrics_show_a_lost_bucket() {
-    for (write_quorum, is_committing) in [("3", false), ("2", true)] {
-        let store = Store::start();
-        let node = start_zonal_leader(&store, &["--zonal-write-quorum", write_quorum]);
-        cut_off_buckets(&store, &[1]);
-        wait_until("the status shows the lost bucket", || {
-            put_row(&node, &["seats", "1", "1"]);
-            let status = read_zonal_status(&node);
-            let health: Vec<_> = (0..3).map(|index| status["buckets"][index]["is_reachable"].as_bool()).collect();
-            health == [true, false, true].map(Some) && status["is_committing"] == is_committing
-        });
-        let text = node.run_client(&["status", "--sample-ms", "10"]).expect_exit_code(0).stdout;
-        assert!(text.lines().any(|line| line.contains(BUCKET_NAMES[1]) && line.contains("unreachable")), "{text}");
-        let metrics = read_metrics(&node);
-        let is_unreachable = |line: &str| {
-            line.starts_with("slotdb_zonal_bucket_reachable") && line.contains(BUCKET_NAMES[1]) && line.ends_with(" 0")
-        };
-        assert!(metrics.lines().any(is_unreachable) && metrics.contains("slotdb_zonal_puts_total"), "{metrics}");
-    }
+    let store = Store::start();
+    let node = start_zonal_leader(&store, &["--zonal-write-quorum", "3"]);
+    cut_off_buckets(&store, &[1]);
+    wait_until("the status shows the lost bucket", || {
+        put_row(&node, &["seats", "1", "1"]);
+        let status = read_zonal_status(&node);
+        let health: Vec<_> = (0..3).map(|index| status["buckets"][index]["is_reachable"].as_bool()).collect();
+        health == [true, false, true].map(Some) && status["is_committing"] == false
+    });
+    let text = node.run_client(&["status", "--sample-ms", "10"]).expect_exit_code(0).stdout;
+    assert!(text.lines().any(|line| line.contains(BUCKET_NAMES[1]) && line.contains("unreachable")), "{text}");
+    let metrics = read_metrics(&node);
+    let is_unreachable = |line: &str| {
+        line.starts_with("slotdb_zonal_bucket_reachable") && line.contains(BUCKET_NAMES[1]) && line.ends_with(" 0")
+    };
+    assert!(metrics.lines().any(is_unreachable) && metrics.contains("slotdb_zonal_puts_total"), "{metrics}");
 }
 
 #[test]

@@ -17,7 +17,7 @@ impl ZonalBucketId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ZonalQuorum {
     pub bucket_ids: [ZonalBucketId; 3],
-    /// A zonal slot has landed when this many of the buckets have it: 2 or 3.
+    /// A zonal slot has landed when this many of the buckets have it: 3, or 2 in epochs of earlier releases.
     pub write_quorum: u8,
     /// The window of the zonal log. A slot's header has that of the regional log.
     pub window: u32,

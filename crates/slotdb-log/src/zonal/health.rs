@@ -19,7 +19,7 @@ const COMMON_SILENCE_FACTOR: u32 = 4;
 const UNREACHABLE_SCORE: u32 = MAX_TIMEOUT_COUNT * COMMON_SILENCE_FACTOR;
 /// Leaving the zonal buckets costs two regional round trips, which a silence of less than three of these does not justify.
 const MIN_TIMEOUT: Duration = Duration::from_millis(15);
-/// A pause of this process makes every answer in flight a slow sample. A scan that then waits only for a lost bucket gets
+/// A pause of this process makes every answer in flight a slow sample. A scan that then waits for one silent bucket gets
 /// no later sample.
 const MAX_TIMEOUT: Duration = MIN_TIMEOUT.saturating_mul(32);
 

@@ -60,7 +60,9 @@ pub struct ZonalStatus {
 pub enum ZonalPolicyError {
     #[error("the three zonal buckets must differ, but bucket {first} and bucket {second} are the same")]
     RepeatedBucket { first: usize, second: usize },
-    #[error("the zonal write quorum must be 2 or 3, but is {0}")]
+    #[error(
+        "the zonal write quorum must be 3, but is {0}; a lower one can lose acknowledged writes, so remove the setting"
+    )]
     InvalidWriteQuorum(u8),
 }
 
@@ -85,7 +87,7 @@ impl ZonalPolicy {
         {
             return Err(ZonalPolicyError::RepeatedBucket { first: first + 1, second: second + 1 });
         }
-        if !(2..=3).contains(&write_quorum) {
+        if write_quorum != 3 {
             return Err(ZonalPolicyError::InvalidWriteQuorum(write_quorum));
         }
         let quorum = ZonalQuorum { bucket_ids, write_quorum, window: DEFAULT_WINDOW };

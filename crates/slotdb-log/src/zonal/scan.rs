@@ -1,8 +1,8 @@
 //! Finds the end of one epoch's zonal log, with fences for a candidate and with GETs for a reader.
 //!
 //! Invariants:
-//! - A slot has data if any bucket shows data. It is absent once two buckets show none; with a write quorum of
-//!   two, only if the third shows none too or is unreachable. The first of these results is final.
+//! - A slot has data if any bucket shows data. It is absent once two buckets show none. In an epoch with a write quorum
+//!   of two, which earlier releases wrote, all three must. The first of these results is final, and no timeout gives one.
 //! - Only a fence, created or found, shows a candidate that a bucket has no data.
 //! - The scan ends when every slot is resolved and the last `window` are absent.
 
@@ -57,6 +57,7 @@ pub(crate) struct ZonalScan {
     unresolved_slots: BTreeMap<SlotNumber, [Replica; BUCKET_COUNT]>,
     /// By the slot that introduced them.
     batches: BTreeMap<SlotNumber, EncodedBatch>,
+    /// Only times the retries.
     health: BucketHealth,
     has_answered: [bool; BUCKET_COUNT],
 }
@@ -126,7 +127,7 @@ impl ZonalScan {
         self.get_name(batch.header.zonal_slot.unwrap_or_default(), 0)
     }
 
-    /// When `poll_request` next has a retry to return, or a timeout may complete the scan.
+    /// When `poll_request` next has a retry to return.
     pub fn get_deadline(&self) -> Instant {
         if self.is_complete() {
             return Instant::NEVER;
@@ -135,14 +136,10 @@ impl ZonalScan {
             Replica::Fencing(retry) | Replica::Reading(retry) => Some(retry.due_at),
             Replica::NoData | Replica::Damaged => None,
         });
-        retries.fold(self.health.get_deadline(), Instant::min)
+        retries.fold(Instant::NEVER, Instant::min)
     }
 
     pub fn poll_request(&mut self, now: Instant) -> Option<(ScanTag, StoreRequest)> {
-        if self.health.get_deadline() <= now {
-            self.health.expire_requests(now);
-            self.resolve_absent_slots();
-        }
         if self.is_complete() {
             return None;
         }
@@ -157,7 +154,6 @@ impl ZonalScan {
                 })
             })?;
         let attempt = Attempt { bucket_index, sent_at: now, byte_count: 0 };
-        self.health.record_request(attempt);
         let name = self.get_name(slot_number, bucket_index);
         let request = match is_fence {
             true => StoreRequest::Put { name, chunks: Slot::Fence.encode(), condition: PutCondition::CreateOnly },
@@ -250,14 +246,14 @@ impl ZonalScan {
             ScanMode::Fence => PlantedBug::ZonalFenceOneBucket,
             ScanMode::Read => PlantedBug::ZonalReaderUsesOneBucket,
         });
-        let (health, is_quorum_three) = (&self.health, self.quorum.write_quorum == 3);
+        let is_quorum_three = self.quorum.write_quorum == 3;
         self.unresolved_slots.retain(|_, replicas| {
-            let is_third_skipped =
-                || (0..BUCKET_COUNT).all(|index| replicas[index] == Replica::NoData || !health.is_reachable(index));
             let is_absent = match count_replicas(replicas, Replica::NoData) {
                 0 => false,
                 1 => is_one_enough,
-                _ => is_quorum_three || is_third_skipped() || replicas.contains(&Replica::Damaged),
+                // A damaged copy shows that the third bucket is the one that loses objects.
+                2 => is_quorum_three || replicas.contains(&Replica::Damaged),
+                _ => true,
             };
             !is_absent
         });

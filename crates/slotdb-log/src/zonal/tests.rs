@@ -167,9 +167,22 @@ fn scan_needs_two_buckets_and_waits_for_the_third_with_a_quorum_of_two() {
     let mut buckets = Buckets { silent_ids: vec![1, 2], ..Buckets::default() };
     assert_eq!(buckets.run_scan(ScanMode::Read, 3), Ok(None));
     buckets.silent_ids = vec![2];
-    let (_, duration) = buckets.run_scan(ScanMode::Read, 2).unwrap().unwrap();
-    assert!((45..=75).contains(&duration.as_millis()), "{duration:?}");
+    assert_eq!(buckets.run_scan(ScanMode::Read, 3), Ok(Some((0, Duration::ZERO))));
+    assert_eq!(buckets.run_scan(ScanMode::Read, 2), Ok(None));
     assert!(buckets.objects.is_empty(), "a reader writes nothing");
+}
+
+#[test]
+fn scan_of_a_quorum_of_two_finds_the_batch_that_only_a_slow_bucket_has() {
+    for mode in [ScanMode::Read, ScanMode::Fence] {
+        let mut buckets = Buckets { silent_ids: vec![2], ..Buckets::default() };
+        assert_eq!(buckets.write_batch(&mut create_writer(2)), 1);
+        buckets.objects.retain(|(bucket_id, _), _| *bucket_id != 0);
+        buckets.silent_ids = vec![1];
+        assert_eq!(buckets.run_scan(mode, 2), Ok(None));
+        buckets.silent_ids.clear();
+        assert_eq!(buckets.run_scan(mode, 2), Ok(Some((1, Duration::ZERO))));
+    }
 }
 
 #[test]
@@ -219,11 +232,11 @@ fn buckets_must_pass_more_rounds_after_each_fallback() {
 }
 
 #[test]
-fn candidate_steps_down_if_a_timeout_completes_a_scan_that_lacks_applied_batches() {
+fn candidate_steps_down_if_its_scan_lacks_applied_batches() {
     let live = LiveEpoch {
         id: EPOCH_ID,
         format_version: 3,
-        zonal: Some(create_quorum(2)),
+        zonal: Some(create_quorum(3)),
         resume_head: LogHead::default(),
         resume_zonal_slot: None,
     };
@@ -275,5 +288,7 @@ fn collection_follows_the_floor_and_keeps_the_fences_of_ended_epochs() {
 fn policy_refuses_a_repeated_bucket_and_an_invalid_quorum() {
     let repeated = ZonalPolicy::new([BUCKET_IDS[0], BUCKET_IDS[1], BUCKET_IDS[0]], 3);
     assert_eq!(repeated, Err(ZonalPolicyError::RepeatedBucket { first: 1, second: 3 }));
-    assert_eq!(ZonalPolicy::new(BUCKET_IDS, 1), Err(ZonalPolicyError::InvalidWriteQuorum(1)));
+    for write_quorum in [1, 2, 4] {
+        assert_eq!(ZonalPolicy::new(BUCKET_IDS, write_quorum), Err(ZonalPolicyError::InvalidWriteQuorum(write_quorum)));
+    }
 }

@@ -11,11 +11,7 @@ use crate::bucket::{Bucket, BucketError, parse_bucket_url};
 pub struct ZonalOptions {
     /// As [`crate::BucketOptions::url`]. Each database has its own directory under these prefixes.
     pub urls: [String; 3],
-    /// How many buckets must have a write before it is acknowledged: 3, or 2.
-    ///
-    /// With 2, a lost bucket delays no write. It is not the default because acknowledged writes can be lost if one
-    /// bucket loses objects while another is unreachable during a takeover; set it where a rollback of a bucket is
-    /// ruled out. See `journal/zonal-commits.md`.
+    /// How many buckets must have a write before it is acknowledged. It must be 3.
     pub write_quorum: u8,
 }
 

@@ -85,7 +85,7 @@ async fn invalid_settings_are_refused_with_their_cause() {
         (["s3://a", "s3://test/other", "s3://c"], 3, "test is the regional bucket"),
         (["s3://a", "gs://b", "s3://c"], 3, "the regional bucket's scheme"),
         (["s3://a", "", "s3://c"], 3, "invalid bucket URL"),
-        (["s3://a", "s3://b", "s3://c"], 1, "must be 2 or 3"),
+        (["s3://a", "s3://b", "s3://c"], 2, "must be 3"),
     ] {
         let error = ZonalOptions { write_quorum, ..ZonalOptions::new(urls) }.validate(&regional).unwrap_err();
         assert!(error.to_string().contains(expected_message), "{error}");

@@ -92,8 +92,7 @@ impl Cluster {
     /// `None` unless the storage profile has zonal buckets.
     pub fn get_zonal_options(&self) -> Option<ZonalOptions> {
         let options = ZonalOptions::new(ZONAL_BUCKETS.map(|bucket| format!("s3://{bucket}")));
-        let write_quorum = self.options.zonal_write_quorum;
-        self.options.storage_profile.has_zonal_buckets().then_some(ZonalOptions { write_quorum, ..options })
+        self.options.storage_profile.has_zonal_buckets().then_some(options)
     }
 
     pub fn get_node_count(&self) -> usize {
@@ -279,8 +278,8 @@ impl Cluster {
         if let Some(path) = self.get_security_directory() {
             command.arg("--security-directory").arg(path);
         }
-        if let Some(ZonalOptions { urls, write_quorum }) = self.get_zonal_options() {
-            command.args(["--zonal-buckets", &urls.join(","), "--zonal-write-quorum", &write_quorum.to_string()]);
+        if let Some(ZonalOptions { urls, .. }) = self.get_zonal_options() {
+            command.args(["--zonal-buckets", &urls.join(",")]);
         }
         let retention_ms =
             if prefix == LIVE_PREFIX { self.options.history_retention_ms } else { RESTORED_RETENTION_MS };

@@ -45,7 +45,7 @@ pub enum FaultClass {
     Delay,
     /// One zonal bucket does not answer one node, or any. Only with zonal buckets.
     ZoneOutage,
-    /// SIGKILL and an outage of the first zonal bucket. With a write quorum of 3, the bucket returns empty.
+    /// SIGKILL and an outage of the first zonal bucket. The bucket returns empty.
     ZoneLoss,
     /// The store overwrites on a create. It breaks slotdb's assumption, so the check must fail.
     IgnoreCreateOnly,
@@ -167,7 +167,7 @@ impl Injector<'_> {
                 }
                 if class == ZoneLoss {
                     self.restart_node(Kill, index, duration).await?;
-                    if cluster.get_zonal_options().is_some_and(|options| options.write_quorum == 3) {
+                    if cluster.get_zonal_options().is_some() {
                         cluster.emulator.empty_bucket(ZONAL_BUCKETS[0])?;
                     }
                 } else {

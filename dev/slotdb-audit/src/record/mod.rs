@@ -59,8 +59,6 @@ pub struct RecordOptions {
     /// With zonal or zonal-tail, the nodes commit in three zonal buckets.
     #[arg(long, default_value = "brief")]
     pub storage_profile: StorageProfile,
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(2..=3))]
-    pub zonal_write_quorum: u8,
     /// The faults to inject [default: all but ignore-create-only].
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<FaultClass>,

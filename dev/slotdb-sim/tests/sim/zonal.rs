@@ -16,7 +16,9 @@ use crate::planted_bugs::assert_caught;
 
 pub fn create_policy(write_quorum: u8) -> ZonalPolicy {
     let [first, second, third, _] = ZONAL_BUCKET_IDS;
-    ZonalPolicy::new([first, second, third], write_quorum).unwrap()
+    let mut policy = ZonalPolicy::new([first, second, third], 3).unwrap();
+    policy.quorum.write_quorum = write_quorum;
+    policy
 }
 
 fn run_zonal_faults(seed: u64) -> CheckResult<RunReport> {
@@ -49,19 +51,33 @@ fn one_emptied_bucket_loses_nothing_and_two_lose_a_write() {
 }
 
 #[test]
+fn epoch_with_a_quorum_of_two_keeps_a_write_that_only_an_unreachable_bucket_has() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 3).with_zonal_policy(create_policy(2)));
+    simulation.run_scripts(0..3, |_| create_schema()).unwrap();
+    simulation.run_for(2 * SECOND).unwrap();
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::DisconnectBucket(None)));
+    simulation.inject_fault(Fault::Zone(ZONAL_BUCKET_IDS[2], ZoneFault::Disconnect));
+    simulation.run_scripts(0..1, |_| vec![create_order(1, 0, Route::Log)]).unwrap();
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::Kill { downtime: SECOND, closes_sockets: true }));
+    simulation.run_for(SECOND / 2).unwrap();
+    simulation.inject_fault(Fault::ReconnectStore);
+    simulation.inject_fault(Fault::Zone(ZONAL_BUCKET_IDS[0], ZoneFault::RollBack));
+    simulation.inject_fault(Fault::Zone(ZONAL_BUCKET_IDS[1], ZoneFault::Disconnect));
+    simulation.run_for(10 * SECOND).unwrap();
+    assert!(simulation.run_to_end().unwrap().statistics.uncopied_claim_count > 0);
+}
+
+#[test]
 fn values_leave_the_other_buckets_while_one_is_lost() {
-    for write_quorum in [2, 3] {
-        let mut simulation =
-            Simulation::new(Scenario::new_healthy(0, 3).with_zonal_policy(create_policy(write_quorum)));
-        simulation.run_scripts(0..3, |_| create_schema()).unwrap();
-        simulation.add_client(ClientSettings::new_pinned(0), Workload::new_random());
-        simulation.run_for(2 * SECOND).unwrap();
-        simulation.inject_fault(Fault::Zone(ZONAL_BUCKET_IDS[0], ZoneFault::Destroy));
-        simulation.run_for(Duration::from_millis(500)).unwrap();
-        simulation.run_to_end().unwrap();
-        simulation.check_erasure(simulation.get_oracle().get_position()).unwrap();
-        assert!(simulation.get_statistics().deleted_zonal_slot_count > 0);
-    }
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 3).with_zonal_policy(create_policy(3)));
+    simulation.run_scripts(0..3, |_| create_schema()).unwrap();
+    simulation.add_client(ClientSettings::new_pinned(0), Workload::new_random());
+    simulation.run_for(2 * SECOND).unwrap();
+    simulation.inject_fault(Fault::Zone(ZONAL_BUCKET_IDS[0], ZoneFault::Destroy));
+    simulation.run_for(Duration::from_millis(500)).unwrap();
+    simulation.run_to_end().unwrap();
+    simulation.check_erasure(simulation.get_oracle().get_position()).unwrap();
+    assert!(simulation.get_statistics().deleted_zonal_slot_count > 0);
 }
 
 #[test]

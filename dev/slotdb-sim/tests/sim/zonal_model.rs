@@ -86,9 +86,9 @@ fn strong_read_of_a_zombie_leader_is_never_stale() {
 }
 
 #[test]
-fn scan_of_a_quorum_of_two_may_skip_a_silent_bucket() {
+fn scan_of_a_quorum_of_two_is_safe_with_timeouts_and_a_bucket_that_loses_objects() {
     let standby = ZonalProcessBounds { timeout_count: 1, ..create_regional_standby() };
-    assert_safe(&create_bounds(&[create_leader(2, 1, 1), standby], 0), &["zr"]);
+    assert_safe(&create_bounds(&[create_leader(2, 1, 1), standby], 1), &["zr"]);
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn two_candidates_that_reach_different_buckets_are_safe() {
 }
 
 fn assert_walks_safe(seeds: std::ops::Range<u64>) {
-    let cases = [([3, 3, 3], 2, 1), ([3, 0, 3], 3, 1), ([2, 2, 2], 2, 0), ([2, 3, 2], 1, 1), ([3, 2, 0], 2, 0)];
+    let cases = [([3, 3, 3], 2, 1), ([3, 0, 3], 3, 1), ([2, 2, 2], 2, 1), ([2, 3, 2], 1, 1), ([3, 2, 0], 2, 1)];
     std::thread::scope(|scope| {
         for (write_quorums, window, lossy_bucket_count) in cases {
             let (bounds, seeds) = (create_walk_bounds(write_quorums, window, lossy_bucket_count), seeds.clone());
@@ -174,7 +174,8 @@ fn assert_bugs_caught(bugs: &[PlantedBug], bounds: &ZonalBounds, expected_proper
 #[test]
 fn bugs_in_the_quorum_and_the_scan_are_caught() {
     use PlantedBug::*;
-    for write_quorum in [3, 2] {
+    // A scan of all three buckets finds a slot that only one has, unless that one loses it.
+    for (write_quorum, lossy_bucket_count) in [(3, 0), (2, 1)] {
         let processes = [create_leader(write_quorum, 2, 4), create_standby(write_quorum, 2, 0)];
         let bugs = [
             ZonalAcknowledgeOnOne,
@@ -185,7 +186,7 @@ fn bugs_in_the_quorum_and_the_scan_are_caught() {
         ];
         let leader = ZonalProcessBounds { repeats_batches: true, ..processes[0] };
         let standby = ZonalProcessBounds { timeout_count: 1, ..processes[1] };
-        assert_bugs_caught(&bugs, &create_bounds(&[leader, standby], 0), LOST_WRITE);
+        assert_bugs_caught(&bugs, &create_bounds(&[leader, standby], lossy_bucket_count), LOST_WRITE);
     }
 }
 

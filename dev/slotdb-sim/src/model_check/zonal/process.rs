@@ -392,7 +392,6 @@ impl Process {
             return Ok(request.map(|(tag, request)| (Tag::Reader(tag), request)));
         };
         let tail = &mut self.reader.tail;
-        // A timeout within `poll_request` can complete a scan, so the claim is checked after it.
         let mut request = epoch.poll_request(self.now, tail, HedgeDelays::default());
         if request.is_none() && epoch.is_claim_due(tail) {
             epoch.send_claim(self.now, tail).map_err(convert_error)?;

@@ -139,17 +139,7 @@ impl System {
     }
 
     fn list_actions(&self, process: &Process, bounds: &ZonalBounds) -> Vec<Action> {
-        // With a write quorum of two and a bucket that loses objects, no other bucket may time out.
-        let must_answer =
-            bounds.lossy_bucket_count > 0 && bounds.processes.iter().any(|bounds| bounds.write_quorum == Some(2));
-        let is_required =
-            |request: &StoreRequest| must_answer && get_bucket_id(request) >= Some(bounds.lossy_bucket_count);
-        let may_wait =
-            process.get_writer().is_some() || !process.requests.iter().any(|(_, request)| is_required(request));
-        let decisions = process.list_decisions(&self.checkpoint);
-        let decisions =
-            decisions.filter(|decision| may_wait || !matches!(decision, Decision::Retry | Decision::TimeOut));
-        let mut actions: Vec<_> = decisions.map(Action::Decide).collect();
+        let mut actions: Vec<_> = process.list_decisions(&self.checkpoint).map(Action::Decide).collect();
         for (leader_index, leader) in self.processes.iter().enumerate().filter(|(_, leader)| process.can_follow(leader))
         {
             let has_batch_in_flight =
@@ -178,7 +168,7 @@ impl System {
             }
             let exists = self.objects.get(&name).is_some_and(|object| !object.bytes.is_empty());
             let is_lossy = get_bucket_id(request).is_some_and(|bucket_id| bucket_id < bounds.lossy_bucket_count);
-            let may_fail = self.failure_count < bounds.failure_count && !is_abandoned && !is_required(request);
+            let may_fail = self.failure_count < bounds.failure_count && !is_abandoned;
             let outcomes = [
                 (Outcome::Answer, !is_abandoned || !exists),
                 (Outcome::AnswerAfterDeletion, exists && (is_lossy || self.is_collectable(name))),
