@@ -1,6 +1,6 @@
 //! The purpose of each store request and load in flight, by which its result finds the component that started it.
 
-use slotdb_format::ids::IntentId;
+use slotdb_format::ids::{IntentId, SlotNumber};
 use slotdb_format::store::InboxName;
 use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::time::Instant;
@@ -35,6 +35,7 @@ pub(crate) enum LeaderTag {
     Epoch(EpochTag),
     Fold(FoldTag),
     ProbeStore,
+    RecordResumeSlot(SlotNumber),
     RenewLease {
         sent_at: Instant,
     },

@@ -38,6 +38,8 @@ pub enum ObjectName {
     Slot(SlotNumber),
     Inbox(InboxName),
     Lease,
+    /// A second record of the lease's `resume_slot`, encoded as a lease without a holder.
+    ResumeSlot,
     Floor,
     /// One version of the abort list.
     AbortList(u64),
@@ -71,6 +73,7 @@ impl fmt::Display for ObjectName {
             }
             Self::Probe(node_id, number) => write!(formatter, "{LOG_DIRECTORY}/probe-{node_id}-{number}"),
             Self::Lease => formatter.write_str("lease"),
+            Self::ResumeSlot => formatter.write_str("resume-slot"),
             Self::Floor => formatter.write_str("floor"),
         }
     }

@@ -15,7 +15,7 @@ mod scanner;
 mod source;
 
 pub use changes::DEFAULT_STEP_BYTES;
-pub use log_scan::{LogScanner, UncopiedBatches, read_complete_below, read_slot_step};
+pub use log_scan::{LogScanner, UncopiedBatches, read_complete_below, read_recorded_slot, read_slot_step};
 pub use ports::HistoryBucket;
 pub use reads::{History, HistorySize};
 pub use retry::retry_if_collected;

@@ -38,11 +38,26 @@ pub enum UncopiedBatches {
     Ignore,
 }
 
-/// The slot below which the lease shows every slot to have landed.
+/// The slot below which the lease or `resume-slot` shows every slot to have landed. A damaged one shows nothing.
 pub async fn read_complete_below(client: &impl CheckpointBucket) -> Result<SlotNumber, StorageError> {
-    let path = ObjectName::Lease.to_string();
-    let Some(lease) = client.get_object(&path).await? else { return Ok(SlotNumber(0)) };
-    decode_complete_below(&lease.bytes).map_err(|source| StorageError::Damaged { path, source })
+    let read_slot = |name| async move {
+        match read_recorded_slot(client, name).await {
+            Err(error @ StorageError::Damaged { .. }) => {
+                tracing::warn!(%error, "ignoring a damaged record of the end of the log");
+                Ok(SlotNumber(0))
+            }
+            result => result,
+        }
+    };
+    let slots = futures::future::try_join(read_slot(ObjectName::Lease), read_slot(ObjectName::ResumeSlot)).await?;
+    Ok(slots.0.max(slots.1))
+}
+
+/// The resume slot in the object `name`, which has the encoding of a lease. It is 0 if the object is absent.
+pub async fn read_recorded_slot(client: &impl CheckpointBucket, name: ObjectName) -> Result<SlotNumber, StorageError> {
+    let path = name.to_string();
+    let Some(object) = client.get_object(&path).await? else { return Ok(SlotNumber(0)) };
+    decode_complete_below(&object.bytes).map_err(|source| StorageError::Damaged { path, source })
 }
 
 /// The first batches of `unarchived`.
@@ -69,8 +84,6 @@ pub struct LogScanner<B> {
     /// A round has ended, and the caller has not yet been told.
     is_current: bool,
     has_read_lease: bool,
-    /// Reported in place of the end of the log, which only the lease can confirm.
-    lease_damage: Option<StorageError>,
     /// The first damage found. The reader takes a damaged slot for a hole.
     damage: Option<LogError>,
     uncopied_batches: UncopiedBatches,
@@ -94,7 +107,6 @@ impl<B: HistoryBucket> LogScanner<B> {
             requests: FuturesUnordered::new(),
             is_current: false,
             has_read_lease: false,
-            lease_damage: None,
             damage: None,
         }
     }
@@ -117,10 +129,7 @@ impl<B: HistoryBucket> LogScanner<B> {
     /// after [`StorageError::Unavailable`], or after this future was dropped. A zonal run ends the scan for good.
     pub async fn read_batch(&mut self) -> Result<Option<SealedBatch>, StorageError> {
         if !self.has_read_lease {
-            match read_complete_below(&self.client).await {
-                Err(error @ StorageError::Damaged { .. }) => self.lease_damage = Some(error),
-                result => self.reader.tail.expect_slots_below(result?),
-            }
+            self.reader.tail.expect_slots_below(read_complete_below(&self.client).await?);
             self.has_read_lease = true;
         }
         let mut zonal_deadline = Instant::NEVER;
@@ -135,8 +144,7 @@ impl<B: HistoryBucket> LogScanner<B> {
                 return Err(damage.clone().into());
             }
             if std::mem::take(&mut self.is_current) {
-                self.has_read_lease = self.lease_damage.is_none();
-                return self.lease_damage.take().map_or(Ok(None), Err);
+                return Ok(None);
             }
             if !self.reader.is_reading() {
                 self.requests.clear();

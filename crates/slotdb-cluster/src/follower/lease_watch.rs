@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotdb_format::ids::NodeId;
+use slotdb_format::ids::{NodeId, SlotNumber};
 use slotdb_format::log::LogCursor;
 use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::lease::{ClockReading, Lease, RENEWAL_INTERVAL};
@@ -126,16 +126,13 @@ impl LeaseWatch {
         match (tag, response) {
             (LeaseTag::Acquire, StoreResponse::Done) => self.is_won |= self.is_acquisition_unknown,
             (LeaseTag::Read, StoreResponse::NotFound) => self.observed = Some(ObservedLease::Absent),
-            (LeaseTag::Read, StoreResponse::Found(object)) => match Lease::decode_for_log(&object.bytes, cursor) {
-                Ok(lease) => {
-                    self.record_lease(now, lease, object.version, clock.get_object_age(now, object.modified_at))
-                }
-                // Replacing it would erase its record of how far the log reached.
-                Err(error) => {
-                    tracing::error!(object = %ObjectName::Lease, %error, "the lease cannot be read");
-                    self.observed = None;
-                }
-            },
+            (LeaseTag::Read, StoreResponse::Found(object)) => {
+                let lease = Lease::decode_for_log(&object.bytes, cursor).unwrap_or_else(|error| {
+                    tracing::warn!(%error, "the lease cannot be read, so it counts as having no holder");
+                    Lease::new_without_holder(SlotNumber(0))
+                });
+                self.record_lease(now, lease, object.version, clock.get_object_age(now, object.modified_at))
+            }
             _ => {}
         }
         silence
@@ -163,26 +160,29 @@ impl LeaseWatch {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotdb_format::ids::SlotNumber;
     use slotdb_format::store::StoredObject;
     use slotdb_format::stored::lease::encode_lease_without_holder;
     use slotdb_format::time::{Now, StoreClockSample, Timestamp};
 
     #[test]
-    fn undecodable_lease_is_not_replaced() {
+    fn undecodable_lease_has_no_holder_and_can_be_replaced() {
         let now = Now { instant: Instant(1), wall_clock: Timestamp(1) };
         let sample = StoreClockSample { sent_at: now.instant, answered_at: now.instant, modified_at: now.wall_clock };
         let (mut watch, clock) = (LeaseWatch::new(NodeId(1), now.instant), LogClock::new(now, sample, Timestamp(0)));
         let intact = encode_lease_without_holder(SlotNumber(7), None);
-        for (bytes, is_replaceable) in [(intact.clone(), true), (intact.slice(1..), false), (intact, true)] {
-            let object = StoredObject { bytes, version: ObjectVersion::default(), modified_at: Timestamp(0) };
+        for damaged_index in 0..intact.len() {
+            let mut bytes = intact.to_vec();
+            bytes[damaged_index] ^= 0x10;
+            let version = ObjectVersion { etag: Some(damaged_index.to_string()), version: None };
+            let object = StoredObject { bytes: bytes.into(), version: version.clone(), modified_at: Timestamp(0) };
             watch.handle_response(
                 now.instant,
                 (LeaseTag::Read, StoreResponse::Found(object)),
                 &clock,
                 &LogCursor::default(),
             );
-            assert_eq!(watch.get_condition().is_some(), is_replaceable);
+            assert_eq!(watch.get_condition(), Some(PutCondition::IfMatch(version)));
+            assert_eq!(watch.get_lease().unwrap().address, "");
         }
     }
 }

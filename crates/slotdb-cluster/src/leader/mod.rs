@@ -9,6 +9,7 @@ mod followers;
 mod isolation;
 mod link_delay;
 mod relays;
+mod resume_record;
 mod scheduler_link;
 mod store_watch;
 
@@ -28,6 +29,7 @@ use self::epoch::LeaderEpoch;
 use self::fold::FoldTask;
 use self::followers::{Followers, WriterProgress};
 use self::isolation::Isolation;
+use self::resume_record::ResumeRecord;
 use self::scheduler_link::SchedulerLink;
 use self::store_watch::StoreWatch;
 use super::clock::LogClock;
@@ -63,6 +65,7 @@ pub(super) struct Leader {
     barriers: Barriers,
     store_watch: StoreWatch,
     log_time: Timestamp,
+    resume_record: ResumeRecord,
     renew_lease_at: Instant,
     /// The latest lease that was sent has [`Lease::is_idle`] set, and its PUT has not failed.
     is_lease_idle: bool,
@@ -95,6 +98,7 @@ impl Leader {
             // Some stores refuse to overwrite an object more often.
             renew_lease_at: if plan.is_lease_won { now + RENEWAL_INTERVAL } else { now },
             is_lease_idle: false,
+            resume_record: ResumeRecord::new(now),
             committed_at: None,
             config,
         }
@@ -302,6 +306,7 @@ impl Leader {
                 }
             }
             LeaderTag::Fold(tag) => self.fold.handle_response(now, tag, response, &mut self.scheduler),
+            LeaderTag::RecordResumeSlot(slot) => self.resume_record.handle_response(now, slot, &response),
             LeaderTag::RenewLease { sent_at } => {
                 let is_renewed = response == StoreResponse::Done;
                 self.is_lease_idle &= is_renewed;
@@ -342,6 +347,7 @@ impl Leader {
         let now = clocks.instant;
         self.epoch.run_due_work(now, replica, &mut self.scheduler)?;
         self.followers.run_due_work(now, timeouts, replica, effects);
+        self.resume_record.run_due_work(now, replica.get_cursor().resume_slot, timeouts, effects);
         self.renew_lease(now, replica.get_cursor().resume_slot, clock.get_reading(), timeouts, effects);
         self.log_time = self.log_time.max(clock.get_time(now)).max(replica.get_cursor().head.time);
         self.update_scheduler(now, timeouts, replica, effects);

@@ -2,6 +2,7 @@
 
 mod elections;
 mod folds;
+mod resume_record;
 mod script;
 mod skipped_entries;
 mod upgrades;

@@ -51,7 +51,7 @@ pub struct Script {
     time_ms: u64,
     peers: BTreeMap<String, Peer>,
     links: BTreeMap<PeerLink, String>,
-    bucket: BTreeMap<ObjectName, StoredObject>,
+    pub bucket: BTreeMap<ObjectName, StoredObject>,
     /// Each request with the time at which it is answered.
     requests: Vec<(u64, OperationId, StoreRequest)>,
     scheduler_id: Option<OperationId>,

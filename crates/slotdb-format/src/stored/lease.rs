@@ -76,7 +76,7 @@ impl Lease {
         Ok(if is_outdated { Self::new_without_holder(lease.resume_slot) } else { lease })
     }
 
-    fn new_without_holder(resume_slot: SlotNumber) -> Self {
+    pub fn new_without_holder(resume_slot: SlotNumber) -> Self {
         Self {
             node_id: NodeId(0),
             address: String::new(),

@@ -26,7 +26,7 @@ use slotdb_format::ids::{DatabaseId, Position, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor};
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::lease::encode_lease_without_holder;
-use slotdb_history::{read_complete_below, retry_if_collected};
+use slotdb_history::{read_recorded_slot, retry_if_collected};
 
 use super::destination::{DATABASE_PATH, create_object};
 use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, list_inbox, read_inbox, reserve_names};
@@ -209,7 +209,7 @@ impl<'a> DatabaseCopy<'a> {
     pub async fn finish(&self, record: CheckpointRecord) -> Result<CopySummary, StorageError> {
         self.verify_record(&record).await?;
         create_object(self.destination, &ObjectName::Lease.to_string(), self.create_lease().await?).await?;
-        read_complete_below(self.destination).await?;
+        read_recorded_slot(self.destination, ObjectName::Lease).await?;
         let database_id = encode_object(ObjectKind::Database, &DatabaseId(rand::random()));
         create_object(self.destination, DATABASE_PATH, database_id).await?;
         let number = record.number + rand::random_range(1..=MAX_NUMBER_GAP);

@@ -15,7 +15,7 @@ use slotdb_checkpoint::{
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogHead;
 use slotdb_format::store::{ObjectName, PutCondition};
-use slotdb_history::{UncopiedBatches, read_complete_below, retry_if_collected};
+use slotdb_history::{UncopiedBatches, read_recorded_slot, retry_if_collected};
 use slotdb_lsm::table::{TableInfo, TableName};
 
 use super::backup::copy_log;
@@ -92,7 +92,9 @@ pub async fn extend_backup(
     let lease_condition = old_lease.map_or(PutCondition::CreateOnly, |object| PutCondition::IfMatch(object.version));
     match destination.put_object(&lease_path, lease, lease_condition).await {
         // The lease of any run continues the source's log time.
-        Ok(()) | Err(StorageError::ConditionFailed { .. }) => read_complete_below(destination).await?,
+        Ok(()) | Err(StorageError::ConditionFailed { .. }) => {
+            read_recorded_slot(destination, ObjectName::Lease).await?
+        }
         Err(error) => return Err(error),
     };
     obsolete_paths.extend(replaced_names.iter().map(ToString::to_string));

@@ -15,7 +15,7 @@ use slotdb_format::ids::Position;
 use slotdb_format::log::{LogHead, ZonalBucketId};
 use slotdb_format::store::{ObjectName, ZONAL_BUCKET_DIRECTORY};
 use slotdb_format::stored::abort_list::AbortList;
-use slotdb_history::retry_if_collected;
+use slotdb_history::{read_recorded_slot, retry_if_collected};
 use slotdb_lsm::table::{TableInfo, verify_table};
 use tokio::sync::Mutex;
 
@@ -59,6 +59,9 @@ pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, Stor
         verify_checkpoints(client, newest, choice, report, verified_tables).await
     })
     .await?;
+    for name in [ObjectName::Lease, ObjectName::ResumeSlot] {
+        report.record_result(read_recorded_slot(client, name).await)?;
+    }
     verify_inbox(client, &mut report).await?;
     verify_abort_lists(client, &mut report).await?;
     verify_zonal_urls(client, &mut report).await?;

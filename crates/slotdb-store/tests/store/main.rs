@@ -10,6 +10,7 @@ mod history;
 mod increment;
 mod interrupting_store;
 mod interruptions;
+mod log_end;
 mod maintenance;
 mod protocol;
 mod proxy;

@@ -375,27 +375,6 @@ async fn a_log_scan_that_collection_overtakes_leaves_no_gap() {
 }
 
 #[tokio::test]
-async fn a_damaged_lease_is_reported_in_place_of_the_end_of_the_log() {
-    let mut database = TestDatabase::create().await;
-    database.write_batches(3).await;
-    database.store.put(&"lease".into(), "damaged".into()).await.unwrap();
-    let is_lease_damage = |error: &StorageError| matches!(error, StorageError::Damaged { path, .. } if path == "lease");
-    let problems = verify_database(&database.client).await.unwrap().problems;
-    assert!(problems.len() == 1 && is_lease_damage(&problems[0]), "{problems:?}");
-    assert!(is_lease_damage(&slotdb_store::read_complete_below(&database.client).await.unwrap_err()));
-    let error = back_up_database(&database.client, &create_destination().1, None, &drop).await.unwrap_err();
-    assert!(is_lease_damage(&error), "{error}");
-
-    let (position, (store, destination)) = (database.cursor.head.position, create_destination());
-    let restored =
-        restore_database(&database.client, &destination, Some(LogPoint::Position(position)), &drop).await.unwrap();
-    assert_eq!(
-        recover_restored_rows(&store, restored).await,
-        (position, database.history[position.0 as usize].clone())
-    );
-}
-
-#[tokio::test]
 async fn a_restored_database_is_due_for_a_checkpoint_without_a_write() {
     let mut database = TestDatabase::create().await;
     database.run_rounds(2).await;

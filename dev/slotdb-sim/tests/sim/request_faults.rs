@@ -15,12 +15,13 @@ use crate::planted_bugs::assert_caught;
 use crate::zonal::create_policy;
 
 /// Every request that a node sends. Tables are written with one PUT, so there is no multipart upload.
-const REQUEST_KINDS: [&str; 28] = [
+const REQUEST_KINDS: [&str; 29] = [
     "PUT log",
     "PUT fence",
     "PUT claim",
     "PUT floor",
     "PUT lease",
+    "PUT resume-slot",
     "PUT inbox",
     "PUT aborts",
     "PUT tables",
