@@ -1,9 +1,9 @@
 //! Starting and stopping.
 
 use slotdb_emulator::{Fault, FaultKind};
-use slotdb_format::ids::SlotNumber;
+use slotdb_format::ids::{NodeId, SlotNumber};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest};
-use slotdb_format::stored::lease::encode_lease_without_holder;
+use slotdb_format::stored::lease::Lease;
 use slotdb_node::NodeError;
 use tracing_subscriber::fmt::format::debug_fn;
 
@@ -78,7 +78,9 @@ async fn a_panic_on_the_node_thread_stops_the_node() {
 async fn a_log_that_the_lease_shows_to_be_incomplete_is_never_current() {
     let emulator = start_emulator();
     let options = create_options(&emulator);
-    let (chunks, condition) = (vec![encode_lease_without_holder(SlotNumber(50), None)], PutCondition::CreateOnly);
+    // A lease without a holder would mark a backup.
+    let lease = Lease { node_id: NodeId(1), ..Lease::new_without_holder(SlotNumber(50)) };
+    let (chunks, condition) = (vec![lease.encode(None)], PutCondition::CreateOnly);
     options.bucket.try_execute(StoreRequest::Put { name: ObjectName::Lease, chunks, condition }).await.unwrap();
     // The log is read long before the lease arrives.
     emulator.add_fault(Fault::new(FaultKind::Delay { delay_ms: 1000 }).with_key_substring("lease")).unwrap();
