@@ -1,7 +1,7 @@
 # A cut-over sealed its source and then failed
 
 **Found by** the `recovery` tester, a model: `recovery/cutover_fails_on_own_probe`. A model's review of the causes found the damaged source,
-and the tester read the case of `--time` from the code.
+and `operator/restore_time_before_creation` shows the case of `--time`.
 
 **Symptom.** `restore --seal-source` sealed the source, and then refused its own probe objects in the destination, or failed on a missing
 table. With a `--time` before the database's creation it restored an empty database and sealed the source.

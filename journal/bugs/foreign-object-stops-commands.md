@@ -8,7 +8,7 @@ it.
 
 **Cause.** The commands took every listed object for one of the database's.
 
-**Fix.** The commands use only names that parse.
+**Fix.** A listing of either directory returns only names that slotdb writes.
 
 **Test.** `a_cut_over_ignores_probe_objects_and_foreign_objects`.
 

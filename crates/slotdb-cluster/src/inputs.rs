@@ -55,7 +55,12 @@ impl Node {
             Input::Peer { message: PeerMessage::AssignLoad(assignment), .. } => {
                 self.advisor.handle_assignment(instant, assignment)
             }
-            Input::Peer { link, message } => self.handle_peer_message(instant, link, message),
+            Input::Peer { link, message } => {
+                if let PeerMessage::NotLeader { is_deposed: true, .. } = message {
+                    self.seal_wait.record_deposal();
+                }
+                self.handle_peer_message(instant, link, message)
+            }
             Input::PeerClosed { link, cause } => match &mut self.role {
                 Role::Leader(leader) => leader.handle_closed(instant, link),
                 Role::Follower(follower) => follower.handle_closed(instant, link, cause),

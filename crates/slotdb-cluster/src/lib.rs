@@ -32,6 +32,7 @@ mod replay;
 mod replica;
 mod resolver;
 mod retirement;
+mod seal_wait;
 mod status;
 mod store_access;
 mod store_latency;
@@ -46,7 +47,7 @@ mod write_runs;
 use std::time::Duration;
 
 use slotdb_format::ids::SlotNumber;
-use slotdb_format::log::LogHead;
+use slotdb_format::log::{LogHead, Slot};
 use slotdb_format::time::{Instant, Now};
 use slotdb_log::{LogError, ReaderEvent, WriterEvent};
 use slotdb_txn::Checkpoint;
@@ -69,6 +70,7 @@ use self::leader_view::{LeaderHealth, LeaderView};
 use self::placement::Advisor;
 use self::reads::Reads;
 use self::replica::Replica;
+use self::seal_wait::SealWait;
 use self::timeouts::Timeouts;
 
 /// `handle_timeout` runs at least this often, so coarse timers need no deadline of their own.
@@ -96,6 +98,7 @@ pub struct Node {
     clock: LogClock,
     timeouts: Timeouts,
     older_format: Option<OlderFormat>,
+    seal_wait: SealWait,
     effects: Effects,
 }
 
@@ -113,6 +116,7 @@ impl Node {
             reads: Reads::default(),
             timeouts: Timeouts::new(now.instant),
             older_format: None,
+            seal_wait: SealWait::default(),
             effects: Effects::default(),
             config,
         };
@@ -204,9 +208,12 @@ impl Node {
         }
         if let Role::Follower(follower) = &mut self.role {
             let barrier_wait = self.reads.get_oldest_barrier_wait(instant);
+            self.seal_wait.run_due_work(instant, follower.get_leader_address().is_some(), &mut self.ingress.abort_list);
+            let may_take_over =
+                !self.clock.is_provisional() && !self.seal_wait.is_waiting(instant, &self.ingress.abort_list);
             if let Some(plan) = follower.run_due_work(
                 instant,
-                (barrier_wait, &self.clock),
+                (barrier_wait, may_take_over),
                 &mut self.timeouts,
                 &mut self.replica,
                 &mut self.effects,
@@ -300,6 +307,7 @@ impl Node {
                     self.reads.handle_current(*started_at);
                 }
                 ReaderEvent::BelowFloor => self.effects.push(Output::ReloadCheckpoint),
+                ReaderEvent::SlotFound(slot) if **slot == Slot::Fence => self.seal_wait.record_fence(now),
                 ReaderEvent::SlotFound(_) | ReaderEvent::ReachedEnd { .. } | ReaderEvent::AwaitingCopy => {}
             }
             if let Role::Follower(follower) = &mut self.role {
@@ -328,6 +336,7 @@ impl Node {
         if event == WriterEvent::BelowFloor {
             self.effects.push(Output::ReloadCheckpoint);
         }
+        self.seal_wait.record_own_deposal(now);
         let is_partitioned = successor_address.is_none()
             && matches!(&self.role, Role::Leader(leader) if leader.is_partitioned(now, &self.timeouts));
         let follower = Follower::new_deposed(now, &self.config, successor_address, is_partitioned);

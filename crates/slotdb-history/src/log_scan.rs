@@ -17,10 +17,10 @@ use slotdb_log::{LogError, LogReader, LogTail, ReaderEvent, ReaderTag};
 
 use crate::ports::HistoryBucket;
 
-type Response = (ReaderTag, Result<StoreResponse, StorageError>);
+type Response = (ReaderTag, ObjectName, Result<StoreResponse, StorageError>);
 
 /// A leader copies zonal commits to the regional log ten times a second, and a successor takes over within a second.
-/// A scan that finds no new batch for this long has no leader, or reaches too few zonal buckets.
+/// A scan that finds no new batch and no zonal slot for this long has no leader, or reaches too few zonal buckets.
 const ZONAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One step of [`read_slot_step`] ends at either limit, so that it delays its checkpoint by about a second.
@@ -159,7 +159,9 @@ impl<B: HistoryBucket> LogScanner<B> {
             if has_zonal_request || self.is_awaiting_copy {
                 zonal_deadline = zonal_deadline.min(self.get_now() + ZONAL_TIMEOUT);
             }
-            self.wait_for_response().await?;
+            if self.wait_for_response().await? {
+                zonal_deadline = self.get_now() + ZONAL_TIMEOUT;
+            }
             while let Some(event) = self.reader.poll_event() {
                 match event {
                     ReaderEvent::Current { .. } => self.is_current = true,
@@ -201,19 +203,23 @@ impl<B: HistoryBucket> LogScanner<B> {
                 }
                 _ => self.client.start_get(name.to_string()).map_ok(to_response).boxed(),
             };
-            self.requests.push(response.map(move |result| (tag, result)).boxed());
+            self.requests.push(response.map(move |result| (tag, name, result)).boxed());
         }
         has_zonal_request
     }
 
-    async fn wait_for_response(&mut self) -> Result<(), StorageError> {
+    /// Returns whether it has found a zonal slot.
+    async fn wait_for_response(&mut self) -> Result<bool, StorageError> {
         let retry_delay = (self.reader.get_deadline() - self.get_now()).min(Duration::from_secs(1));
         tokio::select! {
             biased;
-            Some((tag, result)) = self.requests.next() => self.handle_response(tag, result?)?,
-            () = self.client.start_timer(retry_delay) => {}
+            Some((tag, name, result)) = self.requests.next() => {
+                let has_found_slot = matches!((name, &result), (ObjectName::Zonal { .. }, Ok(StoreResponse::Found(_))));
+                self.handle_response(tag, result?)?;
+                Ok(has_found_slot)
+            }
+            () = self.client.start_timer(retry_delay) => Ok(false),
         }
-        Ok(())
     }
 
     fn handle_response(&mut self, tag: ReaderTag, response: StoreResponse) -> Result<(), LogError> {

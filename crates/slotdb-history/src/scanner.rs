@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use slotdb_checkpoint::{
     ArchiveReader, ArchiveScan, BatchFilter, CheckpointRecord, StorageError, get_checkpoint_path, read_newest,
 };
@@ -23,6 +25,7 @@ pub struct HistoryScanner<B> {
     uncopied_batches: UncopiedBatches,
     head: LogHead,
     has_reached_end: bool,
+    goal: Option<Shared<BoxFuture<'static, Option<Position>>>>,
     source: Option<Source<B>>,
 }
 
@@ -36,7 +39,17 @@ impl<B: HistoryBucket> HistoryScanner<B> {
     /// Scans every entry after `start`, of which only the position must be exact. `newest` is any published checkpoint.
     pub fn new(client: B, newest: Arc<CheckpointRecord>, start: LogHead, uncopied_batches: UncopiedBatches) -> Self {
         let (reader, filter) = (ArchiveReader::new(Arc::new(client.clone())), BatchFilter::default());
-        Self { client, reader, newest, filter, uncopied_batches, head: start, has_reached_end: false, source: None }
+        Self {
+            client,
+            reader,
+            newest,
+            filter,
+            uncopied_batches,
+            head: start,
+            has_reached_end: false,
+            goal: None,
+            source: None,
+        }
     }
 
     /// As [`Self::new`], with the newest checkpoint in the bucket.
@@ -49,6 +62,12 @@ impl<B: HistoryBucket> HistoryScanner<B> {
     #[must_use]
     pub fn with_filter(self, filter: BatchFilter) -> Self {
         Self { filter, ..self }
+    }
+
+    /// Once `goal` has given a position, the log counts as ending with the batch that reaches it.
+    #[must_use]
+    pub fn with_goal(self, goal: BoxFuture<'static, Option<Position>>) -> Self {
+        Self { goal: Some(goal.shared()), ..self }
     }
 
     #[must_use]
@@ -103,7 +122,7 @@ impl<B: HistoryBucket> HistoryScanner<B> {
     /// [`StorageError::Unavailable`] or after this future was dropped.
     pub async fn read_batch(&mut self) -> Result<Option<CommittedBatch>, StorageError> {
         let mut missing_error = None;
-        while !self.has_reached_end() {
+        while !self.has_reached_end() && !self.has_reached_goal() {
             let batch = match self.read_from_source().await {
                 Ok(Some(batch)) if batch.get_head().position <= self.head.position => continue,
                 Ok(Some(batch)) => batch.copy_after(self.head.position),
@@ -129,6 +148,11 @@ impl<B: HistoryBucket> HistoryScanner<B> {
             return Ok(batch.inspect(|batch| self.head = batch.get_head()));
         }
         Ok(None)
+    }
+
+    fn has_reached_goal(&self) -> bool {
+        let goal = self.goal.clone().and_then(FutureExt::now_or_never).flatten();
+        goal.is_some_and(|position| position <= self.head.position)
     }
 
     /// Advances the head past what the archive skips.

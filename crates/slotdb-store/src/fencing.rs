@@ -28,7 +28,9 @@ pub(crate) async fn claim_regional_epoch(client: &ObjectClient, tail: &mut LogTa
         ..Candidacy::default()
     };
     let (mut epoch, mut requests) = (Epoch::new(tail, candidacy), FuturesUnordered::new());
-    while origin.elapsed() < RETRY_TIMEOUT {
+    // A failure of the regional bucket ends the call, so only zonal buckets can leave it without an answer.
+    let mut answered_at = origin;
+    while answered_at.elapsed() < RETRY_TIMEOUT {
         while tail.poll_committed()?.is_some() {}
         // A timeout inside `poll_request` can complete the scan, so the claim is checked after each call.
         loop {
@@ -44,14 +46,20 @@ pub(crate) async fn claim_regional_epoch(client: &ObjectClient, tail: &mut LogTa
         let retry_delay = (epoch.get_deadline() - get_now()).min(MAX_SLEEP);
         tokio::select! {
             biased;
-            Some((tag, response)) = requests.next() => match epoch.handle_response(get_now(), tail, tag, response?)? {
-                Some(EpochEvent::Active) => {
-                    while tail.poll_committed()?.is_some() {}
-                    return Ok(true);
+            Some((tag, response)) = requests.next() => {
+                let response = response?;
+                if response != StoreResponse::Failed {
+                    answered_at = tokio::time::Instant::now();
                 }
-                Some(EpochEvent::Ended(_)) => return Ok(false),
-                Some(EpochEvent::ClaimVoid) | None => {}
-            },
+                match epoch.handle_response(get_now(), tail, tag, response)? {
+                    Some(EpochEvent::Active) => {
+                        while tail.poll_committed()?.is_some() {}
+                        return Ok(true);
+                    }
+                    Some(EpochEvent::Ended(_)) => return Ok(false),
+                    Some(EpochEvent::ClaimVoid) | None => {}
+                }
+            }
             () = tokio::time::sleep(retry_delay) => {}
         }
     }

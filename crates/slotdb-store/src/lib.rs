@@ -8,6 +8,7 @@ mod deletion;
 mod fencing;
 mod hedge;
 mod history;
+mod log_goal;
 pub mod maintenance;
 mod object_client;
 mod read_budgets;
@@ -23,8 +24,9 @@ pub use bucket::{
 };
 pub use config::StorageConfig;
 pub use history::{HistoryScanner, LogScanner, recover_state};
+pub use log_goal::find_log_goal;
 pub use object_client::ObjectClient;
-pub use seal::{read_seal, seal_database};
+pub use seal::{check_sealable, seal_database};
 pub use service::CheckpointService;
 pub use sizes::estimate_sizes;
 pub use slotdb_checkpoint::StorageError;

@@ -3,20 +3,27 @@
 //! The sealer is a candidate that writes a seal instead of a claim. The takeover rule then keeps the old leader
 //! from committing, and makes every later candidate read the seal. See `journal/database-identity.md`.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
-use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError, read_newest, require_floor};
-use slotdb_format::ids::Position;
+use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest, require_floor};
+use slotdb_format::codec::FORMAT_VERSION;
+use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::log::{DatabaseSeal, Slot};
-use slotdb_format::store::{ObjectName, PutCondition, StoreRequest};
+use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::abort_list::create_closing_request;
-use slotdb_history::UncopiedBatches;
+use slotdb_history::{UncopiedBatches, read_complete_below};
 use slotdb_log::LogTail;
 
 use crate::fencing::{claim_regional_epoch, execute_request, fence_log};
-use crate::{LogScanner, ObjectClient};
+use crate::{LogScanner, ObjectClient, find_log_goal};
 
 /// A seal must fit in a handshake message.
 const MAX_SUCCESSOR_BYTES: usize = 2048;
+/// While the sealer reads a long log, it writes a fence this often. Nodes wait several times as long for the next.
+const FENCE_INTERVAL: Duration = Duration::from_secs(2);
+/// How often the sealer lets nodes take the log back. Those of earlier releases do not wait for it.
+const MAX_ATTEMPTS: usize = 20;
 
 /// Seals the database with `seal` unless it has a seal. Returns the seal in effect and the log's last position.
 ///
@@ -32,13 +39,16 @@ pub async fn seal_database(
         return Err(StorageError::InvalidArgument(message));
     }
     // A database that cannot be read is left unchanged.
-    read_seal(client).await?;
+    check_sealable(client).await?;
     close_direct_path(client).await?;
-    loop {
+    for _ in 0..MAX_ATTEMPTS {
         // A seal counts once a reader has verified it, since a late one may be a stray below the floor.
-        let mut tail = match read_to_end(client).await {
-            Err(StorageError::NotRetained { .. }) => continue,
-            result => result?,
+        let mut tail = tokio::select! {
+            result = read_to_end(client) => result?,
+            result = stop_leader(client) => {
+                result?;
+                continue;
+            }
         };
         if let Some((_, seal)) = tail.get_seal() {
             return Ok((seal.clone(), tail.get_cursor().head.position));
@@ -53,16 +63,54 @@ pub async fn seal_database(
             execute_request(client, StoreRequest::Put { name, chunks, condition: PutCondition::CreateOnly }).await?;
         }
     }
+    Err(StorageError::InvalidArgument(format!(
+        "nodes have taken the log back {MAX_ATTEMPTS} times; stop them, or run the command closer to the store"
+    )))
 }
 
-/// The seal of the database, if it had one before the call. It writes nothing.
-pub async fn read_seal(client: &ObjectClient) -> Result<Option<DatabaseSeal>, StorageError> {
+/// Fails if the database cannot be sealed, and returns the seal that it has. It writes nothing.
+pub async fn check_sealable(client: &ObjectClient) -> Result<Option<DatabaseSeal>, StorageError> {
     require_floor(client).await?;
+    let tail = tokio::select! {
+        result = read_to_end(client) => result?,
+        // A log that grows has no seal.
+        _ = find_log_goal(client.clone()) => LogTail::new(read_newest(client).await?.record.cursor),
+    };
+    let seal = tail.get_seal().map(|(_, seal)| seal.clone());
+    if seal.is_none() && tail.get_cursor().get_claim_format_version().is_some_and(|version| version < FORMAT_VERSION) {
+        return Err(StorageError::InvalidArgument(format!(
+            "the last leader was of a release that cannot read a seal of format {FORMAT_VERSION}; upgrade the nodes \
+             first, or stop them all and restore without a seal"
+        )));
+    }
+    Ok(seal)
+}
+
+/// Deposes a leader that writes faster than this process reads, with a fence ahead of it. Further fences then keep the
+/// nodes from taking over. Returns once another process has written past them.
+async fn stop_leader(client: &ObjectClient) -> Result<(), StorageError> {
+    let create_fence = async |slot_number: SlotNumber| {
+        let (name, chunks) = (ObjectName::Slot(slot_number), Slot::Fence.encode());
+        let request = StoreRequest::Put { name, chunks, condition: PutCondition::CreateOnly };
+        execute_request(client, request).await.map(|response| response == StoreResponse::Done)
+    };
+    let mut last_fence: Option<SlotNumber> = None;
     loop {
-        match read_to_end(client).await {
-            Err(StorageError::NotRetained { .. }) => {}
-            result => return Ok(result?.get_seal().map(|(_, seal)| seal.clone())),
+        tokio::time::sleep(FENCE_INTERVAL).await;
+        let (newest, complete_below) = futures::try_join!(read_newest(client), read_complete_below(client))?;
+        let landed_below = newest.record.cursor.resume_slot.max(complete_below);
+        if last_fence.is_some_and(|last| last < landed_below) {
+            return Ok(());
         }
+        let (start, mut distance) = (last_fence.map_or(landed_below, SlotNumber::next), 0_u64);
+        while !create_fence(start + distance).await? {
+            distance = (distance * 2).max(1);
+            // No leader is this far ahead, so the store rejects every PUT.
+            if distance > u64::from(u32::MAX) {
+                return Err(StorageError::ConditionFailed { path: ObjectName::Slot(start).to_string() });
+            }
+        }
+        last_fence = Some(start + distance);
     }
 }
 
@@ -88,17 +136,22 @@ async fn close_direct_path(client: &ObjectClient) -> Result<(), StorageError> {
 
 /// The objects of the abort list are numbered from 0 without gaps, and are never deleted.
 pub(crate) async fn count_abort_lists(client: &ObjectClient) -> Result<u64, StorageError> {
-    let is_abort_list = |path: &str| {
-        let number = path.strip_prefix("aborts/").and_then(|name| name.parse().ok());
-        number.is_some_and(|number| ObjectName::AbortList(number).to_string() == path)
-    };
-    let count_object = async |count, object: ListedObject| Ok(count + u64::from(is_abort_list(&object.path)));
+    let count_object = async |count, _| Ok(count + 1);
     client.list_objects("aborts", None).try_fold(0, count_object).await
 }
 
+/// Starts again from a later checkpoint if the floor overtakes it.
 async fn read_to_end(client: &ObjectClient) -> Result<LogTail, StorageError> {
-    let cursor = read_newest(client).await?.record.cursor;
-    let mut scanner = LogScanner::new(client.clone(), cursor, UncopiedBatches::Ignore);
-    while scanner.read_batch().await?.is_some() {}
-    Ok(scanner.into_tail())
+    loop {
+        let cursor = read_newest(client).await?.record.cursor;
+        let mut scanner = LogScanner::new(client.clone(), cursor, UncopiedBatches::Ignore);
+        loop {
+            match scanner.read_batch().await {
+                Ok(Some(_)) => {}
+                Ok(None) => return Ok(scanner.into_tail()),
+                Err(StorageError::NotRetained { .. }) => break,
+                Err(error) => return Err(error),
+            }
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use slotdb::Position;
@@ -11,14 +11,17 @@ use slotdb_store::maintenance::{
     CopySummary, LogPoint, back_up_database, cut_over_database, extend_backup, is_backup, restore_database,
     validate_destination,
 };
-use slotdb_store::{Bucket, ObjectClient, read_seal};
+use slotdb_store::{Bucket, ObjectClient, check_sealable};
 
 use super::seal::{confirm_seal, seal_source};
 use super::verify::describe_unconfirmed;
 use super::{Source, require_database};
 use crate::bucket_args::BucketArgs;
 use crate::confirmation::ConfirmationArgs;
-use crate::data::output::Printer;
+use crate::data::output::{Incomplete, Printer};
+
+const UNCHANGED_SOURCE: &str = "the source was not changed";
+const SEALED_SOURCE: &str = "the source is sealed, so restore it into a new prefix without --seal-source";
 
 #[derive(clap::Args)]
 pub struct DestinationArgs {
@@ -98,33 +101,36 @@ pub async fn run_restore(args: RestoreArgs, source: &Source, printer: &mut Print
     // A seal cannot be undone, so whatever can fail is tried before it.
     bucket.probe_conditional_puts().await.context("cannot write to the destination; the source was not changed")?;
     let successor = Some(bucket.get_url().to_owned());
+    let earlier_seal = check_sealable(&source.client).await.context(UNCHANGED_SOURCE)?;
+    if let Some(seal) = earlier_seal.filter(|seal| seal.successor != successor) {
+        bail!("the earlier seal cannot be changed: {seal}; {SEALED_SOURCE}");
+    }
     if point.is_none() {
         return print_summary(&bucket, printer, cut_over(source, &bucket, successor).await?).await;
     }
-    let summary = run_copy(&bucket, restore).await.context("the source was not changed")?;
+    let summary = run_copy(&bucket, restore).await.context(UNCHANGED_SOURCE)?;
     let exit_code = print_summary(&bucket, printer, summary).await?;
-    seal_source(source, successor).await.context("the source is not sealed")?;
+    let advice = "the copy is complete, but the source may not be sealed; run `slotdb seal`";
+    seal_source(source, successor).await.map_err(|error| Incomplete::new(&error, advice))?;
     Ok(exit_code)
 }
 
 /// Seals `source` and restores its last state into `bucket`. An error says how to continue.
 async fn cut_over(source: &Source, bucket: &Bucket, successor: Option<String>) -> anyhow::Result<CopySummary> {
-    const SEALED_ADVICE: &str = "restore it into a new prefix, without --seal-source";
-    let mut state = "the source was not changed".to_owned();
-    if let Some(seal) = read_seal(&source.client).await.context(state.clone())? {
-        ensure!(seal.successor == successor, "the earlier seal cannot be changed: {seal}; {SEALED_ADVICE}");
-        state = format!("the source is sealed; {SEALED_ADVICE}");
-    }
+    let mut advice = None;
     let result = run_copy(bucket, async |destination, on_progress| {
         let seal = async || {
-            state = "the source may be sealed; run the command again into a new prefix".to_owned();
+            advice = Some("the source may be sealed; run the command again into a new prefix");
             seal_source(source, successor).await?;
-            state = format!("the source is sealed; {SEALED_ADVICE}");
+            advice = Some(SEALED_SOURCE);
             Ok(())
         };
         cut_over_database(&source.client, destination, seal, on_progress).await
     });
-    result.await.context(state)
+    result.await.map_err(|error| match advice {
+        Some(advice) => Incomplete::new(&error, advice).into(),
+        None => error.context(UNCHANGED_SOURCE),
+    })
 }
 
 fn open_destination(args: DestinationArgs, source: &Source) -> anyhow::Result<Bucket> {

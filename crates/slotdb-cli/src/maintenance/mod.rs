@@ -57,11 +57,11 @@ struct Source {
 pub fn run_maintenance_command(command: MaintenanceCommand) -> anyhow::Result<ExitCode> {
     tokio::runtime::Runtime::new()?.block_on(async {
         match command {
-            MaintenanceCommand::Verify(invocation) => invocation.run(verify::run_verify).await,
-            MaintenanceCommand::Log(invocation) => invocation.run(log::print_log).await,
-            MaintenanceCommand::Backup(invocation) => invocation.run(copy::run_backup).await,
-            MaintenanceCommand::Restore(invocation) => invocation.run(copy::run_restore).await,
-            MaintenanceCommand::Seal(invocation) => invocation.run(seal::run_seal).await,
+            MaintenanceCommand::Verify(invocation) => invocation.run(verify::run_verify, Printer::new).await,
+            MaintenanceCommand::Log(invocation) => invocation.run(log::print_log, Printer::new).await,
+            MaintenanceCommand::Backup(invocation) => invocation.run(copy::run_backup, Printer::for_write).await,
+            MaintenanceCommand::Restore(invocation) => invocation.run(copy::run_restore, Printer::for_write).await,
+            MaintenanceCommand::Seal(invocation) => invocation.run(seal::run_seal, Printer::for_write).await,
         }
     })
 }
@@ -79,13 +79,14 @@ impl<T: clap::Args> Invocation<T> {
     async fn run(
         self,
         command: impl AsyncFnOnce(T, &Source, &mut Printer) -> anyhow::Result<ExitCode>,
+        create_printer: fn(bool) -> Printer,
     ) -> anyhow::Result<ExitCode> {
         let bucket = self.bucket.open_bucket()?;
         let database_id = require_database(&bucket, self.database_id).await?;
         let client = ObjectClient::from_bucket(&bucket);
         let client = if self.regional_only { client.ignore_zonal_buckets() } else { client };
         let source = Source { args: self.bucket, bucket, database_id, client, is_regional_only: self.regional_only };
-        let mut printer = Printer::new(self.json);
+        let mut printer = create_printer(self.json);
         let result = command(self.args, &source, &mut printer).await;
         printer.flush()?;
         result.map_err(|error| match error.downcast_ref() {

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use serde::Serialize;
 use slotdb::Position;
 use slotdb_format::log::DatabaseSeal;
+use slotdb_store::maintenance::{PrefixKind, classify_prefix};
 use slotdb_store::seal_database;
 
 use super::{Source, require_database};
@@ -43,6 +44,11 @@ pub async fn run_seal(args: SealArgs, source: &Source, printer: &mut Printer) ->
 pub(super) async fn confirm_seal(confirmation: &ConfirmationArgs, source: &Source) -> anyhow::Result<()> {
     ensure!(!source.is_regional_only, "a seal must keep every acknowledged write, so it cannot use --regional-only");
     let url = &source.args.bucket;
+    ensure!(
+        classify_prefix(&source.client).await? != PrefixKind::Backup,
+        "{url} holds a backup, which accepts no writes; to retire the database that it was taken from, run \
+         `slotdb seal --bucket LIVE_URL --successor NEW_URL`"
+    );
     let prompt = format!("Seal {url}? It will refuse every read and write, and this cannot be undone.");
     confirmation.require_confirmation(&prompt).await
 }

@@ -13,11 +13,11 @@ const COPY: &str = "s3://test/copy";
 
 fn assert_node_refused(store: &Store, message: &str) {
     let read_objects = || store.list_paths("").iter().map(|path| store.read_object(path)).collect::<Vec<_>>();
-    let objects = read_objects();
+    let (objects, slot_paths) = (read_objects(), store.list_paths("log"));
     let mut node = store.create_command(LIVE, &["bench", "node"]).args(ISOLATION).spawn().unwrap();
     let node_cell = std::cell::RefCell::new(&mut node);
     let has_exited = || node_cell.borrow_mut().try_wait().unwrap().is_some();
-    wait_until("the node exits or leads", || has_exited() || store.list_paths("log").len() > objects.len());
+    wait_until("the node exits or leads", || has_exited() || store.list_paths("log") != slot_paths);
     node.kill().unwrap();
     Output::from(node.wait_with_output().unwrap()).expect_error(message);
     assert_eq!(read_objects(), objects);
@@ -68,6 +68,24 @@ fn a_cut_over_of_a_source_with_another_successor_says_how_to_continue() {
     store.run_command(LIVE, &["seal", "--successor", "s3://test/interrupted"]).expect_exit_code(0);
     store.run_command(LIVE, &["restore", "--to", COPY, "--seal-source"]).expect_error("without --seal-source");
     store.run_command(LIVE, &["restore", "--to", COPY]).expect_exit_code(0);
+}
+
+#[test]
+fn a_backup_and_a_database_of_an_earlier_format_are_not_sealed() {
+    let backup = Store::start();
+    run_client(&backup.start_node(COPY, "100"), &["create-table", "seats"]);
+    backup.run_command(COPY, &["backup", "--to", LIVE]).expect_exit_code(0);
+    let earlier_stores = [1, 2].map(|format_version| {
+        let (store, directory) = (Store::start(), get_fixture_directory(format_version));
+        store.upload_directory(&directory, &directory);
+        (store, "upgrade the nodes first")
+    });
+    for (store, message) in earlier_stores.into_iter().chain([(backup, "holds a backup")]) {
+        let paths = store.list_paths("");
+        store.run_command(LIVE, &["seal", "--no-successor"]).expect_error(message);
+        store.run_command(LIVE, &["restore", "--to", "s3://test/new", "--seal-source"]).expect_error(message);
+        assert_eq!(store.list_paths(""), paths);
+    }
 }
 
 #[test]

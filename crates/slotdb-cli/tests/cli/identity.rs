@@ -10,7 +10,7 @@ use slotdb::{ConnectOptions, Database, Error, RefusalReason, Route, TableOptions
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::stored::abort_list::create_closing_request;
-use slotdb_store::{Bucket, BucketOptions};
+use slotdb_store::{Bucket, BucketOptions, ObjectClient, check_sealable};
 
 use crate::process::{Output, SECRET_ACCESS_KEY, Server, create_command};
 
@@ -223,8 +223,9 @@ async fn a_seal_holds_against_a_paused_leader_and_a_restart_and_is_not_copied() 
     store.run_command(OLD, &["backup", "--to", "s3://test/backup"]).expect_exit_code(0);
     store.run_command("s3://test/backup", &["restore", "--to", NEW]).expect_exit_code(0);
     store.start_node(NEW, ANY_PORT, &[]).run_client(&["put", "seats", "3", "{}", "--if-absent"]).expect_exit_code(0);
-    // A restore copies no slot. A backup that had the source's seal would refuse another successor, as the source does.
-    store.run_command("s3://test/backup", &["seal", "--no-successor"]).expect_exit_code(0);
+    let options = BucketOptions::new("s3://test/backup").with_endpoint(store.0.get_endpoint());
+    let backup = ObjectClient::from_bucket(&Bucket::open(&options.with_credentials("a", "b")).unwrap());
+    assert_eq!(check_sealable(&backup).await.unwrap(), None, "the backup has the source's seal");
 }
 
 #[tokio::test(flavor = "multi_thread")]

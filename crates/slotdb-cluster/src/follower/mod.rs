@@ -275,7 +275,7 @@ impl Follower {
     pub fn run_due_work(
         &mut self,
         now: Instant,
-        (barrier_wait, clock): (Duration, &LogClock),
+        (barrier_wait, may_take_over): (Duration, bool),
         timeouts: &mut Timeouts,
         replica: &mut Replica,
         effects: &mut Effects,
@@ -283,9 +283,7 @@ impl Follower {
         self.adopt_awaited_cursor(replica);
         self.relay.run_due_work(now, timeouts, replica, effects);
         let is_silent = self.update_search(now, timeouts, effects);
-        if !clock.is_provisional()
-            && let Some(plan) = self.find_takeover(now, timeouts, replica, effects)
-        {
+        if may_take_over && let Some(plan) = self.find_takeover(now, timeouts, replica, effects) {
             self.links.announce_takeover(plan.started_below, effects);
             self.relay.set_relay_address(None, effects);
             return Some(plan);

@@ -4,5 +4,6 @@ mod elections;
 mod folds;
 mod resume_record;
 mod script;
+mod seals;
 mod skipped_entries;
 mod upgrades;

@@ -33,7 +33,6 @@ pub(super) async fn list_inbox(client: &ObjectClient) -> Result<Vec<String>, Sto
     let parse_name = |path: &str| InboxName::parse(path.strip_prefix(INBOX_DIRECTORY)?.strip_prefix('/')?);
     let mut paths: Vec<_> =
         client.list_objects(INBOX_DIRECTORY, None).map_ok(|object| object.path).try_collect().await?;
-    paths.retain(|path| parse_name(path).is_some());
     paths.sort_by_cached_key(|path| parse_name(path).map(|name| (name.number, name.node_id)));
     Ok(paths)
 }

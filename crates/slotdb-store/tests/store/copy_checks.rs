@@ -27,6 +27,8 @@ fn create_destination() -> (Arc<dyn ObjectStore>, ObjectClient) {
 async fn create_source() -> (TestDatabase, [String; 3]) {
     let mut database = TestDatabase::create().await;
     database.run_rounds(1).await;
+    // The checkpoint names no epoch, so only a later claim shows the format.
+    database.write_fence().await;
     database.write_batches(2).await;
     let table_path = read_newest(&database.client).await.unwrap().record.engine.tables[0].to_string();
     let slot_path = list_paths(&database.store, "log").await.pop().unwrap();

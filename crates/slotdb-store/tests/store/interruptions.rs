@@ -16,7 +16,7 @@ use slotdb_format::stored::inbox::decode_inbox_object;
 use slotdb_store::maintenance::{
     LogPoint, back_up_database, cut_over_database, extend_backup, restore_database, verify_database,
 };
-use slotdb_store::{ObjectClient, StorageError, read_seal, recover_state, seal_database};
+use slotdb_store::{ObjectClient, StorageError, check_sealable, recover_state, seal_database};
 
 use crate::database::{Rows, TestDatabase, list_paths, recover_rows};
 use crate::interrupting_store::InterruptingStore;
@@ -94,6 +94,8 @@ async fn read_contents(store: &Store) -> (Rows, Vec<String>) {
 async fn create_source() -> TestDatabase {
     let mut database = TestDatabase::create().await;
     database.run_rounds(1).await;
+    // The checkpoint names no epoch, so only a later claim shows the format.
+    database.write_fence().await;
     database.write_batches(2).await;
     write_insert(&database.store, 1).await;
     database
@@ -235,7 +237,7 @@ async fn an_interrupted_seal_changes_nothing_for_its_rerun() {
             let (seal, position): (_, Position) = seal_database(&database.client, &second_seal).await.expect(&case);
             assert_eq!(position, database.cursor.head.position, "{case}");
             first.resume_run().await.transpose().expect(&case);
-            assert_eq!(read_seal(&database.client).await.unwrap(), Some(seal), "{case}");
+            assert_eq!(check_sealable(&database.client).await.unwrap(), Some(seal), "{case}");
             assert_eq!(read_contents(&database.store).await, expected, "{case}");
         }
     }

@@ -6,6 +6,7 @@ mod copy_checks;
 mod counting_store;
 mod database;
 mod erasure;
+mod growing_log;
 mod history;
 mod increment;
 mod interrupting_store;
