@@ -2,6 +2,7 @@
 //!
 //! An event's id is a position up to which every change has been sent, so `Last-Event-ID` resumes
 //! on any node without a gap or a repeat. Changes are read only as fast as the caller accepts them.
+//! A transaction that is larger than one page is still one event, which is written as its pages arrive.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -35,6 +36,8 @@ struct Feed {
     buffered_reservation: Reservation,
     /// The id of the last event. It must stay within the retained history, which can be as short as 5 s.
     sent_position: Position,
+    /// The start of an event has been sent, so nothing but its rest can follow.
+    is_event_open: bool,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -79,12 +82,14 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
         names_tables,
         buffered_reservation: Reservation::default(),
         sent_position: after,
+        is_event_open: false,
         _permit: permit,
     };
     let changes = stream::unfold(Some(feed), async |feed| {
         let mut feed = feed?;
         Some(match feed.read_event().await {
             Ok(event) => (event, Some(feed)),
+            Err(_) if feed.is_event_open => return None,
             Err(error) => (format!("event: error\ndata: {}\n\n", serde_json::json!(error)).into(), None),
         })
     });
@@ -101,31 +106,37 @@ impl Feed {
             self.buffered_reservation = Reservation::default();
         }
         let result = tokio::time::timeout(self.context.keep_alive_interval, self.wait_for_advance()).await;
-        let Some(change_set) = result.unwrap_or(Ok(None))? else {
+        let Some((change_set, is_last_part)) = result.unwrap_or(Ok(None))? else {
             self.sent_position = self.watch.get_resume_position();
-            return Ok(format_progress(self.sent_position));
+            return Ok(if self.is_event_open { Bytes::new() } else { format_progress(self.sent_position) });
         };
         if is_drained {
             let buffered_bytes =
                 self.watch.iter_buffered().map(count_change_bytes).sum::<usize>() + self.watch.get_partial_bytes();
             self.caller.response_budget.reserve_bytes(&mut self.buffered_reservation, buffered_bytes)?;
         }
-        self.sent_position = change_set.position;
+        self.sent_position = self.watch.get_resume_position().min(change_set.position);
         let (mut reservation, change_bytes) = (Reservation::default(), count_change_bytes(&change_set));
         self.caller.response_budget.reserve_bytes(&mut reservation, change_bytes)?;
-        let names_tables = self.names_tables;
-        let event = self.caller.run_json_work(change_bytes, move || format_change(change_set, names_tables)).await?;
-        self.caller.response_budget.track_buffer(event, reservation)
+        let (names_tables, is_first_part) = (self.names_tables, !self.is_event_open);
+        let format_part =
+            move || format_change(JsonChangeSet::new(change_set, names_tables), is_first_part, is_last_part);
+        let part = self.caller.run_json_work(change_bytes, format_part).await?;
+        let part = self.caller.response_budget.track_buffer(part, reservation)?;
+        self.is_event_open = !is_last_part;
+        Ok(part)
     }
 
-    /// Returns the next change set, or `None` once the watch has passed `sent_position` without one.
-    async fn wait_for_advance(&mut self) -> Result<Option<TableChangeSet>, ApiError> {
+    /// Returns the next changes and whether they end their transaction, or `None` once the watch has passed
+    /// `sent_position` without any.
+    async fn wait_for_advance(&mut self) -> Result<Option<(TableChangeSet, bool)>, ApiError> {
         loop {
-            let change_set = self.watch.next_change_set_or_progress().await?;
-            let partial_bytes = self.watch.get_partial_bytes();
-            self.caller.response_budget.reserve_bytes(&mut self.buffered_reservation, partial_bytes)?;
-            if change_set.is_some() || self.watch.get_resume_position() > self.sent_position {
-                return Ok(change_set);
+            if let Some(part) = self.watch.take_partial_changes() {
+                return Ok(Some((part, false)));
+            } else if let Some(change_set) = self.watch.next_change_set_or_progress().await? {
+                return Ok(Some((change_set, true)));
+            } else if self.watch.get_partial_bytes() == 0 && self.watch.get_resume_position() > self.sent_position {
+                return Ok(None);
             }
         }
     }
@@ -135,11 +146,24 @@ fn count_change_bytes(change_set: &TableChangeSet) -> usize {
     change_set.changes.iter().map(TableChange::get_byte_count).sum()
 }
 
-fn format_change(change_set: TableChangeSet, names_tables: bool) -> serde_json::Result<Vec<u8>> {
-    let mut event = format!("id: {}\nevent: change\ndata: ", change_set.position).into_bytes();
-    JsonChangeSet::new(change_set, names_tables).append_to(&mut event)?;
-    event.extend_from_slice(b"\n\n");
-    Ok(event)
+/// An event in several parts has its id last, so that no caller resumes after an event that it got only a part of.
+fn format_change(change_set: JsonChangeSet, is_first_part: bool, is_last_part: bool) -> serde_json::Result<Vec<u8>> {
+    let JsonChangeSet { position, time_ms, changes } = change_set;
+    let id_line = format!("id: {position}\n");
+    let (first_line, last_line) = if is_first_part && is_last_part { (&*id_line, "") } else { ("", &*id_line) };
+    let mut text = Vec::new();
+    if is_first_part {
+        let fields = format!(r#""position":{position},"time_ms":{time_ms},"changes":["#);
+        text.extend_from_slice(format!("{first_line}event: change\ndata: {{{fields}").as_bytes());
+    }
+    for (index, change) in changes.iter().enumerate() {
+        text.extend((index > 0 || !is_first_part).then_some(b','));
+        change.append_to(&mut text)?;
+    }
+    if is_last_part {
+        text.extend_from_slice(format!("]}}\n{last_line}\n").as_bytes());
+    }
+    Ok(text)
 }
 
 fn format_progress(position: Position) -> Bytes {

@@ -95,3 +95,27 @@ async fn a_watch_of_several_tables_has_expiries_and_previous_rows() {
         expect_status(cluster.create_request(0, &format!("GET /v1/watch?tables={tables}")), 400).await;
     }
 }
+
+#[tokio::test]
+async fn a_change_set_larger_than_the_buffers_is_one_event() {
+    const ROW_COUNT: usize = 48;
+    let cluster = Cluster::start_with_options(|options| options.max_buffered_bytes = 24 << 20).await;
+    let mut position = Value::Null;
+    for key in 0..2 * ROW_COUNT {
+        let request = cluster.create_request(0, &format!("PUT /v1/tables/t/rows/{key}")).json(&"x".repeat(500_000));
+        position = expect_status(request, 200).await["position"].take();
+    }
+    let deletion = json!({ "mutations": [{ "op": "delete_range", "table": "t", "prefix": [], "limit": ROW_COUNT }] });
+    let request = cluster.create_request(0, &format!("GET /v1/tables/t/watch?previous=true&after={position}"));
+    let mut positions = Vec::new();
+    for _ in 0..2 {
+        let verdict = expect_status(cluster.create_request(0, "POST /v1/transactions").json(&deletion), 200).await;
+        positions.push(verdict["position"].to_string());
+    }
+    let mut events = Events { response: request.send().await.unwrap(), buffer: String::new() };
+    for (index, position) in positions.into_iter().enumerate() {
+        let (id, change_set) = events.read_change().await.unwrap();
+        let keys = change_set["changes"].as_array().unwrap().iter().map(|change| change["previous"]["key"][0].clone());
+        assert_eq!((id, keys.collect()), (position, Value::from_iter(index * ROW_COUNT..(index + 1) * ROW_COUNT)));
+    }
+}

@@ -204,6 +204,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_limit_on_failures_discards_no_commit() {
+        let mut record = WriterRecord::default();
+        let commit = StoredVerdict { position: Position(1), outcome: StoredOutcome::CommittedWithResults(Vec::new()) };
+        record.insert_verdict(Sequence(0), commit.clone());
+        for number in 1..=(MAX_RETAINED_FAILURE_BYTES >> 20) as u64 {
+            let outcome = StoredOutcome::Invalid("x".repeat(1 << 20));
+            record.insert_verdict(Sequence(number), StoredVerdict { position: Position(number + 1), outcome });
+        }
+        assert!(record.is_discarded(Sequence(1)));
+        assert_eq!(record.verdicts.get(Sequence(0)), Some(commit));
+    }
+
+    #[test]
     fn aborts_of_scattered_ids_fill_a_record_even_after_their_verdicts_expire() {
         let mut record = WriterRecord::default();
         for index in 0..=MAX_UNSETTLED_INTENTS {

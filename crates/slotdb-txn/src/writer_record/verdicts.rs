@@ -38,6 +38,7 @@ struct Item {
     outcome_offset: u32,
     /// 0 for `Committed`.
     outcome_length: u32,
+    is_failure: bool,
 }
 
 impl VerdictList {
@@ -162,7 +163,8 @@ impl Chunk {
             self.outcomes = append_value(&verdict.outcome, std::mem::take(&mut self.outcomes));
         }
         let (outcome_offset, outcome_length) = (offset as u32, (self.outcomes.len() - offset) as u32);
-        let item = Item { sequence, position: verdict.position, outcome_offset, outcome_length };
+        let is_failure = !verdict.outcome.is_committed();
+        let item = Item { sequence, position: verdict.position, outcome_offset, outcome_length, is_failure };
         self.items.insert(index, item);
         item.get_failure_bytes()
     }
@@ -192,7 +194,7 @@ impl Item {
     }
 
     fn get_failure_bytes(&self) -> usize {
-        if self.outcome_length == 0 { 0 } else { self.outcome_length as usize + FAILURE_OVERHEAD_BYTES }
+        if self.is_failure { self.outcome_length as usize + FAILURE_OVERHEAD_BYTES } else { 0 }
     }
 }
 

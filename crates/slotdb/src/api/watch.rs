@@ -64,6 +64,8 @@ pub struct Watch<T = ChangeSet> {
     buffered: VecDeque<T>,
     /// The first changes of the entry after that position, if they did not all fit one response.
     partial: Option<TableChangeSet>,
+    /// An entry's position, and how many of its changes [`Self::take_partial_changes`] has removed from `partial`.
+    taken_changes: (Position, usize),
     /// The read in flight and the process that started it. It outlives a dropped `next_change_set`,
     /// so that a caller with a short timeout neither multiplies reads nor misses their errors.
     pending_read: Option<(ProcessIdentity, BoxFuture<'static, Result<ReadResponse>>)>,
@@ -122,7 +124,14 @@ impl Database {
     fn create_watch<T>(&self, query: Query) -> Watch<T> {
         let timeout = self.timeout.saturating_add(LONG_POLL_DURATION);
         let database = Self { timeout, consistency: Consistency::Local, ..self.clone() };
-        Watch { database, query, buffered: VecDeque::new(), partial: None, pending_read: None }
+        Watch {
+            database,
+            query,
+            buffered: VecDeque::new(),
+            partial: None,
+            taken_changes: (Position(0), 0),
+            pending_read: None,
+        }
     }
 }
 
@@ -169,7 +178,8 @@ impl<T: WatchItem> Watch<T> {
             T::assemble_result(response.result, &mut self.partial).ok_or_else(create_mismatch_error)?.into();
         self.query.advance_watch(response.position);
         if let Query::Watch(watch) = &mut self.query {
-            watch.skipped_count = self.partial.as_ref().map_or(0, |partial| partial.changes.len() as u32);
+            let count_changes = |partial: &TableChangeSet| count_read_changes(partial, self.taken_changes) as u32;
+            watch.skipped_count = self.partial.as_ref().map_or(0, count_changes);
         }
         Ok(())
     }
@@ -185,6 +195,16 @@ impl<T: WatchItem> Watch<T> {
         self.partial.iter().flat_map(|partial| &partial.changes).map(TableChange::get_byte_count).sum()
     }
 
+    /// Removes the changes that have been read of the next transaction, if that is too large for one response.
+    /// Its change set then has only the others, and the resume position stays before it.
+    #[doc(hidden)]
+    pub fn take_partial_changes(&mut self) -> Option<TableChangeSet> {
+        let partial =
+            self.partial.as_mut().filter(|partial| self.buffered.is_empty() && !partial.changes.is_empty())?;
+        self.taken_changes = (partial.position, count_read_changes(partial, self.taken_changes));
+        Some(TableChangeSet { changes: std::mem::take(&mut partial.changes), ..*partial })
+    }
+
     /// The change sets that have been read, and that the next calls return without waiting.
     pub fn iter_buffered(&self) -> impl Iterator<Item = &T> {
         self.buffered.iter()
@@ -194,4 +214,8 @@ impl<T: WatchItem> Watch<T> {
     pub fn into_stream(self) -> impl Stream<Item = Result<T>> + Send {
         futures::stream::unfold(self, |mut watch| async { Some((watch.next_change_set().await, watch)) })
     }
+}
+
+fn count_read_changes(partial: &TableChangeSet, (taken_position, taken_count): (Position, usize)) -> usize {
+    partial.changes.len() + if taken_position == partial.position { taken_count } else { 0 }
 }

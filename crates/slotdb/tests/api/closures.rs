@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use serde_json::json;
 use slotdb::{Error, IndexDefinition, KeyRange, Row, Scan, Value};
-use slotdb_emulator::{Fault, FaultKind};
 
 use crate::cluster::{Cluster, get_integer_keys, parse_json};
 
@@ -87,20 +86,13 @@ async fn update_or_replacement_of_an_absent_row_is_an_error_and_creates_nothing(
 
 #[tokio::test]
 async fn snapshot_with_an_overdue_expiry_waits_for_the_log() -> Result<(), Error> {
-    let cluster = Cluster::start(1).await;
-    let database = cluster.database.with_timeout(Duration::from_secs(2));
-    let ttl = Duration::from_secs(3);
+    let mut cluster = Cluster::start(1).await;
+    let ttl = Duration::from_secs(2);
     assert!(cluster.database.transaction().create_with_ttl("rows", 2, json!({}), ttl).commit().await?.is_committed());
-    cluster.emulator.add_fault(Fault::new(FaultKind::Hold).with_key_substring("/log/0")).unwrap();
-    tokio::time::sleep(ttl + Duration::from_secs(1)).await;
-    let read_hold = async |database: &slotdb::Database| {
-        let transaction = database.begin_transaction();
-        transaction.get("orders", 1).await?;
-        transaction.get("rows", 2).await
-    };
-    let result = read_hold(&database).await;
-    assert!(matches!(result, Err(Error::Refused(_)) | Ok(None)), "{result:?}");
-    cluster.emulator.clear_faults();
-    assert_eq!(read_hold(&cluster.database).await?, None);
+    // Until it takes over, the new node has a state whose log time precedes the expiry.
+    cluster.restart_after(ttl + Duration::from_secs(1)).await;
+    let transaction = cluster.database.begin_transaction();
+    transaction.get("orders", 1).await?;
+    assert_eq!(transaction.get("rows", 2).await?, None);
     Ok(())
 }

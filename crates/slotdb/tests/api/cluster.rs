@@ -42,6 +42,14 @@ impl Cluster {
         connect_to(self.get_addresses()).await
     }
 
+    /// Stops all nodes without a handover, and connects to one that starts after `downtime`.
+    pub async fn restart_after(&mut self, downtime: Duration) {
+        self.nodes.clear();
+        tokio::time::sleep(downtime).await;
+        self.nodes.push(start_node(&self.emulator, |_| {}).await);
+        self.database = self.connect().await;
+    }
+
     /// Stops the leader without a handover, and starts a new node.
     pub async fn replace_leader(&mut self) -> usize {
         let find_leader = async {
