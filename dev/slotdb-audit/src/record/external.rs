@@ -133,7 +133,9 @@ fn add_call(worker_call: WorkerCall, recorder: &Recorder) -> anyhow::Result<()> 
         }
         WorkerResult::Stored => (None, WriteResult::Stored),
         WorkerResult::Refused(message) => (None, WriteResult::NotApplied(message)),
-        WorkerResult::Unknown(intent_id) => (Some(intent_id.parse()?), WriteResult::Unknown),
+        WorkerResult::Unknown(intent_id) => {
+            (Some(intent_id.parse::<slotdb::WriteId>()?.intent_id), WriteResult::Unknown)
+        }
     };
     recorder.add_write(Write { call, operation, intent_id, read_set: Vec::new(), result });
     Ok(())

@@ -137,7 +137,10 @@ impl Caller {
             Ok((status, body)) => {
                 let body: Json = serde_json::from_slice(&body)?;
                 let result = parse_result(status, &body).with_context(|| format!("status {status} with {body}"))?;
-                (body["intent_id"].as_str().map(str::parse).transpose()?, result)
+                (
+                    body["intent_id"].as_str().map(str::parse::<slotdb::WriteId>).transpose()?.map(|id| id.intent_id),
+                    result,
+                )
             }
             Err(error) if error.is_connect() => (None, WriteResult::NotApplied(error.to_string())),
             Err(_) => (None, WriteResult::Unknown),

@@ -112,7 +112,9 @@ fn create_record(write: Write, scheduled_at: UnixMicros, reported: ReportedResul
         "unknown" => WriteResult::Unknown,
         _ => bail!("{write:?} has the unexpected outcome {outcome:?}"),
     };
-    let (timing, intent_id) =
-        (Timing { scheduled_at, started_at, completed_at }, intent_id.map(|text| text.parse()).transpose()?);
+    let (timing, intent_id) = (
+        Timing { scheduled_at, started_at, completed_at },
+        intent_id.map(|text| text.parse::<slotdb::WriteId>()).transpose()?.map(|id| id.intent_id),
+    );
     Ok(WriteRecord { client_index: 0, timing, seen_position: Position(0), write, intent_id, result })
 }
