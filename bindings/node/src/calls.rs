@@ -1,14 +1,12 @@
 //! The requests that the TypeScript layer sends, and their results.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use slotdb::json::{
-    JsonBound, JsonConflict, JsonKey, JsonTransaction, JsonVerdict, deserialize_present, parse_value_fields,
+    JsonBound, JsonConflict, JsonKey, JsonMembers, JsonText, JsonTransaction, JsonVerdict, deserialize_present,
+    parse_update_fields, parse_value_fields,
 };
-use slotdb::model::FieldUpdate;
 use slotdb::{
     Check, Consistency, Database, IndexDefinition, InvalidInput, Key, Lookup, Position, ReadWriteTransaction, Result,
     Route, Row, Scan, TableOptions, Timestamp, Value, create_key_range,
@@ -129,7 +127,7 @@ impl TransactionRead {
 pub enum TransactionWrite {
     Put(RowWrite, Option<u64>),
     Replace(RowWrite),
-    Update { table: String, key: JsonKey, set: BTreeMap<String, Box<RawValue>>, remove: Option<Vec<String>> },
+    Update { table: String, key: JsonKey, set: JsonMembers, remove: Option<Vec<String>> },
     Delete(String, JsonKey),
     Increment { table: String, key: JsonKey, path: String, delta: i64, floor: Option<i64>, ceiling: Option<i64> },
 }
@@ -149,10 +147,7 @@ impl TransactionWrite {
                 transaction.replace(&table, key, value)
             }
             Self::Update { table, key, set, remove } => {
-                let sets =
-                    set.into_iter().map(|(path, json)| FieldUpdate { path, value: Some(json.to_string().into()) });
-                let removals = remove.into_iter().flatten().map(|path| FieldUpdate { path, value: None });
-                transaction.update(&table, key.0, sets.chain(removals).collect())
+                transaction.update(&table, key.0, parse_update_fields(Some(set), remove)?)
             }
             Self::Increment { table, key, path, delta, floor, ceiling } => {
                 transaction.increment_within(&table, key.0, &path, delta, floor, ceiling)
@@ -167,7 +162,7 @@ pub struct RowWrite {
     table: String,
     key: JsonKey,
     #[serde(default, deserialize_with = "deserialize_present")]
-    value: Option<Box<RawValue>>,
+    value: Option<JsonText>,
     value_base64: Option<String>,
     /// The exact JSON text of a row that was read before its fold.
     unfolded_text: Option<String>,

@@ -97,6 +97,7 @@ const commitSteps = async (database, table, call) => {
   for (const [method, key, ...values] of call.steps) {
     if (method === "check_unchanged") builder.checkUnchanged(table, key, await database.get(table, key));
     else if (method === "update") builder.update(table, key, { [values[0]]: values[1] });
+    else if (method === "update_fields") builder.update(table, key, Object.fromEntries(values[0]));
     else if (method === "increment")
       builder.increment(table, key, values[0], values[1], { floor: values[2], ceiling: values[3] });
     else

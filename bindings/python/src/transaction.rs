@@ -9,8 +9,8 @@ use slotdb::model::{FieldUpdate, MutationKind};
 use slotdb::{Allocation, Check, Condition, Lookup, Position, Row, Value};
 
 use crate::arguments::{
-    parse_bounds, parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_ranges, parse_scan,
-    parse_signed, parse_unsigned, parse_value,
+    create_input_error, parse_bounds, parse_comparison, parse_key, parse_keys, parse_optional_duration, parse_ranges,
+    parse_scan, parse_signed, parse_unsigned, parse_value,
 };
 use crate::encoder::encode_json;
 use crate::objects::FractionType;
@@ -243,9 +243,10 @@ fn parse_increment(
 }
 
 fn parse_updates(fields: Vec<(String, Any<'_>)>, removed: Vec<String>) -> PyResult<Vec<FieldUpdate>> {
-    let sets = fields.into_iter().map(|(path, value)| {
+    let texts = fields.into_iter().map(|(path, value)| {
         let text = encode_json(format_args!("fields[{path:?}]"), &value)?;
-        Ok(FieldUpdate { path, value: Some(text.into()) })
+        Ok((path, text.into()))
     });
-    sets.chain(removed.into_iter().map(|path| Ok(FieldUpdate { path, value: None }))).collect()
+    slotdb::create_field_updates(texts.collect::<PyResult<Vec<_>>>()?, removed)
+        .map_err(|error| create_input_error(error.0))
 }

@@ -122,6 +122,8 @@ def commit_steps(database: slotdb.Database, table: str, call: dict[str, Any]) ->
             builder.check_unchanged(table, key, database.get(table, key))
         elif method == "update":
             builder.update(table, key, {arguments[0]: arguments[1]})
+        elif method == "update_fields":
+            builder.update(table, key, dict(arguments[0]))
         elif method == "increment":
             builder.increment(table, key, arguments[0], arguments[1], floor=arguments[2], ceiling=arguments[3])
         else:

@@ -11,7 +11,7 @@ mod value;
 pub use api::{
     Conflicts, CursorPage, Database, DuplicateGroup, IndexDefinition, IndexViolations, InsertReceipt, KeyVerdict,
     KeyedRun, Lookup, Page, Pages, ReadWriteTransaction, Scan, TransactionBuilder, Verdict, Watch, WatchItem,
-    WatchOptions, WriteReport, create_deleted_range, create_key_range,
+    WatchOptions, WriteReport, create_deleted_range, create_field_updates, create_key_range,
 };
 pub use runtime::ConnectOptions;
 #[cfg(feature = "host")]

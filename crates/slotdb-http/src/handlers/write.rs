@@ -9,9 +9,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use serde_json::json;
-use serde_json::value::RawValue;
 use slotdb::json::{
-    JsonKey, JsonTransaction, JsonVerdict, deserialize_present, estimate_row_bytes, parse_value_fields,
+    JsonKey, JsonText, JsonTransaction, JsonVerdict, deserialize_present, estimate_row_bytes, parse_value_fields,
 };
 use slotdb::model::{MutationKind, Outcome};
 use slotdb::{FailureReason, Position, Route, TransactionBuilder, Value, Verdict};
@@ -25,7 +24,7 @@ use crate::error::ApiError;
 struct InsertBody {
     key: JsonKey,
     #[serde(default, deserialize_with = "deserialize_present")]
-    value: Option<Box<RawValue>>,
+    value: Option<JsonText>,
     value_base64: Option<String>,
 }
 

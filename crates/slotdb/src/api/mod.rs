@@ -12,6 +12,7 @@ mod scan;
 mod schema;
 mod serializable;
 mod transaction;
+mod update;
 mod watch;
 mod write;
 
@@ -26,6 +27,7 @@ pub use schema::IndexDefinition;
 pub use serializable::ReadWriteTransaction;
 use slotdb_format::time::convert_to_ms;
 pub use transaction::TransactionBuilder;
+pub use update::create_field_updates;
 pub use watch::{Watch, WatchItem, WatchOptions};
 pub use write::{InsertReceipt, Verdict, WriteReport};
 

@@ -5,11 +5,11 @@ use std::str::FromStr;
 
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
-use serde_json::value::RawValue;
 use serde_json::{Value as Json, json};
 
-use super::{decode_base64, encode_base64};
+use super::{JsonText, decode_base64, encode_base64};
 use crate::model::KeyPartRef;
+use crate::value::text::parse_tree;
 use crate::{Decimal, InvalidInput, Key, KeyPart};
 
 const JSON_ARGUMENT_STARTS: [char; 3] = ['[', '"', '{'];
@@ -25,9 +25,7 @@ impl Serialize for JsonKey {
                 KeyPartRef::Bytes(bytes) => parts.serialize_element(&json!({ "base64": encode_base64(&bytes) })),
                 KeyPartRef::String(text) => parts.serialize_element(&text),
                 KeyPartRef::Integer(integer) => parts.serialize_element(&integer),
-                KeyPartRef::Decimal(decimal) => {
-                    parts.serialize_element(&RawValue::from_string(decimal.to_string()).map_err(ser::Error::custom)?)
-                }
+                KeyPartRef::Decimal(decimal) => parts.serialize_element(&JsonText(decimal.to_string())),
                 KeyPartRef::Boolean(boolean) => parts.serialize_element(&boolean),
             }?;
         }
@@ -37,7 +35,8 @@ impl Serialize for JsonKey {
 
 impl<'de> Deserialize<'de> for JsonKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::try_from(Json::deserialize(deserializer)?).map_err(de::Error::custom)
+        let text = <JsonText>::deserialize(deserializer)?;
+        Self::try_from(parse_tree(text.0.as_bytes()).map_err(de::Error::custom)?).map_err(de::Error::custom)
     }
 }
 
@@ -60,7 +59,7 @@ impl FromStr for JsonKey {
 
     fn from_str(text: &str) -> Result<Self, InvalidInput> {
         if text.starts_with(JSON_ARGUMENT_STARTS) {
-            let json = serde_json::from_str::<Json>(text);
+            let json = parse_tree(text.as_bytes());
             return json.map_err(|error| InvalidInput::new(format!("the key is not valid JSON: {error}")))?.try_into();
         }
         let integer = text.parse::<i64>().ok().filter(|integer| integer.to_string() == text);
@@ -85,8 +84,9 @@ impl JsonBound {
 
 impl<'de> Deserialize<'de> for JsonBound {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let json = Box::<RawValue>::deserialize(deserializer)?;
-        let parts = serde_json::from_str::<Vec<&RawValue>>(json.get()).unwrap_or_else(|_| vec![&json]);
+        let json = <JsonText>::deserialize(deserializer)?;
+        let parts =
+            serde_json::from_str::<Vec<JsonText<&str>>>(json.get()).unwrap_or_else(|_| vec![JsonText(json.get())]);
         let parts = parts.into_iter().map(|part| parse_bound_part(part.get())).collect::<Result<Vec<_>, _>>();
         Ok(Self { key: Key::from_parts(parts.map_err(de::Error::custom)?), unquoted_number: None })
     }
@@ -108,7 +108,7 @@ fn parse_bound_part(json: &str) -> Result<KeyPart, InvalidInput> {
     if json.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
         return json.parse::<Decimal>().map(KeyPart::from);
     }
-    parse_part(serde_json::from_str(json).map_err(|error| InvalidInput::new(error.to_string()))?)
+    parse_part(parse_tree(json.as_bytes()).map_err(|error| InvalidInput::new(error.to_string()))?)
 }
 
 fn parse_part(part: Json) -> Result<KeyPart, InvalidInput> {

@@ -15,7 +15,7 @@ pub use allocation::JsonMutationResult;
 pub use key::{JsonBound, JsonKey};
 pub use page::{JsonPage, write_page_fields};
 pub use results::{JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict, estimate_row_bytes};
-pub use transaction::{JsonTransaction, deserialize_present, parse_value_fields};
+pub use transaction::{JsonTransaction, deserialize_present, parse_update_fields, parse_value_fields};
 pub use watch::{JsonChange, JsonChangeSet, JsonWatchRanges};
 pub use writer::{JsonObject, ObjectWriter, append_array, append_object};
 
@@ -24,6 +24,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use crate::InvalidInput;
 pub use crate::api::cursor::{decode_range_token, encode_range_token};
 pub use crate::value::numbers::{NumberToken, find_long_numbers};
+pub use crate::value::text::{JsonMembers, JsonText};
 
 fn encode_base64(bytes: &[u8]) -> String {
     BASE64_STANDARD.encode(bytes)

@@ -4,10 +4,9 @@ use std::borrow::Cow;
 
 use serde::ser::Error;
 use serde::{Serialize, Serializer};
-use serde_json::value::RawValue;
 
 use super::writer::serialize_object;
-use super::{JsonKey, JsonMutationResult, JsonObject, ObjectWriter, encode_base64};
+use super::{JsonKey, JsonMutationResult, JsonObject, JsonText, ObjectWriter, encode_base64};
 use crate::model::Name;
 use crate::{Conflict, FailedCheck, FailureReason, KeyVerdict, Outcome, Position, Row, Value, Verdict};
 
@@ -46,7 +45,7 @@ impl JsonObject for JsonValue {
 impl Serialize for JsonValue {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (name, text) = self.get_field();
-        serializer.collect_map([(name, serde_json::from_slice::<&RawValue>(&text).map_err(Error::custom)?)])
+        serializer.collect_map([(name, serde_json::from_slice::<JsonText<&str>>(&text).map_err(Error::custom)?)])
     }
 }
 

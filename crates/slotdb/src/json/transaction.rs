@@ -3,18 +3,15 @@
 //! An unknown field, or one that does not apply to its check or mutation, is an error: ignoring a
 //! misspelled condition would commit a write that the caller meant to guard.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer};
-use serde_json::value::RawValue;
 
 use super::allocation::{JsonRange, parse_ranges};
-use super::{JsonKey, decode_base64, decode_range_token};
+use super::{JsonKey, JsonMembers, JsonText, decode_base64, decode_range_token};
 use crate::model::{FieldUpdate, MutationKind, Name, RangeDeletion};
 use crate::{
     Allocation, Check, Comparison, Condition, Database, InvalidInput, Key, Position, TransactionBuilder, Value,
-    create_deleted_range,
+    create_deleted_range, create_field_updates,
 };
 
 #[derive(Debug, Deserialize)]
@@ -61,7 +58,7 @@ struct JsonCheck {
     version: Option<Position>,
     path: Option<String>,
     #[serde(default, deserialize_with = "deserialize_present")]
-    value: Option<Box<RawValue>>,
+    value: Option<JsonText>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -109,10 +106,10 @@ struct JsonMutation {
     table: Name,
     key: Option<JsonKey>,
     #[serde(default, deserialize_with = "deserialize_present")]
-    value: Option<Box<RawValue>>,
+    value: Option<JsonText>,
     value_base64: Option<String>,
     ttl_ms: Option<u64>,
-    set: Option<BTreeMap<String, Box<RawValue>>>,
+    set: Option<JsonMembers>,
     remove: Option<Vec<String>>,
     path: Option<String>,
     delta: Option<i64>,
@@ -129,6 +126,7 @@ struct JsonMutation {
     #[serde(default, deserialize_with = "deserialize_present")]
     limit: Option<u32>,
     ranges: Option<Vec<JsonRange>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
     count: Option<u32>,
     adjacent: Option<bool>,
 }
@@ -165,13 +163,7 @@ impl JsonMutation {
                     limit: self.limit.take(),
                 }))
             }
-            MutationName::Update => {
-                let sets = self.set.take().into_iter().flatten().map(|(path, value)| (path, Some(value)));
-                let removals = self.remove.take().into_iter().flatten().map(|path| (path, None));
-                let updates =
-                    sets.chain(removals).map(|(path, value)| FieldUpdate { path, value: value.map(convert_to_bytes) });
-                MutationKind::Update(updates.collect())
-            }
+            MutationName::Update => MutationKind::Update(parse_update_fields(self.set.take(), self.remove.take())?),
             MutationName::Increment => MutationKind::Increment {
                 path: take_field(&mut self.path, "path")?,
                 delta: take_field(&mut self.delta, "delta")?,
@@ -213,12 +205,21 @@ impl JsonMutation {
 }
 
 /// Converts the fields `value` and `value_base64`, exactly one of which must be present.
-pub fn parse_value_fields(value: Option<Box<RawValue>>, value_base64: Option<String>) -> Result<Value, InvalidInput> {
+pub fn parse_value_fields(value: Option<JsonText>, value_base64: Option<String>) -> Result<Value, InvalidInput> {
     match (value, value_base64) {
         (Some(json), None) => Ok(Value::Json(convert_to_bytes(json))),
         (None, Some(text)) => decode_base64(&text).map(Value::from),
         _ => Err(InvalidInput::new("exactly one of the fields value and value_base64 is required")),
     }
+}
+
+/// Converts the fields `set` and `remove` of an update.
+pub fn parse_update_fields(
+    set: Option<JsonMembers>,
+    remove: Option<Vec<String>>,
+) -> Result<Vec<FieldUpdate>, InvalidInput> {
+    let fields = set.into_iter().flat_map(|members| members.0).map(|(path, json)| (path, convert_to_bytes(json)));
+    create_field_updates(fields, remove.into_iter().flatten())
 }
 
 /// For `deserialize_with` on a field with a default, so that `null` differs from an absent field.
@@ -228,8 +229,8 @@ pub fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     Deserialize::deserialize(deserializer).map(Some)
 }
 
-fn convert_to_bytes(json: Box<RawValue>) -> Bytes {
-    String::from(Box::<str>::from(json)).into()
+fn convert_to_bytes(json: JsonText) -> Bytes {
+    json.0.into()
 }
 
 fn take_field<T>(field: &mut Option<T>, name: &str) -> Result<T, InvalidInput> {

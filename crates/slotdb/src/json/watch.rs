@@ -3,9 +3,8 @@
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, de};
-use serde_json::value::RawValue;
 
-use super::{JsonKey, JsonObject, JsonRow, JsonValue, ObjectWriter, append_array, deserialize_present};
+use super::{JsonKey, JsonObject, JsonRow, JsonText, JsonValue, ObjectWriter, append_array, deserialize_present};
 use crate::model::Name;
 use crate::{InvalidInput, KeyRange, Position, TableChangeKind, TableChangeSet, WatchOptions, create_key_range};
 
@@ -27,7 +26,7 @@ struct TableRange {
 
 impl<'de> Deserialize<'de> for JsonWatchRanges {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let add_range = |options: WatchOptions, json: Box<RawValue>| {
+        let add_range = |options: WatchOptions, json: JsonText| {
             if json.get().starts_with('"') {
                 return Ok(options.table(&serde_json::from_str::<Name>(json.get())?, KeyRange::all()));
             }

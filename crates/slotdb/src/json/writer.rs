@@ -4,7 +4,8 @@
 use serde::ser::Error as _;
 use serde::{Serialize, Serializer};
 use serde_json::Result;
-use serde_json::value::RawValue;
+
+use super::JsonText;
 
 /// A result whose values come from a node.
 pub trait JsonObject {
@@ -52,7 +53,7 @@ pub(super) fn serialize_object<S: Serializer>(
     serializer: S,
 ) -> std::result::Result<S::Ok, S::Error> {
     let mut text = Vec::new();
-    let raw_value = object.append_to(&mut text).and_then(|()| serde_json::from_slice::<&RawValue>(&text));
+    let raw_value = object.append_to(&mut text).and_then(|()| serde_json::from_slice::<JsonText<&str>>(&text));
     raw_value.map_err(S::Error::custom)?.serialize(serializer)
 }
 

@@ -2,25 +2,25 @@
 
 mod finite;
 pub(crate) mod numbers;
+pub(crate) mod text;
 
-use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde_json::ser::{Formatter, Serializer};
-use serde_json::value::RawValue;
 
+use self::text::{JsonMembers, JsonText, parse_tree};
 use crate::{InvalidInput, Result, Value};
 
 /// Encodes `value` as a JSON row value. NaN and infinity, which `serde_json` writes as `null`, are invalid input.
-/// A [`RawValue`] keeps its text, and so any number of digits.
+/// A [`serde_json::value::RawValue`] keeps its text, and so any number of digits.
 pub fn encode_json(value: &impl Serialize) -> Result<Value> {
     Ok(Value::Json(encode_text("value", value)?))
 }
 
 /// Decodes a JSON row value. A number that [`serde_json::Value`] would round is invalid input: deserialize such a
-/// row from [`Value::as_bytes`] into a type that has a [`RawValue`] for that field.
+/// row from [`Value::as_bytes`] into a type that has a `RawValue` for that field.
 pub fn decode_json(value: &Value) -> Result<serde_json::Value> {
     let Value::Json(text) = value else { return Err(InvalidInput::new("the value is bytes, not JSON").into()) };
     let create_error = |error| InvalidInput(format!("the value cannot be decoded as JSON: {error}"));
@@ -28,7 +28,7 @@ pub fn decode_json(value: &Value) -> Result<serde_json::Value> {
         let (path, number) = locate_rounded_number(serde_json::from_slice(text).map_err(create_error)?);
         return Err(InvalidInput(format!("value{path} is {number}, which serde_json::Value would round")).into());
     }
-    Ok(serde_json::from_slice(text).map_err(create_error)?)
+    Ok(parse_tree(text).map_err(create_error)?)
 }
 
 /// The JSON text of `value`. An error's path starts with `parameter`.
@@ -63,15 +63,15 @@ fn has_rounded_number(json: &[u8]) -> bool {
 }
 
 /// The path and the text of a number in `json` for which [`has_rounded_number`] holds.
-fn locate_rounded_number(mut json: &RawValue) -> (String, &str) {
+fn locate_rounded_number(mut json: JsonText<&str>) -> (String, &str) {
     let mut path = String::new();
     loop {
-        let elements = serde_json::from_str::<Vec<&RawValue>>(json.get()).unwrap_or_default();
-        let members = serde_json::from_str::<BTreeMap<String, &RawValue>>(json.get()).unwrap_or_default();
+        let elements = serde_json::from_str::<Vec<JsonText<&str>>>(json.0).unwrap_or_default();
+        let members = serde_json::from_str::<JsonMembers<&str>>(json.0).map_or(Vec::new(), |members| members.0);
         let elements = elements.into_iter().enumerate().map(|(index, child)| (format!("[{index}]"), child));
         let mut children = elements.chain(members.into_iter().map(|(name, child)| (format!("[{name:?}]"), child)));
         let Some((segment, child)) = children.find(|(_, child)| has_rounded_number(child.get().as_bytes())) else {
-            return (path, json.get());
+            return (path, json.0);
         };
         path.push_str(&segment);
         json = child;

@@ -16,7 +16,8 @@ use crate::cluster::Cluster;
 async fn every_case_gives_the_expected_results() {
     let cluster = Cluster::start(2).await;
     let database = cluster.database.with_route(Route::Direct);
-    let cases: Json = serde_json::from_str(include_str!("../../../../bindings/conformance/cases.json")).unwrap();
+    let cases = Value::Json(include_str!("../../../../bindings/conformance/cases.json").into());
+    let cases = slotdb::decode_json(&cases).unwrap();
     for (table, calls) in cases.as_object().unwrap() {
         let start = database.create_table(table, TableOptions { direct: true }).await.unwrap();
         let mut cursor = None;
@@ -207,6 +208,12 @@ async fn commit_steps(database: &Database, table: &str, call: &Json) -> Result<V
             "put" => builder.put(table, key, parse_value(&step[2])),
             "delete" => builder.delete(table, key),
             "update" => builder.set_field(table, key, get_text(&step[2]), step[3].clone()),
+            "update_fields" => {
+                let fields = step[2].as_array().unwrap().iter();
+                let fields = fields.map(|pair| (get_text(&pair[0]).to_owned(), pair[1].to_string().into()));
+                let updates = slotdb::create_field_updates(fields, [])?;
+                builder.add_mutation(table, key, slotdb::model::MutationKind::Update(updates))
+            }
             "increment" => {
                 let (delta, floor, ceiling) = (step[3].as_i64().unwrap(), step[4].as_i64(), step[5].as_i64());
                 builder.increment_within(table, key, get_text(&step[2]), delta, floor, ceiling)
@@ -237,8 +244,10 @@ fn parse_value(json: &Json) -> Value {
 }
 
 fn format_value(value: &Value) -> Json {
-    let fields = json!(JsonValue(value.clone()));
-    fields.get("value").cloned().unwrap_or_else(|| json!({"base64": fields["value_base64"]}))
+    match value {
+        Value::Json(_) => slotdb::decode_json(value).unwrap(),
+        Value::Bytes(_) => json!({"base64": json!(JsonValue(value.clone()))["value_base64"]}),
+    }
 }
 
 fn format_keys(rows: Vec<Row>) -> Json {

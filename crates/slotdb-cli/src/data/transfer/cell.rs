@@ -1,9 +1,9 @@
 //! Converts one CSV cell to JSON or to a key part. Digits are copied, never rounded.
 
 use anyhow::{Context, anyhow, bail, ensure};
-use serde_json::value::RawValue;
 use slotdb::Key;
 use slotdb::json::JsonKey;
+use slotdb::json::JsonText;
 
 use super::notation::{is_formula, is_json_container, unescape_text};
 use super::number::{parse_number, remove_number_format};
@@ -108,7 +108,7 @@ impl CellRules {
             (CellType::Number, text) => json.extend_from_slice(self.normalize_number(text)?.as_bytes()),
             (CellType::Boolean, text) => serde_json::to_writer(json, &parse_boolean(text)?)?,
             (CellType::Json, text) => {
-                let value = serde_json::from_str::<&RawValue>(text);
+                let value = serde_json::from_str::<JsonText<&str>>(text);
                 let value = value.with_context(|| format!("{} is not valid JSON", quote_cell(text)))?;
                 self.check_backslashes(cell)?;
                 json.extend_from_slice(value.get().as_bytes());

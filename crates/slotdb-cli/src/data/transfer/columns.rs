@@ -1,13 +1,9 @@
 //! Writes rows as CSV with a column for each key part and each top-level field.
 
 use std::collections::{HashMap, HashSet};
-use std::fmt;
 
 use anyhow::{Context, bail, ensure};
-use serde::Deserializer;
-use serde::de::{MapAccess, Visitor};
-use serde_json::value::RawValue;
-use slotdb::json::JsonKey;
+use slotdb::json::{JsonKey, JsonMembers, JsonText};
 use slotdb::{Pages, Position, Row, Value};
 
 use super::notation::{escape_text, format_header, quote_text};
@@ -71,10 +67,11 @@ impl ColumnArgs {
     }
 
     fn format_cells(&self, row: &Row, field_names: &[&String]) -> anyhow::Result<Vec<String>> {
-        let fields: HashMap<String, &RawValue> = parse_fields(row)?.into_iter().collect();
+        let fields: HashMap<String, JsonText<&str>> = parse_fields(row)?.into_iter().collect();
         let mut cells = Vec::new();
         if !self.key_names.is_empty() {
-            let parts: Vec<Box<RawValue>> = serde_json::from_str(&serde_json::to_string(&JsonKey(row.key.clone()))?)?;
+            let key_text = serde_json::to_string(&JsonKey(row.key.clone()))?;
+            let parts: Vec<JsonText<&str>> = serde_json::from_str(&key_text)?;
             let (part_count, name_count) = (parts.len(), self.key_names.len());
             ensure!(part_count == name_count, "the key has {part_count} parts, but --key names {name_count}");
             for (name, part) in self.key_names.iter().zip(parts) {
@@ -82,8 +79,9 @@ impl ColumnArgs {
                 if let Some(field) = fields.get(name) {
                     ensure!(
                         self.format_cell(field)? == cell,
-                        "the field {name:?} is {:.80}, but the key part is {part}; give the part another name in --key",
-                        field.get()
+                        "the field {name:?} is {:.80}, but the key part is {}; give the part another name in --key",
+                        field.get(),
+                        part.get()
                     );
                 }
                 cells.push(cell);
@@ -95,7 +93,7 @@ impl ColumnArgs {
         Ok(cells)
     }
 
-    fn format_cell(&self, json: &RawValue) -> anyhow::Result<String> {
+    fn format_cell(&self, json: &JsonText<&str>) -> anyhow::Result<String> {
         Ok(match json.get() {
             "null" => String::new(),
             text if text.starts_with('"') => {
@@ -118,25 +116,11 @@ fn append_record(text: &mut String, cells: &[String]) {
 }
 
 /// The top-level fields of the row's value, in their stored order.
-fn parse_fields(row: &Row) -> anyhow::Result<Vec<(String, &RawValue)>> {
+fn parse_fields(row: &Row) -> anyhow::Result<Vec<(String, JsonText<&str>)>> {
     match &row.value {
         Value::Json(json) if json.trim_ascii_start().starts_with(b"{") => {
-            Ok(serde_json::Deserializer::from_slice(json).deserialize_map(FieldsVisitor)?)
+            Ok(serde_json::from_slice::<JsonMembers<&str>>(json)?.0)
         }
         _ => bail!("the value is not a JSON object, so it has no columns; export without --key and --columns"),
-    }
-}
-
-struct FieldsVisitor;
-
-impl<'a> Visitor<'a> for FieldsVisitor {
-    type Value = Vec<(String, &'a RawValue)>;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a JSON object")
-    }
-
-    fn visit_map<A: MapAccess<'a>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        std::iter::from_fn(|| map.next_entry().transpose()).collect()
     }
 }

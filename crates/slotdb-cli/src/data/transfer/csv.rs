@@ -6,7 +6,6 @@
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use serde_json::value::RawValue;
 use slotdb::json::{JsonKey, parse_value_fields};
 use slotdb::{Key, Value};
 
@@ -294,7 +293,7 @@ impl Layout {
             Some(cell.text.trim()).filter(|text| cell.form != CellForm::Null && !text.is_empty())
         });
         let key: JsonKey = key.context("the key is empty")?.parse()?;
-        let value = value.map(|text| RawValue::from_string(text.to_owned())).transpose();
+        let value = value.map(serde_json::from_str).transpose();
         let value = value.context("the column value must hold JSON; for a file of plain records, pass --key COLUMN")?;
         // Empty bytes are exported as padding alone, because an empty cell means an absent field.
         let value = parse_value_fields(

@@ -8,8 +8,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use serde_json::value::RawValue;
-use slotdb::json::{JsonKey, deserialize_present, parse_value_fields};
+use slotdb::json::{JsonKey, JsonText, deserialize_present, parse_value_fields};
 use slotdb::{Key, Value};
 
 use super::cell::quote_cell;
@@ -22,7 +21,7 @@ use super::row::{RowConsumer, SourceRow, read_line};
 struct ExportedRow {
     key: JsonKey,
     #[serde(default, deserialize_with = "deserialize_present")]
-    value: Option<Box<RawValue>>,
+    value: Option<JsonText>,
     value_base64: Option<String>,
     expires_at_ms: Option<u64>,
     /// `slotdb scan --json` prints it. An imported row gets a new version.
@@ -62,7 +61,7 @@ fn parse_line(line_number: u64, line: &[u8], key_fields: &[String]) -> anyhow::R
         let value = parse_value_fields(row.value, row.value_base64)?;
         return Ok(SourceRow { line_number, key: row.key.0, value, expires_at_ms: row.expires_at_ms });
     }
-    let fields: BTreeMap<FieldName<'_>, &RawValue> =
+    let fields: BTreeMap<FieldName<'_>, JsonText<&str>> =
         serde_json::from_str(line).map_err(|error| convert_error(&error, line))?;
     let mut encoded_key = Vec::new();
     for name in key_fields {

@@ -9,7 +9,7 @@
 
 use std::borrow::Cow;
 
-use serde_json::value::RawValue;
+use slotdb::json::JsonText;
 
 /// Some spreadsheets also evaluate the full-width forms.
 const FORMULA_STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
@@ -19,14 +19,14 @@ pub fn is_formula(text: &str) -> bool {
 }
 
 pub fn is_json_container(text: &str) -> bool {
-    text.starts_with(['[', '{']) && serde_json::from_str::<&RawValue>(text).is_ok()
+    text.starts_with(['[', '{']) && serde_json::from_str::<JsonText<&str>>(text).is_ok()
 }
 
 /// A JSON number or boolean.
 pub fn is_json_scalar(text: &str) -> bool {
     let has_number_bounds = text.starts_with(|first: char| first == '-' || first.is_ascii_digit())
         && text.ends_with(|last: char| last.is_ascii_digit());
-    matches!(text, "true" | "false") || (has_number_bounds && serde_json::from_str::<&RawValue>(text).is_ok())
+    matches!(text, "true" | "false") || (has_number_bounds && serde_json::from_str::<JsonText<&str>>(text).is_ok())
 }
 
 /// Leading apostrophes are ignored, so that text that looks escaped is escaped again.
