@@ -150,6 +150,8 @@ export interface KeyVerdict {
   readonly failedCheck: FailedCheck | null;
   /** One for each increment and allocation of a commit, or none once it has left the history. */
   readonly results: MutationResult[];
+  /** The commit had results, which a purge, a restore or the retention has since removed. */
+  readonly resultsLost: boolean;
   /** The first integer result: the value after an increment, or the number of rows that `deleteRange` removed. */
   readonly counter: number | bigint | null;
   /** The keys of the first allocation. */

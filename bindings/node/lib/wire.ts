@@ -42,6 +42,7 @@ export interface WireRow extends WireValue {
 export interface WireVerdict extends Pick<Verdict, "outcome" | "position"> {
   intent_id: string;
   results?: (number | bigint | WireKey[])[];
+  results_lost?: true;
   failed_check?: {
     table: string;
     key: WireKey;
@@ -243,6 +244,7 @@ export function decodeKeyVerdict({
   position,
   failed_check: check,
   results: encoded,
+  results_lost,
 }: WireVerdict): KeyVerdict {
   const failedCheck = check
     ? { path: null, index: null, ...check, key: decodeKey(check.key), row: check.row && decodeRow(check.row) }
@@ -250,7 +252,16 @@ export function decodeKeyVerdict({
   const results = encoded?.map((result) => (Array.isArray(result) ? result.map(decodeKey) : result)) ?? [];
   const counter = results.find((result) => typeof result !== "object") ?? null;
   const allocatedKeys = results.find((result) => typeof result === "object") ?? null;
-  return { position, outcome, committed: outcome === "committed", failedCheck, results, counter, allocatedKeys };
+  return {
+    position,
+    outcome,
+    committed: outcome === "committed",
+    failedCheck,
+    results,
+    resultsLost: results_lost ?? false,
+    counter,
+    allocatedKeys,
+  };
 }
 
 /** Each part has consecutive changes of one transaction. */

@@ -8,8 +8,8 @@ use slotdb::json::{
     parse_update_fields, parse_value_fields,
 };
 use slotdb::{
-    Check, Consistency, Database, IndexDefinition, InvalidInput, Key, Lookup, Position, ReadWriteTransaction, Result,
-    Route, Row, Scan, TableOptions, Timestamp, Value, create_key_range,
+    Check, Consistency, Database, IndexDefinition, Key, Lookup, Position, ReadWriteTransaction, Result, Route, Row,
+    Scan, TableOptions, Timestamp, Value, create_key_range,
 };
 
 use crate::rows::encode_rows;

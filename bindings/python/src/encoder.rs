@@ -11,6 +11,7 @@ use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple, PyT
 use slotdb::limits::MAX_JSON_DEPTH;
 
 use crate::arguments::{create_input_error, get_type_name};
+use crate::calls::call_python;
 use crate::imports::get_imports;
 use crate::objects::get_decimal_class;
 
@@ -134,7 +135,7 @@ pub fn convert_to_text(value: &Any<'_>) -> PyResult<Option<String>> {
 }
 
 fn try_convert_to_text(value: &Any<'_>) -> Result<Option<String>, Box<Refusal>> {
-    let result = get_imports(value.py())?.convert_to_text.bind(value.py()).call1((value,))?;
+    let result = call_python(get_imports(value.py())?.convert_to_text.bind(value.py()), (value,))?;
     if result.is_instance_of::<PyValueError>() {
         return Err(create_refusal(result.str()?));
     }

@@ -10,9 +10,9 @@ use std::task::Waker;
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use pyo3::types::IntoPyDict;
 use slotdb::host::{ProcessIdentity, ReadyQueue};
 
+use crate::calls::call_python;
 use crate::imports::get_imports;
 use crate::operation::{get_runtime, lock_mutex};
 
@@ -48,7 +48,7 @@ impl Waiter {
         let event_loop = imports.get_running_loop.bind(py).call0()?;
         let dispatcher = match imports.dispatchers.bind(py).get_item(event_loop.as_ptr().addr())? {
             Some(dispatcher) => dispatcher,
-            None => imports.add_dispatcher.bind(py).call1((&event_loop,))?,
+            None => call_python(imports.add_dispatcher.bind(py), (&event_loop,))?,
         };
         let dispatcher = dispatcher.cast_into::<Dispatcher>()?.unbind();
         if !dispatcher.get().process.is_current() {
@@ -96,8 +96,7 @@ impl Waiter {
     fn cancel(&self, py: Python<'_>, msg: Option<&Bound<'_, PyAny>>) -> PyResult<bool> {
         _ = msg;
         if let Some(Wakeup { callback, context, waiter }) = self.dispatcher.get().take_wakeup(self.token) {
-            let options = [("context", context)].into_py_dict(py)?;
-            self.event_loop.call_method(py, "call_soon", (callback, waiter), Some(&options))?;
+            call_python(get_imports(py)?.schedule_wakeup.bind(py), (&self.event_loop, callback, waiter, context))?;
         }
         Ok(false)
     }
@@ -132,7 +131,7 @@ impl Dispatcher {
         let mut tokens = tokens.into_iter();
         let result = tokens.try_for_each(|token| match self.take_wakeup(token) {
             Some(Wakeup { callback, context, waiter }) => {
-                context.bind(py).call_method1(run_name, (callback, waiter)).map(drop)
+                call_python(&context.bind(py).getattr(run_name)?, (callback, waiter)).map(drop)
             }
             None => Ok(()),
         });

@@ -42,6 +42,7 @@ pub struct Imports {
     pub get_running_loop: Py<PyAny>,
     pub dispatchers: Py<PyDict>,
     pub add_dispatcher: Py<PyAny>,
+    pub schedule_wakeup: Py<PyAny>,
     pub run_name: Py<PyString>,
 }
 
@@ -58,6 +59,7 @@ pub fn get_imports(py: Python<'_>) -> PyResult<&Imports> {
             get_running_loop: import("asyncio", "get_running_loop")?.unbind(),
             dispatchers: import("slotdb._event_loop", "DISPATCHERS")?.cast_into()?.unbind(),
             add_dispatcher: import("slotdb._event_loop", "add_dispatcher")?.unbind(),
+            schedule_wakeup: import("slotdb._event_loop", "schedule_wakeup")?.unbind(),
             run_name: PyString::intern(py, "run").unbind(),
         })
     })

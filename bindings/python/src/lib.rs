@@ -4,6 +4,7 @@
 //! on an event loop. Resends, deduplication and read-your-writes stay in the Rust client.
 
 mod arguments;
+mod calls;
 mod database;
 mod encoder;
 mod event_loop;

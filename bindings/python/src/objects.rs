@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyFloat, PyInt, PyString, PyTuple, PyType};
 use slotdb::json::{NumberToken, find_long_numbers};
 
+use crate::calls::call_python;
 use crate::imports::get_imports;
 
 /// A frozen dataclass of `slotdb._types` with slots and no `__post_init__`.
@@ -81,7 +82,7 @@ pub fn decode_json<'py>(py: Python<'py>, text: &[u8]) -> PyResult<Bound<'py, PyA
 }
 
 fn decode_with_decimals<'py>(py: Python<'py>, text: &[u8]) -> PyResult<Bound<'py, PyAny>> {
-    get_imports(py)?.decode_exactly.bind(py).call1((String::from_utf8_lossy(text),))
+    call_python(get_imports(py)?.decode_exactly.bind(py), (String::from_utf8_lossy(text),))
 }
 
 /// A function like `json.loads` that rounds no number.

@@ -11,6 +11,7 @@ use slotdb::{
     Value, Verdict,
 };
 
+use crate::calls::call_python;
 use crate::imports::get_imports;
 use crate::objects::{CollectorPause, decode_json};
 
@@ -94,12 +95,12 @@ implement_to_python! {
     Verdict => |verdict, py| {
         let JsonVerdict { outcome, position, intent_id, .. } = verdict.clone().into();
         let failed_check = verdict.get_failed_check().map(|check| check.to_python(py)).transpose()?;
-        create_instance!(py, Verdict, (intent_id, position.0, outcome, failed_check, verdict.results.to_python(py)?))
+        create_instance!(py, Verdict, (intent_id, position.0, outcome, failed_check, verdict.results.to_python(py)?, verdict.are_results_lost))
     };
     KeyVerdict => |verdict, py| {
         let JsonVerdict { outcome, position, .. } = verdict.clone().into();
         let failed_check = if let Outcome::Rejected(check) = &verdict.outcome { Some(check.to_python(py)?) } else { None };
-        create_instance!(py, KeyVerdict, (position.0, outcome, failed_check, verdict.results.to_python(py)?))
+        create_instance!(py, KeyVerdict, (position.0, outcome, failed_check, verdict.results.to_python(py)?, verdict.are_results_lost))
     };
     MutationResult => |result, py| match result {
         MutationResult::Counter(value) => value.into_bound_py_any(py),
@@ -147,10 +148,10 @@ pub fn convert_error(py: Python<'_>, error: Error) -> PyErr {
 fn create_exception(py: Python<'_>, error: Error) -> PyResult<Bound<'_, PyAny>> {
     let errors = get_imports(py)?.errors.bind(py);
     match &error {
-        Error::InvalidInput(cause) => errors.call_method1("InvalidInputError", (&cause.0,)),
-        Error::Refused(cause) => errors.call_method1("RefusedError", (cause.to_string(), cause.get_code())),
+        Error::InvalidInput(cause) => call_python(&errors.getattr("InvalidInputError")?, (&cause.0,)),
+        Error::Refused(cause) => call_python(&errors.getattr("RefusedError")?, (cause.to_string(), cause.get_code())),
         Error::OutcomeUnknown { intent_id, .. } => {
-            errors.call_method1("OutcomeUnknownError", (error.to_string(), intent_id.to_string()))
+            call_python(&errors.getattr("OutcomeUnknownError")?, (error.to_string(), intent_id.to_string()))
         }
     }
 }

@@ -25,6 +25,8 @@ struct Reader<S, T> {
 impl<S, T: ToPython> ToPython for OwnedMutexGuard<Reader<S, T>> {
     fn to_python<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let object = self.unreturned.borrow().to_python(py)?;
+        // Otherwise a pending signal's handler would raise in the caller, and discard `object`.
+        py.check_signals()?;
         self.unreturned.take();
         Ok(object)
     }

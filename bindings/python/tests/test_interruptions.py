@@ -1,6 +1,8 @@
 """An error, a signal or a misuse never skips rows, commits nothing, and is reported as what it is."""
 
+import _thread
 import asyncio
+import operator
 import os
 import signal
 import subprocess
@@ -69,6 +71,23 @@ def test_an_interrupted_conversion_skips_no_page_or_change_set(database: slotdb.
     assert watch.resume_position == start
     assert [row.key for page in pages for row in page.rows] == [(0,), (1,)]
     assert [next(change_sets).changes[0].key for _ in range(2)] == [(0,), (1,)]
+
+
+def test_a_signal_that_is_pending_during_a_read_skips_no_change_set(database: slotdb.Database, table: str) -> None:
+    watch = database.watch(table, after=database.last_position)
+    positions = [database.transaction().put(table, key, key).commit().position for key in range(2)]
+    change_sets = iter(watch)
+    assert next(change_sets).position == positions[0]
+    # No Python code, which would handle the signal, runs between these calls.
+    calls: list[Callable[[], object]] = [_thread.interrupt_main, watch._native.read_change_set(None).wait]
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            list(map(operator.call, calls))
+    finally:
+        signal.signal(signal.SIGINT, handler)
+    assert watch.resume_position == positions[0]
+    assert next(change_sets).position == positions[1]
 
 
 def test_scans_and_watches_continue_after_an_outage() -> None:
@@ -160,3 +179,34 @@ database = slotdb.AsyncDatabase(sys.argv[1], timeout=60)
 asyncio.run(database.list_tables())
 """
     assert subprocess.check_output([sys.executable, "-c", program, addresses], timeout=TIMEOUT_SECONDS) == b"done\n"
+
+
+@pytest.mark.parametrize("call", ["asyncio.run(read_tables())", "database.insert('rows', 1, datetime.now(Zone()))"])
+def test_a_process_exits_normally_while_a_daemon_thread_is_in_a_call(addresses: str, call: str) -> None:
+    program = f"""
+import asyncio, sys, threading, time
+from datetime import datetime, timedelta, tzinfo
+import slotdb
+
+def run_until_exit():
+    is_running.set()
+    while True:
+        time.sleep(0.001)
+
+async def read_tables():
+    await database.list_tables()
+    run_until_exit()
+
+class Zone(tzinfo):
+    def fromutc(self, time): return time
+    def utcoffset(self, time): run_until_exit()
+
+class SlowFinalizer:
+    def __del__(self, sleep=time.sleep): sleep(0.2)
+
+sys.slow_finalizer, is_running = SlowFinalizer(), threading.Event()
+database = slotdb.{"Async" * ("asyncio" in call)}Database(sys.argv[1], timeout=60)
+threading.Thread(target=lambda: {call}, daemon=True).start()
+is_running.wait()
+"""
+    assert subprocess.run([sys.executable, "-c", program, addresses], timeout=TIMEOUT_SECONDS).returncode == 0

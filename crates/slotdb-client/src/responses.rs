@@ -31,7 +31,11 @@ impl Client {
             }
             ClientResponse::Decided { intent_id, verdict } => self.handle_verdict(intent_id, &verdict),
             ClientResponse::DecidedWithResults { intent_id, position, results } => {
-                self.handle_verdict(intent_id, &Verdict { position, outcome: Outcome::Committed, results });
+                let are_results_lost = results.is_empty();
+                self.handle_verdict(
+                    intent_id,
+                    &Verdict { position, outcome: Outcome::Committed, results, are_results_lost },
+                );
             }
             ClientResponse::SubmitFailed { intent_id, error } => {
                 self.for_each_request(intent_id, |client, request_id| client.handle_refusal(now, request_id, &error));

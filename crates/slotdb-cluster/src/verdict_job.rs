@@ -50,7 +50,7 @@ impl VerdictJob {
             };
             match read_history(request).await.map(|response| response.result) {
                 Ok(QueryResult::Results(results)) => verdict.results = results,
-                Err(RequestError::Refused(Refusal::NotRetained { .. })) => {}
+                Err(RequestError::Refused(Refusal::NotRetained { .. })) => verdict.are_results_lost = true,
                 result => return Err(LoadError(format!("reading the results at position {position} gave {result:?}"))),
             }
         }

@@ -96,8 +96,14 @@ class BoxOffice:
             ttl=self.event.hold_ttl_seconds,
         )
         verdict = await self._commit_transaction(transaction)
-        seats = [format_seat(key) for key in verdict.allocated_keys or []]
-        return Hold(request.request_id, value["hold_digest"], seats)
+        keys = verdict.allocated_keys
+        if keys is None:
+            # A restore or a purge has removed the results of a repeated request, so its rows name the seats.
+            page = await self._database.scan("inventory", prefix=self.event.event_id)
+            keys = [row.key for row in page.rows if row.value.get("hold_digest") == value["hold_digest"]]
+            if not keys:
+                raise RejectedError("hold_lost", "The hold is no longer active.")
+        return Hold(request.request_id, value["hold_digest"], [format_seat(key) for key in keys])
 
     async def extend_hold(self, request: HeldSeatsRequest) -> None:
         transaction = self._begin_hold_transaction(request)

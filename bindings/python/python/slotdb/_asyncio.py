@@ -53,7 +53,7 @@ class AsyncReadWriteTransaction(BaseReadWriteTransaction):
         return (await self.get_many([(table, key)]))[0]
 
     async def get_many(self, keys: Iterable[tuple[str, Key]]) -> list[Row | None]:
-        return await self._native.get_many(keys)
+        return await self._native.get_many(list(keys))
 
     async def scan(self, table: str, **options: Unpack[ScanOptions]) -> list[Row]:
         return await self._native.scan(table, options)
@@ -105,7 +105,7 @@ class AsyncDatabase(BaseDatabase):
         return await self._native.get(table, key)
 
     async def get_many(self, keys: Iterable[tuple[str, Key]]) -> list[Row | None]:
-        return await self._native.get_many(keys)
+        return await self._native.get_many(list(keys))
 
     async def scan(self, table: str, **options: Unpack[ScanOptions]) -> Page:
         return await self._native.scan(table, options)

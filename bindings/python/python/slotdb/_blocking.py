@@ -36,7 +36,7 @@ class ReadWriteTransaction(BaseReadWriteTransaction):
         return self.get_many([(table, key)])[0]
 
     def get_many(self, keys: Iterable[tuple[str, Key]]) -> list[Row | None]:
-        return self._native.get_many(keys).wait()
+        return self._native.get_many(list(keys)).wait()
 
     def scan(self, table: str, **options: Unpack[ScanOptions]) -> list[Row]:
         return self._native.scan(table, options).wait()
@@ -93,7 +93,7 @@ class Database(BaseDatabase):
 
     def get_many(self, keys: Iterable[tuple[str, Key]]) -> list[Row | None]:
         """Reads `(table, key)` pairs from one snapshot."""
-        return self._native.get_many(keys).wait()
+        return self._native.get_many(list(keys)).wait()
 
     def scan(self, table: str, **options: Unpack[ScanOptions]) -> Page:
         """Reads all matching rows into memory, from one snapshot."""

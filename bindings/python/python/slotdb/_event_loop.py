@@ -3,6 +3,8 @@
 import asyncio
 import os
 import weakref
+from collections.abc import Callable
+from contextvars import Context
 
 from ._native import Dispatcher
 
@@ -23,6 +25,12 @@ def add_dispatcher(loop: asyncio.AbstractEventLoop) -> Dispatcher:
     _LOOPS[loop_id] = weakref.ref(loop, remove_dispatcher)
     DISPATCHERS[loop_id] = dispatcher
     return dispatcher
+
+
+def schedule_wakeup(
+    loop: asyncio.AbstractEventLoop, callback: Callable[[object], object], waiter: object, context: Context
+) -> None:
+    loop.call_soon(callback, waiter, context=context)
 
 
 def _resume_inherited_tasks() -> None:

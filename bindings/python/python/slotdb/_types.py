@@ -143,7 +143,8 @@ class _Decision:
 class Verdict(_Decision):
     """What the log decided. The outcome `invalid` appears only when resolving.
 
-    `results` has one element for each increment and allocation of a commit, or none once it has left the history.
+    `results` has one element for each increment and allocation of a commit. Once it has left the history,
+    `results` is empty and `results_lost` is true.
     """
 
     intent_id: str
@@ -151,6 +152,7 @@ class Verdict(_Decision):
     outcome: Outcome
     failed_check: FailedCheck | None
     results: list[MutationResult] = field(default_factory=list, hash=False)
+    results_lost: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -161,6 +163,7 @@ class KeyVerdict(_Decision):
     outcome: Outcome
     failed_check: FailedCheck | None
     results: list[MutationResult] = field(hash=False)
+    results_lost: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -76,8 +76,8 @@ impl<'a> PinnedTable<'a> {
             None => Operation::Transaction(transaction),
         };
         match retry_overloaded(|| async { self.database.submit(operation.clone()).await.result }).await {
-            Ok(Acknowledgement::Decided(slotdb::model::Verdict { position, outcome, results })) => {
-                Ok(KeyVerdict { position, outcome, results })
+            Ok(Acknowledgement::Decided(slotdb::model::Verdict { position, outcome, results, are_results_lost })) => {
+                Ok(KeyVerdict { position, outcome, results, are_results_lost })
             }
             Ok(Acknowledgement::Stored) => unreachable!("only an insert takes the direct path"),
             Err(Error::OutcomeUnknown { intent_id, .. }) => {

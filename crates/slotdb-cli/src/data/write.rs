@@ -252,6 +252,9 @@ fn format_verdict(verdict: &JsonVerdict) -> String {
     if let Some(message) = &verdict.message {
         let _ = write!(text, ": {}", escape_controls(message));
     }
+    if verdict.are_results_lost {
+        text += "; its results are no longer retained";
+    }
     for result in &verdict.results {
         let _ = match result {
             JsonMutationResult::Counter(value) => write!(text, "\n{value}"),

@@ -57,8 +57,9 @@ pub async fn print_log(args: LogArgs, source: &Source, printer: &mut Printer) ->
 
 fn describe_entry(LogEntry { position, entry, batch, catalog }: LogEntry<'_>) -> JsonEntry {
     let verdict = entry.origin.as_ref().map(|origin| {
-        let slotdb_format::model::Verdict { position, outcome, results } = origin.to_verdict(position);
-        Verdict { position, outcome, results, intent_id: origin.intent_id }.into()
+        let slotdb_format::model::Verdict { position, outcome, results, are_results_lost } =
+            origin.to_verdict(position);
+        Verdict { position, outcome, results, are_results_lost, intent_id: origin.intent_id }.into()
     });
     let rows: Vec<_> = entry.effects.iter().filter_map(|effect| describe_row_write(catalog, effect)).collect();
     JsonEntry {

@@ -17,6 +17,7 @@ mod identity;
 mod import_dialects;
 mod indexes;
 mod maintenance;
+mod member_names;
 mod process;
 mod providers;
 mod recovery;

@@ -58,7 +58,7 @@ impl StoredVerdict {
         let outcome = match &self.outcome {
             StoredOutcome::Committed => Outcome::Committed,
             StoredOutcome::CommittedWithResults(results) => {
-                return Verdict { position: self.position, outcome: Outcome::Committed, results: results.clone() };
+                return Verdict { results: results.clone(), ..Verdict::new(self.position, Outcome::Committed) };
             }
             StoredOutcome::Rejected(rejection) => {
                 let StoredRejection { table, key, reason, .. } = (**rejection).clone();

@@ -14,12 +14,15 @@ pub struct Verdict {
     /// They are not part of the encoding, which is frozen; see [`crate::wire::ClientResponse::DecidedWithResults`].
     #[serde(skip)]
     pub results: Vec<MutationResult>,
+    /// The commit had results, but its entry has left the history. It is not part of the encoding either.
+    #[serde(skip)]
+    pub are_results_lost: bool,
 }
 
 impl Verdict {
     /// A verdict without results.
     pub fn new(position: Position, outcome: Outcome) -> Self {
-        Self { position, outcome, results: Vec::new() }
+        Self { position, outcome, results: Vec::new(), are_results_lost: false }
     }
 }
 

@@ -120,6 +120,7 @@ pub enum ClientResponse {
     /// Replaces the connection's credit limit, which is in the unit of [`super::get_write_cost`].
     CreditLimit(u64),
     /// `Decided` for a commit that has results, to a client that has sent [`Route::WITH_RESULTS`].
+    /// `results` is empty if they are no longer retained.
     DecidedWithResults {
         intent_id: IntentId,
         position: Position,
@@ -132,9 +133,9 @@ pub enum ClientResponse {
 }
 
 impl ClientResponse {
-    /// `DecidedWithResults` if `verdict` has any, and otherwise `Decided`.
+    /// `DecidedWithResults` if `verdict` has or had any, and otherwise `Decided`.
     pub fn from_verdict(intent_id: IntentId, verdict: Verdict) -> Self {
-        match verdict.results.is_empty() {
+        match verdict.results.is_empty() && !verdict.are_results_lost {
             true => Self::Decided { intent_id, verdict },
             false => Self::DecidedWithResults { intent_id, position: verdict.position, results: verdict.results },
         }

@@ -13,6 +13,8 @@ pub struct KeyVerdict {
     pub outcome: Outcome,
     /// As [`Verdict::results`].
     pub results: Vec<MutationResult>,
+    /// As [`Verdict::are_results_lost`].
+    pub are_results_lost: bool,
 }
 
 impl KeyVerdict {
@@ -22,8 +24,8 @@ impl KeyVerdict {
 }
 
 impl From<Verdict> for KeyVerdict {
-    fn from(Verdict { position, outcome, results, .. }: Verdict) -> Self {
-        Self { position, outcome, results }
+    fn from(Verdict { position, outcome, results, are_results_lost, .. }: Verdict) -> Self {
+        Self { position, outcome, results, are_results_lost }
     }
 }
 
@@ -44,7 +46,8 @@ impl Database {
         let Some(verdict) = verdict else { return Ok((response.position, None)) };
         let results =
             if has_results { self.read_results(verdict.position, idempotency_key).await? } else { Vec::new() };
-        Ok((response.position, Some(KeyVerdict { position: verdict.position, outcome: verdict.outcome, results })))
+        let (position, are_results_lost) = (verdict.position, has_results && results.is_empty());
+        Ok((response.position, Some(KeyVerdict { position, outcome: verdict.outcome, results, are_results_lost })))
     }
 
     async fn read_results(&self, position: Position, idempotency_key: &str) -> Result<Vec<MutationResult>> {

@@ -57,7 +57,7 @@ struct Attempt {
     row_checks: BTreeMap<(Name, Key), Check>,
     range_checks: Vec<Check>,
     /// The mutations of each row, each with its number among all of the attempt. A put or delete replaces the
-    /// earlier ones, unless one has a result.
+    /// earlier ones, unless one has a result or can fail the commit.
     writes: BTreeMap<(Name, Key), Vec<(usize, MutationKind)>>,
     write_count: usize,
     idempotency_key: Option<String>,
@@ -361,7 +361,7 @@ impl ReadWriteTransaction {
         attempt.write_count += 1;
         let kinds = attempt.writes.entry((table.into(), key)).or_default();
         if !needs_previous_row(&kind) {
-            kinds.truncate(kinds.iter().rposition(|(_, kind)| kind.has_result()).map_or(0, |index| index + 1));
+            kinds.truncate(kinds.iter().rposition(|(_, kind)| needs_previous_row(kind)).map_or(0, |index| index + 1));
         }
         kinds.push((number, kind));
         Ok(())

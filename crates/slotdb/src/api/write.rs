@@ -21,6 +21,8 @@ pub struct Verdict {
     /// One for each increment and allocation of a committed transaction, in order. A retry or a resolve
     /// gets none once the transaction has left the retained history.
     pub results: Vec<MutationResult>,
+    /// The commit had results, which a purge, a restore or the retention has since removed.
+    pub are_results_lost: bool,
 }
 
 impl Verdict {
@@ -97,6 +99,7 @@ impl WriteReport {
                 position: verdict.position,
                 outcome: verdict.outcome,
                 results: verdict.results,
+                are_results_lost: verdict.are_results_lost,
             }),
         };
         Ok(InsertReceipt { verdict })

@@ -95,6 +95,8 @@ pub struct JsonVerdict {
     pub intent_id: String,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub results: Vec<JsonMutationResult>,
+    #[serde(rename = "results_lost", skip_serializing_if = "std::ops::Not::not")]
+    pub are_results_lost: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub failed_check: Option<JsonFailedCheck>,
     /// Why the intent was invalid.
@@ -117,7 +119,8 @@ impl From<KeyVerdict> for JsonVerdict {
             Outcome::Aborted => ("aborted", None, None),
         };
         let results = verdict.results.into_iter().map(Into::into).collect();
-        Self { outcome, position: verdict.position, intent_id: String::new(), results, failed_check, message }
+        let KeyVerdict { position, are_results_lost, .. } = verdict;
+        Self { outcome, position, intent_id: String::new(), results, are_results_lost, failed_check, message }
     }
 }
 

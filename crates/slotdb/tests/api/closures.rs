@@ -96,3 +96,17 @@ async fn snapshot_with_an_overdue_expiry_waits_for_the_log() -> Result<(), Error
     assert_eq!(transaction.get("rows", 2).await?, None);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_later_write_does_not_hide_the_update_of_an_absent_row() -> Result<(), Error> {
+    let cluster = Cluster::start(1).await;
+    let [deleting, putting] = [(); 2].map(|()| cluster.database.begin_transaction());
+    deleting.set_field("rows", 1, "state", "sold")?;
+    deleting.delete("rows", 1)?;
+    putting.replace("rows", 1, json!({}))?;
+    putting.put("rows", 1, json!({}))?;
+    for transaction in [deleting, putting] {
+        assert!(transaction.commit().await.unwrap_err().to_string().contains("is absent"));
+    }
+    Ok(())
+}

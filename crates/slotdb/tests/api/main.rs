@@ -10,6 +10,7 @@ mod earlier_node;
 mod failover;
 mod hermitage;
 mod host;
+mod lost_results;
 mod manual;
 mod operations;
 mod proxy;

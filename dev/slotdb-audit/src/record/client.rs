@@ -164,7 +164,7 @@ impl Client {
         let start_us = self.recorder.get_time_us();
         let result = self.database.resolve_intent(intent_id).await;
         let result = result.map(|slotdb::Verdict { position, outcome, results, .. }| {
-            Acknowledgement::Decided(Verdict { position, outcome, results })
+            Acknowledgement::Decided(Verdict { results, ..Verdict::new(position, outcome) })
         });
         self.record_write(start_us, Operation::Abort, Some(intent_id), Vec::new(), result)
     }
@@ -173,8 +173,10 @@ impl Client {
         let start_us = self.recorder.get_time_us();
         let Ok(verdict) = self.database.lookup_key(key).await else { return };
         let call = self.end_call(start_us);
-        let verdict =
-            verdict.map(|slotdb::KeyVerdict { position, outcome, results }| Verdict { position, outcome, results });
+        let verdict = verdict.map(|slotdb::KeyVerdict { position, outcome, results, .. }| Verdict {
+            results,
+            ..Verdict::new(position, outcome)
+        });
         verdict.iter().for_each(|verdict| self.record_results(call, verdict));
         self.recorder
             .update_history(|history| history.key_lookups.push(KeyLookup { call, key: key.to_owned(), verdict }));
@@ -328,7 +330,7 @@ impl Client {
         result
     }
 
-    fn record_results(&self, call: Call, Verdict { position, outcome, results }: &Verdict) {
+    fn record_results(&self, call: Call, Verdict { position, outcome, results, .. }: &Verdict) {
         if *outcome == Outcome::Committed {
             let reported = ReportedResults { call, position: *position, results: results.clone() };
             self.recorder.update_history(|history| history.results.push(reported));

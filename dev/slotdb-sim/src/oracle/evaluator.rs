@@ -352,7 +352,7 @@ impl Evaluator {
 
     fn create_verdict(&mut self, result: Evaluation) -> Verdict {
         let results = Some(std::mem::take(&mut self.results)).filter(|_| result.is_ok()).unwrap_or_default();
-        Verdict { position: self.tables.get_position(), outcome: result.err().unwrap_or(Outcome::Committed), results }
+        Verdict { results, ..Verdict::new(self.tables.get_position(), result.err().unwrap_or(Outcome::Committed)) }
     }
 }
 

@@ -253,7 +253,7 @@ impl Machine {
                     continue;
                 }
                 TaskResult::Verdict(connection_id, Ok(response)) => {
-                    let has_results = matches!(response, ClientResponse::DecidedWithResults { .. });
+                    let has_results = matches!(response, ClientResponse::DecidedWithResults { ref results, .. } if !results.is_empty());
                     context.oracle.statistics.history_verdict_count += u64::from(has_results);
                     process.send_response(connection_id, response, context)?;
                     continue;
