@@ -161,11 +161,8 @@ impl Oracle {
                 self.check_verdict(*intent_id, &Verdict { results, ..verdict.clone() })
             }
             ClientResponse::DecidedWithResults { intent_id, position, results } => {
-                let entry = self.intents.get(intent_id).and_then(|record| record.entry.as_ref());
-                // No results mean that they are no longer retained.
-                let results =
-                    entry.filter(|_| results.is_empty()).map_or(results, |(_, logged)| &logged.results).clone();
-                let verdict = Verdict { results, ..Verdict::new(*position, Outcome::Committed) };
+                let (results, are_results_lost) = (results.clone(), results.is_empty());
+                let verdict = Verdict { position: *position, outcome: Outcome::Committed, results, are_results_lost };
                 self.check_verdict(*intent_id, &verdict)
             }
             ClientResponse::Read { result: Ok(response), .. } => {

@@ -18,7 +18,8 @@ impl Oracle {
             return true;
         }
         let Outcome::Rejected(check) = &expected.outcome else {
-            let without_results = Verdict::new(expected.position, expected.outcome.clone());
+            let without_results =
+                Verdict { results: Vec::new(), are_results_lost: !expected.results.is_empty(), ..expected.clone() };
             return reported == expected
                 || (*reported == without_results && expected.position <= self.get_oldest_position());
         };
