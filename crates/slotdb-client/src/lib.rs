@@ -174,6 +174,11 @@ impl Client {
         }
     }
 
+    /// The current connection takes no more bytes, so its queued writes wait as they do for credit.
+    pub fn handle_write_blocked(&mut self) {
+        self.pending.send_queue.block_queued_writes();
+    }
+
     pub fn handle_closed(&mut self, now: Instant, connection_id: ConnectionId, reason: CloseReason) {
         if self.is_current(connection_id) {
             self.cancel_relocation();

@@ -36,8 +36,8 @@ pub(super) struct Link {
     newest_connection_id: ConnectionId,
     state: State,
     subscription: Subscription,
-    /// By `cursor`: the last open connection to the node ended with its subscription unanswered.
-    is_subscription_rejected: Vec<bool>,
+    /// By `cursor`: how many open connections to the node in a row have ended with their subscription unanswered.
+    unanswered_subscription_counts: Vec<usize>,
     /// Failures since a request was last served.
     failure_count: usize,
     last_failure: Option<String>,
@@ -57,7 +57,7 @@ enum Subscription {
     Unsent,
     Unanswered,
     Answered,
-    /// The previous connection was closed in answer to it, as a node before version 0.3 does.
+    /// Two connections in a row were closed in answer to it, as a node before version 0.3 does. One may be a reset.
     Omitted,
 }
 
@@ -82,7 +82,7 @@ impl Link {
             newest_connection_id: ConnectionId(0),
             state: State::Closed { backoff_end: Instant::default() },
             subscription: Subscription::Unsent,
-            is_subscription_rejected: vec![false; node_count],
+            unanswered_subscription_counts: vec![0; node_count],
             failure_count: 0,
             last_failure: None,
             denial: None,
@@ -215,12 +215,16 @@ impl Link {
     pub fn handle_closed(&mut self, now: Instant, reason: CloseReason) -> Option<RefusalReason> {
         let was_drained = matches!(self.state, State::Open { drain_deadline: Some(_), .. });
         if matches!(self.state, State::Open { .. }) {
-            self.is_subscription_rejected[self.cursor] = self.subscription == Subscription::Unanswered;
+            let count = &mut self.unanswered_subscription_counts[self.cursor];
+            *count = if self.subscription == Subscription::Unanswered { *count + 1 } else { 0 };
         }
         self.state = State::Closed { backoff_end: now };
         self.cursor = (self.cursor + 1) % self.node_order.len();
-        self.subscription =
-            if self.is_subscription_rejected[self.cursor] { Subscription::Omitted } else { Subscription::Unsent };
+        self.subscription = if self.unanswered_subscription_counts[self.cursor] >= 2 {
+            Subscription::Omitted
+        } else {
+            Subscription::Unsent
+        };
         self.last_failure = Some(match reason {
             CloseReason::Failed(message) => message,
             // A seal explains why the other addresses serve another database, and names it.

@@ -22,6 +22,8 @@ pub(super) struct SendQueue {
     without_cost: BTreeSet<RequestId>,
     pub credit_limit: usize,
     in_flight_count: usize,
+    /// The part of `in_flight_count` that needs no credit.
+    without_cost_in_flight_count: usize,
     stored_in_flight_count: usize,
 }
 
@@ -33,6 +35,7 @@ impl Default for SendQueue {
             without_cost,
             credit_limit: INITIAL_CREDIT_LIMIT,
             in_flight_count: 0,
+            without_cost_in_flight_count: 0,
             stored_in_flight_count: 0,
         }
     }
@@ -45,10 +48,12 @@ impl SendQueue {
         self.classes.iter_mut().for_each(|class| class.is_blocked = false);
     }
 
-    /// The oldest request that may be sent. Stored inserts do not count toward `max_in_flight_requests`.
+    /// The oldest request that may be sent. `max_in_flight_requests` applies to writes and to the other requests
+    /// separately, and stored inserts do not count toward it.
     pub fn find_sendable(&mut self, max_in_flight_requests: usize) -> Option<RequestId> {
-        let has_capacity = self.in_flight_count < max_in_flight_requests;
-        let mut oldest = self.without_cost.first().copied().filter(|_| has_capacity);
+        let has_capacity = self.in_flight_count - self.without_cost_in_flight_count < max_in_flight_requests;
+        let mut oldest =
+            self.without_cost.first().copied().filter(|_| self.without_cost_in_flight_count < max_in_flight_requests);
         for class in &mut self.classes {
             let Some(&request_id) = class.queued.first() else { continue };
             if has_capacity && class.in_flight_cost < self.credit_limit {
@@ -58,6 +63,10 @@ impl SendQueue {
             }
         }
         oldest
+    }
+
+    pub fn block_queued_writes(&mut self) {
+        self.classes.iter_mut().for_each(|class| class.is_blocked = !class.queued.is_empty());
     }
 
     /// The first write of each class that lacks credit.
@@ -92,11 +101,13 @@ impl SendQueue {
 
     pub fn add_in_flight(&mut self, is_stored: bool, cost: Option<usize>) {
         *if is_stored { &mut self.stored_in_flight_count } else { &mut self.in_flight_count } += 1;
+        self.without_cost_in_flight_count += usize::from(cost.is_none());
         cost.into_iter().for_each(|cost| self.get_class(cost).in_flight_cost += cost);
     }
 
     pub fn remove_in_flight(&mut self, is_stored: bool, cost: Option<usize>) {
         *if is_stored { &mut self.stored_in_flight_count } else { &mut self.in_flight_count } -= 1;
+        self.without_cost_in_flight_count -= usize::from(cost.is_none());
         cost.into_iter().for_each(|cost| self.get_class(cost).in_flight_cost -= cost);
     }
 

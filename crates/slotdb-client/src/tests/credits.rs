@@ -74,3 +74,31 @@ fn overload_keeps_the_bottleneck_busy_without_unknown_outcomes() {
     let unknown_count = scenario.results.values().filter(is_unknown).count();
     assert!(verdict_count >= 59_000 && unknown_count == 0, "{verdict_count} verdicts, {unknown_count} unknown");
 }
+
+#[test]
+fn reads_and_resolves_do_not_wait_for_writes_in_flight() {
+    let mut scenario = Scenario::with_config(7, 3, ClientLimits { max_in_flight_requests: 2, ..Default::default() });
+    let writes = [0; 4].map(|_| scenario.start_request(create_transaction(1)));
+    assert_eq!(scenario.take_messages().len(), 2);
+    scenario.start_request(Request::Resolve(IntentId { writer_id: WriterId(1), sequence: Sequence(0) }));
+    for _ in 0..2 {
+        scenario.start_request(Request::Status);
+    }
+    assert!(matches!(
+        scenario.take_messages()[..],
+        [ClientRequest::SubmitWithTimeout { .. }, ClientRequest::Status { .. }]
+    ));
+    scenario.commit_intent(writes[0], 1);
+    assert_eq!(Some(scenario.take_submissions()[0].0.intent.id), writes[2].intent_id);
+}
+
+#[test]
+fn write_behind_a_full_socket_is_refused_at_half_of_its_timeout() {
+    let mut scenario = Scenario::new();
+    let started = scenario.start_request(create_transaction(1));
+    scenario.client.handle_write_blocked();
+    scenario.advance_ms(4999);
+    assert_eq!(scenario.get_result(started), None);
+    scenario.advance_ms(1);
+    assert_eq!(scenario.get_result(started), Some(&Err(RefusalReason::LimitReached(WriteLimit::Credit).into())));
+}

@@ -110,6 +110,7 @@ pub enum ClientResponse {
         request_id: RequestId,
         status: Box<NodeStatus>,
     },
+    /// The answer to a ping. A client that has subscribed also gets it while a request is arriving slowly.
     Pong,
     ZonalStatus {
         request_id: RequestId,

@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{self, Poll, ready};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use slotdb_cluster::{Input, ReadJob};
@@ -30,6 +31,8 @@ use crate::statistics::{ClientLabel, RequestMeter};
 
 /// After handling this much, the task lets the other connections of its thread run.
 const YIELD_BYTES: usize = 32 << 10;
+/// How often a client that is uploading gets a pong. It is well below the silence after which a client pings.
+const UPLOAD_PONG_INTERVAL: Duration = Duration::from_millis(20);
 
 thread_local! {
     /// Shared by the connections of a thread, so that an idle connection holds no buffer.
@@ -61,6 +64,8 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, access
         access,
         meter,
         accepts_credit: false,
+        is_subscribed: false,
+        next_pong_at: None,
         quota: InputQuota::new(waker.clone(), context.clients.buffer_budget.clone()),
         reader: connection.reader,
         output: context.clients.add_client(connection_id, connection.writer, waker, response_meter),
@@ -82,6 +87,9 @@ struct ClientConnection<'a> {
     meter: RequestMeter,
     checker: SubmissionChecker,
     accepts_credit: bool,
+    is_subscribed: bool,
+    /// Set while the input ends in an incomplete frame.
+    next_pong_at: Option<Instant>,
     quota: Arc<InputQuota>,
     reader: FrameReader,
     output: SharedOutput,
@@ -123,8 +131,24 @@ impl ClientConnection<'_> {
                 // Unlike a plain wake-up, this also lets the runtime poll the other sockets first.
                 ready!(pin!(tokio::task::yield_now()).poll(task));
             }
+            let is_frame_incomplete = self.reader.get_buffered_bytes() > 0;
             ready!(self.reader.poll_fill_buffer(task))?;
+            self.report_upload(is_frame_incomplete);
         }
+    }
+
+    /// Called when bytes have arrived. On a slow link, the client's ping waits behind its requests for longer than
+    /// its timeout, and it would send them all again to another node.
+    fn report_upload(&mut self, continues_frame: bool) {
+        if !continues_frame || !self.is_subscribed {
+            self.next_pong_at = None;
+            return;
+        }
+        let now = Instant::now();
+        if self.next_pong_at.take_if(|time| *time <= now).is_some() {
+            self.output.lock().queue_response(&ClientResponse::Pong);
+        }
+        self.next_pong_at.get_or_insert(now + UPLOAD_PONG_INTERVAL);
     }
 
     fn check_progress(&mut self) -> Result<(), CloseReason> {
@@ -196,7 +220,10 @@ impl ClientConnection<'_> {
                 self.output.lock().queue_response(&ClientResponse::Statistics { request_id: *request_id, statistics });
                 return Ok(());
             }
-            ClientRequest::Subscribe { .. } => return self.dispatch_request(request, frame_bytes),
+            ClientRequest::Subscribe { .. } => {
+                self.is_subscribed = true;
+                return self.dispatch_request(request, frame_bytes);
+            }
             ClientRequest::Submit { .. } | ClientRequest::SubmitWithTimeout { .. } => {
                 unreachable!("decode_request_frame returns a submission as bytes")
             }

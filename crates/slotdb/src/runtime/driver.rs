@@ -225,6 +225,9 @@ impl Driver {
         if std::mem::replace(is_write_blocked, !is_flushed) && writer.get_queued_bytes() < queued_bytes {
             self.client.handle_progress(now, *connection_id);
         }
+        if is_current && !is_flushed && queued_bytes >= MAX_UNWRITTEN_BYTES {
+            self.client.handle_write_blocked();
+        }
         Ok(is_flushed && queued_bytes >= MAX_UNWRITTEN_BYTES)
     }
 

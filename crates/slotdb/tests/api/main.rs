@@ -16,6 +16,7 @@ mod operations;
 mod proxy;
 mod reads;
 mod rejections;
+mod slow_upload;
 mod tokens;
 mod transactions;
 mod values;
