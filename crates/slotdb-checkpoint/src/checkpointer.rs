@@ -104,13 +104,20 @@ impl Checkpointer {
         history.replaced_objects.truncate(MAX_REPLACED_OBJECTS);
         history.purge.observe_tables(cursor.head, written.swept_position, written.has_due_garbage);
         let in_use = self.retention.raise_floor(&mut history, cursor.head);
+        let had_base_job = self.base_job.is_some();
         self.base_job.take_if(|job| job.is_obsolete(&parent));
         if let Some(job) = &mut self.base_job {
             written.state.settled_below = written.state.settled_below.min(job.generation);
-            job.poll_result()
-                .into_iter()
-                .flatten()
-                .for_each(|base| base.install(&mut history, &in_use, parent.number.next()));
+            match job.poll_result() {
+                Some(Ok(Some(base))) if base.is_for_expiry() => {
+                    let start_time = Timestamp(cursor.head.time.0.saturating_sub(history_ms));
+                    if !base.replace_expired(&mut history, start_time, writer).await {
+                        self.base_job = None;
+                    }
+                }
+                Some(Ok(Some(base))) => base.install(&mut history, &in_use, parent.number.next()),
+                _ => {}
+            }
         }
 
         check_generations(&parent, &written.state)?;
@@ -118,19 +125,22 @@ impl Checkpointer {
             history.tables_changed_at = cursor.head.position;
         }
         history.is_idle = history.tables_changed_at <= recent.cursor.head.position;
-        let next_due_at = Some(get_due_time(&history, written.state.next_due_at, cursor.head.time));
-        let record = CheckpointRecord {
+        let mut record = CheckpointRecord {
             number: parent.number.next(),
             cursor,
             collected_below: self.collected.slot.max(parent.collected_below),
             catalog,
-            engine: EngineState { next_due_at, ..written.state },
+            engine: written.state,
             history,
         };
+        // A base, and what its job leaves behind, hold old values until later checkpoints include or collect them.
+        let has_base_work = had_base_job || self.retention.find_base_time(&record).is_some();
+        let work_due_at = has_base_work.then_some(cursor.head.time).or(record.engine.next_due_at);
+        record.engine.next_due_at = Some(get_due_time(&record.history, work_due_at, cursor.head.time));
         publish_record(bucket, record, floor_condition).await
     }
 
-    /// Starts the compactions that the published `record` needs, and the base of its purge. A later checkpoint of
+    /// Starts the compactions that the published `record` needs, and the base of its history. A later checkpoint of
     /// this writer includes their results. An error may be that of earlier work, which has been started again.
     pub async fn start_background_work(
         &mut self,
@@ -139,16 +149,25 @@ impl Checkpointer {
     ) -> Result<(), StorageError> {
         let compaction_result = self.engine.start_compactions(record);
         self.base_job.take_if(|job| job.is_obsolete(record));
-        let mut base_result = self.base_job.as_mut().and_then(BaseJob::poll_result).transpose().map(drop);
-        if self.base_job.is_none() || base_result.is_err() {
+        let job_result = self.base_job.as_mut().and_then(BaseJob::poll_result);
+        let has_no_base = matches!(job_result, Some(Ok(None) | Err(_)));
+        let mut base_result = job_result.transpose().map(drop);
+        if self.base_job.is_none() || has_no_base {
             self.base_job = None;
-            let started = BaseJob::start(bucket, record, &self.engine, &self.archive_writer).await;
+            let started = BaseJob::start(bucket, record, &self.retention, &self.engine, &self.archive_writer).await;
             base_result = base_result.and(started.map(|job| self.base_job = job));
         }
         if base_result.is_err() {
             self.failed_purge_position = Some(record.history.purge.position);
         }
         compaction_result.and(base_result)
+    }
+
+    /// Returns once the job that writes a base has ended, if there is one.
+    pub async fn wait_for_base(&mut self) {
+        if let Some(job) = &mut self.base_job {
+            job.wait_until_done().await;
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use futures::TryStreamExt;
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{CheckpointNumber, Position, SlotNumber};
 use slotdb_format::store::INBOX_DIRECTORY;
-use slotdb_lsm::table::{TABLE_DIRECTORY, TableName};
+use slotdb_lsm::table::TABLE_DIRECTORY;
 
 use crate::archive::ARCHIVE_DIRECTORY;
 use crate::collect_listed::{delete_numbered_objects, delete_paths};
@@ -14,10 +14,6 @@ use crate::publish::Publication;
 use crate::record::CheckpointRecord;
 use crate::retained::{CHECKPOINT_DIRECTORY, PurgeStage};
 use crate::retained_tables::RetainedTables;
-
-/// One checkpoint in this many lists every directory from its start, to find the late PUTs of stale processes.
-/// So does every checkpoint of an idle database, which takes days to write as many.
-const FULL_LISTING_INTERVAL: u64 = 1024;
 
 /// What a collection has achieved. A checkpoint records it, so that later collections have less to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,24 +26,13 @@ pub struct CollectionProgress {
     pub purge_position: Position,
 }
 
-/// Collects the regional bucket. What it remembers only saves requests.
+/// Collects the regional bucket. Each collection lists every directory from its start, because the PUT of a stale
+/// process can land at any time, under a name that was collected long ago.
 #[derive(Debug, Default)]
 pub struct Collector {
     tables: RetainedTables,
-    /// Every table below this generation has been deleted, except for `undeleted_tables`.
-    settled_below: CheckpointNumber,
-    undeleted_tables: Vec<TableName>,
-    /// The archive objects before this position have been deleted.
-    archive_start: Position,
     /// For the purge at a position, the inbox objects that have existed since its first collection.
     purged_inbox: Option<(Position, HashSet<String>)>,
-}
-
-/// Whether the collection after `publication` should look for strays.
-pub fn is_full_listing_due(Publication { record }: &Publication) -> bool {
-    record.history.is_idle
-        || record.history.purge.is_collecting()
-        || record.number.0.is_multiple_of(FULL_LISTING_INTERVAL)
 }
 
 impl Collector {
@@ -57,21 +42,15 @@ impl Collector {
         publication: &Publication,
     ) -> Result<CollectionProgress, StorageError> {
         let (record, floor_slot) = (&publication.record, publication.record.to_floor().slot);
-        let mut first_slot = record.collected_below;
-        if is_full_listing_due(publication) {
-            (first_slot, self.settled_below, self.archive_start) = Default::default();
-        }
         // Every slot from the live epoch's claim to the resume slot is its own. Before format 3 no claim was void.
         let live_slots = record.history.floor_cursor.epoch.map_or(0, |epoch| epoch.id.claim_slot.0)..floor_slot.0;
-        let archive_start = self.archive_start;
         let (slots, later_slots, checkpoints, archive, tables) = futures::join!(
-            collect_slots(bucket, first_slot.0..floor_slot.0, live_slots),
+            collect_slots(bucket, 0..floor_slot.0, live_slots),
             fence_later_void_slots(bucket, &record.cursor),
             collect_checkpoints(bucket, record),
-            collect_archive(bucket, record, archive_start),
+            collect_archive(bucket, record),
             self.collect_tables(bucket, record),
         );
-        self.archive_start = *archive.as_ref().unwrap_or(&archive_start);
         slots.and(later_slots).and(checkpoints).and(archive).and(tables)?;
         let purge_position = self.check_purge(bucket, record).await?;
         Ok(CollectionProgress { slot: floor_slot, number: record.number, purge_position })
@@ -83,20 +62,10 @@ impl Collector {
         bucket: &impl CheckpointBucket,
         record: &CheckpointRecord,
     ) -> Result<(), StorageError> {
-        let (live_tables, settled_below) =
-            (self.tables.list_tables(bucket, record).await?, record.engine.settled_below);
-        if settled_below < self.settled_below {
-            return Ok(());
-        }
-        let is_dead = |name: &&TableName| name.generation < self.settled_below && !live_tables.contains_key(name);
-        let dead_paths = self.undeleted_tables.iter().filter(is_dead).map(ToString::to_string).collect();
+        let live_tables = self.tables.list_tables(bucket, record).await?;
         let live_paths: HashSet<String> = live_tables.keys().map(ToString::to_string).collect();
         let is_unlisted = |_, object: &ListedObject| !live_paths.contains(&object.path);
-        let generations = self.settled_below.0.max(1)..settled_below.0;
-        let result = delete_paths(bucket, dead_paths).await;
-        result.and(delete_numbered_objects(bucket, TABLE_DIRECTORY, generations, is_unlisted).await)?;
-        (self.settled_below, self.undeleted_tables) = (settled_below, live_tables.into_keys().collect());
-        Ok(())
+        delete_numbered_objects(bucket, TABLE_DIRECTORY, 1..record.engine.settled_below.0, is_unlisted).await
     }
 
     /// After a complete collection for `record`, the position of the last purge whose values the bucket has lost.
@@ -130,14 +99,9 @@ async fn collect_checkpoints(bucket: &impl CheckpointBucket, record: &Checkpoint
     delete_numbered_objects(bucket, CHECKPOINT_DIRECTORY, 1..record.number.0, is_dead).await
 }
 
-/// Returns the position before which no object remains. None is known to remain before `start`.
-async fn collect_archive(
-    bucket: &impl CheckpointBucket,
-    record: &CheckpointRecord,
-    start: Position,
-) -> Result<Position, StorageError> {
+async fn collect_archive(bucket: &impl CheckpointBucket, record: &CheckpointRecord) -> Result<(), StorageError> {
     let end = record.get_oldest_head().position;
     let replaced_paths = record.history.replaced_objects.iter().map(|(_, name)| name.to_string()).collect();
     let result = delete_paths(bucket, replaced_paths).await;
-    result.and(delete_numbered_objects(bucket, ARCHIVE_DIRECTORY, start.0..end.0, |_, _| true).await).map(|()| end)
+    result.and(delete_numbered_objects(bucket, ARCHIVE_DIRECTORY, 0..end.0, |_, _| true).await)
 }

@@ -9,12 +9,22 @@ use futures::TryStreamExt;
 use slotdb_format::ids::{EpochId, SlotNumber};
 use slotdb_format::log::{FENCE_OBJECT, LogCursor, ZonalBucketId};
 use slotdb_format::store::{ObjectName, ZONAL_DIRECTORY, parse_zonal_path};
+use slotdb_format::time::Timestamp;
 use slotdb_log::ZonalGarbage;
 
-use crate::collect::is_full_listing_due;
 use crate::collect_listed::MAX_PATHS_PER_DELETE;
 use crate::ports::{CheckpointBucket, StorageError};
 use crate::publish::Publication;
+
+/// A bucket is listed once in each such interval of log time, to find the late PUTs of stale processes.
+const FULL_LISTING_INTERVAL_MS: u64 = 240_000;
+
+/// Whether the collection after `publication` should look for strays, if the last one that did was at `listed_at`.
+pub fn is_full_listing_due(Publication { record }: &Publication, listed_at: Timestamp) -> bool {
+    record.history.is_idle
+        || record.history.purge.is_collecting()
+        || record.cursor.head.time.0 >= listed_at.0 + FULL_LISTING_INTERVAL_MS
+}
 
 /// Each bucket has its own, so that one that is unreachable delays no other.
 #[derive(Clone, Copy, Debug)]
@@ -22,11 +32,12 @@ pub struct ZonalCollector {
     bucket_id: ZonalBucketId,
     /// The cursor of the floor up to which this collector has deleted everything.
     collected: Option<LogCursor>,
+    listed_at: Timestamp,
 }
 
 impl ZonalCollector {
     pub fn new(bucket_id: ZonalBucketId) -> Self {
-        Self { bucket_id, collected: None }
+        Self { bucket_id, collected: None, listed_at: Timestamp(0) }
     }
 
     /// `bucket` is the zonal bucket. After an error, the next call repeats the work.
@@ -37,13 +48,18 @@ impl ZonalCollector {
     ) -> Result<(), StorageError> {
         let floor_cursor = publication.record.history.floor_cursor;
         match (self.collected.take().and_then(|cursor| cursor.epoch), floor_cursor.epoch) {
-            (Some(collected), Some(live)) if collected.id == live.id && !is_full_listing_due(publication) => {
+            (Some(collected), Some(live))
+                if collected.id == live.id && !is_full_listing_due(publication, self.listed_at) =>
+            {
                 if live.zonal.is_some_and(|quorum| quorum.bucket_ids.contains(&self.bucket_id)) {
                     let first_slot = collected.resume_zonal_slot.unwrap_or_default().next();
                     self.delete_by_name(bucket, &floor_cursor, live.id, first_slot).await?;
                 }
             }
-            _ => delete_listed_slots(bucket, &floor_cursor).await?,
+            _ => {
+                delete_listed_slots(bucket, &floor_cursor).await?;
+                self.listed_at = publication.record.cursor.head.time;
+            }
         }
         self.collected = Some(floor_cursor);
         Ok(())

@@ -33,8 +33,8 @@ pub use archive::{
     Span, decode_block,
 };
 pub use checkpointer::{Checkpointer, SlotStep};
-pub use collect::{CollectionProgress, Collector, is_full_listing_due};
-pub use collect_zonal::ZonalCollector;
+pub use collect::{CollectionProgress, Collector};
+pub use collect_zonal::{ZonalCollector, is_full_listing_due};
 pub use engine::{Engine, REPLAY_STEP_BYTES};
 pub use ports::{ArchiveStore, CheckpointBucket, ListedObject, StorageError};
 pub use publish::{Publication, publish_own_record, publish_record};

@@ -3,6 +3,8 @@
 //! The checkpoints before the purge hold purged values in their older runs, and the history after its position needs a
 //! checkpoint to start from. So a job writes a *base*: the state at that position, compacted into one run. It replaces
 //! every checkpoint before the first one that compaction has cleaned. See `journal/erasure.md`.
+//!
+//! The same job writes a base at the end of the retention, if the history has no checkpoint near it to start from.
 
 use futures::FutureExt;
 use futures::future::{MaybeDone, RemoteHandle, maybe_done};
@@ -17,19 +19,29 @@ use crate::ports::{CheckpointBucket, StorageError};
 use crate::read::read_retained;
 use crate::record::CheckpointRecord;
 use crate::retained::{PurgeProgress, PurgeStage, RetainedCheckpoint, RetainedHistory};
+use crate::retention::Retention;
 
 /// Dropping it cancels the job.
 pub(crate) struct BaseJob {
-    purge_position: Position,
+    cause: BaseCause,
     /// No checkpoint may settle this generation before it includes the base.
     pub generation: CheckpointNumber,
-    task: MaybeDone<RemoteHandle<Result<Base, StorageError>>>,
+    task: MaybeDone<RemoteHandle<Result<Option<Base>, StorageError>>>,
+}
+
+#[derive(Clone, Copy)]
+enum BaseCause {
+    /// The purge at this position.
+    Purge(Position),
+    /// The expiry of the first checkpoint, which is at this position.
+    Expiry(Position),
 }
 
 #[derive(Clone)]
 pub(crate) struct Base {
+    cause: BaseCause,
     checkpoint: RetainedCheckpoint,
-    /// Replaces the archive object that the base lies in.
+    /// For a purge, replaces the archive object that the base lies in.
     first_span: Option<Span>,
 }
 
@@ -67,41 +79,80 @@ impl PurgeProgress {
 }
 
 impl BaseJob {
-    /// `None` unless the purge of the published `parent` needs a base, and the archive has the log for it.
+    /// `None` unless the purge or the retention of the published `parent` needs a base, and the archive has the log for it.
     pub async fn start(
         bucket: &impl CheckpointBucket,
         parent: &CheckpointRecord,
+        retention: &Retention,
         engine: &Engine,
         writer: &ArchiveWriter,
     ) -> Result<Option<Self>, StorageError> {
         let RetainedHistory { purge, unarchived: None, archive, .. } = &parent.history else { return Ok(None) };
-        if !purge.needs_source() {
-            return Ok(None);
-        }
-        let point = LogPoint::Position(purge.position.max(parent.get_oldest_head().position));
+        let start = parent.get_oldest_head().position;
+        let (cause, point) = match retention.find_base_time(parent) {
+            _ if purge.needs_source() => {
+                (BaseCause::Purge(purge.position), LogPoint::Position(purge.position.max(start)))
+            }
+            Some(time) if purge.stage == PurgeStage::Finished => (BaseCause::Expiry(start), LogPoint::Time(time)),
+            _ => return Ok(None),
+        };
         let source = parent.find_checkpoint(point)?;
         let mut record = read_retained(bucket, &source).await?;
         (record.number, record.history) = (parent.number, RetainedHistory::default());
         record.history.log_bytes = source.log_bytes;
-        let task = write_base(engine.fork(), writer.clone(), record, archive.clone(), point, purge.position);
+        let task = write_base(engine.fork(), writer.clone(), record, archive.clone(), point, cause);
         let task = engine.get_spawners()[1].spawn_with_handle(task).expect("a spawner accepts tasks while it exists");
-        Ok(Some(Self { purge_position: purge.position, generation: parent.number.next(), task: maybe_done(task) }))
+        Ok(Some(Self { cause, generation: parent.number.next(), task: maybe_done(task) }))
     }
 
     /// Another writer's checkpoint may have finished the purge, or allowed the deletion of the job's output.
     pub fn is_obsolete(&self, parent: &CheckpointRecord) -> bool {
         let purge = &parent.history.purge;
-        !purge.needs_source() || purge.position != self.purge_position || parent.engine.settled_below > self.generation
+        let is_needed = match self.cause {
+            BaseCause::Purge(position) => purge.needs_source() && purge.position == position,
+            BaseCause::Expiry(start) => {
+                purge.stage == PurgeStage::Finished && parent.get_oldest_head().position == start
+            }
+        };
+        !is_needed || parent.engine.settled_below > self.generation
     }
 
-    /// `None` while the job is running.
-    pub fn poll_result(&mut self) -> Option<Result<Base, StorageError>> {
+    pub async fn wait_until_done(&mut self) {
+        (&mut self.task).await
+    }
+
+    /// `None` while the job is running. It writes no base for an expiry unless that would give up an entry.
+    pub fn poll_result(&mut self) -> Option<Result<Option<Base>, StorageError>> {
         (&mut self.task).now_or_never()?;
         std::pin::Pin::new(&mut self.task).output_mut().cloned()
     }
 }
 
 impl Base {
+    pub fn is_for_expiry(&self) -> bool {
+        matches!(self.cause, BaseCause::Expiry(_))
+    }
+
+    /// Starts `history` at the base of an expiry, unless that would give up a position after `start_time`. Returns
+    /// whether it did. The object that the base lies in is copied now, because a merge may have replaced it meanwhile.
+    pub async fn replace_expired(
+        self,
+        history: &mut RetainedHistory,
+        start_time: Timestamp,
+        writer: &ArchiveWriter,
+    ) -> bool {
+        let head = self.checkpoint.cursor.head;
+        let is_first =
+            matches!(self.cause, BaseCause::Expiry(start) if start == history.checkpoints[0].cursor.head.position);
+        if !is_first || history.purge.stage != PurgeStage::Finished || head.time > start_time {
+            return false;
+        }
+        // An object that cannot be read must not stop checkpoints.
+        let Ok(first_span) = writer.copy_object_after(&history.archive, head).await else { return false };
+        Self { first_span, ..self }.start_history(history, head.position.next());
+        true
+    }
+
     /// Starts the `history` of checkpoint `number` at the base, once no node needs a slot or a checkpoint with purged
     /// values. Nodes have moved to `in_use`.
     pub fn install(self, history: &mut RetainedHistory, in_use: &RetainedCheckpoint, number: CheckpointNumber) {
@@ -112,11 +163,16 @@ impl Base {
         if in_use.cursor.head.position < clean_position || floor_position <= clean_position {
             return;
         }
-        history.checkpoints.retain(|checkpoint| checkpoint.cursor.head.position >= clean_position);
+        self.start_history(history, clean_position);
+        history.purge.stage = PurgeStage::Collecting(number);
+    }
+
+    /// Replaces the checkpoints before `kept_position`.
+    fn start_history(self, history: &mut RetainedHistory, kept_position: Position) {
+        history.checkpoints.retain(|checkpoint| checkpoint.cursor.head.position >= kept_position);
         history.checkpoints.insert(0, self.checkpoint);
         history.archive.trim_roots(self.checkpoint.cursor.head.position);
         self.first_span.into_iter().for_each(|span| history.archive.replace_start(span));
-        history.purge.stage = PurgeStage::Collecting(number);
     }
 }
 
@@ -128,8 +184,8 @@ async fn write_base(
     mut record: CheckpointRecord,
     archive: Archive,
     point: LogPoint,
-    purge_position: Position,
-) -> Result<Base, StorageError> {
+    cause: BaseCause,
+) -> Result<Option<Base>, StorageError> {
     let parent_number = record.number;
     let filter = BatchFilter { end: Some(point), ..BatchFilter::default() };
     let mut scan = ArchiveScan::new(writer.create_reader(), archive.iter_roots(), record.cursor.head.position, filter);
@@ -148,12 +204,25 @@ async fn write_base(
         record = engine.apply_batches(record, batches).await?;
         (record.number, record.engine.settled_below) = (parent_number, parent_number);
     }
-    if !point.is_determined_by(&record.cursor.head) {
-        return Err(StorageError::Engine(format!("the archive ends at {:?}, before {point:?}", record.cursor.head)));
+    match cause {
+        BaseCause::Purge(position) if point.is_determined_by(&record.cursor.head) => {
+            std::sync::Arc::make_mut(&mut record.catalog).raise_purge_position(position)
+        }
+        BaseCause::Purge(_) => {
+            return Err(StorageError::Engine(format!(
+                "the archive ends at {:?}, before {point:?}",
+                record.cursor.head
+            )));
+        }
+        BaseCause::Expiry(start) if record.cursor.head.position == start => return Ok(None),
+        BaseCause::Expiry(_) => {}
     }
-    std::sync::Arc::make_mut(&mut record.catalog).raise_purge_position(purge_position);
     let record = CheckpointRecord { number: parent_number.next(), ..engine.erase_garbage(record).await? };
     let checkpoint = RetainedCheckpoint { base_id: Some(writer.allocate_id()), ..record.to_retained() };
     writer.get_store().write_object(checkpoint.to_path(), vec![record.encode()]).await?;
-    Ok(Base { checkpoint, first_span: writer.copy_object_after(&archive, record.cursor.head).await? })
+    let first_span = match cause {
+        BaseCause::Purge(_) => writer.copy_object_after(&archive, record.cursor.head).await?,
+        BaseCause::Expiry(_) => None,
+    };
+    Ok(Some(Base { cause, checkpoint, first_span }))
 }

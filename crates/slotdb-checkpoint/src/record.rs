@@ -24,7 +24,7 @@ pub const INCOMPLETE_COPY: CheckpointNumber = CheckpointNumber(u64::MAX);
 pub struct CheckpointRecord {
     pub number: CheckpointNumber,
     pub cursor: LogCursor,
-    /// A collector has deleted the slots below this number. It only shortens the next listing.
+    /// A collector has deleted the slots below this number. Only earlier releases use it.
     pub collected_below: SlotNumber,
     pub catalog: Arc<Catalog>,
     pub engine: EngineState,

@@ -38,7 +38,7 @@ pub struct RetainedHistory {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetainedCheckpoint {
     pub number: CheckpointNumber,
-    /// Set if a purge wrote the checkpoint. `number` is then the generation of its new tables.
+    /// Set for a base, which a purge or an expiry has written. `number` is then the generation of its new tables.
     pub base_id: Option<u128>,
     pub cursor: LogCursor,
     /// See [`RetainedHistory::log_bytes`].

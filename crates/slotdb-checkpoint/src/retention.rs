@@ -4,8 +4,10 @@
 //! tables that compaction has replaced, and saves only a replay. See `journal/history-archive.md`.
 
 use slotdb_format::log::LogHead;
+use slotdb_format::time::Timestamp;
 use slotdb_txn::Catalog;
 
+use crate::record::CheckpointRecord;
 use crate::retained::{RetainedCheckpoint, RetainedHistory};
 
 /// The retention holds at least this many intervals between checkpoints. History outlives it by one at most.
@@ -70,6 +72,20 @@ impl Retention {
             history.checkpoints.extend((!is_redundant).then_some(*checkpoint));
         }
         checkpoints[recent_index]
+    }
+
+    /// The time at which the history of `record` needs a new first checkpoint, if it does. A purge, an upgrade or a
+    /// longer retention may have dropped those at which it could start.
+    pub(crate) fn find_base_time(&self, record: &CheckpointRecord) -> Option<Timestamp> {
+        let history_ms = self.get_history_ms(&record.catalog);
+        let (interval_ms, start_ms) =
+            (history_ms / MIN_INTERVAL_COUNT, record.cursor.head.time.0.checked_sub(history_ms)?);
+        let (first, second) = (record.history.checkpoints.first()?, record.iter_retained().nth(1)?);
+        let (first_ms, second_ms) = (first.cursor.head.time.0, second.cursor.head.time.0);
+        let has_gap = first.base_id.is_some() || second.number > first.number.next();
+        // Writing the checkpoint may take the other half of the interval.
+        let is_due = first_ms + interval_ms / 2 <= start_ms && start_ms < second_ms;
+        (has_gap && is_due && second_ms - first_ms > interval_ms).then_some(Timestamp(start_ms))
     }
 
     /// Raises the floor as far as the archive and `min_ms` allow. Returns the checkpoint that `min_ms` allows.

@@ -7,6 +7,8 @@
 //!
 //! Log time advances only with commits. A read as of a time that the log has not passed, or one that
 //! has found a row overdue for expiry, therefore asks the leader for a commit and waits for it.
+//!
+//! A purge does not wait for a node that is paused or cut off, so a read of the past needs a state that would show it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -32,6 +34,8 @@ use crate::wire::{Barrier, BarrierKeys, PeerMessage};
 const MAX_WATCH_WAIT: Duration = Duration::from_secs(1);
 /// A read as of a time further ahead of log time than this is invalid. It covers the skew of a client's clock.
 const MAX_TIME_LEAD: Duration = Duration::from_secs(5);
+/// No purge finishes this soon after its entry, even with the staleness of a fresh state added.
+const MIN_PURGE_DURATION: Duration = Duration::from_secs(4);
 const BARRIER_INTERVAL: Duration = Duration::from_millis(3);
 const BARRIER_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const SCAN_INTERVAL: Duration = Duration::from_millis(20);
@@ -276,26 +280,57 @@ fn find_page_keyspace(request: &ReadRequest, state: &State) -> Option<KeyspaceId
     }
 }
 
+/// Whether a finished purge may have given up a position.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PurgeCheck {
+    Excluded,
+    /// The state has such a purge. Only the bucket shows whether it has finished.
+    Requested,
+    /// The state is too old to tell.
+    Unknown,
+}
+
+fn check_purge(position: Position, (received_at, log_time): (Instant, Timestamp), replica: &Replica) -> PurgeCheck {
+    // The entry of such a purge is not before this batch.
+    let next_batch = replica.iter_batches_after(position).and_then(|mut batches| batches.next());
+    if next_batch.is_some_and(|batch| log_time < batch.time + MIN_PURGE_DURATION) {
+        PurgeCheck::Excluded
+    } else if replica.get_fresh_until().is_none_or(|fresh_until| fresh_until + MIN_PURGE_DURATION < received_at) {
+        PurgeCheck::Unknown
+    } else if position < replica.state.get_catalog().get_purge_position() {
+        PurgeCheck::Requested
+    } else {
+        PurgeCheck::Excluded
+    }
+}
+
 fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: bool, replica: &Replica) -> Plan {
     const BEHIND: &str = "it has not reached the requested position";
     const STALE: &str = "it cannot confirm that its state is current";
     let (state, request) = (&replica.state, &read.request);
     // On a slow store every proof is older than the staleness bound when it arrives, but a later one covers the read.
     let is_fresh = replica.get_fresh_until().is_some_and(|fresh_until| read.received_at <= fresh_until);
-    let plan_at = |position: Option<Position>| {
-        position.and_then(|position| state.get_snapshot_at(position)).map_or(Plan::ReadHistory, Plan::Execute)
+    let check_purge = |position| check_purge(position, (read.received_at, clock.get_time(now)), replica);
+    let plan_at = |position: Option<Position>| match check_purge(position.unwrap_or_default()) {
+        PurgeCheck::Unknown => Plan::Wait(STALE),
+        PurgeCheck::Requested => Plan::ReadHistory,
+        PurgeCheck::Excluded => {
+            position.and_then(|position| state.get_snapshot_at(position)).map_or(Plan::ReadHistory, Plan::Execute)
+        }
     };
     if let Some(after) = request.query.get_watch_position() {
         let position = state.get_position();
         let lacks_previous_rows = matches!(&request.query, Query::Watch(watch) if watch.include_previous)
             && after < state.get_checkpoint().cursor.head.position;
+        let purge = if after < position { check_purge(after) } else { PurgeCheck::Excluded };
         return match replica.iter_batches_after(after) {
             _ if position < request.min_position => Plan::Wait(BEHIND),
             _ if read.needs_barrier && is_watch_ahead(&request.query, after, state) => Plan::Wait(BEHIND),
             _ if position < after => Plan::Reject(InvalidInput(format!(
                 "position {after} is past the end of the log, position {position}; it may be from another database"
             ))),
-            Some(_) if !lacks_previous_rows => Plan::Execute(state.get_snapshot()),
+            _ if purge == PurgeCheck::Unknown => Plan::Wait(STALE),
+            Some(_) if !lacks_previous_rows && purge == PurgeCheck::Excluded => Plan::Execute(state.get_snapshot()),
             _ if after < position => {
                 let mut tables = request.query.iter_watched_ranges().map(|(table, _)| table);
                 let error = tables.find_map(|table| state.get_catalog().get_watched_keyspace(table, after).err());
@@ -306,10 +341,12 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
         };
     }
     if let Query::Results { position, ref idempotency_key } = request.query {
+        let purge = check_purge(Position(position.0.saturating_sub(1)));
         return match replica.find_results(position, idempotency_key.as_deref()) {
-            Some(results) => Plan::Respond(QueryResult::Results(results)),
-            None if position > state.get_position() => Plan::Wait(BEHIND),
-            None => Plan::ReadHistory,
+            _ if position > state.get_position() => Plan::Wait(BEHIND),
+            _ if purge == PurgeCheck::Unknown => Plan::Wait(STALE),
+            Some(results) if purge == PurgeCheck::Excluded => Plan::Respond(QueryResult::Results(results)),
+            _ => Plan::ReadHistory,
         };
     }
     match request.consistency {

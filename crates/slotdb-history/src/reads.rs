@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedTables, StorageError};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{LogHead, LogPoint};
@@ -51,6 +50,15 @@ impl<B: HistoryBucket> History<B> {
         self.source.observe_checkpoint(record);
     }
 
+    /// Takes note of the last purge in the log. Until the history starts at its `position`, each call reads the newest
+    /// checkpoint, because the purge may have finished since the last one.
+    pub async fn observe_purge(&self, position: Position) -> Result<(), RequestError> {
+        if self.source.get_newest().get_oldest_head().position < position {
+            self.source.refresh_newest().await.map_err(to_request_error)?;
+        }
+        Ok(())
+    }
+
     /// Forgets every row and entry.
     pub fn clear_caches(&self) {
         self.source.reader.clear_cache();
@@ -83,7 +91,7 @@ impl<B: HistoryBucket> History<B> {
             Consistency::AtTime(time) => LogPoint::Time(time),
             _ => return Err(InvalidInput::new("a read of history needs a position or a time").into()),
         };
-        self.read_at(point, query, |snapshot, scan_end| execute_query(snapshot, scan_end, request)).await
+        self.read_at(point, query, |snapshot, scan_range| execute_query(snapshot, scan_range, request)).await
     }
 
     /// The newest checkpoint, and the size of its history.
@@ -122,15 +130,15 @@ impl<B: HistoryBucket> History<B> {
         &self,
         point: LogPoint,
         query: &Query,
-        read: impl Fn(Snapshot, Option<Bytes>) -> F,
+        read: impl Fn(Snapshot, Option<KeyRange>) -> F,
     ) -> Result<ReadResponse, RequestError> {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
             let known_number = self.source.get_newest().number;
             let (result, checkpoint) = match self.replays.create_snapshot(&self.source, point, query).await {
-                Ok(PastSnapshot { snapshot, checkpoint, scan_end }) => {
-                    (read(snapshot, scan_end).await, Some(checkpoint))
+                Ok(PastSnapshot { snapshot, checkpoint, scan_range }) => {
+                    (read(snapshot, scan_range).await, Some(checkpoint))
                 }
                 // A later checkpoint may retain `point`, although the start of its replay is given up.
                 Err(error @ (StorageError::Missing { .. } | StorageError::NotRetained { .. })) => {
@@ -153,19 +161,25 @@ impl<B: HistoryBucket> History<B> {
     }
 }
 
-/// The page of a scan ends at `scan_end` at the latest, and has the rest of its range as remaining.
+/// The page of a scan stays within `scan_range`, which has its first keys. The rest of its range is remaining.
 async fn execute_query(
     snapshot: Snapshot,
-    scan_end: Option<Bytes>,
+    scan_range: Option<KeyRange>,
     request: &ReadRequest,
 ) -> Result<ReadResponse, RequestError> {
-    let Some(scan_end) = scan_end else { return snapshot.execute_query(&request.query, &request.unfolded).await };
+    let Some(part) = scan_range else { return snapshot.execute_query(&request.query, &request.unfolded).await };
     let mut query = request.query.clone();
-    let Query::Scan { range, .. } = &mut query else { unreachable!("only a scan is answered in parts") };
-    let end = std::mem::replace(&mut range.end, scan_end.clone());
+    let Query::Scan { range, is_reverse, .. } = &mut query else { unreachable!("only a scan is answered in parts") };
+    let (KeyRange { start, end }, is_reverse) = (range.clone(), *is_reverse);
+    let part = KeyRange { start: part.start.max(start.clone()), end: part.end.min(end.clone()) };
+    *range = part.clone();
     let mut response = snapshot.execute_query(&query, &request.unfolded).await?;
     if let QueryResult::Page { remaining, .. } = &mut response.result {
-        *remaining = Some(KeyRange { start: remaining.take().map_or(scan_end, |range| range.start), end });
+        let rest = match is_reverse {
+            true => KeyRange { start, end: remaining.take().map_or(part.start, |range| range.end) },
+            false => KeyRange { start: remaining.take().map_or(part.end, |range| range.start), end },
+        };
+        *remaining = Some(rest).filter(|rest| !rest.is_empty());
     }
     Ok(response)
 }

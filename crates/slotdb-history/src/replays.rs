@@ -3,15 +3,14 @@
 //! A snapshot is the last retained checkpoint before its position, plus the later entries that write what the query
 //! reads. The archive's index finds those, so the writes of other tables cost nothing. A replay is kept and extended,
 //! so the pages of a scan or of a watch share one, and a cancelled read keeps its progress.
-//! A forward scan of a table whose replay grows too large is answered in parts.
+//! A read whose replay grows too large keeps only the last write of each key, and a scan of a table is then answered in parts.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedCheckpoint, StorageError};
 use slotdb_format::log::{Batch, LogHead, LogPoint};
-use slotdb_format::model::Query;
+use slotdb_format::model::{KeyRange, Query};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
 use slotdb_lsm::table::TableCache;
@@ -22,7 +21,7 @@ use tokio::sync::Semaphore;
 use crate::cache::RecentItems;
 use crate::key_filter::KeyFilter;
 use crate::ports::HistoryBucket;
-use crate::scan_part::ScanPart;
+use crate::scan_part::{ScanPart, TableScan};
 use crate::source::HistorySource;
 
 /// The most recently used replay is kept even if it is larger.
@@ -46,8 +45,8 @@ pub(crate) struct PastSnapshot {
     pub snapshot: Snapshot,
     /// The snapshot reads its tables.
     pub checkpoint: RetainedCheckpoint,
-    /// The snapshot answers a scan only up to this key.
-    pub scan_end: Option<Bytes>,
+    /// The snapshot answers a scan only within this range.
+    pub scan_range: Option<KeyRange>,
 }
 
 struct ResolvedPoint {
@@ -90,50 +89,52 @@ impl Replays {
             Some(resolved) => resolved,
             None => self.points.insert_item(resolve_point(source, checkpoint, point).await?),
         };
-        let scanned = match query {
-            Query::Scan { table, index: None, range, is_reverse: false, .. } if !range.is_empty() => {
-                resolved.catalog.find_keyspace(table, None).map(|keyspace| (keyspace, range))
+        let scan = match query {
+            Query::Scan { table, index: None, range, is_reverse, .. } if !range.is_empty() => {
+                let keyspace = resolved.catalog.find_keyspace(table, None);
+                keyspace.map(|keyspace| TableScan { keyspace, range: range.clone(), is_reverse: *is_reverse })
             }
             _ => None,
         };
-        let has_start = |part: &ScanPart| {
-            scanned.is_some_and(|(keyspace, range)| part.contains_key(keyspace, &range.start, resolved.head.position))
-        };
+        let filter = KeyFilter::new(query, &resolved.catalog);
+        let has_start = |part: &ScanPart| part.has_start(&filter, scan.as_ref(), resolved.head.position);
         if self.scan_parts.find_item(has_start).is_none()
-            && let Some(snapshot) = self.replay_log(source, (&newest, checkpoint), &resolved, query).await?
+            && let Some(snapshot) = self.replay_log(source, (&newest, checkpoint), &resolved, &filter).await?
         {
             return Ok(snapshot);
         }
-        let Some((keyspace, range)) = scanned else {
-            return Err(StorageError::InvalidArgument(format!(
-                "the rows that this read covers changed by more than {} bytes after the last retained checkpoint \
-                 before it, at position {}; scan the table forwards, or restore the table",
-                self.max_replay_bytes, checkpoint.cursor.head.position
-            )));
-        };
-        // A part that another scan has started may come to end before `range`.
+        // A part that another scan has started may come to end before the range of this one.
         loop {
             let part = match self.scan_parts.find_item(has_start) {
                 Some(part) => part,
                 None => {
                     let state = self.open_state(source, checkpoint).await?;
-                    let part = ScanPart::new(checkpoint, state, (keyspace, range.clone()), resolved.head);
-                    self.scan_parts.find_item(has_start).unwrap_or_else(|| self.insert_part(part, &range.start))
+                    let part = ScanPart::new(checkpoint, state, (filter.clone(), scan.clone()), resolved.head);
+                    self.scan_parts.find_item(has_start).unwrap_or_else(|| self.insert_part(part))
                 }
             };
-            let snapshot = part.create_snapshot(source, resolved.catalog.clone(), self.max_replay_bytes / 2).await?;
+            let max_bytes = self.max_replay_bytes / 2;
+            let Some(snapshot) = part.create_snapshot(source, resolved.catalog.clone(), max_bytes).await? else {
+                self.scan_parts.evict_items(|other| std::ptr::eq(other, &*part));
+                return Err(StorageError::InvalidArgument(format!(
+                    "this read covers more than {max_bytes} bytes of rows that changed after the last retained \
+                     checkpoint before it, at position {}; scan the table without an index, or restore the table",
+                    checkpoint.cursor.head.position
+                )));
+            };
             if has_start(&part) {
-                let scan_end = Some(part.get_end()).filter(|end| *end < range.end);
-                return Ok(PastSnapshot { snapshot, checkpoint: part.checkpoint, scan_end });
+                return Ok(PastSnapshot { snapshot, checkpoint: part.checkpoint, scan_range: part.get_range() });
             }
         }
     }
 
-    /// Evicts the part that ends at `start`, which its scan has left, and then the least recently used.
-    fn insert_part(&self, part: ScanPart, start: &Bytes) -> Arc<ScanPart> {
+    /// Evicts the part next to `part`, which its scan has left, and then the least recently used.
+    fn insert_part(&self, part: ScanPart) -> Arc<ScanPart> {
         let mut kept_count = 1;
         self.scan_parts.evict_items(|other| {
-            let is_evicted = other.get_end() == start || kept_count == MAX_SCAN_PARTS;
+            let is_adjacent = (other.get_range().zip(part.get_range()))
+                .is_some_and(|(other, range)| other.end == range.start || other.start == range.end);
+            let is_evicted = is_adjacent || kept_count == MAX_SCAN_PARTS;
             kept_count += usize::from(!is_evicted);
             is_evicted
         });
@@ -149,23 +150,23 @@ impl Replays {
         Ok(PartialState::new(record.to_checkpoint(record.open_reader(&self.cache)?)))
     }
 
-    /// `None` if even a replay of only what `query` needs passes the size limit.
+    /// `None` if even a replay of only `filter` passes the size limit.
     async fn replay_log<B: HistoryBucket>(
         &self,
         source: &HistorySource<B>,
         (newest, checkpoint): (&CheckpointRecord, RetainedCheckpoint),
         resolved: &ResolvedPoint,
-        query: &Query,
+        filter: &KeyFilter,
     ) -> Result<Option<PastSnapshot>, StorageError> {
-        let (head, filter) = (resolved.head, KeyFilter::new(query, &resolved.catalog));
-        let is_minimal = |replay: &Replay| replay.checkpoint == checkpoint && replay.filter == filter;
+        let head = resolved.head;
+        let is_minimal = |replay: &Replay| replay.checkpoint == checkpoint && replay.filter == *filter;
         // A shared replay may pass the limit because it has more keys or an older checkpoint than this read needs.
         let mut is_shared = true;
         loop {
             let is_usable = |replay: &Replay| {
                 replay.checkpoint.cursor.head.position <= head.position
                     && replay.progress.lock().0.position >= checkpoint.cursor.head.position
-                    && replay.filter.covers(&filter)
+                    && replay.filter.covers(filter)
                     && (is_shared || is_minimal(replay))
             };
             let replay = match self.replays.find_item(is_usable) {
@@ -184,7 +185,7 @@ impl Replays {
                 let end = replay.progress.lock().0;
                 let head = if is_planted(PlantedBug::HistoryReadsEndOfReplay) { end } else { head };
                 let snapshot = state.to_snapshot(head, resolved.catalog.clone());
-                return Ok(Some(PastSnapshot { snapshot, checkpoint: replay.checkpoint, scan_end: None }));
+                return Ok(Some(PastSnapshot { snapshot, checkpoint: replay.checkpoint, scan_range: None }));
             }
             self.replays.evict_items(|other| std::ptr::eq(other, &*replay));
             if is_minimal(&replay) {

@@ -53,7 +53,7 @@ impl Checkpoints {
             let read = async {
                 let result = match request.query {
                     Query::Retention => service.read_retention(&catalog).await,
-                    _ => service.read_history(request).await,
+                    _ => service.read_unpurged_history(request, &catalog).await,
                 };
                 EncodedResponse::new(request_id, result)
             };

@@ -4,6 +4,7 @@
 //! never reaches that thread: its connection's task polls it once, which finishes a small read of
 //! cached rows. Every other read, and one that needs more time or I/O, continues on the read runtime.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -83,14 +84,14 @@ pub async fn run_history_read(
         let _node_permit = context.reads.history_permits.acquire().await.ok()?;
         Some((read.await, Some(permit)))
     };
-    finish_read(context, &output, request_id, timeout, read).await;
+    finish_read(context, &output, request_id, timeout, refuse_after_panic(request_id, read)).await;
 }
 
 /// The first poll takes the read's permits or its position in the queue, so the runtime's own
 /// unbounded queue holds only admitted reads.
 fn poll_or_spawn(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, is_deferred: bool) -> Completion {
     let (request_id, timeout, queue) = (job.get_request_id(), job.get_timeout(), output.lock().get_read_queue());
-    let mut read = Box::pin(execute_job(context.clone(), queue, job, is_deferred));
+    let mut read = Box::pin(refuse_after_panic(request_id, execute_job(context.clone(), queue, job, is_deferred)));
     unconstrained(&mut read).now_or_never().unwrap_or_else(|| {
         let (task_context, output) = (context.clone(), output.clone());
         context
@@ -172,7 +173,44 @@ async fn retry_when_admitted(
     None
 }
 
+/// The panic hook has logged the cause.
+fn refuse_after_panic(
+    request_id: RequestId,
+    read: impl Future<Output = Completion>,
+) -> impl Future<Output = Completion> {
+    AssertUnwindSafe(read).catch_unwind().map(move |result| {
+        result.unwrap_or_else(|_| {
+            let refusal = Refusal::Unavailable("the read failed with an internal error; see the node's log".to_owned());
+            Some((EncodedResponse::new(request_id, Err(refusal.into())), None))
+        })
+    })
+}
+
 fn refuse_read(context: &Context, request_id: RequestId) -> Completion {
     context.clients.refusal_count.fetch_add(1, Relaxed);
     Some((EncodedResponse::new(request_id, Err(Refusal::Overloaded.into())), None))
+}
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::wire::{ClientResponse, RequestError, decode_client_response};
+
+    use super::*;
+
+    #[test]
+    fn a_read_that_panics_is_refused() {
+        let completion = refuse_after_panic(RequestId(7), async { panic!("a planted panic") }).now_or_never();
+        let (response, _) = completion.flatten().expect("the read has a response");
+        let response = decode_client_response(&response.bytes).unwrap();
+        assert!(
+            matches!(
+                response,
+                ClientResponse::Read {
+                    request_id: RequestId(7),
+                    result: Err(RequestError::Refused(Refusal::Unavailable(_)))
+                }
+            ),
+            "{response:?}"
+        );
+    }
 }

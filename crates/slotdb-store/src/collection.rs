@@ -85,16 +85,16 @@ pub(crate) async fn run_collector(
 pub(crate) async fn run_zonal_collectors(client: ObjectClient, publications: Publications) {
     let Some(buckets) = client.get_zonal_buckets() else { return };
     let mut schedule = Schedule::new(publications.clone());
-    let (mut tasks, mut bucket_ids, mut listed_epoch) = (JoinSet::new(), HashSet::new(), None);
+    let (mut tasks, mut bucket_ids, mut listed) = (JoinSet::new(), HashSet::new(), None);
     while let Some(publication) = schedule.wait_for_publication().await {
         // A node registers its buckets before any claim names them.
         let epoch_id = publication.record.cursor.epoch.map(|epoch| epoch.id);
-        if listed_epoch == Some(epoch_id) && !is_full_listing_due(&publication) {
+        if listed.is_some_and(|(id, listed_at)| id == epoch_id && !is_full_listing_due(&publication, listed_at)) {
             continue;
         }
         match client.list_zonal_bucket_ids().await {
             Ok(listed_ids) => {
-                listed_epoch = Some(epoch_id);
+                listed = Some((epoch_id, publication.record.cursor.head.time));
                 for bucket_id in listed_ids.into_iter().filter(|bucket_id| bucket_ids.insert(*bucket_id)) {
                     tasks.spawn(run_zonal_collector(buckets.clone(), bucket_id, publications.clone()));
                 }

@@ -130,6 +130,16 @@ impl CheckpointService {
         self.shared.history.execute_read(&request).await
     }
 
+    /// As [`Self::read_history`], but refuses what the last purge in `catalog` has erased, even before the next poll.
+    pub async fn read_unpurged_history(
+        &self,
+        request: ReadRequest,
+        catalog: &Catalog,
+    ) -> Result<ReadResponse, RequestError> {
+        self.shared.history.observe_purge(catalog.get_purge_position()).await?;
+        self.read_history(request).await
+    }
+
     /// Answers `Query::Retention` for a node whose state has `catalog`.
     pub async fn read_retention(&self, catalog: &Catalog) -> Result<ReadResponse, RequestError> {
         let result = self.shared.history.measure_size().await;

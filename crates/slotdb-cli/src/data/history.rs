@@ -9,7 +9,7 @@ use chrono::{DateTime, SecondsFormat};
 use futures::future::join_all;
 use indicatif::HumanBytes;
 use serde_json::json;
-use slotdb::{ConnectOptions, Database, Position, RetentionStatus};
+use slotdb::{ConnectOptions, Database, Error, Position, RefusalReason, RetentionStatus};
 
 use super::NoArgs;
 use super::connect::ConnectArgs;
@@ -78,8 +78,9 @@ pub async fn purge_history(
     let results = join_all(addresses.iter().map(|address| wait_for_node(address, options.clone(), position))).await;
     let mut absent_nodes = Vec::new();
     for (address, result) in addresses.iter().zip(results) {
-        if let Err(error) = result {
-            eprintln!("{address} has not answered, and clears its cache before it serves again: {error}");
+        let result = result.with_context(|| format!("{address} has not confirmed the erasure, and {}", unfinished()));
+        if let Erasure::NodeAbsent(error) = result? {
+            eprintln!("{address} has not answered, and serves no purged value when it returns: {error}");
             absent_nodes.push(address);
         }
     }
@@ -90,12 +91,26 @@ pub async fn purge_history(
     Ok(ExitCode::SUCCESS)
 }
 
-async fn wait_for_node(address: &str, options: ConnectOptions, position: Position) -> slotdb::Result<()> {
-    let database = Database::connect_with_options([address], options).await?;
-    while database.get_retention().await?.erased_position < position {
+enum Erasure {
+    Confirmed,
+    NodeAbsent(String),
+}
+
+/// A node is absent only if it answers no request. One that lacks the store still reports its status.
+async fn wait_for_node(address: &str, options: ConnectOptions, position: Position) -> slotdb::Result<Erasure> {
+    let database = Database::connect_lazily([address], options)?;
+    let mut result = Ok(());
+    loop {
+        match database.get_status().await {
+            Err(Error::Refused(RefusalReason::Unavailable(reason))) => return Ok(Erasure::NodeAbsent(reason)),
+            status => status.and(result)?,
+        }
+        result = match database.get_retention().await {
+            Ok(status) if status.erased_position >= position => return Ok(Erasure::Confirmed),
+            status => status.map(drop),
+        };
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Ok(())
 }
 
 pub(super) fn format_history(status: &RetentionStatus) -> String {

@@ -172,6 +172,25 @@ fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
 }
 
 #[test]
+fn a_purge_fails_while_a_running_node_cannot_confirm_it() {
+    let store = Store::start();
+    let start_node = |access_key_id: &str| {
+        let mut command =
+            store.create_command(LIVE, &["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "100"]);
+        Server::start(command.env("AWS_ACCESS_KEY_ID", access_key_id))
+    };
+    let leader = start_node("leader");
+    run_client(&leader, &["create-table", "rows"]);
+    let follower = start_node("follower");
+    run_client(&follower, &["scan", "rows"]);
+    store.emulator.add_fault(Fault::new(FaultKind::InternalError).with_client("follower")).unwrap();
+    // Every node has erased the history before position 0, so the command has only to confirm that.
+    let mut command = leader.create_client_command(&["purge", "--before-position", "0", "--timeout-ms", "5000"]);
+    command.env("SLOTDB_NODES", format!("{},{}", leader.addresses, follower.addresses));
+    Output::collect(&mut command, b"").expect_error(&format!("{} has not confirmed the erasure", follower.addresses));
+}
+
+#[test]
 fn the_retention_is_seven_days_until_it_is_set() {
     let store = Store::start();
     let node = store.start_node(LIVE, "100");

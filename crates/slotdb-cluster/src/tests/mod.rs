@@ -2,6 +2,7 @@
 
 mod elections;
 mod folds;
+mod purges;
 mod resume_record;
 mod script;
 mod seals;

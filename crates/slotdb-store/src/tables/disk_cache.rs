@@ -125,6 +125,37 @@ impl TableStore for DiskCache {
     }
 }
 
+/// Reads from the bucket alone. The file that could not be opened may still hold the pages of an earlier process.
+pub struct UnopenedCache {
+    pub client: ObjectClient,
+    pub directory: PathBuf,
+}
+
+impl TableStore for UnopenedCache {
+    fn get_range(
+        &self,
+        name: TableName,
+        range: Range<u64>,
+        priority: ReadPriority,
+    ) -> BoxFuture<'static, Result<Bytes, TableError>> {
+        self.client.get_range(name, range, priority)
+    }
+
+    fn put(&self, name: TableName, chunks: Vec<Bytes>) -> BoxFuture<'static, Result<(), TableError>> {
+        self.client.put(name, chunks)
+    }
+
+    fn erase_copies(&self, _generation: u64) -> io::Result<()> {
+        let path = self.directory.join(FILE_NAME);
+        // On a read-only file system, removing an absent file fails with another error than `NotFound`.
+        match std::fs::metadata(&path) {
+            Ok(_) => std::fs::remove_file(path),
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
 impl PageFile {
     /// `None` unless every page is cached. Only the last may be short.
     fn read_pages(&self, name: TableName, page_indexes: Range<u64>) -> Option<Bytes> {

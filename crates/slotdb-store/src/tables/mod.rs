@@ -7,19 +7,20 @@ mod tests;
 
 use std::sync::Arc;
 
-use disk_cache::DiskCache;
+use disk_cache::{DiskCache, UnopenedCache};
 use slotdb_lsm::table::{TableCache, TableStore};
 
 use crate::{ObjectClient, StorageConfig};
 
 pub fn create_table_cache(client: ObjectClient, config: &StorageConfig) -> Arc<TableCache> {
-    let disk_cache = config.cache_directory.as_ref().and_then(|directory| {
-        DiskCache::open(client.clone(), directory, config.disk_cache_bytes)
-            .inspect_err(|error| tracing::warn!(%error, ?directory, "running without the disk cache"))
-            .ok()
-    });
-    let store: Arc<dyn TableStore> = match disk_cache {
-        Some(disk_cache) => Arc::new(disk_cache),
+    let store: Arc<dyn TableStore> = match &config.cache_directory {
+        Some(directory) => match DiskCache::open(client.clone(), directory, config.disk_cache_bytes) {
+            Ok(disk_cache) => Arc::new(disk_cache),
+            Err(error) => {
+                tracing::warn!(%error, ?directory, "running without the disk cache");
+                Arc::new(UnopenedCache { client, directory: directory.clone() })
+            }
+        },
         None => Arc::new(client),
     };
     TableCache::new(store, config.cache_bytes)

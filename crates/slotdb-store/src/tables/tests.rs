@@ -202,3 +202,21 @@ async fn the_disk_cache_starts_no_request_past_the_end_of_a_table() {
         }
     }
 }
+
+#[tokio::test]
+async fn an_erasure_deletes_a_cache_file_that_could_not_be_opened() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("table-chunks");
+    std::fs::write(&path, "a purged value").unwrap();
+    // No file can have this size.
+    let config = crate::StorageConfig {
+        cache_directory: Some(directory.path().into()),
+        disk_cache_bytes: u64::MAX,
+        ..Default::default()
+    };
+    let cache = super::create_table_cache(create_client(), &config);
+    for generation in [1, 2] {
+        cache.get_store().erase_copies(generation).unwrap();
+        assert!(!path.exists());
+    }
+}

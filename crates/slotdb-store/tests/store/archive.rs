@@ -227,6 +227,74 @@ async fn a_purge_erases_exactly_the_values_that_were_gone_at_its_position() {
     }
 }
 
+/// Runs a round, and waits for the base that it may have started. Returns the age of the oldest readable position.
+async fn run_round_with_base(database: &mut TestDatabase) -> u64 {
+    database.run_rounds(1).await;
+    database.checkpointer.wait_for_base().await;
+    database.cursor.head.time.0 - read_record(database).await.get_oldest_head().time.0
+}
+
+#[tokio::test]
+async fn history_keeps_its_length_after_a_purge_that_gives_up_none() {
+    let mut database = create_database(90).await;
+    let oldest_position = read_record(&database).await.get_oldest_head().position;
+    run_purge(&mut database, oldest_position, usize::MAX).await;
+    // History does not expire during the purge.
+    run_round_with_base(&mut database).await;
+    for round in 0..30 {
+        let age_ms = run_round_with_base(&mut database).await;
+        assert!((240_000..=270_000).contains(&age_ms), "the history has {age_ms} ms in round {round}");
+    }
+    assert_history(&database, read_record(&database).await.get_oldest_head().position).await;
+}
+
+#[tokio::test]
+async fn history_is_cut_to_a_lowered_retention() {
+    let mut database = TestDatabase::create().await;
+    let retention = Retention { min_ms: 0, recent_ms: 5000, ..Retention::default() };
+    database.checkpointer = create_checkpointer(&database.client, TreeConfig::default(), retention);
+    database.run_rounds(70).await;
+    database.commit_operation(Operation::SetRetention { history_ms: Some(100_000), idempotency_key_ms: None }).await;
+    run_round_with_base(&mut database).await;
+    for round in 0..10 {
+        let age_ms = run_round_with_base(&mut database).await;
+        assert!((100_000..=112_500).contains(&age_ms), "the history has {age_ms} ms in round {round}");
+    }
+    assert_history(&database, read_record(&database).await.get_oldest_head().position).await;
+}
+
+#[tokio::test]
+async fn the_next_collection_deletes_what_a_stale_process_uploads_after_a_purge() {
+    let (mut database, mut objects) = (create_database(4).await, Vec::new());
+    for directory in ["tables", "archive", "log"] {
+        let path = list_paths(&database.store, directory).await.remove(0);
+        objects.push((database.client.get_object(&path).await.unwrap().unwrap().bytes, path));
+    }
+    let position = database.cursor.head.position;
+    run_purge(&mut database, position, usize::MAX).await;
+    database.run_rounds(2).await;
+    for (bytes, path) in &objects {
+        database.client.put_object(path, bytes.clone(), PutCondition::Overwrite).await.unwrap();
+    }
+    database.run_rounds(1).await;
+    for (bytes, path) in &objects {
+        let object = database.client.get_object(path).await.unwrap();
+        assert!(object.is_none_or(|object| object.bytes != bytes), "{path} remains");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_has_missed_the_checkpoints_of_a_purge_refuses_its_history() {
+    let mut database = create_database(8).await;
+    let (history, request) =
+        (open_history(&database.client), create_request(create_scan(), Consistency::AtPosition(Position(30))));
+    history.execute_read(&request).await.unwrap();
+    let oldest_position = database.cursor.head.position;
+    run_purge(&mut database, oldest_position, usize::MAX).await;
+    history.observe_purge(oldest_position).await.unwrap();
+    assert!(matches!(history.execute_read(&request).await, Err(RequestError::Refused(Refusal::NotRetained { .. }))));
+}
+
 #[tokio::test]
 async fn a_purge_starts_from_the_base_of_an_earlier_one() {
     let mut database = create_database(24).await;

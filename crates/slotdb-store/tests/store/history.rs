@@ -216,8 +216,31 @@ async fn a_scan_whose_replay_is_too_large_is_answered_in_parts() {
         assert!(page_count > 3, "{page_count} pages at position {position}");
         assert_eq!(rows, scan(&whole, false).await.unwrap().0);
         assert_eq!(rows.len(), database.history[position as usize].len());
-        assert!(matches!(scan(&limited, true).await, Err(RequestError::Invalid(_))));
+        // Another history, so that the parts of the forward scan are not used.
+        let (reversed, page_count) = scan(&create_history().with_max_replay_bytes(2000), true).await.unwrap();
+        assert!(page_count > 3, "{page_count} reverse pages at position {position}");
+        assert_eq!(reversed, Vec::from_iter(rows.into_iter().rev()));
+        assert_eq!(scan(&limited, true).await.unwrap().0, reversed);
     }
+}
+
+#[tokio::test]
+async fn a_row_is_read_although_its_writes_pass_the_limit_of_a_replay() {
+    let mut database = TestDatabase::create().await;
+    database.write_batches(300).await;
+    let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
+    let history = History::new(database.client.clone(), cache, 1).with_max_replay_bytes(2000);
+    let read = async |keys: Vec<i64>, position| {
+        let query = Query::Get { keys: keys.into_iter().map(|key| (TABLE.into(), key.into())).collect() };
+        history.execute_read(&create_request(query, Consistency::AtPosition(Position(position)))).await
+    };
+    for position in 870..=900 {
+        let QueryResult::Rows(rows) = read(vec![3, 4], position).await.unwrap().result else { panic!("expected rows") };
+        let expected = [3, 4].map(|key: i64| database.history[position as usize].get(&key.into()));
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.as_ref().map(|row| &row.value))), expected);
+    }
+    // The last writes alone pass the limit.
+    assert!(matches!(read(Vec::from_iter(0..23), 901).await, Err(RequestError::Invalid(_))));
 }
 
 #[tokio::test]
@@ -239,7 +262,7 @@ async fn a_read_is_not_refused_for_the_size_of_a_replay_that_other_reads_have_bu
     }
     // The replay of the whole table is too large, and that of one row is not.
     let position = database.cursor.head.position.0;
-    assert!(matches!(read(scan, position).await, Err(RequestError::Invalid(_))));
+    assert_eq!(read(scan, position).await.map(to_rows), Ok(database.history[position as usize].clone()));
     let (key, value) = database.history.last().unwrap().first_key_value().unwrap();
     let response = read(Query::Get { keys: vec![(TABLE.into(), key.clone())] }, position).await.unwrap();
     let QueryResult::Rows(rows) = response.result else { panic!("expected rows") };

@@ -3,7 +3,7 @@
 use slotdb_format::ids::WriterId;
 use slotdb_format::model::{Check, Operation, Submission};
 use slotdb_format::store::InboxName;
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::EncodedSubmission;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -38,6 +38,8 @@ pub(super) struct QueuedSubmission {
     pub loaded: LoadedRecords,
     pub load_permit: Option<LoadPermit>,
     pub has_reserved_key: bool,
+    /// For a purge without a position, the log time of its first attempt.
+    pub purge_time: Option<Timestamp>,
     /// The class against which the backlog counts it, once it has had to wait.
     pub backlog_class: Option<CostClass>,
 }
@@ -73,6 +75,7 @@ impl QueuedSubmission {
             loaded: LoadedRecords::default(),
             load_permit: None,
             has_reserved_key: false,
+            purge_time: None,
             backlog_class: None,
         }
     }

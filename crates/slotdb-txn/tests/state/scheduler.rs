@@ -422,6 +422,32 @@ fn range_deletion_waits_for_an_inbox_insert_in_its_range_that_waits_for_a_load()
 }
 
 #[test]
+fn purge_follows_the_removal_of_the_rows_that_had_expired_at_its_arrival() {
+    let mut database = TestDatabase::new();
+    database.commit(write_rows((0..1000).map(|key| create_seat(key, "1", Some(1000)))));
+    database.commit(write_rows([create_seat(1000, "1", Some(60_000))]));
+    let time = database.time + Duration::from_secs(2);
+    let mut scenario = Scenario::start(database);
+    scenario.send_command(Command::AdvanceTime { time, awaited_time: Timestamp(0) });
+    scenario.submit(None, [(1, 0, Operation::Purge { position: None })]);
+    let (keyspace, mut removal_count) = (scenario.state.get_catalog().find_keyspace(&"seats".into(), None).unwrap(), 0);
+    for _ in 0..100 {
+        scenario.now = scenario.now + BACKGROUND_INTERVAL;
+        scenario.finish_loads();
+        scenario.close_batch();
+        for (_, entry) in scenario.batches.iter().flat_map(|batch| batch.iter_entries()) {
+            if entry.origin.is_some() {
+                assert_eq!(removal_count, 1000);
+                return;
+            }
+            removal_count += entry.effects.iter().filter(|effect| effect.key.keyspace == keyspace).count();
+        }
+        scenario.commit_batches();
+    }
+    panic!("the purge has no entry");
+}
+
+#[test]
 fn background_work_keeps_its_rate_in_short_batches_and_yields_to_other_writes() {
     let mut database = TestDatabase::new();
     for first_key in (0..40_000).step_by(1000) {

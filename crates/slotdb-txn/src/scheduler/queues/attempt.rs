@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use slotdb_format::model::Operation;
 use slotdb_format::time::Instant;
 
 use super::Queues;
@@ -82,12 +83,21 @@ impl Queues {
         Some(successor)
     }
 
-    /// Returns `queued` unless it must wait for an insert in the inbox.
+    /// Returns `queued` unless it must wait for an insert in the inbox, or is a purge that must wait for expiries.
     fn admit_submission(
         &mut self,
         mut queued: Box<QueuedSubmission>,
         sequencer: &Sequencer,
     ) -> Option<Box<QueuedSubmission>> {
+        // An expired row is absent to reads, but a purge erases only what an earlier entry has removed.
+        if matches!(queued.submission.intent.operation, Operation::Purge { position: None })
+            && !sequencer.has_reclaimed_rows(*queued.purge_time.get_or_insert(self.time.max(sequencer.get_last_time())))
+        {
+            if self.add_to_backlog(&mut queued) {
+                self.held_purges.push_back(queued);
+            }
+            return None;
+        }
         let Some(reason) = self.direct_order.find_wait_reason(&queued, sequencer.get_catalog()) else {
             return Some(queued);
         };

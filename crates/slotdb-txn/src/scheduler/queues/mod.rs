@@ -43,6 +43,8 @@ pub(super) struct Queues {
     log_share: LogShare,
     load_pools: LoadPools,
     failed_loads: VecDeque<(Instant, Box<QueuedSubmission>)>,
+    /// Each waits until the rows that had expired at its `purge_time` are reclaimed.
+    held_purges: VecDeque<Box<QueuedSubmission>>,
     /// The position of the state that a worker evaluates on, until `evaluated` has run.
     evaluating_at: Option<Position>,
     evaluated: Option<(Box<QueuedSubmission>, JsonMemo)>,
@@ -72,6 +74,7 @@ impl Queues {
             log_share: LogShare::new(limits.min_log_bytes_per_second),
             load_pools: LoadPools::new(limits),
             failed_loads: VecDeque::new(),
+            held_purges: VecDeque::new(),
             evaluating_at: None,
             evaluated: None,
             direct_order: DirectOrder::default(),
@@ -168,6 +171,12 @@ impl Queues {
             self.close_batch(now, sequencer);
         } else if self.has_batch_capacity(sequencer) {
             self.run_background_step(now, sequencer);
+        }
+        while let Some(queued) = self
+            .held_purges
+            .pop_front_if(|queued| queued.purge_time.is_none_or(|time| sequencer.has_reclaimed_rows(time)))
+        {
+            self.released.push_back(queued);
         }
         while let Some(queued) = self.load_pools.poll_permitted() {
             self.counters.delayed_load_count += 1;

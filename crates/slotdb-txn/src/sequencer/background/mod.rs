@@ -104,6 +104,11 @@ impl Sequencer {
         }
     }
 
+    /// Whether the appended entries remove every row that has expired by `time`.
+    pub(crate) fn has_reclaimed_rows(&self, time: Timestamp) -> bool {
+        self.background.expiries.has_consumed(time)
+    }
+
     /// Whether an index is being built.
     pub fn has_index_work(&self) -> bool {
         IndexBuild::find_next(&self.catalog).is_some()

@@ -76,6 +76,11 @@ impl TimeQueue {
         if self.pipeline.has_chunk() { Timestamp(0) } else { self.unscanned.earliest }
     }
 
+    /// Whether every key up to `time` is consumed.
+    pub(super) fn has_consumed(&self, time: Timestamp) -> bool {
+        self.get_earliest_time() > time || self.consumed_key[..] >= (time.0 + 1).to_be_bytes()[..]
+    }
+
     /// No key that no job has taken is due before this log time.
     pub(super) fn get_due_time(&self) -> Timestamp {
         Timestamp(self.delay_ms.map_or(u64::MAX, |delay_ms| self.unscanned.earliest.0.saturating_add(delay_ms)))
