@@ -33,6 +33,10 @@ pub(crate) async fn collect_slots(
         if object.byte_count <= FENCE_OBJECT.len() as u64 {
             return is_planted(PlantedBug::DeleteFences);
         }
+        // Any other name with that number is a probe's.
+        if object.path != ObjectName::Slot(SlotNumber(number)).to_string() {
+            return true;
+        }
         let is_valid = valid_slots.contains(&number) || is_planted(PlantedBug::DeleteVoidSlots);
         earlier_slots.extend((!is_valid).then_some(number));
         is_valid

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use slotdb_format::collections::HashMap;
-use slotdb_format::ids::ConnectionId;
+use slotdb_format::ids::{ConnectionId, NodeId};
+use slotdb_format::log::LogCursor;
 use slotdb_format::store::StoreRequest;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, NodeStatus};
@@ -12,6 +13,7 @@ use slotdb_txn::LoadRequest;
 use super::store_latency::StoreLatency;
 use super::{OperationId, Output, PeerLink};
 use crate::operation::Operation;
+use crate::probes::ProbeKind;
 use crate::wire::PeerMessage;
 
 #[derive(Default)]
@@ -50,6 +52,18 @@ impl Effects {
         self.push(Output::Store { operation_id, request });
     }
 
+    pub fn start_probe(
+        &mut self,
+        kind: ProbeKind,
+        node_id: NodeId,
+        cursor: &LogCursor,
+        create_operation: impl Fn() -> Operation,
+    ) {
+        for request in kind.create_requests(node_id, self.allocate_operation_id().0, cursor) {
+            self.start_store_request(create_operation(), request);
+        }
+    }
+
     pub fn start_load(&mut self, operation: Operation, request: LoadRequest) {
         let operation_id = self.start_operation(operation);
         self.push(Output::Load { operation_id, request });
@@ -73,7 +87,7 @@ impl Effects {
     /// Forgets the operations of the current role, so that a later role never sees their results.
     pub fn cancel_role_operations(&mut self) {
         self.operations.retain(|_, operation| {
-            !matches!(operation, Operation::Lease(_) | Operation::CheckStore { .. } | Operation::Lead(_))
+            !matches!(operation, Operation::Lease(_) | Operation::CheckStore(_) | Operation::Lead(_))
         });
     }
 

@@ -184,8 +184,8 @@ impl Node {
             (Operation::Resolve(tag), _) => {
                 self.ingress.resolver.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }
-            (Operation::CheckStore { round_started_at }, Role::Follower(follower)) => {
-                follower.handle_probe_response(instant, round_started_at, &response)
+            (Operation::CheckStore(tag), Role::Follower(follower)) => {
+                follower.handle_probe_response(instant, tag, &response)
             }
             (Operation::Lease(tag), Role::Follower(follower)) => {
                 follower.handle_lease_response(instant, (tag, response), &self.clock, &self.timeouts, &mut self.replica)

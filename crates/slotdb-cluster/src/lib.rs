@@ -24,6 +24,7 @@ mod older_format;
 mod operation;
 mod pacing;
 mod placement;
+mod probes;
 mod read_job;
 mod read_view;
 mod reads;

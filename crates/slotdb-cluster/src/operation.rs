@@ -6,6 +6,9 @@ use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::time::Instant;
 use slotdb_log::{EpochTag, ReaderTag};
 
+use crate::probes::ProbeKind;
+use crate::store_access::LeaderFault;
+
 pub(crate) enum Operation {
     ReadLog(ReaderTag),
     WriteInbox(InboxTag),
@@ -18,10 +21,15 @@ pub(crate) enum Operation {
     LoadWriterRecords,
     Lease(LeaseTag),
     /// A probe of a follower whose leader has lost the store.
-    CheckStore {
-        round_started_at: Instant,
-    },
+    CheckStore(CheckTag),
     Lead(LeaderTag),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct CheckTag {
+    pub fault: LeaderFault,
+    pub round_started_at: Instant,
+    pub probe_index: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -36,6 +44,8 @@ pub(crate) enum LeaderTag {
     Fold(FoldTag),
     ProbeStore,
     RecordResumeSlot(SlotNumber),
+    /// Follows a failed request of that kind.
+    ProbeKind(ProbeKind),
     RenewLease {
         sent_at: Instant,
     },

@@ -1,35 +1,29 @@
 //! Tells a leader that has lost the store from a store that is slow or failing for every node.
 //!
-//! Both the leader and its standby send probes: PUTs whose condition cannot hold, so they store nothing. The standby
-//! takes over only if all of its probes are answered while none of the leader's PUTs is.
+//! The leader's heartbeat says which of its requests fail, and a follower sends [probes](crate::probes) of the same
+//! kinds. It takes over only if those work while the leader's still fail.
 
 use std::time::Duration;
 
-use slotdb_format::ids::NodeId;
-use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
 
 use crate::timeouts::Timeouts;
 
-/// What a leader reports of its access to the store.
+/// What a leader reports of its access to the store. It can have several of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum StoreAccess {
-    Working,
-    /// Some PUT was answered recently, but nothing has committed within the commit timeout.
-    Stalled,
+pub(crate) enum LeaderFault {
     /// No PUT has been answered for most of the store timeout.
     Silent,
+    /// Nothing has committed, and no step of its takeover has ended, within the commit timeout.
+    Stalled,
+    /// One kind of request for the inbox or the tables has failed for the commit timeout. Other writes may commit.
+    Blocked,
 }
 
-impl StoreAccess {
-    /// `stall` and `store_silence` are as in a heartbeat.
-    pub fn new(stall: Duration, store_silence: Duration, timeouts: &Timeouts) -> Self {
-        match () {
-            () if store_silence >= get_probe_delay(timeouts) => Self::Silent,
-            () if stall >= timeouts.get_commit_timeout() => Self::Stalled,
-            () => Self::Working,
-        }
-    }
+/// Whether a leader is neither silent nor stalled. `stall` and `store_silence` are as in a heartbeat.
+pub(crate) fn is_log_writable(stall: Duration, store_silence: Duration, timeouts: &Timeouts) -> bool {
+    store_silence < get_probe_delay(timeouts) && stall < timeouts.get_commit_timeout()
 }
 
 /// The silence after which probing starts. It is above the high estimate of a PUT's latency.
@@ -37,14 +31,10 @@ pub(crate) fn get_probe_delay(timeouts: &Timeouts) -> Duration {
     timeouts.get_store_timeout() * 3 / 4
 }
 
-/// Each probe has its own name, since some stores accept one write of a name in a second. `number` must not repeat.
-pub(crate) fn create_probe(node_id: NodeId, number: u64) -> StoreRequest {
-    let version = ObjectVersion { etag: Some("\"0\"".to_owned()), version: Some("1".to_owned()) };
-    StoreRequest::Put {
-        name: ObjectName::Probe(node_id, number),
-        chunks: Vec::new(),
-        condition: PutCondition::IfMatch(version),
-    }
+/// The time between a leader's probes after `silence`.
+pub(crate) fn get_probe_interval(silence: Duration, timeouts: &Timeouts) -> Duration {
+    let store_timeout = timeouts.get_store_timeout();
+    (silence / 16).clamp(store_timeout / 5, store_timeout)
 }
 
 /// Measures how long the store has answered none of a series of requests.

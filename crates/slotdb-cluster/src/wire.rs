@@ -23,6 +23,9 @@ pub(crate) const LINK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// All nodes together may always have this cost unanswered: 15,000 writes/s of 330 bytes for 240 ms.
 /// A delay at a lower load has another cause, and less credit would only add to it.
 pub(crate) const MIN_CLUSTER_COST: usize = 2 << 20;
+/// Set in a heartbeat's [`CreditGrant::resend_token`] for [`crate::store_access::LeaderFault::Blocked`]. An earlier
+/// release, which could not decode a new field, only forwards its submissions again.
+pub(crate) const BLOCKED_FLAG: u64 = 1 << 62;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {

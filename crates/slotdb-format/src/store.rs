@@ -45,6 +45,10 @@ pub enum ObjectName {
     AbortList(u64),
     /// The name of a PUT whose condition cannot hold. No such object exists.
     Probe(NodeId, u64),
+    /// A probe that is stored. Its name starts with that of a slot, so it has the slot's partition and is collected with it.
+    SlotProbe(SlotNumber, NodeId, u64),
+    /// A name among the tables that no object has.
+    TableProbe,
     /// A slot of the zonal log of `epoch_id`, in one zonal bucket. Every other object is in the regional bucket.
     Zonal {
         /// Selects the bucket, and is no part of the path.
@@ -72,6 +76,10 @@ impl fmt::Display for ObjectName {
                 write!(formatter, "{ZONAL_DIRECTORY}/{:020}-{node_id}/{:020}", claim_slot.0, slot_number.0)
             }
             Self::Probe(node_id, number) => write!(formatter, "{LOG_DIRECTORY}/probe-{node_id}-{number}"),
+            Self::SlotProbe(slot_number, node_id, number) => {
+                write!(formatter, "{}-probe-{node_id}-{number}", Self::Slot(*slot_number))
+            }
+            Self::TableProbe => formatter.write_str("tables/probe"),
             Self::Lease => formatter.write_str("lease"),
             Self::ResumeSlot => formatter.write_str("resume-slot"),
             Self::Floor => formatter.write_str("floor"),

@@ -27,6 +27,11 @@ impl Backoff {
         self.attempt_count = self.attempt_count.saturating_add(1);
     }
 
+    /// Records an attempt that was answered and needs another request to follow, so that it lengthens no later delay.
+    pub(crate) fn record_answer(&mut self, now: Instant) {
+        (self.due_at, self.attempt_count) = (now + FIRST_DELAY, self.attempt_count.saturating_sub(1));
+    }
+
     pub fn record_failure(&mut self, now: Instant) {
         let delay = FIRST_DELAY * (1 << self.attempt_count.saturating_sub(1).min(10));
         self.due_at = now + delay.min(MAX_DELAY);

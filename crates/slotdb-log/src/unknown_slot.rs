@@ -96,7 +96,7 @@ impl UnknownSlot {
     pub fn record_read_failure(&mut self, now: Instant, is_missing: bool) {
         self.needs_read &= !is_missing;
         self.was_missing |= is_missing;
-        self.retry.record_failure(now);
+        if is_missing { self.retry.record_answer(now) } else { self.retry.record_failure(now) }
     }
 }
 

@@ -8,10 +8,11 @@ use slotdb_format::wire::SubmissionGroup;
 use super::Follower;
 use super::election::Succession;
 use super::session::LeaderSession;
+use super::store_check::StoreChecks;
 use crate::effects::Effects;
 use crate::io::PeerLink;
 use crate::replica::Replica;
-use crate::store_access::StoreAccess;
+use crate::store_access::is_log_writable;
 use crate::timeouts::Timeouts;
 use crate::wire::{Barrier, BarrierKeys, Heartbeat, PeerMessage};
 
@@ -109,7 +110,8 @@ impl Follower {
             PeerMessage::Ping { .. } => {
                 self.links.record_inbound_ping(link);
                 if self.search.as_ref().is_none_or(|search| !search.lease.is_acquiring()) {
-                    let leader_address = self.get_leader_address().filter(|_| self.store_check.is_none());
+                    let is_log_writable = self.session.as_ref().is_some_and(|session| session.is_log_writable);
+                    let leader_address = self.get_leader_address().filter(|_| is_log_writable);
                     let leader = leader_address.map(|address| (address.to_owned(), now - self.silence_started_at));
                     let is_deposed = self.search.as_ref().is_some_and(|search| search.activity.was_deposed);
                     effects.send(link, PeerMessage::NotLeader { leader, is_deposed });
@@ -144,8 +146,11 @@ impl Follower {
         link: PeerLink,
         leader: Option<(String, Duration)>,
         is_deposed: bool,
-        timeouts: &Timeouts,
+        timeouts: &mut Timeouts,
     ) {
+        if is_deposed && self.is_following(link) {
+            self.record_store_timeout(now, timeouts);
+        }
         self.session.take_if(|session| session.link == link);
         let is_from_own_leader =
             self.links.get_address(link) == self.succession.as_ref().map(|succession| &*succession.leader_address);
@@ -186,7 +191,7 @@ impl Follower {
         let is_same_link = self.is_following(link);
         // Another leader that has lost the store may not know that it has been replaced.
         let is_known = is_same_link || (is_same_leader && self.get_rank().is_some());
-        if !is_known && StoreAccess::new(heartbeat.stall, heartbeat.store_silence, timeouts) != StoreAccess::Working {
+        if !is_known && !is_log_writable(heartbeat.stall, heartbeat.store_silence, timeouts) {
             return None;
         }
         if !is_same_link {
@@ -225,9 +230,10 @@ impl Follower {
             was_active: heartbeat.cursor.is_some(),
             deposed_at: None,
         });
-        self.session = Some(LeaderSession { link, heartbeat, is_leader_receiving: true });
+        let is_log_writable = is_log_writable(heartbeat.stall, heartbeat.store_silence, timeouts);
+        self.session = Some(LeaderSession { link, heartbeat, is_leader_receiving: true, is_log_writable });
         (!is_same_link).then(|| {
-            self.store_check = None;
+            self.store_checks = StoreChecks::default();
             self.relay.take_link_loss();
             self.relay.close_subscribers(effects);
             FollowerEvent::LeaderChanged

@@ -29,15 +29,14 @@ use self::relay::Relay;
 use self::rounds::{RoundInputs, Rounds};
 use self::search::Search;
 use self::session::LeaderSession;
-use self::store_check::StoreCheck;
+use self::store_check::StoreChecks;
 use crate::clock::LogClock;
 use crate::config::NodeConfig;
 use crate::effects::Effects;
 use crate::io::{CloseCause, PeerLink};
 use crate::leader_view::{LeaderHealth, LeaderView};
-use crate::operation::LeaseTag;
+use crate::operation::{CheckTag, LeaseTag};
 use crate::replica::Replica;
-use crate::store_access::StoreAccess;
 use crate::timeouts::Timeouts;
 use crate::wire::{LINK_TIMEOUT, PeerMessage, STANDBY_PING_INTERVAL};
 
@@ -58,8 +57,8 @@ pub(super) struct Follower {
     rank_unverified_until: Instant,
     /// `Some` while no leader is heard.
     search: Option<Search>,
-    /// `Some` while the leader is heard, and reports that it has lost the store.
-    store_check: Option<StoreCheck>,
+    /// Empty unless the leader is heard, and reports that its requests fail.
+    store_checks: StoreChecks,
     relay: Relay,
     rounds: Rounds,
     /// A heartbeat's cursor and `current_at`, until the relayed stream reaches that cursor.
@@ -72,6 +71,8 @@ pub(super) struct Follower {
 impl Follower {
     /// The role of a process that has just started.
     pub fn new(now: Instant, config: &NodeConfig) -> Self {
+        let mut search = Search::new(now, config.node_id, now, true);
+        search.startup_duration = now - config.store_clock.sent_at;
         Self {
             node_id: config.node_id,
             links: Links::new(config.address.clone()),
@@ -80,8 +81,8 @@ impl Follower {
             silence_started_at: now,
             last_message_at: now,
             rank_unverified_until: now,
-            search: Some(Search::new(now, config.node_id, now, true)),
-            store_check: None,
+            search: Some(search),
+            store_checks: StoreChecks::default(),
             relay: Relay::default(),
             rounds: Rounds::default(),
             awaited_cursor: None,
@@ -114,6 +115,14 @@ impl Follower {
         self.session.as_ref().filter(|_| self.search.is_none())
     }
 
+    /// Call it when a leader that this node hears is replaced. Leaders that lose the store one after another are only
+    /// slow, as behind a link that the load saturates, so each then gets more time.
+    fn record_store_timeout(&self, now: Instant, timeouts: &mut Timeouts) {
+        if let Some(session) = self.get_responsive_session().filter(|session| !session.is_log_writable) {
+            timeouts.record_timeout(now, session.heartbeat.store_silence);
+        }
+    }
+
     fn get_rank(&self) -> Option<u32> {
         self.succession.as_ref()?.rank
     }
@@ -141,9 +150,7 @@ impl Follower {
 
     pub fn get_view(&self, now: Instant, timeouts: &Timeouts) -> LeaderView {
         let health = match self.get_responsive_session() {
-            Some(session) if session.heartbeat.cursor.is_some() && self.store_check.is_none() => {
-                LeaderHealth::Responsive
-            }
+            Some(session) if session.heartbeat.cursor.is_some() && session.is_log_writable => LeaderHealth::Responsive,
             None if now - self.silence_started_at >= timeouts.get_takeover_timeout() + timeouts.get_store_timeout() => {
                 LeaderHealth::Unreachable
             }
@@ -218,6 +225,7 @@ impl Follower {
         let Some(search) = &mut self.search else { return };
         let is_failed_acquisition = matches!((tag, &response), (LeaseTag::Acquire, StoreResponse::Failed));
         let store_silence = search.lease.handle_response(now, (tag, response), clock, &replica.get_cursor());
+        search.record_predecessor(self.links.get_own_address());
         let is_outage_over = store_silence >= timeouts.get_commit_timeout();
         // The leader may have had the outage too.
         if is_outage_over || is_failed_acquisition {
@@ -233,8 +241,8 @@ impl Follower {
         }
     }
 
-    pub fn handle_probe_response(&mut self, now: Instant, round_started_at: Instant, response: &StoreResponse) {
-        self.store_check.iter_mut().for_each(|check| check.handle_response(now, round_started_at, response));
+    pub fn handle_probe_response(&mut self, now: Instant, tag: CheckTag, response: &StoreResponse) {
+        self.store_checks.handle_response(now, tag, response);
     }
 
     /// Time in which this node itself did not run is not the leader's silence.
@@ -321,15 +329,8 @@ impl Follower {
             // A standby's takeover normally ends the search before the lease could name it.
             let read_at = now + timeouts.get_store_timeout();
             self.search = Some(Search::new(self.silence_started_at, self.node_id, read_at, false));
-            self.store_check = None;
+            self.store_checks = StoreChecks::default();
             self.links.request_pings();
-        }
-        let access = self.get_responsive_session().map(|session| session.get_store_access(timeouts));
-        if access.is_none_or(|access| access == StoreAccess::Working) {
-            self.store_check = None;
-        } else if self.store_check.is_none() {
-            let rank_delay = timeouts.get_takeover_timeout() * self.get_rank().unwrap_or(1);
-            self.store_check = Some(StoreCheck::new(now + rank_delay));
         }
         // No heartbeat reports the store's latency now. A PUT takes about as long as three GETs.
         if self.search.is_some() && effects.store_latency.get.has_samples() {

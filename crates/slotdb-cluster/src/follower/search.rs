@@ -25,6 +25,11 @@ pub(super) struct Search {
     claim: Option<(SlotNumber, String)>,
     /// No leader has been heard, and no round has ended, since the process started.
     is_starting: bool,
+    /// How long the process ran before its first search, until `record_predecessor` has used it.
+    pub startup_duration: Duration,
+    has_predecessor: bool,
+    /// The takeover from this node's predecessor is due.
+    pub is_resuming: bool,
 }
 
 impl Search {
@@ -37,6 +42,9 @@ impl Search {
             log_read_at: None,
             claim: None,
             is_starting,
+            startup_duration: Duration::ZERO,
+            has_predecessor: false,
+            is_resuming: false,
         }
     }
 
@@ -62,6 +70,23 @@ impl Search {
 
     pub fn record_log_end(&mut self, round_started_at: Instant) {
         (self.log_read_at, self.is_starting) = (Some(round_started_at), false);
+    }
+
+    /// A lease with `own_address` is that of this node's predecessor, which had stopped when this process started.
+    /// Its standbys have had the whole start-up to write a slot.
+    pub fn record_predecessor(&mut self, own_address: &str) {
+        if self.is_starting && self.lease.get_lease().is_some_and(|lease| lease.address == own_address) {
+            self.activity.seen_at = self.activity.seen_at - std::mem::take(&mut self.startup_duration);
+            self.has_predecessor = true;
+        }
+    }
+
+    /// Whether the last leader was this node's predecessor. No other node has its address, so the lease need not pick one.
+    pub fn is_own_succession(&self, tail: &LogTail) -> bool {
+        self.has_predecessor
+            && self.activity.is_absent
+            && !self.lease.is_renewed()
+            && OlderFormat::from_cursor(&tail.get_cursor()).is_none()
     }
 
     /// Only the lease's holder counts, because a restored log names the addresses of its source's nodes.

@@ -1,8 +1,6 @@
 //! A follower's link to the leader that it follows, and that leader's latest heartbeat.
 
 use crate::io::PeerLink;
-use crate::store_access::StoreAccess;
-use crate::timeouts::Timeouts;
 use crate::wire::Heartbeat;
 
 pub(super) struct LeaderSession {
@@ -10,10 +8,6 @@ pub(super) struct LeaderSession {
     pub heartbeat: Heartbeat,
     /// `false` from the leader's `NotReceiving` until its next `Receiving` or heartbeat.
     pub is_leader_receiving: bool,
-}
-
-impl LeaderSession {
-    pub fn get_store_access(&self, timeouts: &Timeouts) -> StoreAccess {
-        StoreAccess::new(self.heartbeat.stall, self.heartbeat.store_silence, timeouts)
-    }
+    /// The heartbeat reports no silence or stall of the leader's PUTs.
+    pub is_log_writable: bool,
 }

@@ -9,7 +9,7 @@ use super::Follower;
 use super::election::{Silence, TakeoverPlan};
 use crate::effects::Effects;
 use crate::replica::Replica;
-use crate::store_access::StoreAccess;
+use crate::store_access::LeaderFault;
 use crate::timeouts::Timeouts;
 
 impl Follower {
@@ -21,9 +21,18 @@ impl Follower {
         effects: &mut Effects,
     ) -> Option<TakeoverPlan> {
         let is_lease_won = self.search.as_ref().is_some_and(|search| search.lease.is_won);
+        let is_resuming = self.search.as_ref().is_some_and(|search| search.is_resuming);
         let reason = match &self.search {
-            None => self.check_store(now, timeouts, effects).then_some("the leader has lost the store")?,
+            None => {
+                let follower = (self.node_id, self.get_rank().unwrap_or(1));
+                let leader = (&self.session.as_ref()?.heartbeat, &replica.get_cursor());
+                match self.store_checks.run_due_work(now, follower, leader, timeouts, effects)? {
+                    LeaderFault::Silent | LeaderFault::Stalled => "the leader has lost the store",
+                    LeaderFault::Blocked => "the leader cannot use the inbox or the tables",
+                }
+            }
             Some(_) if is_lease_won => "this node won the lease",
+            Some(_) if is_resuming => "this node's previous process was the leader",
             Some(search) => {
                 let timeout = self.get_silence_timeout(timeouts);
                 let silence = Silence {
@@ -37,6 +46,7 @@ impl Follower {
                 effects.poll_deadline(now, due_at).then_some(reason)?
             }
         };
+        self.record_store_timeout(now, timeouts);
         let (silence, tolerance) = (now - self.silence_started_at, timeouts.get_tolerance());
         tracing::info!(reason, ?silence, ?tolerance, position = replica.state.get_position().0, "taking over the log");
         let has_stopped =
@@ -56,7 +66,12 @@ impl Follower {
         Some(TakeoverPlan {
             is_lease_won,
             put_latency: self.succession.as_ref().map(|succession| succession.put_latency),
-            started_below: self.succession.as_ref().map_or(SlotNumber(0), |succession| succession.next_slot),
+            started_below: match &self.succession {
+                Some(succession) => succession.next_slot,
+                // The round has found every slot of that process, so the claim goes beside the fences.
+                None if is_resuming => replica.get_cursor().resume_slot,
+                None => SlotNumber(0),
+            },
             // A leader of several followers has stopped starting slots. Two standbys must not claim one slot.
             is_leader_alive: (self.succession.as_ref()).is_some_and(|succession| {
                 (is_sending && !succession.has_other_follower)
@@ -64,24 +79,6 @@ impl Follower {
                     || succession.deposed_at.is_some()
             }),
         })
-    }
-
-    /// Whether the store has answered this node's probes for so long that it would have answered the leader too.
-    fn check_store(&mut self, now: Instant, timeouts: &Timeouts, effects: &mut Effects) -> bool {
-        let rank = self.get_rank().unwrap_or(1);
-        let (Some(check), Some(session)) = (&mut self.store_check, &self.session) else { return false };
-        let store_timeout = timeouts.get_store_timeout();
-        let required_duration = match session.get_store_access(timeouts) {
-            // The leader's probes become less frequent as its silence grows.
-            StoreAccess::Silent => (session.heartbeat.store_silence / 8).clamp(store_timeout / 3, store_timeout * 2),
-            _ => timeouts.get_commit_timeout(),
-        };
-        // A leader that is only late has had no time to process an answer since its heartbeat.
-        if check.get_working_duration(session.heartbeat.ping_sent_at) >= required_duration {
-            return true;
-        }
-        check.run_due_work(now, self.node_id, timeouts.get_takeover_timeout() * (rank + 1), effects);
-        false
     }
 
     /// Contacts every address at which a leader or its successor could be, and reads or writes the lease.
@@ -113,8 +110,14 @@ impl Follower {
             self.succession.as_ref().map_or(Duration::ZERO, |succession| succession.get_rank_delay(links, turn));
         let acquisition_at = search.get_acquisition_time(rank_delay, tail, timeouts);
         let is_due = acquisition_at.is_some() && search.log_read_at >= acquisition_at;
-        let acquisition = is_due.then(|| search.create_acquisition(now, self.node_id, links.get_own_address(), tail));
-        search.lease.run_due_work(now, acquisition.flatten(), timeouts.get_commit_timeout(), effects);
+        let mut acquisition =
+            is_due.then(|| search.create_acquisition(now, self.node_id, links.get_own_address(), tail)).flatten();
+        if acquisition.take_if(|_| search.is_own_succession(tail)).is_some()
+            && !std::mem::replace(&mut search.is_resuming, true)
+        {
+            effects.wake_at(now);
+        }
+        search.lease.run_due_work(now, acquisition, timeouts.get_commit_timeout(), effects);
         acquisition_at
     }
 }

@@ -6,7 +6,7 @@ use slotdb_format::ids::SlotNumber;
 use slotdb_format::store::{InboxName, StoreResponse};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::SubmissionGroup;
-use slotdb_log::{Candidacy, Epoch, EpochEvent, EpochTag, LogError};
+use slotdb_log::{Candidacy, Epoch, EpochEvent, EpochTag, LogError, StreamTag};
 
 use super::scheduler_link::SchedulerLink;
 use crate::NodeConfig;
@@ -115,7 +115,13 @@ impl LeaderEpoch {
         (tag, response): (EpochTag, StoreResponse),
         replica: &mut Replica,
     ) -> Result<Option<EpochEvent>, LogError> {
-        if matches!(response, StoreResponse::Done | StoreResponse::Found(_)) {
+        // Each arriving write starts an early data slot, which brings the claim no closer to its decision.
+        let is_early_data =
+            self.log.get_writer().filter(|writer| !writer.is_active()).is_some_and(|writer| match tag {
+                EpochTag::Writer(StreamTag::Put { slot_number, .. }) => slot_number != writer.get_epoch_id().claim_slot,
+                tag => matches!(tag, EpochTag::Zonal(_)),
+            });
+        if matches!(response, StoreResponse::Done | StoreResponse::Found(_)) && !is_early_data {
             self.progress_at = now;
         }
         let event = self.log.handle_response(now, &mut replica.reader.tail, tag, response)?;

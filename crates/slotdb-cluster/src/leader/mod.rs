@@ -37,11 +37,12 @@ use super::effects::Effects;
 use super::follower::TakeoverPlan;
 use super::leader_view::{LeaderHealth, LeaderView};
 use super::replica::Replica;
-use super::store_access::StoreAccess;
+use super::store_access::is_log_writable;
 use super::timeouts::Timeouts;
 use super::{NodeConfig, OperationId, Output, PeerLink};
-use crate::operation::{LeaderTag, Operation};
-use crate::wire::{Barrier, BarrierKeys, CreditGrant, PeerMessage};
+use crate::operation::{FoldTag, LeaderTag, Operation, SearchTag};
+use crate::probes::ProbeKind;
+use crate::wire::{BLOCKED_FLAG, Barrier, BarrierKeys, CreditGrant, PeerMessage};
 
 /// No slot starts while this much is written and not committed.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
@@ -147,8 +148,8 @@ impl Leader {
     }
 
     fn get_health(&self, now: Instant, timeouts: &Timeouts) -> LeaderHealth {
-        let access = StoreAccess::new(self.get_store_wait(now), self.store_watch.get_silence(now), timeouts);
-        let is_responsive = self.is_active() && access == StoreAccess::Working;
+        let is_responsive =
+            self.is_active() && is_log_writable(self.get_store_wait(now), self.store_watch.get_silence(now), timeouts);
         if is_responsive { LeaderHealth::Responsive } else { LeaderHealth::Unresponsive }
     }
 
@@ -178,7 +179,10 @@ impl Leader {
             self.followers.record_message(now, link, effects);
             return self.handle_request(now, Some(link), message);
         };
-        let progress = self.get_progress(now);
+        let mut progress = self.get_progress(now);
+        if self.store_watch.is_blocked(now, timeouts) {
+            progress.grant.resend_token |= BLOCKED_FLAG;
+        }
         self.followers.record_ping(now, link, (address, interval), position, replica.state.get_position());
         self.followers.stream_batches(replica, progress, effects);
         self.followers.send_heartbeat(now, link, sent_at, progress, timeouts, effects);
@@ -257,7 +261,10 @@ impl Leader {
                 self.credits.record_sample(now, sample);
                 self.fold.record_sequenced(objects, position);
             }
-            Report::LoadFailed => replica.handle_failed_load(now, effects),
+            Report::LoadFailed => {
+                self.store_watch.record_result(now, ProbeKind::TableGet, false);
+                replica.handle_failed_load(now, effects);
+            }
         }
     }
 
@@ -288,7 +295,7 @@ impl Leader {
     ) -> Result<Option<WriterEvent>, LogError> {
         let now = context.now.instant;
         // A fold's DELETE is answered like a PUT. The epoch watches its zonal buckets itself.
-        if !matches!(tag, LeaderTag::Fold(_) | LeaderTag::Epoch(EpochTag::Zonal(_)))
+        if !matches!(tag, LeaderTag::Fold(_) | LeaderTag::ProbeKind(_) | LeaderTag::Epoch(EpochTag::Zonal(_)))
             && self.store_watch.record_response(now, &response) >= context.timeouts.get_commit_timeout()
         {
             self.epoch.log.cancel_backoff();
@@ -305,8 +312,17 @@ impl Leader {
                     return Ok(Some(event));
                 }
             }
-            LeaderTag::Fold(tag) => self.fold.handle_response(now, tag, response, &mut self.scheduler),
             LeaderTag::RecordResumeSlot(slot) => self.resume_record.handle_response(now, slot, &response),
+            LeaderTag::Fold(tag) => {
+                let kind = match tag {
+                    FoldTag::Delete(_) => ProbeKind::InboxDelete,
+                    FoldTag::Search(SearchTag { name: Some(_), .. }) => ProbeKind::InboxGet,
+                    _ => ProbeKind::InboxList,
+                };
+                self.store_watch.record_result(now, kind, kind.is_success(&response));
+                self.fold.handle_response(now, tag, response, &mut self.scheduler);
+            }
+            LeaderTag::ProbeKind(kind) => self.store_watch.record_result(now, kind, kind.is_success(&response)),
             LeaderTag::RenewLease { sent_at } => {
                 let is_renewed = response == StoreResponse::Done;
                 self.is_lease_idle &= is_renewed;
@@ -371,7 +387,7 @@ impl Leader {
             }
             effects.start_store_request(Operation::Lead(LeaderTag::Epoch(tag)), request);
         }
-        self.store_watch.run_due_work(now, self.config.node_id, timeouts, effects);
+        self.store_watch.run_due_work(now, (self.config.node_id, &replica.get_cursor()), timeouts, effects);
         effects.wake_at(self.epoch.get_deadline(now, replica));
         Ok(barriers.unwrap_or_default())
     }

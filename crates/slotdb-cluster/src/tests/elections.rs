@@ -6,11 +6,12 @@ use slotdb_format::codec::FORMAT_VERSION;
 use slotdb_format::ids::{ConnectionId, EpochId, NodeId, SlotNumber};
 use slotdb_format::log::{EpochHeader, LogHead, Slot};
 use slotdb_format::store::ObjectName;
+use slotdb_format::stored::lease::Lease;
 use slotdb_format::wire::NodeRole;
 
 use super::script::{LEADER, OTHER, OWN_ADDRESS, Peer, Script, create_cursor, encode_lease};
 use crate::wire::PeerMessage;
-use crate::{Input, PeerLink};
+use crate::{Input, NodeTuning, PeerLink};
 
 const AS_ONLY_FOLLOWER: &[&str] = &[OWN_ADDRESS];
 const AS_STANDBY: &[&str] = &[OWN_ADDRESS, OTHER];
@@ -195,6 +196,17 @@ fn follower_joins_the_standby_when_it_announces_its_takeover() {
     );
     script.run_for(1);
     assert_eq!(script.node.get_role(), (NodeRole::Follower, Some(OTHER)));
+}
+
+#[test]
+fn restarted_leader_counts_its_start_up_and_takes_over_without_the_lease() {
+    for (startup_ms, expected_ms) in [(0, 300..=500), (3000, 1..=100)] {
+        let mut script = Script::with_startup(NodeTuning::default(), startup_ms);
+        let lease = Lease::decode_for_log(&encode_lease(script.get_now().instant, true), &create_cursor()).unwrap();
+        script.store_object(ObjectName::Lease, Lease { address: OWN_ADDRESS.to_owned(), ..lease }.encode(None));
+        script.expect_takeover(expected_ms);
+        assert!(!script.put_names.contains(&ObjectName::Lease));
+    }
 }
 
 #[test]

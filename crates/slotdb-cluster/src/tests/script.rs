@@ -80,12 +80,17 @@ impl Script {
     }
 
     pub fn with_tuning(tuning: NodeTuning) -> Self {
+        Self::with_startup(tuning, 0)
+    }
+
+    /// The process has checked the store for `startup_ms` before the node starts.
+    pub fn with_startup(tuning: NodeTuning, startup_ms: u64) -> Self {
         let now = Now { instant: Instant(START_MS * 1000), wall_clock: Timestamp(START_MS) };
         let config = NodeConfig {
             node_id: NodeId(1),
             address: OWN_ADDRESS.to_owned(),
             store_clock: slotdb_format::time::StoreClockSample {
-                sent_at: now.instant,
+                sent_at: now.instant - Duration::from_millis(startup_ms),
                 answered_at: now.instant,
                 modified_at: now.wall_clock,
             },

@@ -263,7 +263,7 @@ impl Epoch {
         if let Some((tag, request)) = self.writer.as_mut().and_then(|writer| writer.poll_request(now)) {
             return Some((EpochTag::Writer(tag), request));
         }
-        // A timeout can complete the scan with no request in flight, and only a response ends the epoch.
+        // The drained tail can show this with no request in flight, and only a response ends the epoch.
         if self.has_scan_missed_applied_batches(tail) {
             self.takeover.as_mut()?.require_floor_check();
         }

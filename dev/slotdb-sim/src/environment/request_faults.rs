@@ -50,6 +50,8 @@ pub struct RequestFaults {
     pub fault: Option<RequestFault>,
     /// How often `fault` has struck each kind of request that was sent while it was set.
     pub failure_counts: BTreeMap<String, u64>,
+    /// Each node's requests get an error if their [`describe_request`] starts with the text.
+    pub node_faults: Vec<(usize, &'static str)>,
     replaced_results: Vec<(StoreCallId, CommandResult)>,
     /// Each is sent with the first command at or after its time.
     late_commands: Vec<(Instant, StoreCallId, Command)>,
@@ -93,7 +95,7 @@ impl RequestFaults {
         for (_, call_id, command) in self.late_commands.extract_if(.., |(time, ..)| *time <= now) {
             store.send_command(call_id, command, queue, random);
         }
-        let Some(failure) = self.draw_failure(&command, random) else {
+        let Some(failure) = self.draw_failure(call_id.node_index, &command, random) else {
             return store.send_command(call_id, command, queue, random);
         };
         let result = match failure {
@@ -120,7 +122,14 @@ impl RequestFaults {
         }
     }
 
-    fn draw_failure(&mut self, command: &Command, random: &mut Random) -> Option<RequestFailure> {
+    fn draw_failure(&mut self, node_index: usize, command: &Command, random: &mut Random) -> Option<RequestFailure> {
+        if self
+            .node_faults
+            .iter()
+            .any(|(index, kind)| *index == node_index && describe_request(command).starts_with(kind))
+        {
+            return Some(RequestFailure::Error);
+        }
         let (fault, kind) = (self.fault.as_ref()?, describe_request(command));
         let is_failing = fault.kind.as_ref().is_none_or(|failing_kind| *failing_kind == kind)
             && fault.failure.applies_to(&kind)

@@ -180,6 +180,10 @@ impl FullLog {
         floor_slot: SlotNumber,
         regional: &CommittedLog,
     ) -> bool {
+        // Only probes write slot 0, and no scan reads it.
+        if slot_number == SlotNumber(0) {
+            return true;
+        }
         let Some(epoch) = self.epochs.get(&epoch_id).filter(|_| epoch_id.claim_slot < floor_slot) else { return false };
         let (live_id, floor_position) = regional.find_end_below(floor_slot);
         let batch_end = epoch.batch_ends.get(&slot_number).filter(|_| self.epoch_ids.contains(&epoch_id));

@@ -52,6 +52,8 @@ pub enum NodeFault {
     LosePutReplies,
     /// PUTs time out without effect, while reads work.
     LosePuts,
+    /// Requests of one kind, such as `GET` or `LIST inbox`, get an error until [`Fault::ReconnectStore`].
+    FailRequests(&'static str),
     /// Each command starts this much later, as behind a saturated network link.
     DelayStore(Duration),
     SetWallClockOffset {
@@ -269,6 +271,7 @@ impl Simulation {
                 self.context.environment.release_packets();
             }
             Fault::ReconnectStore => {
+                self.context.environment.request_faults.node_faults.clear();
                 let store = &mut self.context.environment.store;
                 store.disconnected_nodes.clear();
                 store.reply_losing_nodes.clear();
@@ -331,6 +334,7 @@ impl Simulation {
             NodeFault::SetZonalPolicy(policy) => machine.set_zonal_policy(policy),
             NodeFault::LosePutReplies => _ = context.environment.store.reply_losing_nodes.insert(node_index),
             NodeFault::LosePuts => _ = context.environment.store.put_losing_nodes.insert(node_index),
+            NodeFault::FailRequests(kind) => context.environment.request_faults.node_faults.push((node_index, kind)),
             NodeFault::DelayStore(delay) => _ = context.environment.store.link_delays.insert(node_index, delay),
             NodeFault::SetWallClockOffset { offset_ms } => {
                 context.oracle.time_model.record_wrong_clock(ClockId::Wall(node_index));

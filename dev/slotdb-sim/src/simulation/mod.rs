@@ -22,7 +22,8 @@ use slotdb_format::wire::NodeRole;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::environment::{
-    Bucket, Environment, Event, EventQueue, Host, Network, Packet, Random, RequestFault, RequestFaults, SocketId, Store,
+    Bucket, Environment, Event, EventQueue, Host, Network, Packet, Random, RequestFault, RequestFaults, SocketId,
+    Store, StoreFaults,
 };
 use crate::oracle::{CheckResult, Oracle, Statistics, fail, require};
 use crate::process::{ClientProcess, ClientSettings, Context, Machine};
@@ -206,6 +207,10 @@ impl Simulation {
     /// Makes the store faster or slower from now on.
     pub fn set_put_latency(&mut self, put_latency_ms: u64) {
         self.context.environment.store.put_latency_ms = put_latency_ms;
+    }
+
+    pub fn set_store_faults(&mut self, faults: StoreFaults) {
+        self.context.environment.store.faults = faults;
     }
 
     pub fn set_request_fault(&mut self, fault: Option<RequestFault>) {

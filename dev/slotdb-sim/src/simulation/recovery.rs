@@ -12,17 +12,21 @@ use slotdb_cluster::NodeTuning;
 
 use super::{Fault, NodeFault, Simulation, Target};
 use crate::environment::{NetworkFaults, StoreFaults};
-use crate::oracle::{CheckResult, fail};
+use crate::oracle::{CheckResult, fail, require};
 use crate::process::{ClientProcess, ClientSettings};
 use crate::workload::{Workload, create_live_indexes, create_order, create_schema, list_full_scans};
 
 /// How long a healthy cluster may take for one phase of the checks.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
+/// Each success of a client restarts its timeout, since its requests can be many. All of them end within this many.
+const MAX_CLIENT_TIMEOUT_COUNT: u32 = 2;
 /// The documented 60 s, as measured by the slowest simulated clock.
 const CHECKPOINTER_TIMEOUT: Duration = Duration::from_secs(67);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The bound of P3.
 const FOLD_TIMEOUT: Duration = Duration::from_secs(1);
+/// While faults last, each node may take over, change to its zonal buckets and fall back.
+const MAX_EPOCHS_PER_NODE: u64 = 3;
 /// Above the order ids of the random workload.
 const FIRST_PROBE_ORDER_ID: i64 = 1000;
 
@@ -71,15 +75,26 @@ impl Simulation {
     /// Every node that runs and reaches the bucket must serve writes and reads, whatever the others do.
     fn check_degraded_progress(&mut self) -> CheckResult {
         let mut node_indexes: Vec<usize> = (0..self.machines.len()).collect();
+        self.context.environment.store.faults.error_probability = self.scenario.lasting_error_probability;
+        let epoch_count = self.get_statistics().epoch_count;
         for (node_index, fault) in self.scenario.lasting_faults.clone() {
             self.inject_fault(Fault::Node(Target::Node(node_index), fault));
-            if matches!(fault, NodeFault::Kill { .. } | NodeFault::Pause(_) | NodeFault::DisconnectStore) {
+            if matches!(
+                fault,
+                NodeFault::Kill { .. } | NodeFault::Pause(_) | NodeFault::DisconnectStore | NodeFault::FailRequests(_)
+            ) {
                 node_indexes.retain(|index| *index != node_index);
             }
         }
         // The script creates one table and reads it.
         self.run_scripts(node_indexes.clone(), |_| vec![create_schema().remove(0), list_full_scans().remove(0)])?;
-        self.wait_for_clients(|_, client| client.settings.node_indexes.iter().all(|index| node_indexes.contains(index)))
+        self.wait_for_clients(|_, client| {
+            client.settings.node_indexes.iter().all(|index| node_indexes.contains(index))
+        })?;
+        let takeover_count = self.get_statistics().epoch_count - epoch_count;
+        let max_count = MAX_EPOCHS_PER_NODE * self.machines.len() as u64;
+        require!(takeover_count <= max_count, Progress, "{takeover_count} epochs began beside the lasting faults");
+        Ok(())
     }
 
     /// Clocks keep their offsets and rates, and late PUTs may still land.
@@ -118,23 +133,46 @@ impl Simulation {
     }
 
     fn wait_for_clients(&mut self, is_selected: impl Fn(usize, &ClientProcess) -> bool) -> CheckResult {
-        self.wait_until(|simulation| {
-            let mut clients =
-                simulation.clients.iter().enumerate().filter(|(index, client)| is_selected(*index, client));
-            Ok(clients.find_map(|(index, client)| {
-                Some(format!("client {index} waits for {:?}", client.find_unfinished_request()?))
-            }))
+        let (started_at, timeout) = (self.get_time(), self.get_progress_timeout());
+        self.wait_with_timeout(timeout * MAX_CLIENT_TIMEOUT_COUNT, |simulation| {
+            let mut wait_reason = None;
+            for (index, client) in
+                simulation.clients.iter().enumerate().filter(|(index, client)| is_selected(*index, client))
+            {
+                let Some(request) = client.find_unfinished_request() else { continue };
+                let is_stuck = simulation.get_time() - client.succeeded_at.max(started_at) >= timeout;
+                require!(
+                    !is_stuck,
+                    Progress,
+                    "after {timeout:?} without new faults or a success, client {index} waits for {request:?}"
+                );
+                wait_reason.get_or_insert_with(|| format!("client {index} waits for {request:?}"));
+            }
+            Ok(wait_reason)
         })
     }
 
-    /// Runs until `find_wait_reason` returns `None`.
-    fn wait_until(&mut self, find_wait_reason: impl Fn(&Self) -> CheckResult<Option<String>>) -> CheckResult {
+    fn get_progress_timeout(&self) -> Duration {
         // A node whose memory is full waits for checkpoint duty to pass each node that is cut off from the store.
-        let disconnected_count = self.context.environment.store.disconnected_nodes.len() as u32;
+        let environment = &self.context.environment;
+        let disconnected_count =
+            (environment.store.disconnected_nodes.len() + environment.request_faults.node_faults.len()) as u32;
         let default_limit = NodeTuning::default().max_memory_state_bytes;
         let can_fill_memory = self.scenario.nodes.iter().any(|node| node.tuning.max_memory_state_bytes < default_limit);
         let rotation_count = if can_fill_memory { disconnected_count } else { 0 };
-        let timeout = PROGRESS_TIMEOUT + CHECKPOINTER_TIMEOUT * rotation_count;
+        PROGRESS_TIMEOUT + CHECKPOINTER_TIMEOUT * rotation_count
+    }
+
+    fn wait_until(&mut self, find_wait_reason: impl Fn(&Self) -> CheckResult<Option<String>>) -> CheckResult {
+        self.wait_with_timeout(self.get_progress_timeout(), find_wait_reason)
+    }
+
+    /// Runs until `find_wait_reason` returns `None`.
+    fn wait_with_timeout(
+        &mut self,
+        timeout: Duration,
+        find_wait_reason: impl Fn(&Self) -> CheckResult<Option<String>>,
+    ) -> CheckResult {
         let deadline = self.get_time() + timeout;
         while let Some(wait_reason) = find_wait_reason(self)? {
             if self.get_time() >= deadline {

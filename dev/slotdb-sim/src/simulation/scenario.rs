@@ -33,6 +33,8 @@ pub struct Scenario {
     pub duration: Duration,
     /// Faults of the numbered nodes that then start, and last until the remaining nodes have made progress.
     pub lasting_faults: Vec<(usize, NodeFault)>,
+    /// The share of all requests that fail beside those faults.
+    pub lasting_error_probability: f64,
     /// Whether the run ends with minutes of idleness, in which deleted values must leave the bucket.
     pub is_erasure_checked: bool,
 }
@@ -60,6 +62,9 @@ impl Scenario {
         if seed.is_multiple_of(3) {
             // Nodes then answer from the bucket what has left their memory.
             scenario.nodes.iter_mut().for_each(|node| node.retention.default_ms += 2000);
+        }
+        if scenario.lasting_faults.is_empty() && scenario.nodes.len() > 1 {
+            scenario.add_lasting_request_fault(random);
         }
         scenario.is_erasure_checked = seed % 45 == 20;
         if seed % 50 == 49 {
@@ -92,6 +97,14 @@ impl Scenario {
             scenario.store_faults = StoreFaults::default();
         }
         scenario
+    }
+
+    /// One kind of request fails for one node, in some runs beside sporadic errors for all.
+    fn add_lasting_request_fault(&mut self, random: &mut Random) {
+        let kinds = ["GET", "GET log", "GET floor", "GET inbox", "GET tables", "LIST", "PUT", "PUT log", "DELETE"];
+        self.lasting_faults =
+            vec![(random.draw_index(self.nodes.len()), NodeFault::FailRequests(random.choose(&kinds)))];
+        self.lasting_error_probability = random.choose(&[0.0, 0.03]);
     }
 
     /// Makes the store's clock the only wrong one, in some runs from the start.
@@ -156,6 +169,7 @@ impl Scenario {
             network_faults,
             faults,
             duration,
+            lasting_error_probability: 0.0,
             lasting_faults: (0..random.choose(&[0, 0, 1, 1, 2, 3]))
                 .map(|_| draw_lasting_fault(node_count, random))
                 .collect(),
@@ -197,6 +211,7 @@ impl Scenario {
             faults: Vec::new(),
             duration: Duration::ZERO,
             lasting_faults: Vec::new(),
+            lasting_error_probability: 0.0,
         }
     }
 }

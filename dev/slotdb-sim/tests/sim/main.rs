@@ -11,6 +11,7 @@ mod history;
 mod idle;
 mod model_check;
 #[cfg(debug_assertions)]
+mod partial_access;
 mod planted_bugs;
 mod request_faults;
 mod retirement;

@@ -85,6 +85,26 @@ fn leader_with_a_saturated_link_is_kept() {
     }
 }
 
+/// Each new leader at once has the whole queue, so no gradual rise teaches it the latency.
+#[test]
+fn leaders_whose_links_are_saturated_from_the_start_settle_on_one() {
+    for seed in 0..SEED_COUNT {
+        let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
+        let [first_count, second_count] = [(); 2].map(|()| {
+            for _ in 0..100 {
+                simulation.inject_fault(Fault::ReconnectStore);
+                simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::DelayStore(SECOND * 3 / 4)));
+                simulation.run_for(SECOND / 10).unwrap();
+            }
+            simulation.get_statistics().epoch_count
+        });
+        assert!(
+            first_count <= 8 && second_count == first_count,
+            "seed {seed}: {first_count}, then {second_count} epochs"
+        );
+    }
+}
+
 #[test]
 fn slow_leader_does_not_step_down_when_its_links_break() {
     for seed in 0..SEED_COUNT {

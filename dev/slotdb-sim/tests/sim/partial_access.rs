@@ -1,0 +1,124 @@
+//! One kind of request fails for good. A leader is replaced if that is its own fault, and only then.
+
+use std::time::Duration;
+
+use slotdb_format::model::{MutationKind, Route};
+use slotdb_format::wire::NodeRole;
+use slotdb_sim::environment::{RequestFailure, RequestFault, StoreFaults};
+use slotdb_sim::process::ClientSettings;
+use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
+use slotdb_sim::workload::{
+    SEATS, Workload, create_mutation, create_order, create_schema, create_transaction, create_value,
+};
+
+use crate::failover::{SECOND, start_cluster, wait_for_successor};
+use crate::zonal::create_policy;
+
+const SEED_COUNT: u64 = 4;
+const KILL: NodeFault = NodeFault::Kill { downtime: Duration::from_secs(600), closes_sockets: true };
+/// The kinds of request for which an active leader's verdicts can wait.
+const LEADER_KINDS: [&str; 5] = ["PUT log", "LIST inbox", "GET inbox", "DELETE inbox", "GET tables"];
+
+/// Three nodes without caches, whose checkpoint has rows. `error_probability` applies to every request.
+fn start_loaded_cluster(seed: u64, error_probability: f64) -> (Simulation, usize) {
+    let mut scenario = Scenario::new_healthy(seed, 3);
+    for node in &mut scenario.nodes {
+        (node.engine.cache_bytes, node.tuning.layer_age) = (0, SECOND / 2);
+    }
+    let (mut simulation, _) = start_cluster(scenario);
+    let put = MutationKind::Put { value: create_value([("cart", 1.0), ("paid", 0.0)]), ttl_ms: None };
+    let seats = (0..10).map(|seat| create_mutation(SEATS, (9, seat), put.clone()));
+    simulation.run_scripts(0..1, |_| vec![create_transaction(Vec::new(), seats.clone().collect())]).unwrap();
+    simulation.run_for(3 * SECOND).unwrap();
+    simulation.set_store_faults(StoreFaults { error_probability, ..StoreFaults::default() });
+    let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+    (simulation, leader_index)
+}
+
+/// Makes the leader need `kind`: a follower without peers writes through the inbox, and a deletion loads a row.
+fn use_request_kind(simulation: &mut Simulation, leader_index: usize, kind: &str) {
+    let [healthy_index, isolated_index] = [1, 2].map(|offset| (leader_index + offset) % 3);
+    let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
+    let fault = if kind.ends_with("inbox") { partition } else { KILL };
+    simulation.inject_fault(Fault::Node(Target::Node(isolated_index), fault));
+    let deletion = create_transaction(Vec::new(), vec![create_mutation(SEATS, (9, 0), MutationKind::Delete)]);
+    simulation.add_client(ClientSettings::new_pinned(healthy_index), Workload::new_scripted(vec![deletion]));
+}
+
+#[test]
+fn leader_for_which_one_kind_of_request_fails_is_replaced_once() {
+    for (kind, seed) in LEADER_KINDS.into_iter().flat_map(|kind| (0..SEED_COUNT).map(move |seed| (kind, seed))) {
+        let (mut simulation, leader_index) = start_loaded_cluster(seed, [0.0, 0.1][seed as usize % 2]);
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::FailRequests(kind)));
+        use_request_kind(&mut simulation, leader_index, kind);
+        simulation.run_for(12 * SECOND).unwrap();
+        let healthy_index = (leader_index + 1) % 3;
+        let result = (simulation.list_nodes(NodeRole::Leader), simulation.get_statistics().epoch_count);
+        assert_eq!(result, (vec![healthy_index], 2), "{kind}, seed {seed}");
+        simulation.run_scripts([healthy_index], |_| vec![create_order(1, 0, Route::Log)]).unwrap();
+    }
+}
+
+#[test]
+fn kind_of_request_that_fails_for_every_node_deposes_nobody() {
+    let errors = LEADER_KINDS.into_iter().chain(["GET log"]).map(|kind| (kind, RequestFailure::Error));
+    for (seed, (kind, failure)) in (0..).zip(errors.chain([("PUT log", RequestFailure::Rejection)])) {
+        for probability in [0.5, 1.0] {
+            let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+            simulation.set_request_fault(Some(RequestFault { kind: Some(kind.to_owned()), failure, probability }));
+            use_request_kind(&mut simulation, leader_index, kind);
+            simulation.run_for(10 * SECOND).unwrap();
+            simulation.set_request_fault(None);
+            simulation.run_for(3 * SECOND).unwrap();
+            let result = (simulation.list_nodes(NodeRole::Leader), simulation.get_statistics().epoch_count);
+            assert_eq!(result, (vec![leader_index], 1), "{failure:?} for {probability} of {kind}");
+        }
+    }
+}
+
+#[test]
+fn leader_that_loses_the_store_is_replaced_among_sporadic_errors() {
+    for seed in 0..10 {
+        let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
+        simulation.set_store_faults(StoreFaults { error_probability: 0.2, ..StoreFaults::default() });
+        simulation.run_for(3 * SECOND).unwrap();
+        assert_eq!(simulation.get_statistics().epoch_count, 1, "seed {seed}");
+        let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::DisconnectStore));
+        let duration = wait_for_successor(&mut simulation, leader_index, 1);
+        assert!(duration < 4 * SECOND, "seed {seed} took {duration:?}");
+    }
+}
+
+#[test]
+fn candidate_whose_reads_fail_is_replaced_although_its_early_slots_land() {
+    for seed in 0..SEED_COUNT {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        simulation.inject_fault(Fault::Node(Target::Leaders, KILL));
+        while simulation.list_nodes(NodeRole::Candidate).is_empty() {
+            simulation.run_for(Duration::from_millis(1)).unwrap();
+        }
+        let candidate_index = simulation.list_nodes(NodeRole::Candidate)[0];
+        let healthy_index = 3 - leader_index - candidate_index;
+        simulation.inject_fault(Fault::Node(Target::Node(candidate_index), NodeFault::FailRequests("GET")));
+        for order_id in 0..30 {
+            let workload = Workload::new_scripted(vec![create_order(order_id, 0, Route::Log)]);
+            simulation.add_client(ClientSettings::new_pinned(healthy_index), workload);
+            simulation.run_for(SECOND / 10).unwrap();
+        }
+        assert_eq!(simulation.list_nodes(NodeRole::Leader), [healthy_index], "seed {seed}");
+    }
+}
+
+/// An epoch without a write has no latency sample, so its leader waits longest for its buckets.
+#[test]
+fn standby_leaves_the_leader_to_fall_back_from_zonal_buckets_that_fail_for_both() {
+    for seed in 0..SEED_COUNT {
+        let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3).with_zonal_policy(create_policy(3)));
+        simulation.run_for(3 * SECOND).unwrap();
+        let leader_indexes = simulation.list_nodes(NodeRole::Leader);
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("PUT zon")));
+        simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+        assert_eq!(simulation.list_nodes(NodeRole::Leader), leader_indexes, "seed {seed}");
+    }
+}
