@@ -69,6 +69,8 @@ pub enum Request {
     },
     /// Completes with [`Reply::Folded`] when every insert acknowledged so far is in the log.
     WaitUntilFolded,
+    /// Completes at once with [`Reply::FoldVersions`].
+    GetFoldVersions(Vec<Insert>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,6 +86,9 @@ pub enum Reply {
     Statistics(Box<NodeStatistics>),
     /// The client's last position.
     Folded(Position),
+    /// The version that its fold gave each row, if a local read of this client has returned the row before that.
+    /// Otherwise 0, which no logged row has.
+    FoldVersions(Vec<Position>),
 }
 
 /// Proof that an intent is durable.

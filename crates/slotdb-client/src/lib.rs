@@ -104,6 +104,13 @@ impl Client {
         request: Request,
         timeout: Duration,
     ) -> Result<StartedRequest, ClientError> {
+        if let Request::GetFoldVersions(inserts) = &request {
+            let request_id = self.next_request_id;
+            self.next_request_id = request_id.next();
+            let versions = inserts.iter().map(|insert| self.unfolded.get_fold_version(insert)).collect();
+            self.outputs.push_back(ClientOutput::Complete { request_id, result: Ok(Reply::FoldVersions(versions)) });
+            return Ok(StartedRequest { request_id, intent_id: None });
+        }
         let is_new_intent = matches!(request, Request::Write { .. });
         if !is_new_intent {
             self.coalescer.end_wait();
@@ -124,7 +131,7 @@ impl Client {
             matches!(&body, Body::Write(write) if self.unfolded.is_too_large_to_attach(write.newest_unfolded));
         let is_held_read = match &body {
             Body::Read { request, selects_unfolded: true } if request.consistency != Consistency::Local => {
-                self.unfolded.hold_read(self.next_request_id, &request.query)
+                self.unfolded.hold_read(self.next_request_id, &request.query, request.consistency)
             }
             _ => false,
         };
@@ -341,6 +348,7 @@ impl Client {
             Request::Statistics { writer_hashes } => Ok((Body::Statistics { writer_hashes }, 0)),
             Request::ZonalStatus => Ok((Body::ZonalStatus, 0)),
             Request::WaitUntilFolded => Ok((Body::WaitUntilFolded(self.unfolded.get_newest_request()), 0)),
+            Request::GetFoldVersions(_) => unreachable!("it is completed without a body"),
         }
     }
 

@@ -95,6 +95,7 @@ impl Client {
     }
 
     fn handle_decided(&mut self, request_id: RequestId, verdict: &Verdict) {
+        self.unfolded.record_fold(request_id, verdict);
         let Some(request) = self.remove_request(request_id) else { return };
         let verdict = verdict.clone();
         match request.get_intent_id().filter(|_| request.is_stored()) {

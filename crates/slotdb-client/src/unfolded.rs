@@ -3,24 +3,32 @@
 //! An insert reserves its size before it may take the direct path, so the set, and with it every
 //! request's attachment, stays within the limit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use slotdb_format::codec::get_encoded_size;
-use slotdb_format::ids::RequestId;
-use slotdb_format::model::{Insert, Intent, Key, Name, Operation, Query};
+use slotdb_format::codec::{encode_value, get_encoded_size};
+use slotdb_format::ids::{Position, RequestId};
+use slotdb_format::model::{Consistency, Insert, Intent, Key, Name, Operation, Outcome, Query, Verdict};
+use xxhash_rust::xxh3::xxh3_128;
 
 /// A write waits for folds instead of attaching more than this. Otherwise a slow fold would make every
 /// write larger, and so the fold slower still.
 const MAX_ATTACHED_INSERTS: usize = 32;
 const MAX_ATTACHED_BYTES: usize = 128 << 10;
+/// A check of an older row fails, as if the row had changed.
+const MAX_FOLD_VERSIONS: usize = 65_536;
 
 pub(super) struct UnfoldedInserts {
     /// By request id, which is the order in which the caller started them.
     intents: BTreeMap<RequestId, Intent>,
     by_key: BTreeMap<(Name, Key, RequestId), Insert>,
-    /// Strong reads, each with the inserts whose fold it waits for. An unfolded insert may still lose its key.
+    /// Strong reads, each with the inserts whose fold it waits for.
     held_reads: BTreeMap<RequestId, Vec<RequestId>>,
     available_bytes: usize,
+    /// The inserts that a local read may have returned without a version.
+    read_ids: BTreeSet<RequestId>,
+    /// The versions that their folds gave such rows, by `hash_row`, and those hashes, oldest first.
+    fold_versions: BTreeMap<u128, Position>,
+    folded_hashes: VecDeque<u128>,
 }
 
 impl UnfoldedInserts {
@@ -30,6 +38,9 @@ impl UnfoldedInserts {
             by_key: BTreeMap::new(),
             held_reads: BTreeMap::new(),
             available_bytes: limit_bytes,
+            read_ids: BTreeSet::new(),
+            fold_versions: BTreeMap::new(),
+            folded_hashes: VecDeque::new(),
         }
     }
 
@@ -44,11 +55,31 @@ impl UnfoldedInserts {
         }
     }
 
+    /// Call it before [`Self::release_request`].
+    pub fn record_fold(&mut self, request_id: RequestId, verdict: &Verdict) {
+        if self.read_ids.contains(&request_id)
+            && verdict.outcome == Outcome::Committed
+            && let Operation::Insert(insert) = &self.intents[&request_id].operation
+            && let hash = hash_row(insert)
+            && self.fold_versions.insert(hash, verdict.position).is_none()
+        {
+            self.folded_hashes.push_back(hash);
+            if self.folded_hashes.len() > MAX_FOLD_VERSIONS {
+                self.folded_hashes.pop_front().and_then(|oldest| self.fold_versions.remove(&oldest));
+            }
+        }
+    }
+
+    pub fn get_fold_version(&self, insert: &Insert) -> Position {
+        self.fold_versions.get(&hash_row(insert)).copied().unwrap_or_default()
+    }
+
     /// Returns the request's reservation and removes its insert, if it was added.
     pub fn release_request(&mut self, request_id: RequestId, size_bytes: usize) {
         self.available_bytes += size_bytes;
         if let Some(Intent { operation: Operation::Insert(insert), .. }) = self.intents.remove(&request_id) {
             self.by_key.remove(&(insert.table, insert.key, request_id));
+            self.read_ids.remove(&request_id);
         }
     }
 
@@ -80,17 +111,22 @@ impl UnfoldedInserts {
     }
 
     /// The inserts that `query` could return, at most one for each key.
-    pub fn select_for_read(&self, query: &Query) -> Vec<Insert> {
-        let mut inserts: Vec<&Insert> = self.find_for_read(query).into_iter().map(|(_, insert)| insert).collect();
-        inserts.sort_by_key(|insert| (&insert.table, &insert.key));
-        inserts.dedup_by_key(|insert| (&insert.table, &insert.key));
-        inserts.into_iter().cloned().collect()
+    pub fn select_for_read(&mut self, query: &Query) -> Vec<Insert> {
+        let mut found = self.find_for_read(query);
+        found.sort_by_key(|(_, insert)| (&insert.table, &insert.key));
+        found.dedup_by_key(|(_, insert)| (&insert.table, &insert.key));
+        let (request_ids, inserts): (Vec<_>, _) = found.into_iter().map(|(id, insert)| (id, insert.clone())).unzip();
+        self.read_ids.extend(request_ids);
+        inserts
     }
 
-    /// Holds the read `request_id` until the inserts that `query` could return now are folded. Returns
-    /// whether there are any.
-    pub fn hold_read(&mut self, request_id: RequestId, query: &Query) -> bool {
-        let insert_ids: Vec<RequestId> = self.find_for_read(query).into_iter().map(|(id, _)| id).collect();
+    /// Holds the read `request_id` until the inserts that `query` could return now are folded, or all of them if its
+    /// position must be current for every row. Returns whether there are any.
+    pub fn hold_read(&mut self, request_id: RequestId, query: &Query, consistency: Consistency) -> bool {
+        let insert_ids: Vec<RequestId> = match consistency {
+            Consistency::StrongSnapshot => self.intents.keys().copied().collect(),
+            _ => self.find_for_read(query).into_iter().map(|(id, _)| id).collect(),
+        };
         let is_held = !insert_ids.is_empty();
         self.held_reads.extend(is_held.then_some((request_id, insert_ids)));
         is_held
@@ -148,4 +184,8 @@ impl UnfoldedInserts {
             .take_while(move |(_, insert)| insert.table == table)
             .map(|((_, _, request_id), insert)| (*request_id, insert))
     }
+}
+
+fn hash_row(insert: &Insert) -> u128 {
+    xxh3_128(&encode_value(&(&insert.table, &insert.key, insert.value.as_bytes())))
 }

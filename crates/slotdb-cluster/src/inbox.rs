@@ -1,4 +1,4 @@
-//! The writer that packs a node's submissions into inbox objects.
+//! The writer that packs the submissions of a node without a leader into inbox objects.
 //!
 //! Every attempt uses a new name, so an ambiguous PUT needs no read and no object is overwritten.
 //! A duplicate is folded as a no-op.
@@ -20,14 +20,19 @@ use self::numbering::Numbering;
 use super::effects::Effects;
 use crate::operation::{InboxTag, Operation};
 
-/// A write is decided, and a direct insert is acknowledged, only after a search that started less than
-/// this long before it arrived. So an acknowledged insert can lose only to a write that is this close in time.
+/// A node of an earlier release acknowledges direct inserts without a reservation. Those keep their keys against the
+/// writes that arrive this much later, since a write of a direct table needs a search that is no older.
 pub(super) const MAX_SEARCH_AGE: Duration = Duration::from_secs(1);
 const MAX_OBJECTS_IN_FLIGHT: usize = 32;
 /// Every search reads each object, and more objects would shorten a write by only a small share of its PUT.
 const MAX_OBJECTS_PER_PUT_LATENCY: u32 = 8;
 /// An inbox object or a forwarded message ends before the submission that would exceed this size.
 const GROUP_BYTES: usize = 1 << 20;
+
+/// The time between two inbox objects of one node.
+pub(super) fn get_object_interval(min_interval: Duration, effects: &Effects) -> Duration {
+    min_interval.max(effects.store_latency.put.get_typical() / MAX_OBJECTS_PER_PUT_LATENCY)
+}
 
 /// Submissions in arrival order, taken in groups of bounded size.
 #[derive(Default)]
@@ -97,8 +102,7 @@ impl InboxWriter {
             let bytes = submissions.encode_inbox_object();
             let object = UnstoredObject { submissions, bytes, retry: Backoff::default() };
             self.unstored.insert(self.numbering.allocate_number(), object);
-            let useful_interval = effects.store_latency.put.get_typical() / MAX_OBJECTS_PER_PUT_LATENCY;
-            self.next_object_at = now + object_interval.max(useful_interval);
+            self.next_object_at = now + get_object_interval(object_interval, effects);
             effects.wake_at(self.next_object_at);
         }
         for (&object_number, object) in &mut self.unstored {

@@ -33,11 +33,25 @@ pub(super) struct FoundObject {
     pub submissions: SubmissionGroup,
 }
 
-/// Sorts each object after those that its node had listed before writing it.
-pub(super) type FoldOrder = (u64, NodeId);
+/// Reserved objects come first, in the order of their names. Each other object follows those that its node had listed
+/// before writing it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum FoldOrder {
+    Reserved(InboxName),
+    Unreserved(u64, NodeId),
+}
 
 pub(super) fn get_fold_order(name: InboxName) -> FoldOrder {
-    (name.number, name.node_id)
+    if name.is_reserved() { FoldOrder::Reserved(name) } else { FoldOrder::Unreserved(name.number, name.node_id) }
+}
+
+impl FoldOrder {
+    fn get_name(self) -> InboxName {
+        match self {
+            Self::Reserved(name) => name,
+            Self::Unreserved(number, node_id) => InboxName { node_id, number },
+        }
+    }
 }
 
 #[derive(Default)]
@@ -90,10 +104,7 @@ impl InboxSearch {
         effects: &mut Effects,
     ) {
         let listing = self.listing.as_mut().map(|retry| (None, retry));
-        let reads = self
-            .unread
-            .iter_mut()
-            .map(|(&(number, node_id), object)| (Some(InboxName { node_id, number }), &mut object.retry));
+        let reads = self.unread.iter_mut().map(|(order, object)| (Some(order.get_name()), &mut object.retry));
         let read_count = if self.is_throttled { 1 } else { MAX_CONCURRENT_READS };
         for (name, retry) in listing.into_iter().chain(reads.take(read_count)) {
             if effects.poll_deadline(now, retry.due_at) {

@@ -55,6 +55,9 @@ impl Node {
             Input::Peer { message: PeerMessage::AssignLoad(assignment), .. } => {
                 self.advisor.handle_assignment(instant, assignment)
             }
+            Input::Peer { message: PeerMessage::Reservation { request_number, reply }, .. } => {
+                self.ingress.handle_reservation(request_number, reply, &mut self.effects)
+            }
             Input::Peer { link, message } => {
                 if let PeerMessage::NotLeader { is_deposed: true, .. } = message {
                     self.seal_wait.record_deposal();
@@ -149,7 +152,6 @@ impl Node {
                 match follower.handle_message(now, (link, message), &mut self.timeouts, replica, effects) {
                     Some(FollowerEvent::LeaderChanged) => self.handle_leader_change(now),
                     Some(FollowerEvent::Barrier(barrier, keys)) => {
-                        self.ingress.handle_barrier(&barrier);
                         self.reads.handle_barrier(&barrier, &keys, &replica.state)
                     }
                     Some(FollowerEvent::Forward(submissions)) => self.ingress.relay_submissions(submissions),
@@ -176,8 +178,9 @@ impl Node {
             (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,
             (Operation::WriteInbox(tag), _) => self.ingress.handle_inbox_response(instant, tag, &response),
             (Operation::ReadAbortList(tag), _) => self.ingress.abort_list.handle_response(instant, tag, response)?,
-            (Operation::CheckKeys(tag), _) => self.ingress.key_checks.handle_search_response(instant, tag, response),
-            (Operation::ProbeLog(tag), _) => self.ingress.handle_probe_response(instant, tag, response),
+            (Operation::WriteReserved { request_number }, _) => {
+                self.ingress.handle_reserved_put(request_number, &response)
+            }
             (Operation::Retire(tag), _) => {
                 self.ingress.retirements.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }

@@ -25,8 +25,6 @@ pub(crate) struct LeaderView {
     pub is_local: bool,
     /// The leader is a candidate whose takeover is not complete.
     pub is_taking_over: bool,
-    /// This node leads, or could have to take over at short notice.
-    pub is_standby: bool,
     /// A leader serves other nodes and not this one, so clients should move.
     pub is_partitioned: bool,
     /// By how much the cluster's slowness delays the replacement of a failed leader.

@@ -255,19 +255,22 @@ impl Node {
             effects.push(Output::DisconnectClient(connection_id));
             self.ingress.handle_closed(connection_id);
         }
-        let insert_barrier_request = self.ingress.run_due_work(instant, &view, replica, effects);
+        self.ingress.run_due_work(instant, &view, replica, effects);
         let barrier_request = self.reads.poll_barrier_request(instant, replica, effects);
         let advance_request = self.reads.poll_advance_request(instant, effects);
-        let requests = [barrier_request, advance_request, insert_barrier_request].into_iter().flatten();
+        let requests = [barrier_request, advance_request].into_iter().flatten();
         let messages = std::iter::from_fn(|| self.ingress.poll_forward(instant)).chain(requests);
         match &mut self.role {
             Role::Leader(leader) => {
                 messages.for_each(|message| leader.handle_request(instant, None, message));
                 let context = LeaderContext { now, replica, clock: &mut self.clock, timeouts: &self.timeouts, effects };
                 for (barrier, keys) in leader.run_due_work(context)? {
-                    self.ingress.handle_barrier(&barrier);
                     effects.wake_at(instant);
                     self.reads.handle_barrier(&barrier, &keys, &replica.state);
+                }
+                while let Some((request_number, reply)) = leader.poll_own_reservation(effects) {
+                    self.ingress.handle_reservation(request_number, reply, effects);
+                    effects.wake_at(instant);
                 }
             }
             Role::Follower(follower) => messages
@@ -304,7 +307,6 @@ impl Node {
             match &event {
                 ReaderEvent::Current { started_at } => {
                     self.replica.mark_current(*started_at);
-                    self.ingress.handle_current(*started_at, self.replica.state.get_position());
                     self.reads.handle_current(*started_at);
                 }
                 ReaderEvent::BelowFloor => self.effects.push(Output::ReloadCheckpoint),

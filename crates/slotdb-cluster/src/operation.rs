@@ -15,8 +15,9 @@ pub(crate) enum Operation {
     ReadAbortList(AbortListTag),
     Resolve(ResolverTag),
     Retire(ResolverTag),
-    CheckKeys(SearchTag),
-    ProbeLog(ReaderTag),
+    WriteReserved {
+        request_number: u64,
+    },
     LoadForIngress(IntentId),
     LoadWriterRecords,
     Lease(LeaseTag),
@@ -58,6 +59,7 @@ pub(crate) enum LeaderTag {
 #[derive(Clone, Copy)]
 pub(crate) enum FoldTag {
     Search(SearchTag),
+    List { started_at: Instant },
     Delete(InboxDelete),
 }
 

@@ -3,7 +3,8 @@
 //!
 //! An abort is released only after its id is in the abort list and a search of the whole inbox that
 //! started afterwards has not found the insert. An object that disappears meanwhile has committed,
-//! and then the leader ignores the abort. A search that could not decode an object releases no abort.
+//! and then the leader ignores the abort. A search that could not decode an object releases no abort,
+//! unless the database has no direct table, and so no acknowledged insert outside the log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -66,10 +67,18 @@ impl Resolver {
         replica: &mut Replica,
         effects: &mut Effects,
     ) -> Vec<Resolution> {
-        if let Some(search) = self.search.take_if(|search| search.is_finished()) {
+        // Only a state from after the start of the search shows that no direct table existed then.
+        let has_direct_table = || replica.state.get_catalog().has_direct_table();
+        let is_decided = |search: &mut Search| {
+            search.is_finished()
+                && (search.inbox.get_error().is_none()
+                    || has_direct_table()
+                    || replica.get_staleness(now).is_some_and(|staleness| staleness < now - search.inbox.started_at))
+        };
+        if let Some(search) = self.search.take_if(is_decided) {
             self.waiting.retain(|intent_id| !search.submissions.contains_key(intent_id));
             effects.wake_at(now);
-            return search.into_resolutions();
+            return search.into_resolutions(has_direct_table());
         }
         if !self.waiting.is_empty() && (self.search.is_none() || !self.waiting.is_subset(&reader.get_list().intent_ids))
         {
@@ -184,9 +193,9 @@ impl Search {
         self.inbox.is_finished() || is_planted(PlantedBug::AbortWithoutInboxSearch)
     }
 
-    fn into_resolutions(self) -> Vec<Resolution> {
+    fn into_resolutions(self, has_direct_table: bool) -> Vec<Resolution> {
         let to_resolution = |(intent_id, submission): (IntentId, EncodedSubmission)| match self.inbox.get_error() {
-            Some(error) if submission.is_abort() => (intent_id, Err(error.clone())),
+            Some(error) if submission.is_abort() && has_direct_table => (intent_id, Err(error.clone())),
             _ => (intent_id, Ok(submission)),
         };
         self.submissions.into_iter().map(to_resolution).collect()
@@ -232,7 +241,7 @@ mod tests {
             };
             resolver.handle_response(now, tag, response, &mut AbortListReader::default());
         }
-        let (_, result) = resolver.search.unwrap().into_resolutions().remove(0);
+        let (_, result) = resolver.search.unwrap().into_resolutions(true).remove(0);
         result.map(|submission| submission.decode().unwrap().intent.operation).map_err(|error| error.to_string())
     }
 

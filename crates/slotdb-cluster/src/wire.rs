@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use slotdb_format::ids::{KeyspaceId, Position, SlotNumber};
+use slotdb_format::ids::{IntentId, KeyspaceId, Position, SlotNumber};
 use slotdb_format::log::{LogCursor, LogHead, SealedBatch};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
@@ -26,6 +26,9 @@ pub(crate) const MIN_CLUSTER_COST: usize = 2 << 20;
 /// Set in a heartbeat's [`CreditGrant::resend_token`] for [`crate::store_access::LeaderFault::Blocked`]. An earlier
 /// release, which could not decode a new field, only forwards its submissions again.
 pub(crate) const BLOCKED_FLAG: u64 = 1 << 62;
+/// Set in [`CreditGrant::resend_token`] by a leader that can decode [`PeerMessage::ReserveKeys`]. A follower of an
+/// earlier release only compares tokens.
+pub(crate) const RESERVATIONS_FLAG: u64 = 1 << 63;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -113,6 +116,27 @@ pub enum PeerMessage {
     ReportLoad(LoadReport),
     AssignLoad(LoadAssignment),
     ReportUsage(CreditUsage),
+    /// Asks for the name of an inbox object with direct inserts. Only for a leader with [`RESERVATIONS_FLAG`].
+    ReserveKeys {
+        request_number: u64,
+        key_hashes: Vec<u64>,
+    },
+    Reservation {
+        request_number: u64,
+        reply: ReservationReply,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReservationReply {
+    Refused,
+    /// The object may hold the inserts for whose keys `are_reserved` is set.
+    Granted {
+        name: InboxName,
+        are_reserved: Vec<bool>,
+    },
+    /// Follows the object's `Forward`. These of its inserts will create their rows, whoever leads.
+    Confirmed(Vec<IntentId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

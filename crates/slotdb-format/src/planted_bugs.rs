@@ -44,8 +44,9 @@ pub enum PlantedBug {
     /// The first claim after an epoch of format 1 or 2 is sent beside its fences.
     EarlyClaimAfterOldEpoch,
     AbortWithoutInboxSearch,
-    AcknowledgeWithoutAbortList,
-    AcknowledgeWithoutKeyCheck,
+    /// A node acknowledges a direct insert that the leader has not sequenced.
+    AcknowledgeWithoutConfirmation,
+    ReserveKeyTwice,
     DecideBeforeInboxSearch,
     /// The sequencer trusts a probe although its overlay has released later writes.
     TrustStaleProbe,
@@ -101,8 +102,6 @@ pub enum PlantedBug {
     /// The sequencer takes an intent of a writer whose record is deleted.
     AcceptRetiredWriter,
     RetireWithoutInboxSearch,
-    /// A node acknowledges a direct insert although the abort list retires its writer.
-    AcknowledgeRetiredWriter,
     /// A client sends a write under a new id although an earlier attempt may have been applied.
     ReissueAmbiguousWrite,
 }

@@ -25,6 +25,17 @@ pub struct InboxName {
 }
 
 impl InboxName {
+    /// The name of an object whose keys a leader has reserved. In place of a node id it has the complement of the
+    /// reservations' term, so listings start with these objects, those of the latest term first.
+    pub fn new_reserved(claim_slot: SlotNumber, term_number: u32, number: u64) -> Self {
+        Self { node_id: NodeId(u128::from(!claim_slot.0) << 32 | u128::from(!term_number)), number }
+    }
+
+    /// Claim slots are below 2^48, and a random node id has this prefix with a probability of 2^-48.
+    pub fn is_reserved(self) -> bool {
+        self.node_id.0 >> 80 == 0xffff
+    }
+
     /// Parses the last segment of an inbox object's path.
     pub fn parse(file_name: &str) -> Option<Self> {
         let (node_id, number) = file_name.split_once('-')?;

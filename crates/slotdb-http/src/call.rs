@@ -129,19 +129,6 @@ impl Call {
         Ok(())
     }
 
-    /// The client with the request's `timeout_ms` and snapshot parameters.
-    pub fn get_database(&self) -> Result<Database, ApiError> {
-        match self.caller.direct_inserts.has_unfolded_insert() {
-            true => self.get_direct_database(),
-            false => self.configure_database(&self.caller.database),
-        }
-    }
-
-    /// Like [`Self::get_database`], but always the client that holds the direct inserts of all callers.
-    pub fn get_direct_database(&self) -> Result<Database, ApiError> {
-        self.configure_database(&self.caller.direct_inserts.database)
-    }
-
     /// Runs `write`, which counts against the caller's budget until it ends, even if this future is dropped.
     pub async fn run_write<T: Send + 'static>(
         &self,
@@ -165,8 +152,9 @@ impl Call {
         Ok(Duration::from_millis(timeout_ms))
     }
 
-    fn configure_database(&self, database: &Database) -> Result<Database, ApiError> {
-        let database = database.with_timeout(self.parse_timeout()? - self.queue_time);
+    /// The client with the request's `timeout_ms` and snapshot parameters.
+    pub fn get_database(&self) -> Result<Database, ApiError> {
+        let database = self.caller.database.with_timeout(self.parse_timeout()? - self.queue_time);
         let min_position = self.parse_parameter("min_position")?.map(Position);
         let snapshot = (self.parse_parameter("at_position")?, self.parse_parameter("at_time_ms")?);
         let consistency = match (self.get_parameter("consistency"), min_position, snapshot) {

@@ -3,14 +3,10 @@
 //! A node shares its capacity by connection and by writer, so a client for each caller keeps one caller's
 //! flood or costly requests from filling or delaying the queue of another. A caller is a source address,
 //! with the address that a proxy appended to `X-Forwarded-For`. Callers are hashed to a fixed number of shares.
-//!
-//! Only the client that made a direct insert can show it before its fold. All callers of a group therefore use
-//! one client for direct inserts, and for every request while one of those is unfolded.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use axum::http::HeaderMap;
@@ -46,12 +42,10 @@ struct CallerGroup {
     access: Access,
     node: NodeHandle,
     shares: Box<[OnceLock<Arc<Caller>>]>,
-    direct_inserts: Arc<DirectInserts>,
 }
 
 pub struct Caller {
     pub database: Database,
-    pub direct_inserts: Arc<DirectInserts>,
     pub request_budget: ByteBudget,
     pub response_budget: ByteBudget,
     /// A write stays in the client until its verdict or its timeout, even if its caller has gone.
@@ -63,14 +57,6 @@ pub struct Caller {
     /// It names the first address and token that used this share. `first_user` is their hash and the token's level.
     label: Arc<ClientLabel>,
     first_user: (u64, Permission),
-}
-
-pub struct DirectInserts {
-    pub database: Database,
-    /// The number acknowledged without a verdict, and how many of those are known to be folded.
-    stored_count: AtomicU64,
-    folded_count: AtomicU64,
-    is_awaiting_fold: AtomicBool,
 }
 
 impl Callers {
@@ -97,10 +83,8 @@ impl Callers {
             let json_threads = [Arc::new(Semaphore::new(MAX_JSON_THREADS_PER_CALLER)), self.json_threads.clone()];
             let label = ClientLabel::new(format_caller(source_address, forwarded_address), access.get_name());
             let database = Database::from_node(group.node.with_local_label(label.clone()), ConnectOptions::default());
-            let direct_inserts = group.direct_inserts.clone();
             Arc::new(Caller {
                 database,
-                direct_inserts,
                 request_budget,
                 response_budget,
                 write_budget,
@@ -140,15 +124,8 @@ fn format_caller(source_address: Option<IpAddr>, forwarded_address: Option<&[u8]
 
 impl CallerGroup {
     fn new(node: &NodeHandle, access: Access) -> Self {
-        let label = ClientLabel::new("direct inserts (HTTP)".to_owned(), access.get_name());
-        let node = node.with_local_access(access.clone()).with_local_label(label);
-        let direct_inserts = Arc::new(DirectInserts {
-            database: Database::from_node(node.clone(), ConnectOptions::default()),
-            stored_count: AtomicU64::new(0),
-            folded_count: AtomicU64::new(0),
-            is_awaiting_fold: AtomicBool::new(false),
-        });
-        Self { access, node, shares: (0..SHARE_COUNT).map(|_| OnceLock::new()).collect(), direct_inserts }
+        let node = node.with_local_access(access.clone());
+        Self { access, node, shares: (0..SHARE_COUNT).map(|_| OnceLock::new()).collect() }
     }
 }
 
@@ -169,28 +146,5 @@ impl Caller {
             work()
         });
         task.await.expect("JSON work does not panic, and the runtime outlives its tasks")
-    }
-}
-
-impl DirectInserts {
-    /// Called before an insert without a verdict is acknowledged.
-    pub fn record_stored_insert(&self) {
-        self.stored_count.fetch_add(1, SeqCst);
-    }
-
-    /// Whether an acknowledged insert may be unfolded. If so, a task finds out when it no longer is.
-    pub fn has_unfolded_insert(self: &Arc<Self>) -> bool {
-        let stored_count = self.stored_count.load(SeqCst);
-        let is_unfolded = self.folded_count.load(SeqCst) < stored_count;
-        if is_unfolded && !self.is_awaiting_fold.swap(true, SeqCst) {
-            let inserts = self.clone();
-            tokio::spawn(async move {
-                if inserts.database.wait_until_folded().await.is_ok() {
-                    inserts.folded_count.fetch_max(stored_count, SeqCst);
-                }
-                inserts.is_awaiting_fold.store(false, SeqCst);
-            });
-        }
-        is_unfolded
     }
 }

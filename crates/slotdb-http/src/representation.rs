@@ -6,7 +6,7 @@ use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT_ENCODING, IF_NONE_MATCH};
 use flate2::Compression;
 use flate2::write::GzEncoder;
-use slotdb::{CursorPage, Position};
+use slotdb::CursorPage;
 use xxhash_rust::xxh3::Xxh3;
 
 /// A smaller body fits one packet as it is.
@@ -42,13 +42,11 @@ pub fn has_entity_tag(headers: &HeaderMap, entity_tag: &str) -> bool {
 pub fn create_page_tag(CursorPage { page, cursor }: &CursorPage) -> String {
     let mut hasher = Xxh3::new();
     for row in &page.rows {
-        // A key and a version identify a row, unless it is unfolded.
-        let value: &[u8] = if row.version == Position(0) { row.value.as_bytes() } else { &[] };
-        for number in [row.version.0, row.key.as_bytes().len() as u64, value.len() as u64] {
+        // A key and a version identify a row.
+        for number in [row.version.0, row.key.as_bytes().len() as u64] {
             hasher.update(&number.to_le_bytes());
         }
         hasher.update(row.key.as_bytes());
-        hasher.update(value);
     }
     hasher.update(cursor.as_deref().unwrap_or_default().as_bytes());
     format!("W/\"{:032x}\"", hasher.digest128())

@@ -27,6 +27,28 @@ fn a_direct_insert_that_is_never_folded_violates_durability() {
 }
 
 #[test]
+fn a_direct_insert_that_is_only_a_conflict_violates_durability() {
+    let insert = create_direct_insert(1);
+    let history = create_history([insert.clone()], [create_read(1, 200, 1, ORDERS, [(0, 1)])]);
+    assert_detected(Promise::Durability, history, |history| {
+        let Operation::Insert(row) = insert.operation.clone() else { unreachable!() };
+        history.reads.clear();
+        history.conflicts.push(slotdb::Conflict {
+            position: Position(1),
+            intent_id: insert.intent_id.unwrap(),
+            insert: row,
+        });
+    });
+}
+
+#[test]
+fn a_write_that_passes_an_acknowledged_direct_insert_violates_linearizability() {
+    let insert = Write { call: create_call(1, 100), ..create_direct_insert(2) };
+    let history = create_history([insert, create_put(1, ACCOUNTS, 0)], [create_read(1, 300, 2, ORDERS, [(0, 2)])]);
+    assert_detected(Promise::Linearizability, history, |history| history.writes[1].call = create_call(0, 200));
+}
+
+#[test]
 fn a_row_at_a_second_position_violates_exactly_once() {
     let history = create_history([create_put(1, ACCOUNTS, 0)], [create_read(0, 200, 5, ACCOUNTS, [(0, 1)])]);
     assert_detected(Promise::ExactlyOnce, history, |history| history.reads[0].selection.rows[0].version = Position(5));

@@ -71,7 +71,7 @@ async fn named_token_is_limited_to_its_tables_and_operations() {
         ("POST", "/v1/transactions", json!({"mutations": [update("tickets")]}), 200),
         ("POST", "/v1/transactions", json!({"mutations": [update("tickets"), update("payments")]}), 403),
         ("POST", "/v1/transactions", json!({"checks": [check], "mutations": [update("tickets")]}), 403),
-        ("POST", "/v1/tables/scans/rows?route=direct", row.clone(), 202),
+        ("POST", "/v1/tables/scans/rows?route=direct", row.clone(), 200),
         ("POST", "/v1/tables/payments/rows?route=direct", row, 403),
         ("GET", "/v1/tables/scans/rows/c", json!({}), 200),
         ("GET", "/v1/tables/payments/rows/a", json!({}), 403),
@@ -81,9 +81,7 @@ async fn named_token_is_limited_to_its_tables_and_operations() {
         let request = client.request(method.parse().unwrap(), format!("{}{path}", node.http_urls)).bearer_auth(&token);
         let response = if method == "POST" { request.body(body.to_string()) } else { request }.send().await.unwrap();
         let status = response.status().as_u16();
-        // A direct insert may have its verdict already.
-        let is_expected = status == expected_status || (expected_status, status) == (202, 200);
-        assert!(is_expected, "{method} {path}: {status} {}", response.text().await.unwrap());
+        assert_eq!(status, expected_status, "{method} {path}: {status} {}", response.text().await.unwrap());
     }
     assert_eq!(run("admin", &["scan", "payments", "--json"]).parse_lines()[0]["value"], json!({"used": false}));
 

@@ -62,7 +62,7 @@ fn reads_attach_the_relevant_inserts_or_a_position_that_covers_them() {
 
 #[test]
 fn strong_read_waits_for_the_fold_of_the_earlier_inserts_that_it_covers() {
-    for consistency in [Consistency::Strong, Consistency::StrongSnapshot, Consistency::StrongPage] {
+    for consistency in [Consistency::Strong, Consistency::StrongPage] {
         let mut scenario = Scenario::new();
         let covered = scenario.store_insert("orders", 1);
         scenario.store_insert("orders", 9);
@@ -79,6 +79,19 @@ fn strong_read_waits_for_the_fold_of_the_earlier_inserts_that_it_covers() {
         };
         assert_eq!((request.unfolded, request.min_position), (Vec::new(), Position(7)));
     }
+}
+
+#[test]
+fn strong_snapshot_waits_for_the_fold_of_every_earlier_insert() {
+    let mut scenario = Scenario::new();
+    let insert = scenario.store_insert("orders", 1);
+    let (query, consistency) = (Query::Get { keys: vec![("other".into(), 2.into())] }, Consistency::StrongSnapshot);
+    scenario.start_request(Request::Read { query, consistency, min_position: Position(0), unfolded: None });
+    assert_eq!(scenario.take_messages(), []);
+    scenario.store_insert("orders", 3);
+    scenario.commit_intent(insert, 7);
+    let Some(ClientRequest::Read { request, .. }) = scenario.take_messages().pop() else { panic!("no read was sent") };
+    assert_eq!(request.min_position, Position(7));
 }
 
 #[test]

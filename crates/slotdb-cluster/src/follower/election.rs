@@ -37,6 +37,8 @@ pub(super) struct Succession {
     pub put_latency: Duration,
     /// When another follower last reported this leader as silent.
     pub pre_vote_at: Option<Instant>,
+    /// That of the leader's epoch, once its claim is valid.
+    pub claim_slot: Option<SlotNumber>,
     /// The leader had completed its takeover.
     pub was_active: bool,
     /// When it first said that it was deposed. The fence that it met may be of a candidate that has given up.

@@ -227,6 +227,7 @@ impl Follower {
             next_slot: heartbeat.next_slot,
             put_latency: heartbeat.put_latency,
             pre_vote_at: None,
+            claim_slot: heartbeat.cursor.and_then(|cursor| cursor.epoch).map(|epoch| epoch.id.claim_slot),
             was_active: heartbeat.cursor.is_some(),
             deposed_at: None,
         });

@@ -165,7 +165,6 @@ impl Follower {
             grant: self.session.as_ref().map(|session| session.heartbeat.grant),
             follower_count: self.follower_count,
             is_taking_over: self.get_responsive_session().is_some_and(|session| session.heartbeat.cursor.is_none()),
-            is_standby: self.is_potential_standby(),
             is_partitioned: self.is_partitioned || is_isolated,
             ..LeaderView::default()
         }
@@ -266,7 +265,11 @@ impl Follower {
                 // A leader that had failed when it fell silent has no slot that lands this late.
                 let is_late = search.log_read_at >= Some(self.silence_started_at + timeouts.get_store_timeout());
                 self.is_partitioned |= is_late && slot.get_header().is_some();
-                if self.is_partitioned || matches!(**slot, Slot::Claim { .. }) {
+                // This node may have read the successor's claim before a stale candidate ranked it.
+                let claim_slot = self.succession.as_ref().and_then(|succession| succession.claim_slot);
+                let is_of_successor =
+                    slot.get_header().zip(claim_slot).is_some_and(|(header, slot)| header.epoch_id.claim_slot > slot);
+                if self.is_partitioned || is_of_successor || matches!(**slot, Slot::Claim { .. }) {
                     self.discard_rank();
                 }
             }

@@ -2,7 +2,7 @@
 //!
 //! Every search reads every object, so they are deleted at once if the store allows it. Some stores refuse to
 //! delete an object within a second of its PUT. After a failure, deletes therefore wait that long, except for
-//! occasional ones whose success ends the waiting.
+//! occasional ones whose success ends the waiting. A store that stalls or refuses all deletes gets few requests.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,6 +14,8 @@ use crate::effects::Effects;
 use crate::operation::InboxDelete;
 
 const KEY_WRITE_INTERVAL: Duration = Duration::from_secs(1);
+/// A deferred delete that has failed counts as in flight for another `KEY_WRITE_INTERVAL`.
+const MAX_DELETES_IN_FLIGHT: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct InboxDeletes {
@@ -22,6 +24,9 @@ pub(crate) struct InboxDeletes {
     /// The shortest time between two deletes that are not deferred.
     immediate_interval: Duration,
     next_immediate_at: Instant,
+    in_flight_count: usize,
+    /// When each failed delete stops counting as in flight.
+    failed_until: VecDeque<Instant>,
 }
 
 impl InboxDeletes {
@@ -35,16 +40,23 @@ impl InboxDeletes {
     }
 
     pub fn poll_delete(&mut self, now: Instant, effects: &mut Effects) -> Option<InboxDelete> {
-        if let Some(name) = self.due.pop_front() {
-            return Some(InboxDelete { name, is_deferred: false });
+        while self.failed_until.pop_front_if(|time| *time <= now).is_some() {}
+        if self.in_flight_count + self.failed_until.len() >= MAX_DELETES_IN_FLIGHT {
+            return None;
         }
-        let (_, name) = self.deferred.pop_front_if(|(due_at, _)| effects.poll_deadline(now, *due_at))?;
-        Some(InboxDelete { name, is_deferred: true })
+        let delete = match self.deferred.pop_front_if(|(due_at, _)| effects.poll_deadline(now, *due_at)) {
+            Some((_, name)) => InboxDelete { name, is_deferred: true },
+            None => InboxDelete { name: self.due.pop_front()?, is_deferred: false },
+        };
+        self.in_flight_count += 1;
+        Some(delete)
     }
 
     /// A delete that has failed is repeated.
     pub fn record_result(&mut self, now: Instant, delete: InboxDelete, is_deleted: bool) {
+        self.in_flight_count -= 1;
         if !is_deleted {
+            self.failed_until.extend(delete.is_deferred.then_some(now + KEY_WRITE_INTERVAL));
             (self.immediate_interval, self.next_immediate_at) = (KEY_WRITE_INTERVAL, now + KEY_WRITE_INTERVAL);
             self.deferred.push_back((now + KEY_WRITE_INTERVAL, delete.name));
         } else if !delete.is_deferred {
@@ -73,6 +85,18 @@ mod tests {
             }
         }
         counts
+    }
+
+    #[test]
+    fn store_that_stalls_or_refuses_every_delete_gets_few_requests() {
+        let mut deletes = InboxDeletes::default();
+        (0..5000).for_each(|number| deletes.add_object(Instant(0), InboxName { node_id: NodeId(1), number }));
+        let stalled = std::iter::from_fn(|| deletes.poll_delete(Instant(0), &mut Effects::default()));
+        assert_eq!(stalled.count(), MAX_DELETES_IN_FLIGHT);
+        let mut deletes = InboxDeletes::default();
+        count_deletes(&mut deletes, 0..3000, u64::MAX);
+        let [refused_count, _] = count_deletes(&mut deletes, 3000..3100, u64::MAX);
+        assert_eq!(refused_count, MAX_DELETES_IN_FLIGHT);
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! The numbers in inbox names are a logical clock, by which the leader orders the objects that it finds.
 //!
 //! A submission is written only after a listing that started less than [`MAX_SEARCH_AGE`] before it arrived, and
-//! under a number above every listed one. So it follows each insert that was acknowledged earlier than that.
+//! under a number above every listed one. So it follows each insert that a node of an earlier release had
+//! acknowledged before that. Reserved objects are folded first, whatever their numbers.
 //! See `journal/direct-insert-races.md`.
 
 use slotdb_format::store::{StoreRequest, StoreResponse};

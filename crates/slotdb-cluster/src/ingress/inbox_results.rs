@@ -1,13 +1,10 @@
 //! The two results that depend on the inbox and the abort list: the acknowledgement of a direct
 //! insert, and the release of an abort. No id gets both.
 
-use slotdb_format::ids::Position;
 use slotdb_format::log::DatabaseSeal;
-use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal};
-use slotdb_log::ReaderTag;
 use slotdb_txn::LoadedRecords;
 
 use super::Ingress;
@@ -16,75 +13,64 @@ use crate::Output;
 use crate::effects::Effects;
 use crate::operation::InboxTag;
 use crate::replica::Replica;
-use crate::wire::{Barrier, PeerMessage};
+use crate::wire::{PeerMessage, ReservationReply};
 
 impl Ingress {
     pub fn handle_inbox_response(&mut self, now: Instant, tag: InboxTag, response: &StoreResponse) {
         let Some((name, submissions)) = self.inbox.handle_response(now, tag, response) else { return };
-        let (mut is_storing, mut unchecked_ids) = (false, Vec::new());
         for submission in submissions.iter() {
-            if let Some(pending) = self.pending.get_mut(&submission.get_id()).filter(|pending| !pending.is_withheld()) {
-                if !pending.is_forwarded() {
-                    pending.forwarding = Forwarding::Sent { generation: self.forward_queue.generation };
-                }
-                is_storing |= pending.is_storing();
-                unchecked_ids.extend(pending.lacks_barrier().then(|| submission.get_id()));
+            if let Some(pending) = self.pending.get_mut(&submission.get_id())
+                && !pending.is_withheld()
+                && !pending.is_forwarded()
+            {
+                pending.forwarding = Forwarding::Sent { generation: self.forward_queue.generation };
             }
         }
-        if is_storing {
-            self.landed.push_back((self.abort_list.request_check(), submissions.clone()));
-        }
-        self.key_checks.add_fold_request(unchecked_ids, PeerMessage::Forward { submissions, inbox_name: Some(name) });
+        self.fold_requests.push_back(PeerMessage::Forward { submissions, inbox_name: Some(name) });
     }
 
-    pub fn handle_barrier(&mut self, barrier: &Barrier) {
-        self.key_checks.handle_barrier(barrier, &mut self.pending);
+    pub fn handle_reservation(&mut self, request_number: u64, reply: ReservationReply, effects: &mut Effects) {
+        self.direct_writer.handle_reply(request_number, reply, &mut self.pending, effects);
     }
 
-    /// The state holds everything that was committed at `current_at`, and is at `position`.
-    pub fn handle_current(&mut self, current_at: Instant, position: Position) {
-        self.handle_barrier(&Barrier { requested_at: current_at, committed_position: position, uncommitted: None });
+    pub fn handle_reserved_put(&mut self, request_number: u64, response: &StoreResponse) {
+        let forwarding = Forwarding::Sent { generation: self.forward_queue.generation };
+        let (pending, abort_list) = (&mut self.pending, &mut self.abort_list);
+        self.direct_writer.handle_put_response((request_number, response), forwarding, pending, abort_list);
     }
 
-    pub fn handle_probe_response(&mut self, now: Instant, tag: ReaderTag, response: StoreResponse) {
-        self.key_checks.handle_probe_response(now, tag, response, &mut self.pending);
-    }
-
-    /// Acknowledges the landed inserts that no resolver can abort and whose keys are unused. The others wait
-    /// for their verdict.
-    pub(super) fn acknowledge_landed(&mut self, now: Instant, replica: &Replica, effects: &mut Effects) {
-        self.fold_requests.extend(std::iter::from_fn(|| self.key_checks.poll_fold_request(&self.pending)));
-        let is_unchecked = is_planted(PlantedBug::AcknowledgeWithoutAbortList);
-        while let Some((_, submissions)) = self.landed.pop_front_if(|(check, submissions)| {
-            let mut pending = submissions.iter().filter_map(|submission| self.pending.get(&submission.get_id()));
-            (self.abort_list.is_complete(*check) || is_unchecked)
-                && !pending.any(|pending| is_waiting_for_barrier(pending, replica.state.get_position()))
-        }) {
+    /// Acknowledges the confirmed inserts that no resolver can abort. The others wait for their verdict.
+    pub(super) fn acknowledge_confirmed(&mut self, now: Instant, replica: &Replica, effects: &mut Effects) {
+        for intent_id in self.direct_writer.take_confirmed_ids(&self.abort_list) {
+            let Some(pending) = self.pending.get_mut(&intent_id).filter(|pending| pending.is_storing()) else {
+                continue;
+            };
             let list = self.abort_list.get_list();
-            for intent_id in submissions.iter().map(|submission| submission.get_id()) {
-                let pending = self.pending.get_mut(&intent_id);
-                let Some(pending) = pending.filter(|pending| pending.is_storing()) else {
-                    continue;
-                };
-                // An id that has left the list was decided, and would no longer be pending here.
-                let is_safe = pending.is_checked(self.state_generation)
-                    && replica.state.get_position() >= list.position
-                    && !list.contains_id(intent_id);
-                if (is_safe || is_unchecked)
-                    && (self.key_checks.is_key_unused(pending, &replica.state)
-                        || is_planted(PlantedBug::AcknowledgeWithoutKeyCheck))
-                    && self.direct_path.is_open()
-                    && let Some(response) = pending.create_acknowledgement()
-                {
-                    pending.stage = Stage::Stored;
-                    self.write_durations.push(now - pending.received_at);
-                    effects.counters.direct_insert_count += 1;
-                    self.direct_path.record_acknowledgement(now, intent_id);
-                    self.key_checks.record_acknowledgement(&pending.submission);
-                    pending.respond(response, effects);
-                } else {
-                    pending.require_verdict();
-                }
+            // An id that has left the list was decided, and would no longer be pending here.
+            let is_safe = pending.is_checked(self.state_generation)
+                && replica.state.get_position() >= list.position
+                && !list.contains_id(intent_id);
+            if is_safe
+                && self.direct_path.is_open()
+                && let Some(response) = pending.create_acknowledgement()
+            {
+                pending.stage = Stage::Stored;
+                self.write_durations.push(now - pending.received_at);
+                effects.counters.direct_insert_count += 1;
+                self.direct_path.record_acknowledgement(now, intent_id);
+                pending.respond(response, effects);
+            } else {
+                pending.require_verdict();
+            }
+        }
+    }
+
+    /// Sends the inserts that have left the direct path through the log.
+    pub(super) fn reroute_failed_inserts(&mut self, now: Instant, replica: &mut Replica, effects: &mut Effects) {
+        for intent_id in std::mem::take(&mut self.direct_writer.failed_ids) {
+            if let Some(pending) = self.pending.get_mut(&intent_id).filter(|pending| pending.is_storing()) {
+                pending.require_verdict();
+                self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
             }
         }
     }
@@ -94,7 +80,8 @@ impl Ingress {
     pub fn refuse_pending(&mut self, seal: &DatabaseSeal, effects: &mut Effects) {
         for (_, pending) in std::mem::take(&mut self.pending).iter_from(0) {
             let intent_id = pending.submission.get_id();
-            if !pending.uses_inbox() && (pending.is_checked(self.state_generation) || !pending.is_forwarded()) {
+            let may_be_in_inbox = pending.uses_inbox() || pending.has_direct_put;
+            if !may_be_in_inbox && (pending.is_checked(self.state_generation) || !pending.is_forwarded()) {
                 let error = Refusal::Sealed(seal.clone()).into();
                 pending.respond(ClientResponse::SubmitFailed { intent_id, error }, effects);
             } else {
@@ -139,10 +126,4 @@ impl Ingress {
             self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
         }
     }
-}
-
-/// `position` is that of the node's state.
-fn is_waiting_for_barrier(pending: &Pending, position: Position) -> bool {
-    matches!(&pending.stage, Stage::Storing { barrier, .. }
-        if barrier.as_ref().is_none_or(|barrier| position < barrier.committed_position))
 }

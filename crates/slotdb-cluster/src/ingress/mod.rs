@@ -6,9 +6,8 @@
 //! nowhere until the resolver releases it.
 
 mod credits;
+mod direct_writer;
 mod inbox_results;
-mod key_checks;
-mod log_probe;
 mod pending;
 mod pending_table;
 mod routing;
@@ -28,7 +27,7 @@ use slotdb_format::writer_day::WriterDay;
 use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
 use self::credits::{AccountedUsage, Credits};
-use self::key_checks::KeyChecks;
+use self::direct_writer::DirectWriter;
 use self::pending::{ForwardQueue, Lookup, Pending, Stage};
 use self::pending_table::PendingTable;
 use self::sweep::Sweep;
@@ -43,8 +42,7 @@ use super::replica::Replica;
 use super::resolver::Resolver;
 use super::retirement::Retirements;
 use super::{NodeConfig, Output};
-use crate::operation::ListCheck;
-use crate::wire::PeerMessage;
+use crate::wire::{PeerMessage, RESERVATIONS_FLAG};
 use crate::write_runs::{CommittedRun, ReceivedSubmission};
 
 pub(super) struct Ingress {
@@ -71,10 +69,8 @@ pub(super) struct Ingress {
     forwarded_at: Instant,
     fold_requests: VecDeque<PeerMessage>,
     inbox: InboxWriter,
-    /// Landed inbox objects, each with the check of the abort list that its acknowledgements wait for.
-    landed: VecDeque<(ListCheck, SubmissionGroup)>,
+    direct_writer: DirectWriter,
     direct_path: DirectPath,
-    pub key_checks: KeyChecks,
     pub abort_list: AbortListReader,
     pub resolver: Resolver,
     pub retirements: Retirements,
@@ -105,9 +101,8 @@ impl Ingress {
             forwarded_at: Instant(0),
             fold_requests: VecDeque::new(),
             inbox: InboxWriter::new(config.node_id),
-            landed: VecDeque::new(),
+            direct_writer: DirectWriter::new(config.tuning.max_fold_delay),
             direct_path: DirectPath::new(config.tuning.max_fold_delay),
-            key_checks: KeyChecks::default(),
             abort_list,
             resolver: Resolver::default(),
             retirements: Retirements::default(),
@@ -303,17 +298,11 @@ impl Ingress {
         submissions
             .map(|submissions| PeerMessage::Forward { submissions, inbox_name: None })
             .or_else(|| self.fold_requests.pop_front())
+            .or_else(|| self.direct_writer.messages.pop_front())
             .or_else(|| self.credits.poll_report(now))
     }
 
-    /// Returns a barrier request for the leader, if direct inserts need one.
-    pub fn run_due_work(
-        &mut self,
-        now: Instant,
-        view: &LeaderView,
-        replica: &mut Replica,
-        effects: &mut Effects,
-    ) -> Option<PeerMessage> {
+    pub fn run_due_work(&mut self, now: Instant, view: &LeaderView, replica: &mut Replica, effects: &mut Effects) {
         let health = view.health;
         let pacing = Pacing::new(
             view.follower_count,
@@ -332,8 +321,7 @@ impl Ingress {
         if std::mem::replace(&mut self.first_writer_day, first_writer_day) != first_writer_day {
             self.recheck_pending();
         }
-        self.key_checks.update_source(health, view.is_standby, view.is_partitioned);
-        self.acknowledge_landed(now, replica, effects);
+        self.acknowledge_confirmed(now, replica, effects);
         let is_unreachable = health == LeaderHealth::Unreachable;
         if is_unreachable && self.health != health {
             self.sweep.request_sweep();
@@ -354,7 +342,9 @@ impl Ingress {
                 self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
             }
         }
-        self.key_checks.run_due_work(now, &replica.reader.tail, &mut self.pending, effects);
+        let takes_reservations = view.grant.is_some_and(|grant| grant.resend_token & RESERVATIONS_FLAG != 0);
+        self.direct_writer.run_due_work(now, takes_reservations.then_some(pacing.inbox_interval), effects);
+        self.reroute_failed_inserts(now, replica, effects);
         if !view.is_format_unconfirmed {
             self.release_aborts(now, replica, effects);
             self.release_retirements(now, replica, effects);
@@ -367,7 +357,6 @@ impl Ingress {
             self.forwarded_at = now;
         }
         self.report_write_durations(effects);
-        self.key_checks.poll_barrier_request(now, pacing.inbox_interval, effects)
     }
 
     fn report_write_durations(&mut self, effects: &mut Effects) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotdb_format::ids::{ConnectionId, KeyspaceId, Position};
+use slotdb_format::ids::{ConnectionId, KeyspaceId};
 use slotdb_format::model::{self, Insert, Route};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, EncodedSubmission, get_timeout_ms};
@@ -11,7 +11,6 @@ use slotdb_format::writer_day::WriterDay;
 use super::credits::AccountedUsage;
 use crate::effects::Effects;
 use crate::inbox::{MAX_SEARCH_AGE, SubmissionQueue};
-use crate::wire::Barrier;
 
 /// The leader keeps an attempt for at most this long, which bounds its work for a connection that has closed.
 /// The node renews an unanswered one at four fifths of it.
@@ -46,22 +45,17 @@ pub(super) enum Forwarding {
     },
 }
 
-/// How far a submission has come on the paths through the inbox. It never returns to an earlier stage, so an
+/// How far a submission has come on the paths through the inbox. It never returns to `DirectRequested`, so an
 /// insert whose acknowledgement has been ruled out is never acknowledged.
 pub(super) enum Stage {
     /// An abort or a retirement that waits for its search of the inbox. It is sent nowhere.
     Withheld,
     /// An insert on route `direct` that has not been admitted to the direct path.
     DirectRequested,
-    /// It goes to the leader and is not in the inbox.
+    /// It goes to the leader and is not queued in the inbox.
     LogOnly,
-    /// A direct insert on its way to the inbox, whose key is being checked.
-    Storing {
-        /// The state had no record with the insert's key at this position.
-        admitted_position: Position,
-        /// What the state must include before the acknowledgement.
-        barrier: Option<Box<Barrier>>,
-    },
+    /// A direct insert that the `DirectWriter` has.
+    Storing,
     /// A direct insert that has been acknowledged, and waits for its fold.
     Stored,
     /// In the inbox only so that the leader finds it. The client waits for the verdict.
@@ -73,6 +67,8 @@ pub(super) struct Pending {
     pub stage: Stage,
     pub lookup: Lookup,
     pub forwarding: Forwarding,
+    /// The PUT of a reserved object with this insert has started.
+    pub has_direct_put: bool,
     pub accounted: AccountedUsage,
     pub connection_id: ConnectionId,
     /// Further connections that sent the same id: a resend, or a process that resolves it.
@@ -103,6 +99,7 @@ impl Pending {
             stage,
             lookup: Lookup::Needed,
             forwarding: Forwarding::NotSent,
+            has_direct_put: false,
             accounted,
             connection_id,
             other_connections: Vec::new(),
@@ -142,33 +139,39 @@ impl Pending {
     }
 
     pub fn is_storing(&self) -> bool {
-        matches!(self.stage, Stage::Storing { .. })
+        matches!(self.stage, Stage::Storing)
     }
 
     pub fn is_stored(&self) -> bool {
         matches!(self.stage, Stage::Stored)
     }
 
-    pub fn lacks_barrier(&self) -> bool {
-        matches!(self.stage, Stage::Storing { barrier: None, .. })
-    }
-
-    /// Whether it has been given to the inbox writer, and so may be in the bucket.
+    /// Whether it has been given to a writer of inbox objects.
     pub fn uses_inbox(&self) -> bool {
-        matches!(self.stage, Stage::Storing { .. } | Stage::Stored | Stage::Queued)
+        matches!(self.stage, Stage::Storing | Stage::Stored | Stage::Queued)
     }
 
     /// From here on, its only answer is the verdict.
     pub fn require_verdict(&mut self) {
         match self.stage {
-            Stage::DirectRequested => self.stage = Stage::LogOnly,
-            Stage::Storing { .. } | Stage::Stored => self.stage = Stage::Queued,
+            Stage::DirectRequested | Stage::Storing => self.stage = Stage::LogOnly,
+            Stage::Stored => self.stage = Stage::Queued,
             Stage::Withheld | Stage::LogOnly | Stage::Queued => {}
         }
     }
 
     pub fn decode_insert(&self) -> Option<Insert> {
         decode_insert(&self.submission)
+    }
+
+    /// The insert, if it may take the direct path. A reservation covers no attached inserts.
+    pub fn decode_direct_insert(&self) -> Option<Insert> {
+        let is_eligible = matches!(self.stage, Stage::DirectRequested) && self.submission.is_insert();
+        let submission = is_eligible.then(|| self.submission.decode())?.ok()?;
+        match submission.intent.operation {
+            model::Operation::Insert(insert) if submission.unfolded.is_empty() => Some(insert),
+            _ => None,
+        }
     }
 
     /// The day of a retirement of writers.
@@ -203,11 +206,9 @@ impl Pending {
         Some(ClientResponse::Stored { intent_id: self.submission.get_id(), table_id: self.decode_insert()?.table_id? })
     }
 
-    /// Sooner for a direct insert, in case this node has lost only the store, and for an abort, whose id a writer can
-    /// settle without any entry that would answer it.
+    /// Sooner for an abort, whose id a writer can settle without any entry that would answer it.
     pub fn is_renewal_due(&self, now: Instant) -> bool {
-        let is_urgent = self.is_storing() || self.submission.is_abort();
-        let interval = if is_urgent { MAX_SEARCH_AGE } else { MAX_ATTEMPT_TIMEOUT / 5 * 4 };
+        let interval = if self.submission.is_abort() { MAX_SEARCH_AGE } else { MAX_ATTEMPT_TIMEOUT / 5 * 4 };
         self.accounted.has_credit() && now - self.renewed_at >= interval
     }
 

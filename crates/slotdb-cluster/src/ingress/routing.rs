@@ -5,7 +5,7 @@ use slotdb_format::limits::MAX_UNSETTLED_INTENTS;
 use slotdb_format::log::StoredVerdict;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
+use slotdb_format::wire::{ClientResponse, Refusal, RequestError, SizeClass};
 use slotdb_txn::{DirectAdmission, IntentStatus, LoadRequest, LoadedRecords};
 
 use super::Ingress;
@@ -100,7 +100,7 @@ impl Ingress {
         if !pending.accounted.has_credit() || pending.lookup == Lookup::Loading || pending.is_expired(now) {
             return Ok(None);
         }
-        let direct_insert = matches!(pending.stage, Stage::DirectRequested).then(|| pending.decode_insert()).flatten();
+        let direct_insert = pending.decode_direct_insert();
         // The leader ignores duplicates, so forwarding need not wait for the lookup.
         if matches!(pending.stage, Stage::LogOnly | Stage::Queued) {
             pending.forward_once(now, &mut self.forward_queue);
@@ -146,23 +146,26 @@ impl Ingress {
             return Ok(None);
         }
         match direct_insert.map(|insert| replica.state.admit_direct_insert(&insert, loaded)).transpose()? {
+            // A successor folds reserved objects before any other write, so they hold nothing that it would pace.
             Some(DirectAdmission::Allowed(table_id))
-                if self.direct_path.is_open() && !self.abort_list.get_list().contains_id(intent_id) =>
+                if self.direct_path.is_open()
+                    && pending.submission.get_size_class() == SizeClass::BASE
+                    && !self.abort_list.get_list().contains_id(intent_id) =>
             {
                 pending.set_table_id(table_id);
-                pending.stage = Stage::Storing { admitted_position: replica.state.get_position(), barrier: None };
-                self.key_checks.add_insert(pending.received_at, intent_id);
+                pending.stage = Stage::Storing;
+                self.direct_writer.queue.push(pending.submission.clone());
             }
             Some(DirectAdmission::Invalid(error)) if !pending.is_forwarded() => return fail(error),
             _ => {
+                pending.require_verdict();
                 pending.forward_once(now, &mut self.forward_queue);
-                if self.health < LeaderHealth::Unreachable {
-                    return Ok(None);
+                if self.health == LeaderHealth::Unreachable {
+                    pending.stage = Stage::Queued;
+                    self.inbox.queue.push(pending.submission.clone());
                 }
-                pending.stage = Stage::Queued;
             }
         }
-        self.inbox.queue.push(pending.submission.clone());
         Ok(None)
     }
 }

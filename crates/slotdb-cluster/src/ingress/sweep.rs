@@ -66,6 +66,7 @@ impl Ingress {
         due_ids.into_iter().for_each(|intent_id| self.sweep_submission(now, intent_id, replica, effects));
         if self.sweep.unvisited.is_none() {
             self.inbox.retain_pending(|intent_id| self.pending.contains_key(intent_id));
+            self.direct_writer.retain_storing(&self.pending);
         }
         if self.sweep.unvisited.is_some() || now >= self.sweep.due_at {
             effects.wake_at(now);
@@ -114,7 +115,7 @@ impl Ingress {
                 pending.lookup = Lookup::Needed;
             }
         }
-        if needs_resend && (pending.is_forwarded() || pending.is_storing()) {
+        if needs_resend && pending.is_forwarded() {
             pending.forward(now, &mut self.forward_queue);
         }
         if self.pending.get(&intent_id).is_some_and(|pending| self.needs_route(pending)) {

@@ -38,6 +38,8 @@ pub(super) struct Barriers {
     probed_at: Instant,
     /// Replaces a shorter `PROBE_INTERVAL` while the leader is idle.
     pub idle_probe_interval: Option<Duration>,
+    /// A proof from after this time is needed besides those for the requests.
+    pub awaited_proof_at: Option<Instant>,
     /// The first uncommitted batches, each indexed by the first barrier that covers it.
     batches: Vec<BatchWrites>,
     /// The latest log time that a read has waited for since `take_awaited_time`.
@@ -121,10 +123,9 @@ impl Barriers {
                 None => own_barriers.push((barrier, keys)),
             }
         }
-        let due_at = match self.requests.iter().find(|request| request.received_at >= self.probed_at) {
-            Some(request) => {
-                (self.probed_at + BARRIER_PROBE_INTERVAL).max(request.received_at + Duration::from_micros(1))
-            }
+        let mut awaited_times = self.requests.iter().map(|request| request.received_at).chain(self.awaited_proof_at);
+        let due_at = match awaited_times.find(|time| *time >= self.probed_at) {
+            Some(time) => (self.probed_at + BARRIER_PROBE_INTERVAL).max(time + Duration::from_micros(1)),
             None => self.probed_at.max(current_at) + self.idle_probe_interval.unwrap_or_default().max(PROBE_INTERVAL),
         };
         if effects.poll_deadline(now, due_at) {

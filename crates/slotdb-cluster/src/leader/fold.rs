@@ -2,19 +2,26 @@
 //! committed every one of its intents.
 //!
 //! It tells the scheduler when a search has ended, since a submission that uses a direct table waits for one that
-//! started less than [`MAX_SEARCH_AGE`] before its arrival. A new leader's first search runs beside its fences.
+//! started less than [`MAX_SEARCH_AGE`] before its arrival.
+//!
+//! The first search starts when the epoch is active, so it finds every insert that an earlier leader has confirmed.
+//! Each of its reserved objects is sequenced before the next is queued, and all of them before anything else.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use slotdb_format::collections::HashSet;
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{IntentId, Position, SlotNumber};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{InboxName, ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::SubmissionGroup;
+use slotdb_log::LogWriter;
 
+use super::reservations::Reservations;
 use super::scheduler_link::SchedulerLink;
+use super::takeover_listings::TakeoverListings;
+use crate::PeerLink;
 use crate::effects::Effects;
 use crate::inbox::MAX_SEARCH_AGE;
 use crate::inbox::deletion::InboxDeletes;
@@ -30,6 +37,27 @@ const IDLE_SEARCH_INTERVAL: Duration = MAX_SEARCH_AGE.saturating_sub(Duration::f
 const BUSY_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Past this size, a search's objects are queued up to the first unread one, and only that one is read.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// A successor reads every object, so no keys are reserved while this many are not deleted.
+const MAX_UNDELETED_OBJECTS: usize = 4096;
+
+/// An epoch whose claim is valid. Until then, the replica may apply another leader's entries at the sequencer's positions.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ActiveEpoch {
+    claim_slot: SlotNumber,
+    committed_position: Position,
+    current_at: Option<Instant>,
+}
+
+impl ActiveEpoch {
+    pub fn from_writer(writer: &LogWriter) -> Option<Self> {
+        let committed_position = writer.get_cursor().filter(|_| writer.is_active())?.head.position;
+        Some(Self {
+            claim_slot: writer.get_epoch_id().claim_slot,
+            committed_position,
+            current_at: writer.get_current_at(),
+        })
+    }
+}
 
 #[derive(Default)]
 pub(super) struct FoldTask {
@@ -48,12 +76,23 @@ pub(super) struct FoldTask {
     found_bytes: usize,
     /// The scheduler holds what arrives from this time on, until another search has finished.
     covered_until: Instant,
+    /// The first search has been queued, and its reserved objects have been sequenced.
+    is_recovered: bool,
+    /// The reserved object of the first search that the scheduler is working on.
+    awaited_name: Option<InboxName>,
+    listings: TakeoverListings,
+    pub reservations: Reservations,
 }
 
 impl FoldTask {
     /// Forgets everything that a discarded scheduler was given. Responses to earlier searches are ignored.
     pub fn restart(&mut self) {
-        *self = Self { search_count: self.search_count, ..Self::default() };
+        *self = Self { search_count: self.search_count, deletes: std::mem::take(&mut self.deletes), ..Self::default() };
+    }
+
+    pub fn reserve_keys(&mut self, now: Instant, link: Option<PeerLink>, request_number: u64, key_hashes: &[u64]) {
+        let has_capacity = now < self.covered_until && self.queued.len() < MAX_UNDELETED_OBJECTS;
+        self.reservations.reserve_keys(link, request_number, key_hashes, has_capacity);
     }
 
     /// Takes forwarded submissions. `inbox_name` is the landed object that holds exactly these.
@@ -64,6 +103,8 @@ impl FoldTask {
         inbox_name: Option<InboxName>,
         scheduler: &mut SchedulerLink,
     ) {
+        self.listings.record_arrival(now);
+        inbox_name.into_iter().for_each(|name| self.reservations.record_landed(now, name));
         // Objects that the search finds overtake held submissions, so it must find this one too.
         let inbox_name = inbox_name.filter(|name| now < self.covered_until || self.queued.contains(name));
         if !scheduler.has_capacity_for(&submissions, inbox_name) {
@@ -74,7 +115,14 @@ impl FoldTask {
     }
 
     /// Every intent of `objects` is applied once `position` has committed.
-    pub fn record_sequenced(&mut self, objects: Vec<InboxName>, position: Position) {
+    pub fn record_sequenced(
+        &mut self,
+        objects: Vec<InboxName>,
+        created: Vec<(InboxName, IntentId)>,
+        position: Position,
+    ) {
+        self.awaited_name.take_if(|name| objects.contains(name));
+        self.reservations.record_sequenced(&objects, created, position);
         self.uncommitted.extend(objects.into_iter().map(|name| (position, name)));
     }
 
@@ -93,6 +141,12 @@ impl FoldTask {
                 }
                 return self.deletes.record_result(now, delete, is_deleted);
             }
+            (FoldTag::List { started_at }, _) => {
+                if self.listings.handle_response(started_at, &response) {
+                    scheduler.finish_listing(started_at);
+                }
+                return;
+            }
             (FoldTag::Search(tag), Some(search)) => (tag, search),
             (FoldTag::Search(_), None) => return,
         };
@@ -103,11 +157,28 @@ impl FoldTask {
             self.found_bytes += object.submissions.get_byte_count();
             self.found.insert(get_fold_order(object.name), object);
         }
-        if search.is_finished() || self.found_bytes >= MAX_BUFFERED_BYTES {
-            let first_unread = search.get_first_unread();
+    }
+
+    fn advance_search(&mut self, scheduler: &mut SchedulerLink) {
+        let Some(search) = self.search.as_ref().filter(|_| self.awaited_name.is_none()) else { return };
+        let (first_unread, is_finished) = (search.get_first_unread(), search.is_finished());
+        let is_next = |order: &FoldOrder| first_unread.is_none_or(|unread| *order < unread);
+        if let Some(entry) =
+            self.found.first_entry().filter(|entry| !self.is_recovered && entry.get().name.is_reserved())
+        {
+            if is_next(entry.key()) {
+                let FoundObject { name, submissions } = entry.remove();
+                self.found_bytes -= submissions.get_byte_count();
+                self.queued.insert(name);
+                self.awaited_name = Some(name);
+                scheduler.fold_objects(vec![(name, submissions)]);
+            }
+            return;
+        }
+        if is_finished || self.found_bytes >= MAX_BUFFERED_BYTES {
             self.queue_found_objects(first_unread, scheduler);
         }
-        if let Some(search) = self.search.take_if(|search| search.is_finished()) {
+        if let Some(search) = self.search.take_if(|_| is_finished) {
             self.finish_search(&search, scheduler);
         }
     }
@@ -128,18 +199,26 @@ impl FoldTask {
             Some(SearchError::Damaged(error)) => tracing::error!(%error, "an inbox object cannot be folded"),
             None => {}
         }
-        self.covered_until = search.started_at + MAX_SEARCH_AGE;
-        scheduler.finish_search(self.covered_until);
+        (self.covered_until, self.is_recovered) = (search.started_at + MAX_SEARCH_AGE, true);
+        scheduler.finish_search(self.covered_until, search.get_error().is_some());
     }
 
-    /// `has_capacity` says that the leader's queue can take more submissions.
+    /// `epoch` is `None` during a takeover.
     pub fn run_due_work(
         &mut self,
         now: Instant,
-        committed_position: Position,
-        has_capacity: bool,
+        epoch: Option<ActiveEpoch>,
+        scheduler: &mut SchedulerLink,
         effects: &mut Effects,
     ) {
+        self.advance_search(scheduler);
+        if !self.is_recovered {
+            self.listings.run_due_work(now, effects);
+        } else if let Some(epoch) = epoch {
+            self.reservations.start_term(epoch.claim_slot, epoch.committed_position);
+            epoch.current_at.into_iter().for_each(|current_at| self.reservations.confirm_objects(current_at));
+        }
+        let committed_position = epoch.unwrap_or_default().committed_position;
         let is_committed =
             |position: Position| position <= committed_position || is_planted(PlantedBug::DeleteInboxBeforeCommit);
         while let Some((_, name)) = self.uncommitted.pop_front_if(|(position, _)| is_committed(*position)) {
@@ -149,7 +228,8 @@ impl FoldTask {
             let operation = Operation::Lead(LeaderTag::Fold(FoldTag::Delete(delete)));
             effects.start_store_request(operation, StoreRequest::Delete(ObjectName::Inbox(delete.name)));
         }
-        if self.search.is_none() && effects.poll_deadline(now, self.next_search_at) {
+        let may_search = self.is_recovered || epoch.is_some();
+        if self.search.is_none() && may_search && effects.poll_deadline(now, self.next_search_at) {
             self.search_count += 1;
             self.next_search_at = now
                 + match () {
@@ -159,8 +239,10 @@ impl FoldTask {
                 };
             self.search = Some(InboxSearch::new(now, self.search_count));
         }
+        let is_buffer_full = self.found_bytes >= MAX_BUFFERED_BYTES;
+        let has_capacity = scheduler.has_capacity() && !(is_buffer_full && self.awaited_name.is_some());
         if let Some(search) = self.search.as_mut().filter(|_| has_capacity) {
-            search.is_throttled = self.found_bytes >= MAX_BUFFERED_BYTES;
+            search.is_throttled = is_buffer_full;
             search.start_due_requests(now, |tag| Operation::Lead(LeaderTag::Fold(FoldTag::Search(tag))), effects);
         }
     }
@@ -168,7 +250,7 @@ impl FoldTask {
 
 #[cfg(test)]
 mod tests {
-    use slotdb_format::ids::{IntentId, NodeId, Sequence, WriterId};
+    use slotdb_format::ids::{NodeId, Sequence, WriterId};
     use slotdb_format::model::{self, Insert, Intent, Submission};
     use slotdb_format::store::StoredObject;
     use slotdb_format::time::Timestamp;
@@ -196,7 +278,7 @@ mod tests {
         let (mut task, mut effects, now) = (FoldTask::default(), Effects::default(), Instant(1));
         let mut scheduler = SchedulerLink::start_scheduler(now, SchedulerLimits::default(), &mut effects);
         task.handle_forward(now, group.clone(), forwarded_name, &mut scheduler);
-        task.run_due_work(now, Position(0), true, &mut effects);
+        task.run_due_work(now, Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
         while let Some(Output::Store { operation_id, request }) = effects.outputs.pop_back() {
             let Some(Operation::Lead(LeaderTag::Fold(tag))) = effects.finish_operation(operation_id) else {
                 panic!("{request:?} has no fold tag")
@@ -207,12 +289,51 @@ mod tests {
                 _ => StoreResponse::Found(StoredObject { bytes: group.encode_inbox_object(), version, modified_at }),
             };
             task.handle_response(now, tag, response, &mut scheduler);
-            task.run_due_work(now, Position(0), true, &mut effects);
+            task.run_due_work(now, Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
         }
-        scheduler.send_commands(now, Timestamp(0), Timestamp(0), &mut effects);
-        let Some(Output::Schedule(commands)) = effects.outputs.pop_back() else { panic!("expected commands") };
+        let commands = take_commands(&mut scheduler, &mut effects);
         let get_objects = |command| if let Command::Fold(objects) = command { objects } else { Vec::new() };
         commands.into_iter().flat_map(get_objects).map(|(name, _)| name).collect()
+    }
+
+    fn take_commands(scheduler: &mut SchedulerLink, effects: &mut Effects) -> Vec<Command> {
+        scheduler.send_commands(Instant(1), Timestamp(0), Timestamp(1), effects);
+        let Some(Output::Schedule(commands)) = effects.outputs.pop_back() else { panic!("expected commands") };
+        commands.into_iter().filter(|command| !matches!(command, Command::AdvanceTime { .. })).collect()
+    }
+
+    #[test]
+    fn first_search_follows_the_claim_and_queues_one_reserved_object_at_a_time() {
+        let reserved_names =
+            [(9, 1), (9, 2), (5, 1)].map(|(slot, number)| InboxName::new_reserved(SlotNumber(slot), 1, number));
+        let (mut task, mut effects, now) = (FoldTask::default(), Effects::default(), Instant(1));
+        let mut scheduler = SchedulerLink::start_scheduler(now, SchedulerLimits::default(), &mut Effects::default());
+        task.run_due_work(now, None, &mut scheduler, &mut effects);
+        assert!(effects.outputs.is_empty());
+        let mut run_task = |task: &mut FoldTask| {
+            loop {
+                task.run_due_work(now, Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
+                let Some(Output::Store { operation_id, request }) = effects.outputs.pop_back() else { break };
+                let Some(Operation::Lead(LeaderTag::Fold(tag))) = effects.finish_operation(operation_id) else { break };
+                let (bytes, version, modified_at) =
+                    (SubmissionGroup::default().encode_inbox_object(), Default::default(), Timestamp(0));
+                let response = match request {
+                    StoreRequest::ListInbox => StoreResponse::Listed([NAMES, reserved_names].concat()),
+                    _ => StoreResponse::Found(StoredObject { bytes, version, modified_at }),
+                };
+                task.handle_response(now, tag, response, &mut scheduler);
+            }
+            take_commands(&mut scheduler, &mut effects)
+        };
+        for name in reserved_names {
+            assert!(
+                matches!(&run_task(&mut task)[..], [Command::Fold(objects)] if objects.len() == 1 && objects[0].0 == name)
+            );
+            task.record_sequenced(vec![name], Vec::new(), Position(1));
+        }
+        assert!(
+            matches!(&run_task(&mut task)[..], [Command::Fold(objects), Command::FinishSearch { .. }] if objects.len() == 3)
+        );
     }
 
     #[test]

@@ -9,13 +9,15 @@ mod followers;
 mod isolation;
 mod link_delay;
 mod relays;
+mod reservations;
 mod resume_record;
 mod scheduler_link;
 mod store_watch;
+mod takeover_listings;
 
 use std::time::Duration;
 
-use slotdb_format::ids::{Position, SlotNumber};
+use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::CompressedEntries;
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::lease::{ClockReading, IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
@@ -26,7 +28,7 @@ use slotdb_txn::scheduler::Report;
 use self::barriers::Barriers;
 use self::credits::{CreditControl, LoadSample};
 use self::epoch::LeaderEpoch;
-use self::fold::FoldTask;
+use self::fold::{ActiveEpoch, FoldTask};
 use self::followers::{Followers, WriterProgress};
 use self::isolation::Isolation;
 use self::resume_record::ResumeRecord;
@@ -42,7 +44,7 @@ use super::timeouts::Timeouts;
 use super::{NodeConfig, OperationId, Output, PeerLink};
 use crate::operation::{FoldTag, LeaderTag, Operation, SearchTag};
 use crate::probes::ProbeKind;
-use crate::wire::{BLOCKED_FLAG, Barrier, BarrierKeys, CreditGrant, PeerMessage};
+use crate::wire::{BLOCKED_FLAG, Barrier, BarrierKeys, CreditGrant, PeerMessage, RESERVATIONS_FLAG, ReservationReply};
 
 /// No slot starts while this much is written and not committed.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
@@ -133,14 +135,14 @@ impl Leader {
             follower_count,
             is_local: true,
             is_taking_over: !self.is_active(),
-            is_standby: true,
             is_partitioned: self.isolation.is_awaiting_takeover(now, timeouts) && self.is_partitioned(now, timeouts),
             ..LeaderView::default()
         }
     }
 
     fn get_grant(&self) -> CreditGrant {
-        CreditGrant { limit: self.credits.get_limit(), resend_token: self.scheduler.get_resend_token() }
+        let resend_token = self.scheduler.get_resend_token() | RESERVATIONS_FLAG;
+        CreditGrant { limit: self.credits.get_limit(), resend_token }
     }
 
     fn get_store_wait(&self, now: Instant) -> Duration {
@@ -197,6 +199,9 @@ impl Leader {
                 }
                 self.fold.handle_forward(now, submissions, inbox_name, &mut self.scheduler)
             }
+            PeerMessage::ReserveKeys { request_number, key_hashes } => {
+                self.fold.reserve_keys(now, link, request_number, &key_hashes)
+            }
             PeerMessage::ReportUsage(usage) => self.credits.record_usage(link, usage),
             message => self.barriers.add_request(
                 now,
@@ -205,6 +210,11 @@ impl Leader {
                 self.epoch.log.get_writer().filter(|writer| writer.is_active()),
             ),
         }
+    }
+
+    /// Call it after each `run_due_work` until it returns `None`. It also sends the replies for other nodes.
+    pub fn poll_own_reservation(&mut self, effects: &mut Effects) -> Option<(u64, ReservationReply)> {
+        self.fold.reservations.poll_own_reply(effects)
     }
 
     /// The address of a standby that has probably taken over, although its announcement was lost. A leader that has
@@ -249,7 +259,7 @@ impl Leader {
         match report {
             _ if operation_id != self.scheduler.operation_id => {}
             Report::Batch { closed_at, time, entries } => self.start_slot(now, closed_at, time, entries),
-            Report::Progress { released_bytes, backlog, objects, position } => {
+            Report::Progress { released_bytes, backlog, objects, created, position } => {
                 self.scheduler.record_progress(released_bytes, backlog);
                 let sample = LoadSample {
                     sequencer_delay: self.scheduler.get_queueing_delay(now),
@@ -259,7 +269,7 @@ impl Leader {
                         || replica.is_memory_above(self.config.tuning.max_memory_state_bytes / 4 * 3),
                 };
                 self.credits.record_sample(now, sample);
-                self.fold.record_sequenced(objects, position);
+                self.fold.record_sequenced(objects, created, position);
             }
             Report::LoadFailed => {
                 self.store_watch.record_result(now, ProbeKind::TableGet, false);
@@ -366,13 +376,12 @@ impl Leader {
         self.resume_record.run_due_work(now, replica.get_cursor().resume_slot, timeouts, effects);
         self.renew_lease(now, replica.get_cursor().resume_slot, clock.get_reading(), timeouts, effects);
         self.log_time = self.log_time.max(clock.get_time(now)).max(replica.get_cursor().head.time);
-        self.update_scheduler(now, timeouts, replica, effects);
-        // While a claim is undecided, the replica may apply another leader's entries at the sequencer's positions.
-        let cursor = self.get_writer().and_then(LogWriter::get_cursor);
-        let committed_position = cursor.map_or(Position(0), |cursor| cursor.head.position);
         self.fold.is_idle = self.is_idle(now);
         self.barriers.idle_probe_interval = self.fold.is_idle.then(|| self.get_idle_probe_interval(effects));
-        self.fold.run_due_work(now, committed_position, self.scheduler.has_capacity(), effects);
+        let epoch = self.get_writer().and_then(ActiveEpoch::from_writer);
+        self.fold.run_due_work(now, epoch, &mut self.scheduler, effects);
+        self.barriers.awaited_proof_at = self.fold.reservations.get_awaited_time();
+        self.update_scheduler(now, timeouts, replica, effects);
         let writer = self.epoch.log.get_writer_mut();
         let barriers = writer.map(|writer| self.barriers.run_due_work(now, writer, &replica.state, effects));
         if let Some(writer) = self.epoch.log.get_writer().filter(|writer| writer.is_active()) {
@@ -387,6 +396,7 @@ impl Leader {
             }
             effects.start_store_request(Operation::Lead(LeaderTag::Epoch(tag)), request);
         }
+        self.store_watch.is_taking_over = !self.is_active();
         self.store_watch.run_due_work(now, (self.config.node_id, &replica.get_cursor()), timeouts, effects);
         effects.wake_at(self.epoch.get_deadline(now, replica));
         Ok(barriers.unwrap_or_default())

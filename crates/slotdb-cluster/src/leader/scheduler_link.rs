@@ -84,8 +84,12 @@ impl SchedulerLink {
         }
     }
 
-    pub fn finish_search(&mut self, covered_until: Instant) {
-        self.commands.push(Command::FinishSearch { covered_until });
+    pub fn finish_search(&mut self, covered_until: Instant, has_damaged_object: bool) {
+        self.commands.push(Command::FinishSearch { covered_until, has_damaged_object });
+    }
+
+    pub fn finish_listing(&mut self, started_at: Instant) {
+        self.commands.push(Command::FinishListing { started_at });
     }
 
     /// The leader's first batch follows `state` and then the `inherited` batches.

@@ -26,6 +26,9 @@ struct FailingKind {
 pub(super) struct StoreWatch {
     silence: StoreSilence,
     next_probe_at: Instant,
+    pub is_taking_over: bool,
+    /// The last time at which a PUT was unanswered.
+    writing_at: Instant,
     /// The kinds of request outside the log of which none has succeeded since one failed.
     failing_kinds: BTreeMap<ProbeKind, FailingKind>,
 }
@@ -75,7 +78,15 @@ impl StoreWatch {
                 effects.start_probe(kind, node_id, cursor, || Operation::Lead(LeaderTag::ProbeKind(kind)));
             }
         }
-        let Some(started_at) = self.silence.get_start() else { return };
+        let Some(started_at) = self.silence.get_start() else {
+            // A candidate may wait for reads alone, since its writes wait for the inbox. Their failure starts no silence.
+            if self.is_taking_over && effects.poll_deadline(now, self.writing_at + get_probe_delay(timeouts)) {
+                self.silence.record_request(now);
+                effects.start_probe(ProbeKind::EmptyPut, node_id, cursor, || Operation::Lead(LeaderTag::ProbeStore));
+            }
+            return;
+        };
+        self.writing_at = now;
         if effects.poll_deadline(now, self.next_probe_at.max(started_at + get_probe_delay(timeouts))) {
             self.next_probe_at = now + get_probe_interval(now - started_at, timeouts);
             effects.start_probe(ProbeKind::EmptyPut, node_id, cursor, || Operation::Lead(LeaderTag::ProbeStore));

@@ -38,6 +38,7 @@ fn start_fold_before_epoch_change() -> Script {
         released_bytes,
         backlog: Default::default(),
         objects,
+        created: Vec::new(),
         position: Position(2),
     });
     script

@@ -15,7 +15,7 @@ use slotdb_format::wire::{ClientRequest, ClientResponse, NodeRole};
 use slotdb_txn::Checkpoint;
 use slotdb_txn::scheduler::Report;
 
-use crate::wire::{Heartbeat, PeerMessage};
+use crate::wire::{CreditGrant, Heartbeat, PeerMessage};
 use crate::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink};
 
 pub const OWN_ADDRESS: &str = "own";
@@ -69,6 +69,9 @@ pub struct Script {
     /// The objects of the node's PUTs, in order.
     pub put_names: Vec<ObjectName>,
     pub responses: Vec<ClientResponse>,
+    /// The node's forwards and requests for reservations.
+    pub write_messages: Vec<PeerMessage>,
+    pub leader_resend_token: u64,
     /// Encodes the lease that `LEADER` writes once a second, if it does.
     pub lease_encoder: Option<fn(Instant) -> Bytes>,
 }
@@ -112,6 +115,8 @@ impl Script {
             is_other_voting: false,
             put_names: Vec::new(),
             responses: Vec::new(),
+            write_messages: Vec::new(),
+            leader_resend_token: 0,
             lease_encoder: None,
         }
     }
@@ -254,6 +259,9 @@ impl Script {
                 };
                 self.give_input(Input::Peer { link, message });
             }
+            Output::Send {
+                message: message @ (PeerMessage::Forward { .. } | PeerMessage::ReserveKeys { .. }), ..
+            } => self.write_messages.push(message),
             Output::StartScheduler { operation_id, .. } => self.scheduler_id = Some(operation_id),
             Output::Store { request: StoreRequest::Get(name) | StoreRequest::Put { name, .. }, .. }
                 if self.hanging_name == Some(name) => {}
@@ -284,6 +292,7 @@ impl Script {
             standby_addresses: followers.iter().take(2).map(|address| address.to_string()).collect(),
             put_latency: self.leader_put_latency,
             follower_count: followers.len() as u32,
+            grant: CreditGrant { resend_token: self.leader_resend_token, ..CreditGrant::default() },
             ..Heartbeat::default()
         }
     }

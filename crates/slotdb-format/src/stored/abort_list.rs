@@ -15,7 +15,6 @@ use std::collections::BTreeSet;
 
 use crate::codec::{DecodeError, ObjectKind, decode_object, encode_object, get_format_version};
 use crate::ids::{IntentId, Position};
-use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::store::{ObjectName, PutCondition, StoreRequest, StoredObject};
 use crate::writer_day::WriterDay;
 use serde::{Deserialize, Serialize};
@@ -40,9 +39,7 @@ impl AbortList {
 
     /// Whether the id may be aborted, or its writer retired.
     pub fn contains_id(&self, intent_id: IntentId) -> bool {
-        self.intent_ids.contains(&intent_id)
-            || (intent_id.writer_id.is_dated_before(self.first_writer_day)
-                && !is_planted(PlantedBug::AcknowledgeRetiredWriter))
+        self.intent_ids.contains(&intent_id) || intent_id.writer_id.is_dated_before(self.first_writer_day)
     }
 
     pub fn to_request(&self, number: u64, condition: PutCondition) -> StoreRequest {

@@ -1,7 +1,7 @@
 //! Writes and their verdicts.
 //!
-//! An insert takes the log unless the caller chooses route `direct`. A caller has no client that
-//! could carry an unfolded row to another node, so only a position gives it read-your-writes there.
+//! An insert takes the log on every route. A caller has no client that could carry an unfolded row to another node,
+//! so only the position of a verdict gives it read-your-writes there.
 
 use axum::Json;
 use axum::http::StatusCode;
@@ -63,27 +63,17 @@ pub async fn delete_row(call: Call) -> CallResult {
 pub async fn insert_row(call: Call) -> CallResult {
     let parse_row = |body: InsertBody| Ok((body.key, parse_value_fields(body.value, body.value_base64)?));
     let (key, value) = call.convert_body(parse_row).await?;
-    let route = match call.get_parameter("route") {
-        None | Some("log" | "auto") => Route::Log,
-        Some("direct") => Route::Direct,
-        Some(_) => return Err(ApiError::for_invalid_input("route must be log, auto or direct")),
-    };
+    if call.get_parameter("route").is_some_and(|route| !["log", "auto", "direct"].contains(&route)) {
+        return Err(ApiError::for_invalid_input("route must be log, auto or direct"));
+    }
     if get_idempotency_key(&call)?.is_some() {
-        // A key records a verdict, so it takes the log on every route.
         let transaction = call.get_database()?.transaction().create(call.get_table(), key.0, value);
         return create_verdict_response(&call, commit_with_key(&call, transaction).await?, StatusCode::CONFLICT).await;
     }
-    let database = if route == Route::Log { call.get_database()? } else { call.get_direct_database()? };
-    let table = call.get_table().to_owned();
-    let receipt = call.run_write(async move { database.with_route(route).insert(&table, key.0, value).await }).await?;
-    match receipt.verdict {
-        Some(verdict) => create_verdict_response(&call, verdict, StatusCode::CONFLICT).await,
-        None => {
-            call.caller.direct_inserts.record_stored_insert();
-            let result = json!({ "outcome": "stored" });
-            Ok((StatusCode::ACCEPTED, Json(result)).into_response())
-        }
-    }
+    let (database, table) = (call.get_database()?.with_route(Route::Log), call.get_table().to_owned());
+    let receipt = call.run_write(async move { database.insert(&table, key.0, value).await }).await?;
+    let verdict = receipt.verdict.expect("an insert on route `log` ends with its verdict");
+    create_verdict_response(&call, verdict, StatusCode::CONFLICT).await
 }
 
 pub async fn resolve_outcome(call: Call) -> CallResult {
@@ -108,8 +98,9 @@ pub async fn lookup_key(call: Call) -> CallResult {
     }
 }
 
+/// The node has applied every write that it has answered.
 pub async fn wait_until_folded(call: Call) -> CallResult {
-    let position = call.get_direct_database()?.wait_until_folded().await?.max(call.caller.database.get_last_position());
+    let position = call.get_database()?.get_status().await?.position.max(call.caller.database.get_last_position());
     Ok(Json(json!({ "position": position })).into_response())
 }
 

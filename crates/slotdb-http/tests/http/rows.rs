@@ -66,12 +66,16 @@ async fn unknown_outcome_is_applied_once_by_a_retry_on_another_node() {
 }
 
 #[tokio::test]
-async fn direct_insert_is_readable_on_its_node_and_then_on_others() {
+async fn direct_insert_is_readable_on_every_node_at_once() {
     let cluster = Cluster::start().await;
     for key in 0..3 {
         let insert = cluster.create_request(0, "POST /v1/tables/t/rows?route=direct");
-        let status = insert.json(&json!({ "key": key, "value": key })).send().await.unwrap().status();
-        assert!(status.is_success(), "{status}");
+        let verdict = expect_status(insert.json(&json!({ "key": key, "value": key })), 200).await;
+        let read = format!(
+            "GET /v1/tables/t/rows/{key}?consistency=local&min_position={}",
+            verdict["position"].as_u64().unwrap()
+        );
+        assert_eq!(expect_status(cluster.create_request(1, &read), 200).await["version"], verdict["position"]);
         expect_status(cluster.create_request(0, &format!("GET /v1/tables/t/rows/{key}?consistency=local")), 200).await;
     }
     assert_eq!(collect_pages(&cluster, 0, "limit=1", async || ()).await, [0, 1, 2]);

@@ -6,6 +6,7 @@ use slotdb_format::ids::Position;
 use slotdb_format::time::{Instant, Timestamp};
 
 use super::cost::CostClock;
+use super::direct_order::FinishedSearch;
 use super::io::{Completed, Completion, Job, JobResult, SchedulerOutput};
 use super::limits::SchedulerLimits;
 use super::preparation::{Arrival, GroupEvaluator, JOB_BYTES, PreparedGroup};
@@ -18,7 +19,7 @@ const MAX_STAGES: usize = 16;
 pub(super) enum Stage {
     Preparing,
     Prepared(PreparedGroup),
-    SearchFinished { covered_until: Instant },
+    SearchFinished(FinishedSearch),
 }
 
 /// What the preparation of a stage assumes.
@@ -127,13 +128,13 @@ impl Arrivals {
         {
             let prober = sequencer.create_prober();
             let basis = StageBasis { position: prober.get_position(), time: None };
-            if let Arrival::SearchFinished { covered_until } = first {
-                self.stages.push_back((basis, Stage::SearchFinished { covered_until }));
+            if let Arrival::SearchFinished(search) = first {
+                self.stages.push_back((basis, Stage::SearchFinished(search)));
                 continue;
             }
             let (mut byte_count, mut arrivals) = (first.count_bytes(), vec![first]);
             while let Some(next) = self.unprepared.pop_front_if(|next| {
-                !matches!(next, Arrival::SearchFinished { .. }) && byte_count + next.count_bytes() <= JOB_BYTES
+                !matches!(next, Arrival::SearchFinished(_)) && byte_count + next.count_bytes() <= JOB_BYTES
             }) {
                 byte_count += next.count_bytes();
                 arrivals.push(next);

@@ -1,10 +1,11 @@
 //! Keeps later writes from overtaking an insert in the inbox, which may have been acknowledged.
 //!
-//! A submission that uses a direct table is held until a recent search of the inbox has been sequenced.
+//! A submission that uses a direct table is held until a recent search of the inbox has been sequenced. Any other is
+//! held only in a takeover, until the first search or a listing that started after its arrival.
 //! An insert from the inbox that must wait reserves its key, and later writes of that key wait for it.
 //!
 //! An insert in the inbox has its table's id, but a copy that was sent earlier has not. So the name of a dropped
-//! direct table is used again only after a later search, which folds the acknowledged inserts first.
+//! direct table is used again only after a later search has read every object, and so has folded the acknowledged inserts.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,9 +22,17 @@ use crate::Catalog;
 /// a node that still sees the dropped table is too stale for the direct path, and gives no new insert that table's id.
 const NAME_REUSE_DELAY: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct FinishedSearch {
+    pub covered_until: Instant,
+    pub has_damaged_object: bool,
+}
+
 #[derive(Default)]
 pub(super) struct DirectOrder {
-    covered_until: Instant,
+    last_search: FinishedSearch,
+    /// What was received before this time follows every insert that an earlier leader had confirmed at its arrival.
+    ordered_until: Instant,
     held: VecDeque<Box<QueuedSubmission>>,
     /// Each reserved key with the later submissions that write it.
     reserved_keys: HashMap<(Name, Key), VecDeque<Box<QueuedSubmission>>>,
@@ -36,20 +45,27 @@ pub(super) enum WaitReason {
 }
 
 impl DirectOrder {
+    /// `catalog` is that at the start of the epoch. A leader confirms inserts only into committed tables.
+    pub fn record_start(&mut self, catalog: &Catalog) {
+        if !catalog.has_direct_table() {
+            self.ordered_until = Instant::NEVER;
+        }
+    }
+
     /// Whether everything that was received at `received_at` would be admitted.
     pub fn is_open(&self, received_at: Option<Instant>) -> bool {
         self.reserved_keys.is_empty() && self.is_covered(received_at)
     }
 
     fn is_covered(&self, received_at: Option<Instant>) -> bool {
-        received_at.is_none_or(|received_at| received_at < self.covered_until)
-            || is_planted(PlantedBug::DecideBeforeInboxSearch)
+        is_received_before(received_at, self.last_search.covered_until)
     }
 
     pub fn find_wait_reason(&self, queued: &QueuedSubmission, catalog: &Catalog) -> Option<WaitReason> {
         if let Operation::CreateTable { name, .. } = &queued.submission.intent.operation
             && catalog.is_dropped_direct_table(name)
-            && !self.is_covered(queued.received_at.map(|received_at| received_at + NAME_REUSE_DELAY))
+            && (self.last_search.has_damaged_object
+                || !self.is_covered(queued.received_at.map(|received_at| received_at + NAME_REUSE_DELAY)))
             && !is_planted(PlantedBug::IgnoreTableId)
         {
             return Some(WaitReason::Search);
@@ -57,7 +73,9 @@ impl DirectOrder {
         if self.is_open(queued.received_at) || queued.has_reserved_key {
             return None;
         }
-        if !self.is_covered(queued.received_at) && may_use_direct_table(&queued.submission, catalog) {
+        if !is_received_before(queued.received_at, self.ordered_until)
+            || (!self.is_covered(queued.received_at) && may_use_direct_table(&queued.submission, catalog))
+        {
             return Some(WaitReason::Search);
         }
         let mut keys = list_written_keys(&queued.submission).into_iter();
@@ -81,8 +99,14 @@ impl DirectOrder {
     }
 
     /// Returns the held submissions, to be admitted again.
-    pub fn finish_search(&mut self, covered_until: Instant) -> VecDeque<Box<QueuedSubmission>> {
-        self.covered_until = covered_until;
+    pub fn finish_search(&mut self, search: FinishedSearch) -> VecDeque<Box<QueuedSubmission>> {
+        self.last_search = search;
+        self.finish_listing(Instant::NEVER)
+    }
+
+    /// Returns the held submissions, to be admitted again.
+    pub fn finish_listing(&mut self, started_at: Instant) -> VecDeque<Box<QueuedSubmission>> {
+        self.ordered_until = self.ordered_until.max(started_at);
         std::mem::take(&mut self.held)
     }
 
@@ -98,6 +122,11 @@ impl DirectOrder {
     pub fn release_key(&mut self, sequenced: &QueuedSubmission) -> VecDeque<Box<QueuedSubmission>> {
         get_stored_key(sequenced).and_then(|key| self.reserved_keys.remove(&key)).unwrap_or_default()
     }
+}
+
+/// A submission that a search has found has no `received_at`. The fold task has ordered it.
+fn is_received_before(received_at: Option<Instant>, time: Instant) -> bool {
+    received_at.is_none_or(|received_at| received_at < time) || is_planted(PlantedBug::DecideBeforeInboxSearch)
 }
 
 fn get_stored_key(queued: &QueuedSubmission) -> Option<(Name, Key)> {
@@ -132,7 +161,7 @@ fn may_use_direct_table(submission: &Submission, catalog: &Catalog) -> bool {
     !submission.unfolded.is_empty()
         || match &submission.intent.operation {
             Operation::Insert(insert) => may_be_direct(&insert.table),
-            Operation::CreateIndex { table, .. } => may_be_direct(table),
+            Operation::CreateIndex { table, .. } | Operation::DropTable { name: table } => may_be_direct(table),
             Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
                 transaction.checks.iter().any(is_checked) || transaction.mutations.iter().any(is_used)
             }

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{IntentId, Position};
 use slotdb_format::log::{Batch, CompressedEntries};
 use slotdb_format::store::InboxName;
 use slotdb_format::time::{Instant, Timestamp};
@@ -34,6 +34,12 @@ pub enum Command {
     /// A search has ended. Submissions that were received before `covered_until` may use direct tables.
     FinishSearch {
         covered_until: Instant,
+        has_damaged_object: bool,
+    },
+    /// A listing of the inbox had no reserved object. Before the first `FinishSearch`, submissions that were received
+    /// before `started_at` may use other tables.
+    FinishListing {
+        started_at: Instant,
     },
     AdvanceState(StateView),
     /// While checkpoints or the followers are behind, the classes above the base class get less of the log.
@@ -53,7 +59,14 @@ pub enum Report {
     /// The batch with log time `time` that began to close at `closed_at`.
     Batch { closed_at: Instant, time: Timestamp, entries: CompressedEntries },
     /// Every intent of each of `objects` is applied once `position` has committed. One is sent for each closed batch.
-    Progress { released_bytes: QueuedBytes, backlog: BacklogStatus, objects: Vec<InboxName>, position: Position },
+    Progress {
+        released_bytes: QueuedBytes,
+        backlog: BacklogStatus,
+        objects: Vec<InboxName>,
+        /// The inserts of reserved objects that have created their rows, and would without any uncommitted entry.
+        created: Vec<(InboxName, IntentId)>,
+        position: Position,
+    },
     /// Garbage collection may have deleted the checkpoint.
     LoadFailed,
 }

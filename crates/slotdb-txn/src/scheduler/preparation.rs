@@ -8,6 +8,7 @@ use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
 use slotdb_lsm::prefetch_bytes;
 
 use super::cost::{CostClock, KEY_COST, MAX_BASE_CHARGE_FACTOR};
+use super::direct_order::FinishedSearch;
 use super::queued::QueuedSubmission;
 use crate::sequencer::{EntryPreparer, KeyProber, PreparedEntries, ProbeGroup};
 use crate::{KeyProbe, Sequencer};
@@ -25,9 +26,7 @@ pub(super) enum Arrival {
     },
     Found(Vec<(InboxName, SubmissionGroup)>),
     /// Takes effect once everything that arrived before it has had its turn.
-    SearchFinished {
-        covered_until: Instant,
-    },
+    SearchFinished(FinishedSearch),
 }
 
 pub(super) struct PreparedGroup {
@@ -180,7 +179,7 @@ impl Arrival {
         match self {
             Self::Forwarded { submissions, .. } => submissions.get_byte_count(),
             Self::Found(objects) => objects.iter().map(|(_, submissions)| submissions.get_byte_count()).sum(),
-            Self::SearchFinished { .. } => 0,
+            Self::SearchFinished(_) => 0,
         }
     }
 }
@@ -196,7 +195,13 @@ fn parse_submission(now: Instant, received: &Received, base_class_cost: usize) -
     let is_preparable = inbox_name.is_none() && submission.get_byte_count() + KEY_COST <= base_class_cost;
     match is_preparable.then(|| submission.borrow_insert()).flatten() {
         Some(insert) => Parsed::Insert(insert),
-        None => decode_submission(received).map_or(Parsed::Ignored, Parsed::Decoded),
+        None => decode_submission(received).map_or(Parsed::Ignored, |mut queued| {
+            // The reuse of a table's name waits for a later search, also if a search has found the request.
+            if matches!(queued.submission.intent.operation, Operation::CreateTable { .. }) {
+                queued.received_at.get_or_insert(now);
+            }
+            Parsed::Decoded(queued)
+        }),
     }
 }
 
@@ -219,7 +224,7 @@ fn flatten_arrivals(arrivals: Vec<Arrival>) -> Vec<Received> {
                 // Only inserts can have been acknowledged.
                 received[first_index..].sort_by_key(|(submission, ..)| !submission.is_insert());
             }
-            Arrival::SearchFinished { .. } => unreachable!("the end of a search is a stage of its own"),
+            Arrival::SearchFinished(_) => unreachable!("the end of a search is a stage of its own"),
         }
     }
     received

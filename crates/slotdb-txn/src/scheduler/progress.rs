@@ -1,7 +1,7 @@
 //! Tells the node which of the submissions that it has sent no longer count against its limits.
 
 use slotdb_format::collections::HashMap;
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{IntentId, Position};
 use slotdb_format::store::InboxName;
 
 use super::io::{BacklogStatus, QueuedBytes, Report};
@@ -16,6 +16,7 @@ pub(super) struct ProgressTracker {
     /// What the next report holds.
     released_bytes: QueuedBytes,
     finished_objects: Vec<InboxName>,
+    pub created: Vec<(InboxName, IntentId)>,
     pub is_report_requested: bool,
     reported_backlog: BacklogStatus,
 }
@@ -53,6 +54,7 @@ impl ProgressTracker {
             released_bytes: std::mem::take(&mut self.released_bytes),
             backlog,
             objects: std::mem::take(&mut self.finished_objects),
+            created: std::mem::take(&mut self.created),
             position,
         })
     }

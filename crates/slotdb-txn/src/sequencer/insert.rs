@@ -1,6 +1,6 @@
 //! Inserts: the first row with a key wins.
 //!
-//! An insert into a direct table may have been acknowledged before it is evaluated, so one that is
+//! A node of an earlier release may have acknowledged an insert into a direct table before it is evaluated, so one that is
 //! not applied is kept in the conflicts keyspace, for as long as a table of that name exists.
 
 use slotdb_format::ids::IntentId;
@@ -9,9 +9,9 @@ use slotdb_format::model::{FailureReason, Insert, Outcome};
 use slotdb_format::stored::state::StoredConflict;
 use slotdb_format::time::Timestamp;
 
-use super::Decision;
 use super::rows::{RowWrite, create_effects, is_indexed};
 use super::view::{Stop, View};
+use super::{Decision, Sequencer};
 use crate::catalog::{Catalog, Table};
 use crate::keyspace::{CONFLICTS, create_effect, create_ordered_key};
 use crate::load::{Deferred, ValueNeed};
@@ -20,6 +20,21 @@ impl Catalog {
     /// Whether the table `name` may have acknowledged inserts in the inbox. An unknown table may exist later in the log.
     pub fn may_be_direct(&self, name: &str) -> bool {
         self.get_table(name).map_or(true, |table| table.options.direct)
+    }
+
+    pub fn has_direct_table(&self) -> bool {
+        self.iter_tables().any(|table| table.options.direct)
+    }
+}
+
+impl Sequencer {
+    /// Whether an entry in this sequencer's memory writes the row of `insert`. `None` if its table does not exist, or
+    /// if the catalog has an uncommitted change, which a successor may discard.
+    pub(crate) fn find_row_write(&self, insert: &Insert) -> Option<bool> {
+        let is_catalog_committed = self.catalog_position <= self.get_committed_position();
+        let key =
+            self.catalog.get_insert_table(insert).ok().filter(|_| is_catalog_committed)?.create_row_key(&insert.key);
+        Some(self.overlay.get(key.keyspace, &key.key).is_some())
     }
 }
 

@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use slotdb_format::model::{FieldUpdate, Mutation, MutationKind, Name, Operation, RangeDeletion, Transaction};
+use slotdb_client::{Reply, Request};
+use slotdb_format::model::{FieldUpdate, Insert, Mutation, MutationKind, Operation, RangeDeletion, Transaction};
 
-use super::{Database, Lookup, Verdict, convert_to_ms};
+use super::{Database, Lookup, Verdict, convert_to_ms, create_mismatch_error};
 use crate::value::encode_text;
-use crate::{
-    Allocation, Check, Comparison, Condition, Consistency, InvalidInput, Key, KeyRange, Position, Result, Value,
-};
+use crate::{Allocation, Check, Comparison, Condition, InvalidInput, Key, KeyRange, Position, Result, Value};
 
 /// Checks see the state before the transaction. Mutations apply in order, all or none.
 #[derive(Clone, Debug)]
@@ -19,7 +18,7 @@ pub struct TransactionBuilder {
     database: Database,
     transaction: Transaction,
     /// Checked rows that were read before their fold, and so without a version.
-    unfolded_reads: Vec<(Name, Key, Value)>,
+    unfolded_reads: Vec<Insert>,
     /// The first operand or field value that could not be encoded. `commit` returns it.
     input_error: Option<InvalidInput>,
 }
@@ -46,7 +45,7 @@ impl TransactionBuilder {
     pub fn check_unchanged(mut self, lookup: &Lookup) -> Self {
         match &lookup.row {
             Some(row) if row.version == Position(0) => {
-                self.unfolded_reads.push((lookup.table.clone(), lookup.key.clone(), row.value.clone()));
+                self.unfolded_reads.push(Insert::new(lookup.table.clone(), lookup.key.clone(), row.value.clone()));
                 self
             }
             _ => self.add_check(lookup.to_check()),
@@ -172,14 +171,14 @@ impl TransactionBuilder {
         self.database.commit_operation(Operation::Transaction(self.transaction)).await
     }
 
-    /// Waits for the fold and checks the version that it gave each row. If the row has another value
-    /// by then, the check keeps version 0, which no logged row has.
+    /// Waits for the fold and checks the version that it gave each row, which is the same for every commit of this builder.
     async fn check_unfolded_reads(&mut self) -> Result<()> {
         self.database.wait_until_folded().await?;
-        let keys = self.unfolded_reads.iter().map(|(table, key, _)| (table.clone(), key.clone())).collect();
-        let lookups = self.database.with_consistency(Consistency::Local).get_rows(keys).await?;
-        for (lookup, (table, key, value)) in lookups.into_iter().zip(self.unfolded_reads.drain(..)) {
-            let version = lookup.row.filter(|row| row.value == value).map_or(Position(0), |row| row.version);
+        let request = Request::GetFoldVersions(self.unfolded_reads.clone());
+        let Reply::FoldVersions(versions) = self.database.execute_request(request).await.result? else {
+            return Err(create_mismatch_error());
+        };
+        for (Insert { table, key, .. }, version) in self.unfolded_reads.drain(..).zip(versions) {
             self.transaction.checks.push(Check::Row { table, key, condition: Condition::Version(version) });
         }
         Ok(())

@@ -6,12 +6,17 @@ use slotdb_emulator::{Fault, FaultKind, Operation};
 
 use crate::cluster::{Cluster, TIMEOUT, get_integer_keys, parse_json};
 
-/// With the default limits, a stalled log ends local reads after 300 ms and direct acknowledgements after 800 ms.
+/// With the default limits, a stalled log ends local reads after 300 ms and direct acknowledgements after 800 ms, or
+/// once repeats have filled the window.
 async fn start_cluster() -> Cluster {
-    Cluster::start_with_options(1, |options| {
+    let cluster = Cluster::start_with_options(1, |options| {
         (options.tuning.max_staleness, options.tuning.max_fold_delay) = (TIMEOUT, TIMEOUT);
+        options.tuning.slot_policy.max_bytes_per_second = 0;
     })
-    .await
+    .await;
+    // This waits for the leader's first search of the inbox, before which it reserves no key.
+    assert!(cluster.database.transaction().check_absent("orders", 0).commit().await.unwrap().is_committed());
+    cluster
 }
 
 /// Holds every PUT of a slot until the faults are cleared.
@@ -64,6 +69,34 @@ async fn unfolded_read_is_a_check_that_fails_only_after_a_change() {
         let update = database.transaction().check_unchanged(&lookup).set_field("orders", 1, "paid", true);
         assert_eq!(update.commit().await.unwrap().is_committed(), is_expected_to_commit);
     }
+}
+
+async fn read_unfolded_row(cluster: &Cluster) -> slotdb::Lookup {
+    stall_log(cluster);
+    insert_directly(&cluster.database, 1, "a").await;
+    let lookup = cluster.database.with_consistency(Consistency::Local).get("orders", 1).await.unwrap();
+    cluster.emulator.clear_faults();
+    lookup
+}
+
+#[tokio::test]
+async fn check_of_an_unfolded_read_sees_a_write_of_the_same_value() {
+    let cluster = start_cluster().await;
+    let lookup = read_unfolded_row(&cluster).await;
+    let put = cluster.database.transaction().put("orders", 1, json!({"cart": "a"}));
+    assert!(put.clone().commit().await.unwrap().is_committed());
+    assert!(!put.check_unchanged(&lookup).commit().await.unwrap().is_committed());
+}
+
+#[tokio::test]
+async fn keyed_retry_with_an_unfolded_read_gets_the_first_verdict() {
+    let cluster = start_cluster().await;
+    let transaction = cluster.database.transaction().idempotency_key("payment");
+    let payment = transaction.check_unchanged(&read_unfolded_row(&cluster).await).set_field("orders", 1, "paid", true);
+    let verdict = payment.clone().commit().await.unwrap();
+    assert!(verdict.is_committed());
+    let retry = payment.commit().await.unwrap();
+    assert_eq!((retry.position, retry.outcome), (verdict.position, verdict.outcome));
 }
 
 #[tokio::test]

@@ -79,8 +79,12 @@ pub fn check_real_time<'a>(history: &'a History, timeline: &Timeline, report: &m
     freshness_checks
 }
 
-/// A write with an idempotency key is ordered by the first call that used the key.
+/// A write with an idempotency key is ordered by the first call that used the key. A write also follows the stored
+/// inserts that were acknowledged before it started, which a read need not.
 fn check_write_order(timeline: &Timeline, frontier: &Frontier, report: &mut Report) {
+    let stored = timeline.entries.iter().filter(|(_, entry)| entry.write.result == WriteResult::Stored);
+    let stored = stored.map(|(position, entry)| (entry.write.call.end_us, *position));
+    let frontier = Frontier::build(stored.chain(frontier.0.iter().copied()).collect());
     for (position, entry) in &timeline.entries {
         let write = entry.write;
         let start_us = timeline.get_first_start_us(*position);

@@ -7,7 +7,7 @@ const MAX_PRINTED_PER_PROMISE: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
-    /// An acknowledged write survives the loss of every node. An insert that lost a race is listed as a conflict.
+    /// An acknowledged write survives the loss of every node. An acknowledged insert has its row.
     Durability,
     /// A write has effects at one position only.
     ExactlyOnce,

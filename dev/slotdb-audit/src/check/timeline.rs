@@ -173,16 +173,14 @@ impl<'a> Timeline<'a> {
         for (value, version) in list_observations(history).filter(|(_, version)| *version != Position(0)) {
             versions.entry(get_integer(value, TAG_FIELD).unwrap_or(i64::MIN)).or_default().insert(version);
         }
-        let conflicts: HashSet<IntentId> = history.conflicts.iter().map(|conflict| conflict.intent_id).collect();
         for write in &history.writes {
             let is_optional = write.is_unknown_without_id() && matches!(write.operation, Operation::Insert(_));
             if write.result != WriteResult::Stored && !is_optional {
                 continue;
             }
             let position = get_tag(write).and_then(|tag| versions.get(&tag)?.iter().min().copied());
-            let is_listed = write.intent_id.is_some_and(|intent_id| conflicts.contains(&intent_id));
-            let describe = || format!("neither a row nor a conflict: {write:?}");
-            report.check_promise(Promise::Durability, position.is_some() || is_listed || is_optional, describe);
+            let describe = || format!("the acknowledged insert has no row: {write:?}");
+            report.check_promise(Promise::Durability, position.is_some() || is_optional, describe);
             // The entry exists already if this write repeats an earlier insert.
             if let Some(position) = position
                 && self.entries.get(&position).is_none_or(|entry| entry.write.operation != write.operation)

@@ -94,11 +94,7 @@ impl Caller {
         let route = ["log", "auto", "direct"][self.rng.random_range(0..3)];
         let path = format!("tables/{ORDERS}/rows?route={route}&");
         let body = json!({"key": [period, tag], "value": {TAG_FIELD: tag, INDEXED_FIELD: period}});
-        let result = self.submit_write(&path, &body, create_order((period, tag), period, tag)).await?;
-        anyhow::ensure!(
-            result != WriteResult::Stored || route == "direct",
-            "{body} has route {route}, but got no verdict"
-        );
+        self.submit_write(&path, &body, create_order((period, tag), period, tag)).await?;
         Ok(())
     }
 
@@ -176,7 +172,6 @@ fn parse_result(status: u16, body: &Json) -> anyhow::Result<WriteResult> {
     let outcome = match (status, body["outcome"].as_str()) {
         (200, Some("committed")) => Outcome::Committed,
         (409, Some("rejected")) => Outcome::Rejected(parse_failed_check(&body["failed_check"])?.into()),
-        (202, Some("stored")) => return Ok(WriteResult::Stored),
         (503, None) => return Ok(WriteResult::NotApplied(body["message"].to_string())),
         (504, None) if body["intent_id"].is_string() => return Ok(WriteResult::Unknown),
         _ => anyhow::bail!("the response is not a documented result of this write"),

@@ -21,8 +21,6 @@ use crate::workload::Order;
 const DIRECT_ORDER_COUNT: usize = 20;
 /// Long enough for the fold of a few inbox objects to reach their deletion.
 const FOLD_INTERVAL: Duration = Duration::from_millis(200);
-/// Covers the interval at which a node looks for its block file.
-const BLOCK_DELAY: Duration = Duration::from_millis(30);
 
 impl FaultInjector<'_> {
     pub(super) async fn run_scenario(
@@ -205,16 +203,13 @@ impl FaultInjector<'_> {
         leader.start().await
     }
 
-    /// The writer knows no other node and the node cannot tell the leader, so only a LIST finds the rows.
+    /// The writer knows no other node, so nobody sends the rows again.
     async fn kill_after_direct_acknowledgement(&mut self, node: &Node, duration: Duration) -> anyhow::Result<()> {
         let session = self.open_session(vec![node.get_address()], Route::Direct).await?;
-        node.set_peers_blocked(true)?;
-        sleep(BLOCK_DELAY).await;
         self.write_orders(&session).await?;
         node.kill().await?;
         session.finish()?;
         drop(session);
-        node.set_peers_blocked(false)?;
         sleep(duration).await;
         node.start().await
     }

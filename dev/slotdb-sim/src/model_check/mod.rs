@@ -4,6 +4,7 @@
 //! Any process may stall forever between two steps, which covers pauses and crashes. The search
 //! omits timers and delivers each response when its request takes effect, unless the response is lost.
 
+pub mod direct;
 mod old_release;
 mod process;
 mod search;

@@ -1,11 +1,16 @@
 //! Requests for tables that are dropped. An acknowledged direct insert never enters a later table of the same name.
 
 use slotdb_format::ids::{IntentId, KeyspaceId};
-use slotdb_format::model::{Consistency, Operation, Outcome, Query};
+use slotdb_format::model::{Consistency, Name, Operation, Outcome, Query};
 
+use super::tables::Table;
 use super::{CheckResult, Oracle, StartedRead, fail, require};
 
 impl Oracle {
+    pub fn find_table_id(&self, name: &Name) -> Option<KeyspaceId> {
+        self.evaluator.tables.tables.get(name).map(Table::get_id)
+    }
+
     /// Whether the table of `read` is absent at some position that the read may use.
     pub fn may_lack_table(&self, read: &StartedRead) -> bool {
         let tables = &self.evaluator.tables;

@@ -19,7 +19,7 @@ mod violation;
 mod watches;
 mod zonal;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use evaluator::{Evaluator, is_same_verdict};
@@ -56,6 +56,8 @@ struct IntentRecord {
     is_refused: bool,
     /// When a node first acknowledged it on the direct path.
     stored_at: Option<Instant>,
+    /// A test has acknowledged it as a node of an earlier release would, so it may lose a race.
+    is_unreserved: bool,
     entry: Option<(Position, Verdict)>,
 }
 
@@ -72,6 +74,8 @@ pub struct Oracle {
     objects: ObjectIndex,
     removals: watches::Removals,
     intents: BTreeMap<IntentId, IntentRecord>,
+    /// The inserts that are acknowledged as stored and not logged.
+    unfolded_ids: BTreeSet<IntentId>,
     /// That of the last retirement in the log.
     pub first_writer_day: WriterDay,
     /// The writes that clients have sent again under a new id.
@@ -108,6 +112,7 @@ impl Oracle {
             is_abort_requested: false,
             is_refused: false,
             stored_at: None,
+            is_unreserved: false,
             entry: None,
         };
         require!(self.intents.insert(intent_id, record).is_none(), ExactlyOnce, "intent id {intent_id} was used twice");
@@ -360,7 +365,8 @@ impl Oracle {
             require!(is_ordered, ReadYourWrites, "{intent_id} is logged before its client's stored insert {insert_id}");
         }
         self.check_entered_table(intent_id)?;
-        self.check_race(intent_id)
+        self.check_race(intent_id)?;
+        self.check_order_of_stored_inserts(intent_id)
     }
 
     fn reveal_position(&mut self, position: Position) {

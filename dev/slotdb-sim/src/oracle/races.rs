@@ -1,44 +1,51 @@
-//! An acknowledged direct insert loses its key only in a race.
-//!
-//! The winner is the first write of the key. The two race if all of these hold:
-//! - No response had reflected the winner's position when the insert started.
-//! - The winner started less than a second after the insert's acknowledgement.
-//! - If the winner was acknowledged as stored too, the insert started less than a second after that.
-
-use std::time::Duration;
+//! An acknowledged direct insert creates its row, and precedes every write that starts after its acknowledgement.
 
 use slotdb_format::ids::IntentId;
-use slotdb_format::model::{Operation, Outcome};
+use slotdb_format::model::Outcome;
 
-use super::{CheckResult, IntentRecord, Oracle, fail, require};
-
-/// The documented second, as measured by the slowest simulated clock.
-const RACE_WINDOW: Duration = Duration::from_millis(1112);
+use super::{CheckResult, Oracle, require};
 
 impl Oracle {
-    /// Passes unless the intent is both acknowledged as stored and logged as rejected.
-    pub(super) fn check_race(&self, intent_id: IntentId) -> CheckResult {
-        let loser = &self.intents[&intent_id];
-        let (Operation::Insert(insert), Some(stored_at), Some((logged_at, verdict))) =
-            (&loser.operation, loser.stored_at, &loser.entry)
-        else {
-            return Ok(());
-        };
-        if !matches!(verdict.outcome, Outcome::Rejected(_)) {
+    /// Acknowledges the insert if it is in the inbox and not logged, as a node of an earlier release would.
+    pub fn acknowledge_unreserved(&mut self, intent_id: IntentId) -> bool {
+        let record = self.intents.get_mut(&intent_id).expect("the insert has started");
+        let is_unfolded = record.entry.is_none() && self.objects.is_in_inbox(intent_id);
+        if is_unfolded {
+            (record.stored_at, record.is_unreserved) = (Some(self.now), true);
+        }
+        is_unfolded
+    }
+
+    pub fn is_committed(&self, intent_id: IntentId) -> bool {
+        self.intents[&intent_id].entry.as_ref().is_some_and(|(_, verdict)| verdict.outcome == Outcome::Committed)
+    }
+
+    /// Call it when the intent is acknowledged as stored, and when it is logged.
+    pub(super) fn check_race(&mut self, intent_id: IntentId) -> CheckResult {
+        let record = &self.intents[&intent_id];
+        if record.entry.is_none() {
+            self.unfolded_ids.extend((!record.is_unreserved).then_some(intent_id));
             return Ok(());
         }
-        let table = self.evaluator.tables.find_table(&insert.table, *logged_at);
-        let versions = table.and_then(|table| table.versions.get(&insert.key));
-        let first_position = versions.and_then(|versions| versions.keys().next());
-        let is_winner = |record: &&IntentRecord| record.entry.as_ref().map(|(position, _)| position) == first_position;
-        let Some(winner @ IntentRecord { entry: Some((position, _)), .. }) = self.intents.values().find(is_winner)
-        else {
-            fail!(DirectInsertRace, "{loser:?} lost to no write");
-        };
-        let is_race = *position > loser.revealed_position
-            && winner.started_at < stored_at + RACE_WINDOW
-            && winner.stored_at.is_none_or(|winner_stored_at| loser.started_at < winner_stored_at + RACE_WINDOW);
-        require!(is_race, DirectInsertRace, "{loser:?} was acknowledged, and lost without a race to {winner:?}");
+        require!(
+            record.stored_at.is_none() || record.is_unreserved || self.is_committed(intent_id),
+            DirectInsertRace,
+            "{record:?} was acknowledged, and did not create its row"
+        );
+        self.unfolded_ids.remove(&intent_id);
+        Ok(())
+    }
+
+    /// Call it when the intent is logged.
+    pub(super) fn check_order_of_stored_inserts(&self, intent_id: IntentId) -> CheckResult {
+        let record = &self.intents[&intent_id];
+        for insert in self.unfolded_ids.iter().map(|insert_id| &self.intents[insert_id]) {
+            require!(
+                insert.stored_at >= Some(record.started_at),
+                DirectInsertRace,
+                "{record:?} is logged before {insert:?}, which was acknowledged before it started"
+            );
+        }
         Ok(())
     }
 }

@@ -19,7 +19,7 @@ pub enum Property {
     ReadYourWrites,
     /// P3: a local read is at most 300 ms stale, and a direct row is folded within a second.
     Freshness,
-    /// An acknowledged direct insert loses its key only to a write that raced with it.
+    /// An acknowledged direct insert creates its row, and precedes every write that starts after its acknowledgement.
     DirectInsertRace,
     /// An acknowledged direct insert enters no later table of the same name, and a watch does not pass a drop.
     DroppedTable,

@@ -231,6 +231,10 @@ impl Simulation {
         &self.context.oracle
     }
 
+    pub fn get_oracle_mut(&mut self) -> &mut Oracle {
+        &mut self.context.oracle
+    }
+
     pub fn get_statistics(&self) -> Statistics {
         Statistics { simulated_ms: self.get_time().0 / 1000, ..self.context.oracle.statistics }
     }

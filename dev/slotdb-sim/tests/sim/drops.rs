@@ -1,6 +1,6 @@
 //! Tables and indexes that are dropped while clients use them. The oracle checks every event.
 
-use slotdb_format::model::{Insert, Operation, Route, TableOptions};
+use slotdb_format::model::{Insert, Operation, TableOptions};
 use slotdb_format::planted_bugs::PlantedBug;
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::oracle::{CheckResult, Property};
@@ -8,13 +8,14 @@ use slotdb_sim::process::ClientSettings;
 use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Simulation, Target, run_scenario};
 use slotdb_sim::workload::{BASKETS, Workload, create_schema, create_value, create_write};
 
+use crate::direct_inserts::store_unreserved_insert;
 use crate::failover::SECOND;
 use crate::planted_bugs::assert_caught;
 
 const PARTITION: NodeFault =
     NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
 
-/// A follower without peers acknowledges an insert. At once, a client of the leader replaces the table.
+/// A node of an earlier release, without peers, acknowledges an insert. At once, a client of the leader replaces the table.
 fn run_replacement_after_direct_insert(seed: u64) -> CheckResult<RunReport> {
     let create_table =
         create_write(Operation::CreateTable { name: BASKETS.into(), options: TableOptions { direct: true } });
@@ -22,17 +23,9 @@ fn run_replacement_after_direct_insert(seed: u64) -> CheckResult<RunReport> {
     simulation.run_scripts(0..3, |_| [create_schema(), vec![create_table.clone()]].concat())?;
     simulation.run_for(SECOND + SECOND * seed as u32 / 100)?;
     let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
-    let follower_index = (leader_index + 1) % 3;
-    simulation.inject_fault(Fault::Node(Target::Node(follower_index), PARTITION));
-    simulation.run_for(2 * SECOND)?;
-    let operation = Operation::Insert(Insert::new(BASKETS, 1, create_value([("size", 1.0)])));
-    let script = vec![slotdb_client::Request::Write { operation, route: Route::Direct }];
-    simulation.add_client(ClientSettings::new_pinned(follower_index), Workload::new_scripted(script));
-    for _ in 0..1000 {
-        if simulation.get_statistics().direct_insert_count == 0 {
-            simulation.run_for(SECOND / 1000)?;
-        }
-    }
+    let table_id = simulation.get_oracle().find_table_id(&BASKETS.into());
+    let insert = Insert { table_id, ..Insert::new(BASKETS, 1, create_value([("size", 1.0)])) };
+    assert!(store_unreserved_insert(&mut simulation, (leader_index + 1) % 3, insert)?, "seed {seed}");
     let script = vec![create_write(Operation::DropTable { name: BASKETS.into() }), create_table];
     simulation.add_client(ClientSettings::new_pinned(leader_index), Workload::new_scripted(script));
     simulation.run_for(4 * SECOND)?;
@@ -41,9 +34,7 @@ fn run_replacement_after_direct_insert(seed: u64) -> CheckResult<RunReport> {
 
 #[test]
 fn an_acknowledged_direct_insert_never_enters_a_later_table() {
-    let reports = (0..40).map(|seed| run_replacement_after_direct_insert(seed).expect("the run has no violation"));
-    let stored_count: u64 = reports.map(|report| report.statistics.direct_insert_count).sum();
-    assert!(stored_count >= 20, "only {stored_count} inserts took the direct path");
+    (0..40).for_each(|seed| _ = run_replacement_after_direct_insert(seed).expect("the run has no violation"));
 }
 
 #[test]

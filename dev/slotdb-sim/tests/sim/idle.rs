@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use slotdb_format::model::Route;
+use slotdb_format::model::{Insert, Route};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
-use slotdb_sim::workload::{create_live_indexes, create_order, create_schema, list_full_scans};
+use slotdb_sim::workload::{ORDERS, create_live_indexes, create_order, create_schema, create_value, list_full_scans};
+
+use crate::direct_inserts::store_unreserved_insert;
 
 const SECOND: Duration = Duration::from_secs(1);
-const PARTITION: NodeFault =
-    NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
 
 /// The seed also shifts the time against the periodic requests. Returns the index of a follower too.
 fn start_idle_cluster(seed: u64) -> (Simulation, usize) {
@@ -48,12 +48,8 @@ fn direct_row_of_a_node_that_is_cut_off_and_dies_is_folded_within_a_second() {
     let mut unfolded_count = 0;
     for seed in 0..30 {
         let (mut simulation, follower_index) = start_idle_cluster(seed);
-        simulation.inject_fault(Fault::Node(Target::Node(follower_index), PARTITION));
-        simulation.run_for(5 * SECOND).unwrap();
-        simulation.run_scripts([follower_index], |_| vec![create_order(0, 0, Route::Direct)]).unwrap();
-        unfolded_count += u32::from(simulation.get_oracle().check_folded(Instant(0), Duration::ZERO).is_err());
-        let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: false };
-        simulation.inject_fault(Fault::Node(Target::Node(follower_index), kill));
+        let insert = Insert::new(ORDERS, 0, create_value([("cart", 0.0)]));
+        unfolded_count += u32::from(store_unreserved_insert(&mut simulation, follower_index, insert).unwrap());
         simulation.run_for(Duration::from_millis(900)).unwrap();
         simulation.get_oracle().check_folded(Instant(0), Duration::ZERO).unwrap();
         assert_eq!(simulation.get_statistics().epoch_count, 1, "seed {seed}: a working leader was deposed");

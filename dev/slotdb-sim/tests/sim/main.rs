@@ -5,6 +5,7 @@ mod compaction;
 mod damage;
 mod decoders;
 mod direct_inserts;
+mod direct_model;
 mod drops;
 mod failover;
 mod history;

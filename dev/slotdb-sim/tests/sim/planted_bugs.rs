@@ -13,6 +13,8 @@ use slotdb_sim::workload::{
     SEATS, Workload, create_mutation, create_order, create_read, create_schema, create_transaction, create_value,
 };
 
+use crate::direct_inserts::run_fault_after_unreserved_insert;
+
 /// The search stops at the first seed that shows the bug, which is usually below 100.
 const MAX_SEED_COUNT: u64 = 3000;
 
@@ -115,15 +117,12 @@ fn run_contention_on_a_fast_store(seed: u64) -> CheckResult<RunReport> {
     simulation.run_to_end()
 }
 
-/// A follower without peers stores an insert, and a client of the leader resolves its id. With an odd
+/// A follower takes a direct insert, and a client of the leader resolves its id. With an odd
 /// seed the follower's PUT is delayed until after the abort.
 fn run_resolve_of_direct_insert(seed: u64) -> CheckResult<RunReport> {
-    // A standby that is cut off would replace the leader if no third node could disagree.
     let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3));
     simulation.run_scripts(0..3, |_| create_schema())?;
     let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
-    let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
-    simulation.inject_fault(Fault::Node(Target::Followers, partition));
     let duration = Duration::from_millis(seed % 2 * 250);
     let trigger = Trigger { kind: CommandKind::PutInbox, interruption: Interruption::PauseBefore, duration };
     simulation.inject_fault(Fault::Arm(trigger));
@@ -135,21 +134,35 @@ fn run_resolve_of_direct_insert(seed: u64) -> CheckResult<RunReport> {
     simulation.run_to_end()
 }
 
+fn run_resolve_of_unreserved_insert(seed: u64) -> CheckResult<RunReport> {
+    run_fault_after_unreserved_insert(seed, Fault::ResolveOpenInserts)
+}
+
+/// Each insert counts as acknowledged once it is in the inbox, so later writes of its client may be logged first.
+fn run_unreserved_inserts_beside_other_writes(seed: u64) -> CheckResult<RunReport> {
+    let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3));
+    simulation.run_scripts(0..3, |_| create_schema())?;
+    (0..3).for_each(|index| simulation.add_client(ClientSettings::new_pinned(index), Workload::new_random()));
+    for _ in 0..1000 {
+        simulation.run_for(Duration::from_millis(2))?;
+        for intent_id in simulation.get_oracle().list_open_inserts() {
+            simulation.get_oracle_mut().acknowledge_unreserved(intent_id);
+        }
+    }
+    simulation.run_to_end()
+}
+
 #[test]
 fn resolving_never_aborts_an_acknowledged_direct_insert() {
     let reports = (0..150).map(|seed| run_resolve_of_direct_insert(seed).expect("the run has no violation"));
     let aborted_counts: Vec<u64> = reports.map(|report| report.statistics.aborted_count).collect();
     assert!(aborted_counts.contains(&0) && aborted_counts.contains(&1), "each side wins with some seed");
+    (0..20).for_each(|seed| _ = run_resolve_of_unreserved_insert(seed).expect("the run has no violation"));
 }
 
 #[test]
 fn aborting_without_searching_the_inbox_is_caught() {
-    assert_caught(PlantedBug::AbortWithoutInboxSearch, run_resolve_of_direct_insert, Property::Durability);
-}
-
-#[test]
-fn acknowledging_without_reading_the_abort_list_is_caught() {
-    assert_caught(PlantedBug::AcknowledgeWithoutAbortList, run_resolve_of_direct_insert, Property::Durability);
+    assert_caught(PlantedBug::AbortWithoutInboxSearch, run_resolve_of_unreserved_insert, Property::Durability);
 }
 
 #[test]
@@ -169,7 +182,7 @@ fn unfilled_hole_is_caught() {
 
 #[test]
 fn deduplication_by_watermark_is_caught() {
-    assert_caught(PlantedBug::DeduplicateByWatermark, run_random_faults, Property::Durability);
+    assert_caught(PlantedBug::DeduplicateByWatermark, run_unreserved_inserts_beside_other_writes, Property::Durability);
 }
 
 #[test]

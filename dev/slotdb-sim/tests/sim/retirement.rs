@@ -7,9 +7,10 @@ use slotdb_format::planted_bugs::PlantedBug;
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::oracle::{CheckResult, Property};
 use slotdb_sim::process::{ClientSettings, CommandKind, Interruption, Trigger};
-use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Simulation, Target, run_scenario};
+use slotdb_sim::simulation::{Fault, RunReport, Scenario, Simulation, run_scenario};
 use slotdb_sim::workload::{Workload, create_order, create_schema};
 
+use crate::direct_inserts::run_fault_after_unreserved_insert;
 use crate::planted_bugs::assert_caught;
 
 /// The random faults of `seed`, while the writer ids in use are retired every 300 ms.
@@ -26,14 +27,12 @@ fn run_retirements_under_faults(seed: u64) -> CheckResult<RunReport> {
     run_scenario(create_retirement_scenario(seed))
 }
 
-/// A follower without peers stores an insert, and a client of the leader retires its writer. With an odd
+/// A follower takes a direct insert, and a client of the leader retires its writer. With an odd
 /// seed the follower's PUT is delayed until after the retirement.
 fn run_retirement_of_direct_insert(seed: u64) -> CheckResult<RunReport> {
     let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3));
     simulation.run_scripts(0..3, |_| create_schema())?;
     let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
-    let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
-    simulation.inject_fault(Fault::Node(Target::Followers, partition));
     let duration = Duration::from_millis(seed % 2 * 250);
     let trigger = Trigger { kind: CommandKind::PutInbox, interruption: Interruption::PauseBefore, duration };
     simulation.inject_fault(Fault::Arm(trigger));
@@ -43,6 +42,10 @@ fn run_retirement_of_direct_insert(seed: u64) -> CheckResult<RunReport> {
     simulation.inject_fault(Fault::RetireWriters(leader_index));
     simulation.run_for(Duration::from_secs(2))?;
     simulation.run_to_end()
+}
+
+fn run_retirement_of_unreserved_insert(seed: u64) -> CheckResult<RunReport> {
+    run_fault_after_unreserved_insert(seed, Fault::RetireWriters)
 }
 
 #[test]
@@ -61,6 +64,7 @@ fn retiring_never_loses_an_acknowledged_direct_insert() {
     (0..150).for_each(|seed| {
         _ = run_retirement_of_direct_insert(seed).unwrap_or_else(|error| panic!("seed {seed}: {error}"))
     });
+    (0..20).for_each(|seed| _ = run_retirement_of_unreserved_insert(seed).expect("the run has no violation"));
 }
 
 #[test]
@@ -75,10 +79,5 @@ fn reissuing_a_write_that_may_be_applied_is_caught() {
 
 #[test]
 fn retiring_without_searching_the_inbox_is_caught() {
-    assert_caught(PlantedBug::RetireWithoutInboxSearch, run_retirement_of_direct_insert, Property::Durability);
-}
-
-#[test]
-fn acknowledging_a_writer_that_the_abort_list_retires_is_caught() {
-    assert_caught(PlantedBug::AcknowledgeRetiredWriter, run_retirement_of_direct_insert, Property::Durability);
+    assert_caught(PlantedBug::RetireWithoutInboxSearch, run_retirement_of_unreserved_insert, Property::Durability);
 }

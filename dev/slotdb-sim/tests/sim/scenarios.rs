@@ -10,6 +10,8 @@ use slotdb_sim::process::{ClientSettings, CommandKind, Interruption, Trigger};
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 use slotdb_sim::workload::{Workload, create_order, create_schema};
 
+use crate::direct_inserts::{create_order_insert, run_until, start_request, store_unreserved_insert};
+
 const SEEDS: std::ops::Range<u64> = 0..10;
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -87,23 +89,29 @@ fn storage_outage_acknowledges_nothing_and_service_resumes() {
 
 #[test]
 fn direct_row_is_folded_within_a_second_after_its_node_dies() {
-    for seed in 0..50 {
+    for (seed, is_reserved) in (0..50).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3));
         simulation.run_scripts(0..3, |_| create_schema()).unwrap();
         simulation.run_for(Duration::from_millis(seed * 10)).unwrap();
-        // The partition stops the node from telling the leader, so only the listing finds the row.
         let follower_index = (simulation.list_nodes(NodeRole::Leader)[0] + 1) % 3;
-        let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
-        simulation.inject_fault(Fault::Node(Target::Node(follower_index), partition));
-        // A row that is folded before its acknowledgement arrives tests nothing.
-        let has_unfolded_row =
-            |simulation: &Simulation| simulation.get_oracle().check_folded(Instant(0), Duration::ZERO).is_err();
-        for order_id in 0..10 {
-            if !has_unfolded_row(&simulation) {
-                simulation.run_scripts([follower_index], |_| vec![create_order(order_id, 0, Route::Direct)]).unwrap();
+        if is_reserved {
+            // A row that is folded before its acknowledgement arrives tests nothing.
+            let has_unfolded_row =
+                |simulation: &mut Simulation| simulation.get_oracle().check_folded(Instant(0), Duration::ZERO).is_err();
+            for order_id in 0..10 {
+                if !has_unfolded_row(&mut simulation) {
+                    start_request(&mut simulation, follower_index, create_order(order_id, 0, Route::Direct));
+                    run_until(&mut simulation, has_unfolded_row).unwrap();
+                }
             }
+            assert!(has_unfolded_row(&mut simulation), "seed {seed}");
+        } else {
+            // Only the listing finds this row.
+            assert!(
+                store_unreserved_insert(&mut simulation, follower_index, create_order_insert()).unwrap(),
+                "seed {seed}"
+            );
         }
-        assert!(has_unfolded_row(&simulation), "seed {seed}");
         let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: false };
         simulation.inject_fault(Fault::Node(Target::Node(follower_index), kill));
         simulation.run_for(Duration::from_millis(680)).unwrap();

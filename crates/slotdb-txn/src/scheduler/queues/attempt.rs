@@ -150,6 +150,7 @@ impl Queues {
         };
         let (open_bytes, effect_count) = (sequencer.get_open_bytes(), sequencer.get_open_effect_count());
         let time = self.get_next_batch_time(sequencer);
+        let was_row_unwritten = find_row_write(&queued, sequencer) == Some(false);
         let (result, time_cost) = self.clock.measure_cost(|| {
             sequencer.sequence_within_budget(&queued.submission, queued.probe, &queued.loaded, time, &mut budget)
         });
@@ -160,6 +161,9 @@ impl Queues {
         queued.write_cost = queued.write_cost.max(budget.refused_bytes);
         match result {
             Ok(()) => {
+                if was_row_unwritten && find_row_write(&queued, sequencer) == Some(true) {
+                    self.progress.created.extend(queued.inbox_name.map(|name| (name, queued.submission.intent.id)));
+                }
                 self.history.record_cost(queued.get_kind_hash(&self.limits), queued.known_cost, queued.measured_cost);
                 if !is_base_class {
                     self.writer_costs.record_cost(queued.submission.intent.id.writer_id, queued.measured_cost);
@@ -269,5 +273,13 @@ impl Queues {
         }
         self.progress.record_finished(queued.byte_count, queued.inbox_name);
         self.backlog.remove_submission(queued)
+    }
+}
+
+/// [`Sequencer::find_row_write`] for an insert of a reserved object, and `None` for anything else.
+fn find_row_write(queued: &QueuedSubmission, sequencer: &Sequencer) -> Option<bool> {
+    match (&queued.submission.intent.operation, queued.inbox_name) {
+        (Operation::Insert(insert), Some(name)) if name.is_reserved() => sequencer.find_row_write(insert),
+        _ => None,
     }
 }

@@ -15,7 +15,7 @@ use super::background_share::BackgroundShare;
 use super::backlog::Backlog;
 use super::class_queues::ClassQueues;
 use super::cost::{CostClass, CostClock, CostHistory, EFFECT_COST, get_max_cost};
-use super::direct_order::DirectOrder;
+use super::direct_order::{DirectOrder, FinishedSearch};
 use super::io::{Command, Completed, Load, Report, SchedulerCounters, SchedulerOutput};
 use super::limits::SchedulerLimits;
 use super::loads::LoadPools;
@@ -95,6 +95,7 @@ impl Queues {
         match (command, sequencer) {
             (Command::Start { sequencer: mut started, inherited }, sequencer) => {
                 inherited.iter().for_each(|batch| started.inherit_batch(batch));
+                self.direct_order.record_start(started.get_catalog());
                 *sequencer = Some(started);
             }
             (Command::Submit { submissions, inbox_name, received_at }, _) => {
@@ -105,8 +106,11 @@ impl Queues {
                 objects.iter().for_each(|(name, submissions)| self.progress.add_object(*name, submissions.len()));
                 self.arrivals.push(Arrival::Found(objects));
             }
-            (Command::FinishSearch { covered_until }, _) => {
-                self.arrivals.push(Arrival::SearchFinished { covered_until })
+            (Command::FinishSearch { covered_until, has_damaged_object }, _) => {
+                self.arrivals.push(Arrival::SearchFinished(FinishedSearch { covered_until, has_damaged_object }))
+            }
+            (Command::FinishListing { started_at }, _) => {
+                self.released.append(&mut self.direct_order.finish_listing(started_at))
             }
             (Command::SetCongested(is_congested), _) => self.log_share.is_congested = is_congested,
             (Command::AdvanceTime { time, awaited_time }, sequencer) => {
@@ -256,9 +260,9 @@ impl Queues {
                         break;
                     }
                     Some(Stage::Prepared(_)) => self.run_next_item(sequencer),
-                    Some(&mut Stage::SearchFinished { covered_until }) => {
+                    Some(&mut Stage::SearchFinished(search)) => {
                         self.arrivals.remove_first_stage();
-                        self.released.append(&mut self.direct_order.finish_search(covered_until));
+                        self.released.append(&mut self.direct_order.finish_search(search));
                         0
                     }
                     Some(Stage::Preparing) => break,

@@ -1,0 +1,58 @@
+//! Lets writes of ordinary tables pass while a new leader has yet to search the inbox.
+//!
+//! Such a write cannot take an insert's key, so it must only follow the inserts that were acknowledged before it
+//! arrived. A listing that starts after its arrival and has no reserved object shows that all of those are committed.
+//! These listings run beside the fences.
+
+use std::time::Duration;
+
+use slotdb_format::store::{MAX_LISTED_INBOX_OBJECTS, StoreRequest, StoreResponse};
+use slotdb_format::time::Instant;
+
+use crate::effects::Effects;
+use crate::operation::{FoldTag, LeaderTag, Operation};
+
+/// This many overlap, so a write waits for a fraction of a listing longer than for its own.
+const MAX_LISTINGS_IN_FLIGHT: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct TakeoverListings {
+    /// The arrival time of the latest write that no listing covers.
+    awaited_at: Option<Instant>,
+    next_listing_at: Instant,
+    in_flight_count: u32,
+    /// The inbox may have reserved objects, so only the search can release writes.
+    is_search_needed: bool,
+}
+
+impl TakeoverListings {
+    pub fn record_arrival(&mut self, now: Instant) {
+        self.awaited_at = Some(now);
+    }
+
+    pub fn run_due_work(&mut self, now: Instant, effects: &mut Effects) {
+        if let Some(awaited_at) = self.awaited_at
+            && !self.is_search_needed
+            && self.in_flight_count < MAX_LISTINGS_IN_FLIGHT
+            && effects.poll_deadline(now, self.next_listing_at.max(awaited_at + Duration::from_micros(1)))
+        {
+            self.in_flight_count += 1;
+            self.next_listing_at = now + effects.store_latency.list.get_typical() / MAX_LISTINGS_IN_FLIGHT;
+            effects.wake_at(self.next_listing_at);
+            let operation = Operation::Lead(LeaderTag::Fold(FoldTag::List { started_at: now }));
+            effects.start_store_request(operation, StoreRequest::ListInbox);
+        }
+    }
+
+    /// Returns whether the writes that arrived before `started_at` may pass.
+    pub fn handle_response(&mut self, started_at: Instant, response: &StoreResponse) -> bool {
+        self.in_flight_count = self.in_flight_count.saturating_sub(1);
+        let StoreResponse::Listed(names) = response else { return false };
+        if names.len() >= MAX_LISTED_INBOX_OBJECTS || names.iter().any(|name| name.is_reserved()) {
+            self.is_search_needed = true;
+            return false;
+        }
+        self.awaited_at.take_if(|awaited_at| *awaited_at < started_at);
+        true
+    }
+}
