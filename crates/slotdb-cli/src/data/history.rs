@@ -69,7 +69,8 @@ pub async fn purge_history(
     eprintln!("erasing the history before position {position}; this continues if the command is interrupted");
 
     let unfinished = || format!("the purge continues; `slotdb purge --before-position {position}` waits for it again");
-    while database.get_retention().await.with_context(unfinished)?.erased_position < position {
+    // After an error, the wait for each node shows which of them has failed.
+    while database.get_retention().await.is_ok_and(|status| status.erased_position < position) {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     let leader_address = database.get_status().await.with_context(unfinished)?.leader_address;

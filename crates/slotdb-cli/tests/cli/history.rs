@@ -183,7 +183,8 @@ fn a_purge_fails_while_a_running_node_cannot_confirm_it() {
     run_client(&leader, &["create-table", "rows"]);
     let follower = start_node("follower");
     run_client(&follower, &["scan", "rows"]);
-    store.emulator.add_fault(Fault::new(FaultKind::InternalError).with_client("follower")).unwrap();
+    let fault = Fault { key_substring: Some("/floor".to_owned()), ..Fault::new(FaultKind::InternalError) };
+    store.emulator.add_fault(fault.with_client("follower")).unwrap();
     // Every node has erased the history before position 0, so the command has only to confirm that.
     let mut command = leader.create_client_command(&["purge", "--before-position", "0", "--timeout-ms", "5000"]);
     command.env("SLOTDB_NODES", format!("{},{}", leader.addresses, follower.addresses));
