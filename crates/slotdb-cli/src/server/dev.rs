@@ -44,7 +44,8 @@ pub fn run_dev(args: DevArgs) -> anyhow::Result<()> {
     })?;
     let endpoint = emulator.get_endpoint();
     let bucket_options = BucketOptions::new(BUCKET_URL).with_endpoint(&endpoint).with_credentials("dev", "dev");
-    process::run_nodes(None, async |runtimes| {
+    let bucket_line = format!("bucket {BUCKET_URL} at {endpoint}, stored in {}", args.data_directory.display());
+    process::run_nodes(None, Some(bucket_line), async |runtimes| {
         let nodes = try_join_all((0..DEV_CLUSTER_SIZE).map(async |index| {
             let zonal = args.storage_profile.has_zonal_buckets().then(|| ZonalOptions::new(ZONAL_BUCKET_URLS));
             let options = NodeOptions { zonal, ..NodeOptions::new(Bucket::open(&bucket_options)?) };
@@ -52,11 +53,8 @@ pub fn run_dev(args: DevArgs) -> anyhow::Result<()> {
             anyhow::Ok(start_node(NodeOptions { listen_address: get_address(index), runtimes, ..options }).await?)
         }))
         .await?;
-        let addresses: Vec<String> = nodes.iter().map(|node| node.get_address().to_string()).collect();
-        println!("bucket {BUCKET_URL} at {endpoint}, stored in {}", args.data_directory.display());
         let http_addresses = (0..DEV_CLUSTER_SIZE).map(|index| http::derive_address(get_address(index)));
         let http_servers = http::start_servers(nodes.iter().zip(http_addresses))?;
-        println!("listening on {}", addresses.join(","));
         Ok((nodes, http_servers))
     })
 }

@@ -15,14 +15,9 @@ pub fn derive_address(listen_address: SocketAddr) -> SocketAddr {
     SocketAddr::new(listen_address.ip(), if port == 0 { 0 } else { port.checked_add(PORT_OFFSET).unwrap_or(0) })
 }
 
-/// Prints `http on URL,...` unless `nodes` is empty.
 pub fn start_servers<'a>(
     nodes: impl IntoIterator<Item = (&'a NodeHandle, SocketAddr)>,
 ) -> anyhow::Result<Vec<HttpServer>> {
     let servers = nodes.into_iter().map(|(node, address)| HttpServer::start(node.clone(), &HttpOptions::new(address)));
-    let servers = servers.collect::<Result<Vec<_>, _>>().context("cannot start the HTTP server")?;
-    if !servers.is_empty() {
-        println!("http on {}", servers.iter().map(HttpServer::get_url).collect::<Vec<_>>().join(","));
-    }
-    Ok(servers)
+    servers.collect::<Result<Vec<_>, _>>().context("cannot start the HTTP server")
 }

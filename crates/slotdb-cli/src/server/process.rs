@@ -1,6 +1,7 @@
 //! What a server process sets up around its nodes: runtimes, and the order of a shutdown.
 
 use std::future::Future;
+use std::io::Write;
 use std::num::NonZeroUsize;
 
 use anyhow::Context;
@@ -16,11 +17,13 @@ const MAX_DEFAULT_THREADS: usize = 6;
 const MAX_COMMIT_THREADS: usize = 3;
 const BACKGROUND_THREADS: usize = 2;
 
-/// Runs the nodes that `start_nodes` returns until a signal arrives or one of them fails.
+/// Runs the nodes that `start_nodes` returns until a signal arrives or one of them fails. Once they have started, it
+/// prints `first_line` and their addresses.
 ///
 /// The first SIGINT or SIGTERM hands leadership over. A second one ends the process at once.
 pub fn run_nodes<F: Future<Output = anyhow::Result<(Vec<NodeHandle>, Vec<HttpServer>)>>>(
     thread_count: Option<NonZeroUsize>,
+    first_line: Option<String>,
     start_nodes: impl FnOnce(Runtimes) -> F,
 ) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(2, usize::from);
@@ -45,6 +48,7 @@ pub fn run_nodes<F: Future<Output = anyhow::Result<(Vec<NodeHandle>, Vec<HttpSer
                 return Ok(());
             }
         };
+        print_addresses(first_line, &nodes, &http_servers)?;
         tokio::select! {
             (result, ..) = select_all(nodes.iter().map(|node| Box::pin(node.wait_stopped()))) => return Ok(result?),
             signal = signals.receive() => tracing::warn!(signal, "shutting down"),
@@ -61,6 +65,24 @@ pub fn run_nodes<F: Future<Output = anyhow::Result<(Vec<NodeHandle>, Vec<HttpSer
     });
     [client, read, commit, background].into_iter().for_each(Runtime::shutdown_background);
     result
+}
+
+/// A separate thread writes the lines, because standard output may be a pipe that is full or has no reader.
+fn print_addresses(
+    first_line: Option<String>,
+    nodes: &[NodeHandle],
+    http_servers: &[HttpServer],
+) -> anyhow::Result<()> {
+    let urls = Vec::from_iter(http_servers.iter().map(HttpServer::get_url));
+    let addresses = Vec::from_iter(nodes.iter().map(|node| node.get_address().to_string()));
+    let http_line = (!urls.is_empty()).then(|| format!("http on {}", urls.join(",")));
+    let lines = [first_line, http_line, Some(format!("listening on {}", addresses.join(",")))];
+    let print_lines = move || {
+        if let Err(error) = lines.iter().flatten().try_for_each(|line| writeln!(std::io::stdout(), "{line}")) {
+            tracing::warn!(%error, "cannot print the addresses to standard output");
+        }
+    };
+    std::thread::Builder::new().spawn(print_lines).map(drop).context("cannot start the thread for standard output")
 }
 
 fn create_runtime(name: &str, thread_count: usize, start_thread: fn()) -> anyhow::Result<Runtime> {

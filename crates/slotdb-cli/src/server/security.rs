@@ -61,9 +61,13 @@ fn initialize_directory(directory: &Path, hosts: Vec<String>) -> anyhow::Result<
         write_private_file(&directory.join(name), &content)?;
     }
     let directory = directory.display();
-    println!("Copy {directory} to each node and run: slotdb serve --security-directory {directory} ...");
-    println!("Give each client {} and one of: {}", CA_CERTIFICATE_FILE, token_file_names.join(", "));
-    Ok(())
+    let instructions = format!(
+        "Copy {directory} to each node and run: slotdb serve --security-directory {directory} ...\n\
+         Give each client {CA_CERTIFICATE_FILE} and one of: {}",
+        token_file_names.join(", ")
+    );
+    writeln!(std::io::stdout(), "{instructions}")
+        .with_context(|| format!("wrote {directory}, but cannot print to standard output"))
 }
 
 /// Returns file names with their PEM text.

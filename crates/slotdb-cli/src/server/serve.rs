@@ -82,10 +82,9 @@ pub fn run_node(
     anyhow::ensure!(!args.no_http || args.http_listen.is_none(), "--no-http cannot be used with --http-listen");
     let http_address = (!args.no_http).then(|| args.http_listen.unwrap_or(http::derive_address(args.listen)));
     http_address.map_or(Ok(()), |address| check_listen_address(address, options.security.as_ref()))?;
-    process::run_nodes(args.threads, async |runtimes| {
+    process::run_nodes(args.threads, None, async |runtimes| {
         let node = start_node(NodeOptions { runtimes: Some(runtimes), ..options }).await?;
         let http_servers = http::start_servers(http_address.map(|address| (&node, address)))?;
-        println!("listening on {}", node.get_address());
         Ok((vec![node], http_servers))
     })
 }
