@@ -2,7 +2,7 @@
 
 use slotdb_format::ids::{IntentId, Sequence, WriterId};
 use slotdb_format::time::{Instant, Timestamp};
-use slotdb_format::writer_day::WriterDay;
+use slotdb_format::writer_day::{WriterDay, WriterOwner};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub(super) struct IntentIds {
@@ -10,13 +10,14 @@ pub(super) struct IntentIds {
     seed: u128,
     origin_time: Timestamp,
     day: WriterDay,
+    owner: Option<WriterOwner>,
     next_id: IntentId,
 }
 
 impl IntentIds {
     pub fn new(seed: u128, origin_time: Timestamp) -> Self {
         let next_id = IntentId { writer_id: WriterId(0), sequence: Sequence(0) };
-        let mut ids = Self { seed, origin_time, day: WriterDay::from_time(origin_time), next_id };
+        let mut ids = Self { seed, origin_time, day: WriterDay::from_time(origin_time), owner: None, next_id };
         ids.replace_writer();
         ids
     }
@@ -31,7 +32,14 @@ impl IntentIds {
 
     pub fn replace_writer(&mut self) {
         self.seed = xxh3_128(&self.seed.to_le_bytes());
-        self.next_id = IntentId { writer_id: WriterId::new_dated(self.day, self.seed), sequence: Sequence(0) };
+        let writer_id = WriterId::new_dated(self.day, self.seed);
+        let writer_id = self.owner.map_or(writer_id, |owner| owner.tag_writer(writer_id));
+        self.next_id = IntentId { writer_id, sequence: Sequence(0) };
+    }
+
+    pub fn set_owner(&mut self, owner: WriterOwner) {
+        self.owner = Some(owner);
+        self.replace_writer();
     }
 
     pub fn advance_time(&mut self, now: Instant) {

@@ -53,6 +53,7 @@ use slotdb_format::model::{
 };
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientRequest, WriteLimit, get_timeout_ms};
+use slotdb_format::writer_day::WriterOwner;
 use unfolded::UnfoldedInserts;
 pub use write_id::WriteId;
 
@@ -95,6 +96,13 @@ impl Client {
             last_position: Position(0),
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Tags the writer ids for the client's token, which a named token needs to resolve them.
+    #[must_use]
+    pub fn with_owner(mut self, owner: Option<WriterOwner>) -> Self {
+        owner.into_iter().for_each(|owner| self.intent_ids.set_owner(owner));
+        self
     }
 
     /// Accepts a request, which [`ClientOutput::Complete`] ends within `timeout`.

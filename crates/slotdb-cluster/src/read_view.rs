@@ -32,6 +32,10 @@ impl ReadView {
         Some(Self { fresh_until, snapshot, catalog, clock })
     }
 
+    pub fn get_catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
     /// The snapshot that answers `request`, or `None` if the request must be given to the node.
     pub fn find_snapshot(&self, now: Instant, request: &ReadRequest) -> Option<LocalSnapshot> {
         let reads_log = request.query.get_watch_position().is_some() || matches!(request.query, Query::Results { .. });

@@ -2,8 +2,11 @@
 //!
 //! A dated id is a 32-bit marker, a 16-bit day and 80 random bits. Any other id is undated and is never retired.
 //! The day only selects ids: no guarantee depends on the clock that it came from.
+//!
+//! A client with a token replaces 16 of the random bits with a hash of the token and the rest of the id.
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::ids::WriterId;
 use crate::time::Timestamp;
@@ -23,6 +26,33 @@ impl WriterDay {
 
     pub fn get_start_time(self) -> Timestamp {
         Timestamp(u64::from(self.0) * DAY_MS)
+    }
+}
+
+/// The token of a client. Tokens are issued and not chosen, so one owns another's id with a probability of 2^-16.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct WriterOwner(u64);
+
+impl WriterOwner {
+    pub fn from_token(token: &str) -> Self {
+        Self(xxh3_64(token.as_bytes()))
+    }
+
+    /// Replaces the low 16 bits of `writer_id`.
+    pub fn tag_writer(self, writer_id: WriterId) -> WriterId {
+        let prefix = writer_id.0 & !u128::from(u16::MAX);
+        WriterId(prefix | u128::from(xxh3_64_with_seed(&prefix.to_le_bytes(), self.0) as u16))
+    }
+
+    pub fn owns(self, writer_id: WriterId) -> bool {
+        self.tag_writer(writer_id) == writer_id
+    }
+}
+
+/// It omits the hash of the token.
+impl std::fmt::Debug for WriterOwner {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("WriterOwner").finish_non_exhaustive()
     }
 }
 

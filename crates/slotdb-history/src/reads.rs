@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedTables, StorageError};
 use slotdb_format::ids::Position;
-use slotdb_format::log::{LogHead, LogPoint};
+use slotdb_format::log::{Batch, LogHead, LogPoint};
 use slotdb_format::model::{Consistency, InvalidInput, KeyRange, Query, QueryResult, ReadRequest, ReadResponse};
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::table::TableCache;
@@ -84,7 +84,7 @@ impl<B: HistoryBucket> History<B> {
             return self.read_at(LogPoint::Position(position), query, load_previous).await;
         }
         if let Query::Results { position, ref idempotency_key } = *query {
-            return self.read_results(position, idempotency_key.as_deref()).await.map_err(to_request_error);
+            return self.read_results(position, idempotency_key.as_deref()).await;
         }
         let point = match request.consistency {
             Consistency::AtPosition(position) => LogPoint::Position(position),
@@ -111,18 +111,23 @@ impl<B: HistoryBucket> History<B> {
         &self,
         position: Position,
         idempotency_key: Option<&str>,
-    ) -> Result<ReadResponse, StorageError> {
+    ) -> Result<ReadResponse, RequestError> {
+        let batch = self.read_batch(position).await?;
+        let results = find_key_results(&batch, position, idempotency_key).unwrap_or_default();
+        Ok(ReadResponse { position, time: batch.time, result: QueryResult::Results(results) })
+    }
+
+    /// The batch with the entry at `position`.
+    pub async fn read_batch(&self, position: Position) -> Result<Arc<Batch>, RequestError> {
         let end = LogPoint::Position(position);
         let start = LogHead { position: Position(position.0.saturating_sub(1)), ..LogHead::default() };
-        self.source.find_newest(end).await?;
+        self.source.find_newest(end).await.map_err(to_request_error)?;
         let mut scanner = self.source.create_scanner(start, BatchFilter { end: Some(end), ..BatchFilter::default() });
-        let batch = scanner.read_batch().await?;
-        let Some(results) = batch.and_then(|batch| find_key_results(&batch.batch, position, idempotency_key)) else {
-            return Err(StorageError::Unavailable(format!(
-                "the log in the bucket does not have position {position} yet"
-            )));
-        };
-        Ok(ReadResponse { position, time: scanner.get_head().time, result: QueryResult::Results(results) })
+        let batch = scanner.read_batch().await.map_err(to_request_error)?.map(|batch| batch.batch);
+        batch.filter(|batch| batch.find_results(position).is_some()).ok_or_else(|| {
+            let message = format!("the log in the bucket does not have position {position} yet");
+            to_request_error(StorageError::Unavailable(message))
+        })
     }
 
     /// Runs `read` on a snapshot that answers `query` at `point`. Starts over if the snapshot's checkpoint is collected.

@@ -22,7 +22,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotdb::json::{ObjectWriter, append_object};
 use slotdb::{Consistency, Database, Position, Timestamp};
-use slotdb_node::Access;
+use slotdb_node::security::Grant;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 
@@ -69,7 +69,7 @@ impl Call {
         context: Arc<Context>,
         mut parts: Parts,
         body: &mut BodyDataStream,
-        access: &Access,
+        grant: &Grant,
         query_names: &[&str],
         header_names: &[&str],
     ) -> Result<Self, ApiError> {
@@ -85,7 +85,7 @@ impl Call {
             return Err(ApiError::for_invalid_input(format!("the header {name} does not apply to this request")));
         }
         let source_address = parts.extensions.get::<Option<IpAddr>>().copied().flatten();
-        let caller = context.callers.get_caller(access, source_address, &parts.headers);
+        let caller = context.callers.get_caller(grant, source_address, &parts.headers);
         let mut call = Self {
             context,
             caller,

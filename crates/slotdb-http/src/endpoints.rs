@@ -14,10 +14,10 @@ use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::IntoResponse;
 use axum::routing::{MethodFilter, on};
 use futures::future::BoxFuture;
-use slotdb_node::Access;
 use slotdb_node::Permission::{self, Admin, ReadOnly, ReadWrite};
+use slotdb_node::security::Grant;
 
-use crate::access::{check_access, end_on_revocation};
+use crate::access::{check_access, create_invalid_token_error, end_on_revocation};
 use crate::call::{Call, CallResult, IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH, LAST_EVENT_ID, discard_body};
 use crate::context::Context;
 use crate::error::ApiError;
@@ -128,10 +128,11 @@ pub fn create_router(context: &Arc<Context>) -> Router {
 
 async fn run_endpoint(context: Arc<Context>, endpoint: &Endpoint, request: Request) -> CallResult {
     let grant = check_access(context.node.get_security(), endpoint.permission, request.headers())?;
-    let access = grant.as_ref().map_or(Access::ADMIN, |grant| grant.access.clone());
     let ((parts, body), stall_timeout) = (request.into_parts(), context.stall_timeout);
     let mut body = body.into_data_stream();
-    let call = admit_request(context, endpoint, parts, &mut body, &access).await;
+    // From here on, a revocation disconnects the caller's client, which reports a write in flight as unknown.
+    let admission = admit_request(context, endpoint, parts, &mut body, &grant);
+    let call = grant.revocation.run_until_cancelled(admission).await.ok_or_else(create_invalid_token_error)?;
     let call = call.inspect_err(|error| {
         if !error.is_request_timeout() {
             discard_body(body, stall_timeout);
@@ -145,7 +146,7 @@ async fn admit_request(
     endpoint: &Endpoint,
     parts: Parts,
     body: &mut BodyDataStream,
-    access: &Access,
+    grant: &Grant,
 ) -> Result<Call, ApiError> {
     // The database id is shown only to callers that have a token.
     if endpoint.permission.is_some() {
@@ -154,7 +155,7 @@ async fn admit_request(
     if endpoint.path.starts_with("/v1/") && endpoint.path != "/v1/status" {
         check_serving(&context.node)?;
     }
-    let call = Call::receive_request(context, parts, body, access, endpoint.query_names, endpoint.header_names).await?;
+    let call = Call::receive_request(context, parts, body, grant, endpoint.query_names, endpoint.header_names).await?;
     if !endpoint.takes_body() {
         let EmptyBody {} = call.convert_body(Ok).await?;
     }

@@ -4,13 +4,14 @@ use std::collections::HashSet;
 use std::future::Future;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use slotdb_cluster::OlderFormat;
 use slotdb_format::ids::{ConnectionId, DatabaseId};
 use slotdb_format::wire::{FlowStatus, NodeStatistics, NodeStatus};
+use slotdb_store::CheckpointService;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -35,6 +36,8 @@ pub struct Context {
     pub clients: ClientRegistry,
     pub reads: ReadExecutor,
     pub statistics: Arc<Statistics>,
+    /// The node's thread owns it, because it refers to this context.
+    pub checkpoint_service: OnceLock<Weak<CheckpointService>>,
     /// See `InjectedFaults::peer_block_file`.
     pub are_peers_blocked: watch::Sender<bool>,
     /// See `Node::is_potential_standby`.
@@ -68,6 +71,7 @@ impl Context {
             watched_addresses: Mutex::default(),
             zonal,
             statistics: Arc::default(),
+            checkpoint_service: OnceLock::new(),
             options,
             runtimes,
             are_peers_blocked: watch::Sender::new(false),

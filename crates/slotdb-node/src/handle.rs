@@ -8,6 +8,7 @@ use std::time::Duration;
 use slotdb_cluster::{Input, Node, NodeConfig, NodeTuning, OlderFormat};
 use slotdb_format::ids::{DatabaseId, NodeId};
 use slotdb_format::wire::{FlowStatus, NodeStatus, ZonalNodeStatus};
+use slotdb_format::writer_day::WriterOwner;
 use slotdb_net::NetError;
 use slotdb_store::{BucketError, ObjectClient, read_complete_below};
 use tokio::io::DuplexStream;
@@ -20,6 +21,7 @@ use crate::faults::{InjectedFaults, poll_peer_block_file};
 use crate::identity::{refuse_backup, select_database};
 use crate::inputs::Event;
 use crate::reactor::Reactor;
+use crate::security::Grant;
 use crate::warming::{keep_connections_warm, keep_zonal_buckets_warm};
 use crate::zonal::Zonal;
 use crate::{Access, ClientLabel, NodeError, NodeOptions, Runtimes, Security, connections};
@@ -81,8 +83,10 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
     };
     tracing::info!(bucket = bucket.get_url(), %database_id, node_id = %config.node_id, %address, "starting the node");
 
-    let thread_context = context.clone();
+    let (thread_context, service) = (context.clone(), Arc::new(checkpoints.service.clone()));
+    context.checkpoint_service.get_or_init(|| Arc::downgrade(&service));
     let run_thread = move || {
+        let _service = service;
         // The storage engine's calls may spawn tasks.
         let _runtime = thread_context.runtimes.background.enter();
         let run_reactor = AssertUnwindSafe(|| {
@@ -111,7 +115,7 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
     }
     let local_label = ClientLabel::new("in-process".to_owned(), Access::ADMIN.get_name());
     let handle =
-        NodeHandle { address, local_access: Access::ADMIN, local_label, owner: Arc::new(Owner(context.clone())) };
+        NodeHandle { address, local_grant: Access::ADMIN.into(), local_label, owner: Arc::new(Owner(context.clone())) };
     if context.identity.accepts_notices {
         // Callers over HTTP cannot compare database ids, so a cluster that watches this address gets to speak first.
         tokio::time::sleep(2 * connections::WATCH_INTERVAL).await;
@@ -133,7 +137,7 @@ fn drain_tasks(context: Arc<Context>) {
 #[derive(Clone)]
 pub struct NodeHandle {
     address: SocketAddr,
-    local_access: Access,
+    local_grant: Grant,
     local_label: Arc<ClientLabel>,
     owner: Arc<Owner>,
 }
@@ -191,9 +195,14 @@ impl NodeHandle {
         &self.owner.0.clients.write_durations
     }
 
-    /// A handle whose in-process connections have `local_access` instead of all permissions.
-    pub fn with_local_access(&self, local_access: Access) -> Self {
-        Self { local_access, ..self.clone() }
+    /// A handle whose in-process connections have `grant`, until its revocation, instead of all permissions.
+    pub fn with_local_access(&self, grant: impl Into<Grant>) -> Self {
+        Self { local_grant: grant.into(), ..self.clone() }
+    }
+
+    /// The owner of the writer ids of in-process clients.
+    pub fn get_local_owner(&self) -> Option<WriterOwner> {
+        self.local_grant.owner
     }
 
     /// A handle whose in-process connections appear in the statistics as `local_label`.
@@ -205,8 +214,8 @@ impl NodeHandle {
     pub fn connect_local(&self) -> DuplexStream {
         let context = &self.owner.0;
         let (client_end, node_end) = tokio::io::duplex(LOCAL_BUFFER_BYTES);
-        let (access, label) = (self.local_access.clone(), self.local_label.clone());
-        context.spawn_client_task(connections::serve_local(context.clone(), node_end, access, label));
+        let (grant, label) = (self.local_grant.clone(), self.local_label.clone());
+        context.spawn_client_task(connections::serve_local(context.clone(), node_end, grant, label));
         client_end
     }
 

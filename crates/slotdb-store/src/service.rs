@@ -13,6 +13,7 @@ use slotdb_checkpoint::{
     read_newest,
 };
 use slotdb_format::ids::Position;
+use slotdb_format::log::Batch;
 use slotdb_format::model::{QueryResult, ReadRequest, ReadResponse, RetentionStatus};
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{DEFAULT_STEP_BYTES, History, read_slot_step};
@@ -138,6 +139,11 @@ impl CheckpointService {
     ) -> Result<ReadResponse, RequestError> {
         self.shared.history.observe_purge(catalog.get_purge_position()).await?;
         self.read_history(request).await
+    }
+
+    /// The batch with the entry at `position`. The caller bounds the number of concurrent calls.
+    pub async fn read_batch(&self, position: Position) -> Result<Arc<Batch>, RequestError> {
+        self.shared.history.read_batch(position).await
     }
 
     /// Answers `Query::Retention` for a node whose state has `catalog`.

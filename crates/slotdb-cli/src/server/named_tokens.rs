@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use slotdb_node::security::files::{NAMED_TOKENS_FILE, PEER_TOKEN_FILE};
-use slotdb_node::security::{NamedTokens, Rights, TableOperation, TokenHash, parse_named_tokens};
+use slotdb_node::security::{
+    NamedToken, NamedTokens, Permission, Rights, TableOperation, TokenHash, find_token_hashes, parse_named_tokens,
+};
 
 #[derive(clap::Args)]
 pub struct AddTokenArgs {
@@ -14,12 +16,15 @@ pub struct AddTokenArgs {
     /// It identifies the token's clients in errors and in `slotdb status`. An existing name gets a further token.
     name: String,
     /// A table and its operations, of: read, insert, update, delete, write (all of them). Each includes read. For
-    /// an existing name, giving any rights replaces those of all its tokens.
+    /// an existing name, the given rights apply to all its tokens, and must include those that it has.
     #[arg(long = "allow", value_name = "TABLE=OPERATION,...", value_parser = parse_allowance)]
     allowances: Vec<(String, BTreeSet<TableOperation>)>,
     /// Permit resolving and looking up idempotency keys, including those of other tokens.
     #[arg(long)]
     allow_resolve: bool,
+    /// Give an existing name exactly the rights of this command, even if that removes some.
+    #[arg(long)]
+    replace_rights: bool,
 }
 
 #[derive(clap::Args)]
@@ -43,15 +48,21 @@ pub fn add_token(args: AddTokenArgs) -> anyhow::Result<()> {
     }
     let token = create_token();
     edit_tokens(&args.directory, |tokens| {
-        let named_token = tokens.entry(args.name).or_default();
+        let named_token = tokens.entry(args.name.clone()).or_default();
         named_token.sha256.push(TokenHash::new(&token));
-        if rights != Rights::default() {
+        if args.replace_rights || rights != Rights::default() {
+            ensure!(
+                args.replace_rights || rights.includes(&named_token.rights),
+                "{:?} has rights that this command omits: {}; repeat them, or pass --replace-rights to remove them",
+                args.name,
+                serde_json::to_string(&named_token.rights)?
+            );
             named_token.rights = rights;
         }
         Ok(())
     })?;
-    println!("{token}");
-    Ok(())
+    writeln!(std::io::stdout(), "{token}")
+        .map_err(|error| anyhow!("added a token to {:?}, but cannot print it to standard output: {error}", args.name))
 }
 
 pub fn remove_token(args: RemoveTokenArgs) -> anyhow::Result<()> {
@@ -60,11 +71,25 @@ pub fn remove_token(args: RemoveTokenArgs) -> anyhow::Result<()> {
             format!("no token is named {:?}; the names are {:?}", args.name, Vec::from_iter(tokens.keys()))
         })?;
         if args.keep_newest {
-            named_token.sha256 = Vec::from_iter(named_token.sha256.pop());
-            tokens.insert(args.name, named_token);
+            let sha256 = Vec::from_iter(named_token.sha256.pop());
+            tokens.insert(args.name.clone(), NamedToken { sha256, ..named_token.clone() });
         }
-        Ok(())
+        match find_listing(&args.directory, tokens, &named_token.sha256) {
+            Some(location) => bail!("a token of {:?} would stay valid, because {location} lists it too", args.name),
+            None => Ok(()),
+        }
     })
+}
+
+/// A name of `tokens`, or a token file of `directory`, that lists one of `hashes`.
+fn find_listing(directory: &Path, tokens: &NamedTokens, hashes: &[TokenHash]) -> Option<String> {
+    let is_listed = |file_name: &&str| {
+        let text = std::fs::read_to_string(directory.join(file_name)).unwrap_or_default();
+        find_token_hashes(&text).any(|hash| hashes.contains(&hash))
+    };
+    let name = tokens.iter().find(|(_, token)| token.sha256.iter().any(|hash| hashes.contains(hash)));
+    let file_name = || Permission::ALL.map(Permission::get_token_file_name).into_iter().find(is_listed);
+    name.map(|(name, _)| format!("the name {name:?}")).or_else(|| file_name().map(str::to_owned))
 }
 
 /// Concurrent edits take turns, and a node never reads a partial file.

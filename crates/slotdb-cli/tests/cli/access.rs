@@ -15,7 +15,7 @@ use crate::identity::wait_until;
 use crate::process::{Output, Server, create_command};
 use crate::security::{read_token, run_init, run_with_token, start_node};
 
-fn run_security(command: &str, directory: &Path, arguments: &[&str]) -> Output {
+pub fn run_security(command: &str, directory: &Path, arguments: &[&str]) -> Output {
     Output::collect(create_command(&["security", command]).arg(directory).args(arguments), b"")
 }
 
@@ -109,7 +109,7 @@ fn token_commands_name_the_cause_of_bad_input() {
     run_security("add-token", directory, &["b"]).expect_error("tokens.json: unknown field `table`");
 }
 
-async fn try_connect(nodes: &[&Server], token: &str, authorities: &str) -> slotdb::Result<Database> {
+pub async fn try_connect(nodes: &[&Server], token: &str, authorities: &str) -> slotdb::Result<Database> {
     let options = ConnectOptions {
         token: Some(token.to_owned()),
         ca_certificate_pem: Some(authorities.into()),

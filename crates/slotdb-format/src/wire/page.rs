@@ -65,6 +65,15 @@ impl EncodedResponse {
         Self { request_id, bytes: encode_value(&ClientResponse::Read { request_id, result }) }
     }
 
+    /// The position of a result, whose rows are not decoded. `None` for an error.
+    pub fn decode_position(&self) -> Option<Position> {
+        const RESULT_VARIANT: u32 = 0;
+        match take_value::<(u32, RequestId, u32)>(&self.bytes).ok()? {
+            ((_, _, RESULT_VARIANT), response) => take_value(response).ok().map(|(position, _)| position),
+            _ => None,
+        }
+    }
+
     /// `None` for a result, which is not decoded.
     pub fn decode_error(&self) -> Option<RequestError> {
         const ERROR_VARIANT: u32 = 1;

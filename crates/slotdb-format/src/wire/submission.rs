@@ -21,6 +21,7 @@ const NO_TIMEOUT_MS: u32 = u32::MAX;
 /// Variant indexes of [`crate::model::Operation`].
 const INSERT_TAG: u32 = 1;
 const ABORT_TAG: u32 = 4;
+const RESOLVE_KEY_TAG: u32 = 5;
 const RETIRE_WRITERS_TAG: u32 = 11;
 
 /// The encoding of a [`Submission`], with the fields that route it. A clone shares the bytes.
@@ -115,6 +116,10 @@ impl EncodedSubmission {
 
     pub fn is_retirement(&self) -> bool {
         self.operation_tag == RETIRE_WRITERS_TAG
+    }
+
+    pub fn is_key_resolve(&self) -> bool {
+        self.operation_tag == RESOLVE_KEY_TAG
     }
 
     pub fn is_abort(&self) -> bool {

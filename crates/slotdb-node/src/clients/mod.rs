@@ -1,5 +1,6 @@
 //! The open client connections, and the budgets that they share.
 
+mod filter;
 mod latency;
 mod output;
 
@@ -13,6 +14,7 @@ use slotdb_format::ids::ConnectionId;
 use slotdb_net::FrameWriter;
 use tokio::sync::Semaphore;
 
+pub use self::filter::{FilterResult, ResponseFilter};
 pub use self::latency::LATENCY_BUCKETS_SECONDS;
 use self::latency::create_write_histogram;
 pub use self::output::{ClientOutput, ReadAdmission};
@@ -57,8 +59,9 @@ impl ClientRegistry {
         writer: FrameWriter,
         waker: Waker,
         meter: ResponseMeter,
+        filter: Option<Arc<dyn ResponseFilter>>,
     ) -> SharedOutput {
-        let output = Arc::new(Mutex::new(ClientOutput::new(writer, waker, meter, self)));
+        let output = Arc::new(Mutex::new(ClientOutput::new(writer, waker, meter, filter, self)));
         self.shards[self.get_shard_index(connection_id)].lock().insert(connection_id, output.clone());
         output
     }

@@ -16,7 +16,7 @@ use slotdb_format::wire::{ClientResponse, EncodedResponse, Refusal, RequestError
 use slotdb_net::FrameWriter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::ClientRegistry;
+use super::{ClientRegistry, FilterResult, ResponseFilter};
 use crate::budget::{Reservation, get_metered_bytes};
 use crate::read_executor::ReadQueue;
 use crate::statistics::ResponseMeter;
@@ -40,6 +40,7 @@ pub struct ClientOutput {
     writer: FrameWriter,
     waker: Waker,
     meter: ResponseMeter,
+    filter: Option<Arc<dyn ResponseFilter>>,
     is_failed: bool,
     /// A response was queued after the last flush.
     is_dirty: bool,
@@ -62,11 +63,18 @@ pub enum ReadAdmission {
 }
 
 impl ClientOutput {
-    pub fn new(writer: FrameWriter, waker: Waker, meter: ResponseMeter, registry: &ClientRegistry) -> Self {
+    pub fn new(
+        writer: FrameWriter,
+        waker: Waker,
+        meter: ResponseMeter,
+        filter: Option<Arc<dyn ResponseFilter>>,
+        registry: &ClientRegistry,
+    ) -> Self {
         Self {
             writer,
             waker,
             meter,
+            filter,
             is_failed: false,
             is_dirty: false,
             sent_bytes: 0,
@@ -127,7 +135,7 @@ impl ClientOutput {
     /// Keeps `permit` while the connection is backlogged.
     pub fn queue_read_response(&mut self, response: &EncodedResponse, permit: Option<OwnedSemaphorePermit>) {
         let request_id = response.request_id;
-        if self.is_failed {
+        if self.is_failed || !self.apply_filter(|filter| filter.check_encoded_response(response)) {
             return;
         }
         if let Err(error) = self.reserve_result(response.bytes.len()) {
@@ -164,6 +172,23 @@ impl ClientOutput {
     }
 
     pub fn queue_response(&mut self, response: &ClientResponse) {
+        if self.apply_filter(|filter| filter.check_response(response)) {
+            self.queue_unfiltered_response(response);
+        }
+    }
+
+    /// Returns `false` if the filter has replaced or deferred the response.
+    fn apply_filter(&mut self, check_response: impl FnOnce(&dyn ResponseFilter) -> FilterResult) -> bool {
+        match self.filter.as_deref().map_or(FilterResult::Send, check_response) {
+            FilterResult::Send => return true,
+            FilterResult::Replace(response) => self.queue_unfiltered_response(&response),
+            FilterResult::Defer => {}
+        }
+        false
+    }
+
+    /// For a response that the filter has deferred.
+    pub fn queue_unfiltered_response(&mut self, response: &ClientResponse) {
         if let ClientResponse::Read { request_id, .. } | ClientResponse::Status { request_id, .. } = response {
             self.release_read(*request_id);
         }

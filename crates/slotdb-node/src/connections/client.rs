@@ -20,6 +20,7 @@ use slotdb_net::{Connection, FrameReader, NetError};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::STALL_TIMEOUT;
+use super::named_filter::NamedFilter;
 use super::submissions::{CheckedSubmissions, SubmissionChecker};
 use crate::Access;
 use crate::budget::{Reservation, get_metered_bytes};
@@ -27,6 +28,7 @@ use crate::clients::{ReadAdmission, SharedOutput};
 use crate::context::Context;
 use crate::inputs::{Event, InputQuota, SizedEvent};
 use crate::reads::start_inline_read;
+use crate::security::Grant;
 use crate::statistics::{ClientLabel, RequestMeter};
 
 /// After handling this much, the task lets the other connections of its thread run.
@@ -49,26 +51,32 @@ enum CloseReason {
     Stalled,
     #[error("the node is overloaded")]
     Overloaded,
+    #[error("the token was removed, or its rights changed")]
+    Revoked,
 }
 
-pub async fn serve_client(context: &Arc<Context>, connection: Connection, access: Access, label: Arc<ClientLabel>) {
+pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant: Grant, label: Arc<ClientLabel>) {
+    let Grant { access, owner, revocation } = grant;
     let (meter, response_meter) = context.statistics.create_meters(label);
     let connection_id = context.allocate_connection_id();
+    let filter = NamedFilter::for_access(context, connection_id, &access);
+    let output_filter = filter.clone().map(|filter| filter as _);
     let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
     let mut stall_timer = tokio::time::interval_at(Instant::now() + STALL_TIMEOUT, STALL_TIMEOUT);
     stall_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut client_connection = ClientConnection {
         context,
         connection_id,
-        checker: SubmissionChecker::new(access.clone(), context.runtimes.client.clone()),
+        checker: SubmissionChecker::new(access.clone(), owner, context.runtimes.client.clone()),
         access,
+        filter,
         meter,
         accepts_credit: false,
         is_subscribed: false,
         next_pong_at: None,
         quota: InputQuota::new(waker.clone(), context.clients.buffer_budget.clone()),
         reader: connection.reader,
-        output: context.clients.add_client(connection_id, connection.writer, waker, response_meter),
+        output: context.clients.add_client(connection_id, connection.writer, waker, response_meter, output_filter),
         input_reservation: Reservation::new(context.clients.buffer_budget.clone()),
         events: Vec::new(),
         first_read_at: None,
@@ -76,7 +84,9 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, access
         is_input_stalled: false,
         sent_bytes_when_blocked: None,
     };
-    let Err(reason) = poll_fn(|task| client_connection.poll_connection(task)).await;
+    let session = poll_fn(|task| client_connection.poll_connection(task));
+    // A token that all connections poll would make them contend for its lock.
+    let Err(reason) = revocation.child_token().run_until_cancelled(session).await.unwrap_or(Err(CloseReason::Revoked));
     tracing::debug!(%connection_id, %reason, "a client connection closed");
 }
 
@@ -84,6 +94,7 @@ struct ClientConnection<'a> {
     context: &'a Arc<Context>,
     connection_id: ConnectionId,
     access: Access,
+    filter: Option<Arc<NamedFilter>>,
     meter: RequestMeter,
     checker: SubmissionChecker,
     accepts_credit: bool,
@@ -182,7 +193,11 @@ impl ClientConnection<'_> {
                 }
             }
         }
-        let CheckedSubmissions { valid, failed } = self.checker.poll_checked(task).map_err(NetError::from)?;
+        let CheckedSubmissions { valid, failed, key_resolve_ids } =
+            self.checker.poll_checked(task).map_err(NetError::from)?;
+        if let Some(filter) = &self.filter {
+            key_resolve_ids.into_iter().for_each(|intent_id| filter.record_key_resolve(intent_id));
+        }
         for (intent_id, error) in failed {
             self.count_refusal(&error);
             self.output.lock().queue_response(&ClientResponse::SubmitFailed { intent_id, error });
@@ -257,6 +272,9 @@ impl ClientConnection<'_> {
 
     fn dispatch_request(&mut self, request: ClientRequest, frame_bytes: usize) -> Result<(), CloseReason> {
         let connection_id = self.connection_id;
+        if let (Some(filter), ClientRequest::Read { request_id, request }) = (&self.filter, &request) {
+            filter.record_read(*request_id, request);
+        }
         match request {
             ClientRequest::Read { request_id, request }
                 if let Some(snapshot) = self.context.reads.find_snapshot(&request) =>

@@ -6,6 +6,7 @@
 mod client;
 mod dial;
 mod link_frames;
+mod named_filter;
 mod peer;
 mod responses;
 mod submissions;
@@ -115,10 +116,14 @@ pub async fn accept_connections(context: Arc<Context>, listener: TcpListener) {
     }
 }
 
-pub async fn serve_local(context: Arc<Context>, stream: DuplexStream, access: Access, label: Arc<ClientLabel>) {
+pub async fn serve_local(context: Arc<Context>, stream: DuplexStream, grant: Grant, label: Arc<ClientLabel>) {
     let mut connection = Connection::from_stream(stream);
-    if connection.receive_hello(context.identity.database_id, |_| context.identity.check_serving()).await.is_ok() {
-        client::serve_client(&context, connection, access, label).await;
+    let admit_hello = |_: &Hello| match grant.revocation.is_cancelled() {
+        true => Err(NetError::Denied("the token was removed, or its rights changed".to_owned())),
+        false => context.identity.check_serving(),
+    };
+    if connection.receive_hello(context.identity.database_id, admit_hello).await.is_ok() {
+        client::serve_client(&context, connection, grant, label).await;
     }
 }
 
@@ -140,11 +145,8 @@ async fn serve_socket(
             peer::accept_peer(&context, connection, descriptor, grant.revocation);
         }
         Ok(Ok((connection, admission))) => {
-            let Grant { access, revocation } = admission.grant;
-            let label = ClientLabel::new(remote_address.to_string(), access.get_name());
-            let session = client::serve_client(&context, connection, access, label);
-            // A token that all connections poll would make them contend for its lock.
-            revocation.child_token().run_until_cancelled(session).await;
+            let label = ClientLabel::new(remote_address.to_string(), admission.grant.access.get_name());
+            client::serve_client(&context, connection, admission.grant, label).await;
         }
         // Anyone who reaches the port can cause these, so they must not fill the log by default.
         Ok(Err(error)) => tracing::debug!(%remote_address, %error, "a handshake failed"),
@@ -199,7 +201,7 @@ fn admit_connection(
 fn authorize_hello(security: Option<&Security>, hello: &Hello) -> Result<Grant, String> {
     let token = hello.token.as_deref();
     let grant = match (security, hello.is_peer) {
-        (None, _) => Some(Grant::new(Access::ADMIN)),
+        (None, _) => Some(Access::ADMIN.into()),
         (Some(security), true) => security.find_peer_grant(token),
         (Some(security), false) => security.find_client_grant(token),
     };

@@ -7,10 +7,11 @@ use std::task::{self, Poll};
 use futures::FutureExt;
 use slotdb_cluster::ReceivedSubmission;
 use slotdb_format::codec::DecodeError;
-use slotdb_format::ids::IntentId;
+use slotdb_format::ids::{IntentId, WriterId};
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::model::{Route, Submission};
 use slotdb_format::wire::{EncodedSubmission, Refusal, RequestError};
+use slotdb_format::writer_day::WriterOwner;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
@@ -27,10 +28,15 @@ type CheckResult = Result<Result<(), RequestError>, DecodeError>;
 pub(super) struct CheckedSubmissions {
     pub valid: Vec<ReceivedSubmission>,
     pub failed: Vec<(IntentId, RequestError)>,
+    /// Those of `valid` that resolve an idempotency key.
+    pub key_resolve_ids: Vec<IntentId>,
 }
 
 pub(super) struct SubmissionChecker {
     access: Access,
+    owner: Option<WriterOwner>,
+    /// Of the last permitted write. A client of an earlier release has no other proof that the id is its own.
+    last_writer_id: Option<WriterId>,
     runtime: Handle,
     checked: CheckedSubmissions,
     decode_error: Option<DecodeError>,
@@ -41,9 +47,19 @@ pub(super) struct SubmissionChecker {
 }
 
 impl SubmissionChecker {
-    pub fn new(access: Access, runtime: Handle) -> Self {
+    pub fn new(access: Access, owner: Option<WriterOwner>, runtime: Handle) -> Self {
         let (checked, unchecked) = Default::default();
-        Self { access, runtime, checked, decode_error: None, unchecked, unchecked_bytes: 0, job: None }
+        Self {
+            access,
+            owner,
+            last_writer_id: None,
+            runtime,
+            checked,
+            decode_error: None,
+            unchecked,
+            unchecked_bytes: 0,
+            job: None,
+        }
     }
 
     pub fn get_unchecked_bytes(&self) -> usize {
@@ -83,10 +99,30 @@ impl SubmissionChecker {
     }
 
     fn record_result(&mut self, submission: EncodedSubmission, route: Route, result: CheckResult) {
-        match result {
-            Ok(Ok(())) => self.checked.valid.push(ReceivedSubmission::new(submission, route)),
+        match result.map(|result| result.and_then(|()| self.check_writer(&submission))) {
+            Ok(Ok(())) => {
+                self.checked.key_resolve_ids.extend(submission.is_key_resolve().then(|| submission.get_id()));
+                self.checked.valid.push(ReceivedSubmission::new(submission, route));
+            }
             Ok(Err(error)) => self.checked.failed.push((submission.get_id(), error)),
             Err(error) => _ = self.decode_error.get_or_insert(error),
+        }
+    }
+
+    /// A named token may resolve only the ids of its own clients.
+    fn check_writer(&mut self, submission: &EncodedSubmission) -> Result<(), RequestError> {
+        let writer_id = submission.get_id().writer_id;
+        if !submission.is_abort() {
+            self.last_writer_id = Some(writer_id);
+            return Ok(());
+        }
+        let is_own = self.last_writer_id == Some(writer_id) || self.owner.is_some_and(|owner| owner.owns(writer_id));
+        match self.access {
+            Access::Named { .. } if !is_own => Err(Refusal::PermissionDenied(
+                "resolving an id that its clients did not create; use that id's token or a read-write token".to_owned(),
+            )
+            .into()),
+            _ => Ok(()),
         }
     }
 }

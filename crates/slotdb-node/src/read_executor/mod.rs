@@ -3,12 +3,14 @@
 mod inline;
 mod queue;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use slotdb_cluster::{LocalSnapshot, ReadView, VerdictJob};
 use slotdb_format::model::ReadRequest;
+use slotdb_txn::Catalog;
 use tokio::sync::Semaphore;
 
 use self::inline::InlineBudget;
@@ -56,6 +58,11 @@ impl ReadExecutor {
         let snapshot = view.find_snapshot(clock.convert_from_std(Instant::now()), request)?;
         self.view_read_count.fetch_add(1, Relaxed);
         Some(snapshot)
+    }
+
+    /// As of every response that the node has produced, or later. `None` without a view.
+    pub fn get_catalog(&self) -> Option<Arc<Catalog>> {
+        self.view.read().as_ref().map(|(_, view)| view.get_catalog().clone())
     }
 
     /// See [`VerdictJob::advance_snapshot`].

@@ -79,11 +79,20 @@ impl FromStr for TableOperation {
 pub struct Rights {
     /// Every listed table may be read.
     pub tables: BTreeMap<String, BTreeSet<TableOperation>>,
-    /// Idempotency keys belong to no table, so this shows, and can abort, the transactions of every other token.
+    /// Idempotency keys belong to no table, so this shows the outcomes, and can abort the keys, of every other token.
     pub may_resolve_keys: bool,
 }
 
 impl Rights {
+    /// Whether `other` permits nothing beyond these rights.
+    pub fn includes(&self, other: &Self) -> bool {
+        let includes_table = |(table, operations): (&String, &BTreeSet<TableOperation>)| {
+            let own_operations = self.tables.get(table);
+            own_operations.is_some_and(|own| operations.difference(own).all(|missing| *missing == TableOperation::Read))
+        };
+        self.may_resolve_keys >= other.may_resolve_keys && other.tables.iter().all(includes_table)
+    }
+
     /// Even a transaction without mutations adds to the log, and uses up its idempotency key.
     fn may_write(&self) -> bool {
         self.may_resolve_keys || self.tables.values().flatten().any(|operation| *operation != TableOperation::Read)
@@ -130,7 +139,7 @@ impl Access {
                 self.check_level(Permission::ReadWrite, "writes")?;
                 self.check_table(&insert.table, TableOperation::Insert)
             }
-            // Only the writer knows its random id.
+            // The connection checks whether a named token owns the id.
             Operation::Abort => self.check_level(Permission::ReadWrite, "resolving an outcome"),
             Operation::ResolveKey(_) => {
                 self.check_level(Permission::ReadWrite, "resolving an outcome")?;

@@ -20,17 +20,32 @@ pub(super) struct Files {
     pub directory: PathBuf,
     /// The text of each file, or the cause of the failure to read it.
     texts: Vec<(&'static str, Result<String, String>)>,
+    /// The files that are absent although `ca.pem` is present, so that the directory is not being moved.
+    deleted_names: Vec<&'static str>,
 }
 
 impl Files {
     pub fn read(directory: &Path) -> Self {
         let names = [CA_CERTIFICATE_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE, PEER_TOKEN_FILE, NAMED_TOKENS_FILE];
-        let read_file = |name| match std::fs::read_to_string(directory.join(name)) {
-            Err(error) if name == NAMED_TOKENS_FILE && error.kind() == ErrorKind::NotFound => Ok("{}".to_owned()),
+        let names = names.into_iter().chain(Permission::ALL.map(Permission::get_token_file_name));
+        let mut deleted_names = Vec::new();
+        let mut read_file = |name| match std::fs::read_to_string(directory.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound && directory.join(CA_CERTIFICATE_FILE).exists() => {
+                deleted_names.push(name);
+                if name == NAMED_TOKENS_FILE { Ok("{}".to_owned()) } else { Err(error.to_string()) }
+            }
             result => result.map_err(|error| error.to_string()),
         };
-        let names = names.into_iter().chain(Permission::ALL.map(Permission::get_token_file_name));
-        Self { directory: directory.to_owned(), texts: names.map(|name| (name, read_file(name))).collect() }
+        let texts = names.map(|name| (name, read_file(name))).collect();
+        Self { directory: directory.to_owned(), texts, deleted_names }
+    }
+
+    pub fn is_deleted(&self, file_name: &str) -> bool {
+        self.deleted_names.contains(&file_name)
+    }
+
+    pub fn has_equal_texts(&self, other: &Self, file_names: &[&str]) -> bool {
+        file_names.iter().all(|name| self.get_text(name) == other.get_text(name))
     }
 
     pub fn get_text(&self, file_name: &str) -> Result<&str, String> {

@@ -4,6 +4,7 @@
 
 mod access;
 pub mod files;
+mod grants;
 mod settings;
 mod tokens;
 mod validity;
@@ -16,17 +17,19 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::RwLock;
+pub use slotdb_format::writer_day::WriterOwner;
 use slotdb_net::{ClientTls, ServerTls};
 
 pub use self::access::{Access, Permission, Rights, TableOperation};
 use self::files::Files;
-pub use self::settings::Grant;
-use self::settings::Settings;
-pub use self::tokens::{NamedToken, NamedTokens, TokenHash, parse_named_tokens, parse_tokens};
+pub use self::grants::Grant;
+use self::settings::{Settings, Version};
+pub use self::tokens::{NamedToken, NamedTokens, TokenHash, find_token_hashes, parse_named_tokens, parse_tokens};
 use self::validity::CertificateExpiry;
 use crate::NodeError;
 
-const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
+/// A change is applied after two reads, so within a second.
+const RELOAD_INTERVAL: Duration = Duration::from_millis(400);
 
 /// The contents of a security directory, as `slotdb security init` writes it. Clones share their reloads.
 #[derive(Clone)]
@@ -42,21 +45,22 @@ impl Security {
     }
 
     pub fn get_certificate_expiry(&self) -> CertificateExpiry {
-        self.settings.read().certificate_expiry
+        self.settings.read().certificates.expiry
     }
 
     pub fn get_server_tls(&self) -> ServerTls {
-        self.settings.read().server_tls.clone()
+        self.settings.read().certificates.server_tls.clone()
     }
 
-    /// Whether the directory is invalid, so that an earlier version of it is in use.
+    /// Whether a file of the directory is invalid, so that its earlier certificates or tokens may be in use.
     pub fn is_outdated(&self) -> bool {
         self.is_outdated.load(Relaxed)
     }
 
     /// Returns `None` for a missing or unknown token.
     pub fn find_client_grant(&self, token: Option<&str>) -> Option<Grant> {
-        self.settings.read().client_grants.get(&TokenHash::new(token?)).cloned()
+        let grant = self.settings.read().client_grants.get(&TokenHash::new(token?))?.clone();
+        Some(Grant { owner: token.map(WriterOwner::from_token), ..grant })
     }
 
     pub(crate) fn find_peer_grant(&self, token: Option<&str>) -> Option<Grant> {
@@ -64,7 +68,7 @@ impl Security {
     }
 
     pub(crate) fn get_peer_tls(&self) -> ClientTls {
-        self.settings.read().peer_tls.clone()
+        self.settings.read().certificates.peer_tls.clone()
     }
 
     pub(crate) fn get_peer_token(&self) -> String {
@@ -73,46 +77,43 @@ impl Security {
 
     /// Applies each change of the directory, and warns of the certificate's expiry. Never returns.
     pub(crate) async fn follow_directory(self) {
+        let files = self.settings.read().get_files().clone();
+        let mut previous = self.settings.read().parse_version(files);
         loop {
             tokio::select! {
                 () = self.get_certificate_expiry().log_warnings() => {}
-                () = self.reload_next_version() => {}
+                () = self.reload_next_change(&mut previous) => {}
             }
         }
     }
 
-    /// A version counts once two consecutive reads agree, so a file that is being rewritten revokes no token.
-    async fn reload_next_version(&self) {
-        let (mut previous_files, mut reported_files) = (self.settings.read().files.clone(), None);
+    /// `previous` is the last read of the directory.
+    async fn reload_next_change(&self, previous: &mut Version) {
+        let (mut is_applied, mut reported_errors) = (false, Vec::new());
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
-            let directory = previous_files.directory.clone();
+            let directory = previous.files.directory.clone();
             let Ok(files) = tokio::task::spawn_blocking(move || Files::read(&directory)).await else { continue };
-            if files != previous_files {
-                previous_files = files;
+            let is_unchanged = files == previous.files;
+            if is_unchanged && is_applied {
                 continue;
             }
-            let result = (files != self.settings.read().files).then(|| Settings::parse(files)).transpose();
-            self.is_outdated.store(result.is_err(), Relaxed);
-            match result {
-                Ok(Some(settings)) => return self.replace_settings(settings),
-                Ok(None) => reported_files = None,
-                Err(_) if reported_files.as_ref() == Some(&previous_files) => {}
-                Err(error) => {
-                    tracing::error!("the previous certificates and tokens stay in use: {error}");
-                    reported_files = Some(previous_files.clone());
+            let latest = self.settings.read().parse_version(files);
+            let revoked_token_count = self.settings.write().apply_versions(previous, &latest);
+            if latest.errors == previous.errors {
+                self.is_outdated.store(!latest.errors.is_empty(), Relaxed);
+                for error in latest.errors.iter().filter(|error| !reported_errors.contains(*error)) {
+                    tracing::error!("a file of the security directory is applied only in its removals: {error}");
                 }
+                reported_errors.clone_from(&latest.errors);
+            }
+            // A certificate that is not valid yet becomes valid without a change.
+            is_applied = is_unchanged && latest.errors.is_empty() && previous.errors.is_empty();
+            *previous = latest;
+            if let Some(revoked_token_count) = revoked_token_count {
+                return tracing::info!(revoked_token_count, "reloaded the security directory");
             }
         }
-    }
-
-    fn replace_settings(&self, mut settings: Settings) {
-        let mut current = self.settings.write();
-        let revocations = settings.inherit_grants(&current);
-        *current = settings;
-        drop(current);
-        revocations.iter().for_each(|revocation| revocation.cancel());
-        tracing::info!(revoked_token_count = revocations.len(), "reloaded the security directory");
     }
 }
 

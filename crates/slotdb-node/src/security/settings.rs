@@ -1,50 +1,42 @@
-//! One validated version of a security directory.
-
-use std::collections::HashMap;
-use std::sync::Arc;
+//! The certificates and tokens in use, and how a read of their directory changes them.
 
 use slotdb_net::{ClientTls, ServerTls};
-use tokio_util::sync::CancellationToken;
 
-use super::access::{Access, Permission};
-use super::files::{
-    CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Files, NAMED_TOKENS_FILE, NODE_SERVER_NAME, PEER_TOKEN_FILE,
-    PRIVATE_KEY_FILE,
-};
-use super::tokens::{TokenHash, parse_named_tokens, parse_tokens};
+use super::files::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, Files, NODE_SERVER_NAME, PEER_TOKEN_FILE, PRIVATE_KEY_FILE};
+use super::grants::{Grants, Listing, list_client_tokens, list_peer_tokens, read_tokens, update_grants};
 use super::validity::CertificateExpiry;
 
-const MIN_TOKEN_BYTES: usize = 16;
+const CERTIFICATE_FILES: [&str; 3] = [CA_CERTIFICATE_FILE, CERTIFICATE_FILE, PRIVATE_KEY_FILE];
 
-/// What an accepted token permits, and until when.
-#[derive(Clone, Debug)]
-pub struct Grant {
-    pub access: Access,
-    /// Cancelled when the token is removed or `access` changes.
-    pub revocation: CancellationToken,
-}
-
-impl Grant {
-    pub fn new(access: Access) -> Self {
-        Self { access, revocation: CancellationToken::new() }
-    }
-}
-
-pub(super) type Grants = HashMap<TokenHash, Grant>;
-
-pub(super) struct Settings {
-    pub files: Files,
+#[derive(Clone)]
+pub(super) struct Certificates {
+    /// The read that they came from.
+    files: Files,
     pub server_tls: ServerTls,
     pub peer_tls: ClientTls,
-    pub certificate_expiry: CertificateExpiry,
+    pub expiry: CertificateExpiry,
+}
+
+/// One read of the directory, with the parts of it that are valid.
+pub(super) struct Version {
+    pub files: Files,
+    pub errors: Vec<String>,
+    certificates: Option<Certificates>,
+    peer_token: Option<String>,
+    client_tokens: Listing,
+    peer_tokens: Listing,
+}
+
+pub(super) struct Settings {
+    pub certificates: Certificates,
     pub client_grants: Grants,
     pub peer_grants: Grants,
     /// The one that this node presents.
     pub peer_token: String,
 }
 
-impl Settings {
-    pub fn parse(files: Files) -> Result<Self, String> {
+impl Certificates {
+    fn parse(files: &Files) -> Result<Self, String> {
         let (certificate, private_key) = (files.get_text(CERTIFICATE_FILE)?, files.get_text(PRIVATE_KEY_FILE)?);
         let server_tls = ServerTls::from_pem(certificate.as_bytes(), private_key.as_bytes())
             .map_err(|error| files.describe_error(CERTIFICATE_FILE, error))?;
@@ -52,56 +44,71 @@ impl Settings {
         let peer_tls = ClientTls::from_pem(authorities.as_bytes())
             .and_then(|tls| tls.with_server_name(NODE_SERVER_NAME))
             .map_err(|error| files.describe_error(CA_CERTIFICATE_FILE, error))?;
-        let certificate_expiry = CertificateExpiry::verify_chain(&server_tls, certificate, authorities)
+        let expiry = CertificateExpiry::verify_chain(&server_tls, certificate, authorities)
             .map_err(|(file_name, cause)| files.describe_error(file_name, cause))?;
-        let peer_tokens = read_tokens(&files, PEER_TOKEN_FILE)?;
-        let peer_token =
-            peer_tokens.first().ok_or_else(|| files.describe_error(PEER_TOKEN_FILE, "it lists no token"))?.clone();
-        let peer_grants = peer_tokens.iter().map(|token| (TokenHash::new(token), Grant::new(Access::ADMIN))).collect();
-        let client_grants = read_client_grants(&files)?;
-        Ok(Self { files, server_tls, peer_tls, certificate_expiry, client_grants, peer_grants, peer_token })
+        Ok(Self { files: files.clone(), server_tls, peer_tls, expiry })
+    }
+}
+
+impl Version {
+    fn parse(files: Files, client_grants: &Grants, peer_grants: &Grants) -> Self {
+        let mut errors = Vec::new();
+        let certificates = Certificates::parse(&files).map_err(|error| errors.push(error)).ok();
+        let peer_tokens = list_peer_tokens(&files, peer_grants, &mut errors);
+        let peer_token = read_tokens(&files, PEER_TOKEN_FILE).ok().and_then(|tokens| {
+            errors.extend(tokens.is_empty().then(|| files.describe_error(PEER_TOKEN_FILE, "it lists no token")));
+            tokens.into_iter().next()
+        });
+        let client_tokens = list_client_tokens(&files, client_grants, &mut errors);
+        Self { files, errors, certificates, peer_token, client_tokens, peer_tokens }
+    }
+}
+
+impl Settings {
+    /// Fails unless every file is valid.
+    pub fn parse(files: Files) -> Result<Self, String> {
+        let version = Version::parse(files, &Grants::new(), &Grants::new());
+        let create_grants =
+            |listing: Listing| listing.into_iter().map(|(hash, access)| (hash, access.into())).collect();
+        match (version.certificates, version.peer_token) {
+            (Some(certificates), Some(peer_token)) if version.errors.is_empty() => Ok(Self {
+                certificates,
+                client_grants: create_grants(version.client_tokens),
+                peer_grants: create_grants(version.peer_tokens),
+                peer_token,
+            }),
+            _ => Err(version.errors.into_iter().next().unwrap_or_default()),
+        }
     }
 
-    /// Takes over the unchanged grants of `previous`. Returns the revocations of the others.
-    pub fn inherit_grants(&mut self, previous: &Self) -> Vec<CancellationToken> {
-        let mut revocations = Vec::new();
-        for (grants, previous_grants) in
-            [(&mut self.client_grants, &previous.client_grants), (&mut self.peer_grants, &previous.peer_grants)]
+    /// The read from which the certificates came.
+    pub fn get_files(&self) -> &Files {
+        &self.certificates.files
+    }
+
+    pub fn parse_version(&self, files: Files) -> Version {
+        Version::parse(files, &self.client_grants, &self.peer_grants)
+    }
+
+    /// Applies what two consecutive reads agree on. Returns the number of revoked tokens, or `None` if nothing changed.
+    pub fn apply_versions(&mut self, previous: &Version, latest: &Version) -> Option<usize> {
+        let mut is_changed = false;
+        if let Some(certificates) = &latest.certificates
+            && latest.files.has_equal_texts(&previous.files, &CERTIFICATE_FILES)
+            && !latest.files.has_equal_texts(self.get_files(), &CERTIFICATE_FILES)
         {
-            for (hash, previous_grant) in previous_grants {
-                match grants.get_mut(hash) {
-                    Some(grant) if grant.access == previous_grant.access => grant.clone_from(previous_grant),
-                    _ => revocations.push(previous_grant.revocation.clone()),
-                }
-            }
+            (self.certificates, is_changed) = (certificates.clone(), true);
         }
-        revocations
-    }
-}
-
-/// A token that is listed twice gets the first of: its named rights, its lowest level.
-fn read_client_grants(files: &Files) -> Result<Grants, String> {
-    let named_tokens = parse_named_tokens(files.get_text(NAMED_TOKENS_FILE)?)
-        .map_err(|cause| files.describe_error(NAMED_TOKENS_FILE, cause))?;
-    let mut grants = Grants::new();
-    for (name, token) in named_tokens {
-        let access = Access::Named { name: name.into(), rights: Arc::new(token.rights) };
-        for hash in token.sha256 {
-            grants.entry(hash).or_insert_with(|| Grant::new(access.clone()));
+        if let Some(peer_token) = &latest.peer_token
+            && latest.peer_token == previous.peer_token
+            && *peer_token != self.peer_token
+        {
+            (self.peer_token, is_changed) = (peer_token.clone(), true);
         }
+        let counts = [
+            update_grants(&mut self.client_grants, &previous.client_tokens, &latest.client_tokens),
+            update_grants(&mut self.peer_grants, &previous.peer_tokens, &latest.peer_tokens),
+        ];
+        (is_changed || counts != [(0, 0); 2]).then(|| counts.iter().map(|(_, revoked_count)| revoked_count).sum())
     }
-    for permission in Permission::ALL {
-        for token in read_tokens(files, permission.get_token_file_name())? {
-            grants.entry(TokenHash::new(&token)).or_insert_with(|| Grant::new(Access::AllTables(permission)));
-        }
-    }
-    Ok(grants)
-}
-
-fn read_tokens(files: &Files, file_name: &str) -> Result<Vec<String>, String> {
-    let tokens = parse_tokens(files.get_text(file_name)?).map_err(|cause| files.describe_error(file_name, cause))?;
-    if tokens.iter().any(|token| token.len() < MIN_TOKEN_BYTES) {
-        return Err(files.describe_error(file_name, format_args!("a token is shorter than {MIN_TOKEN_BYTES} bytes")));
-    }
-    Ok(tokens)
 }

@@ -108,7 +108,7 @@ async fn a_named_token_reads_only_the_results_of_an_idempotency_key_that_it_know
     let nodes = start_nodes(&emulator, 1).await;
     let transaction = connect_client(&nodes).await.transaction().idempotency_key("payment");
     let verdict = transaction.increment(TABLE, 1, "balance", 5).commit().await.unwrap();
-    let rights = Arc::new(Rights { may_resolve_keys: true, ..Rights::default() });
+    let rights = Arc::new(Rights { may_resolve_keys: true, tables: [(TABLE.to_owned(), Default::default())].into() });
     let node = nodes[0].with_local_access(Access::Named { name: "shop".into(), rights });
     let mut connection = Connection::from_stream(node.connect_local());
     connection.send_hello(&HELLO).await.unwrap();

@@ -1,13 +1,17 @@
 //! The lookup of an idempotency key.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, StateKey, StoredVerdict};
-use slotdb_format::model::{MutationResult, QueryResult};
-use slotdb_lsm::LoadError;
+use slotdb_format::model::{MutationResult, Name, QueryResult};
+use slotdb_lsm::{LoadError, RangeTombstone};
 
-use crate::Snapshot;
-use crate::keyspace::{IDEMPOTENCY_KEYS, KeyRecord, decode_stored_value};
+use crate::keyspace::{
+    FIRST_USER_KEYSPACE, IDEMPOTENCY_KEYS, KeyRecord, RANGE_TOMBSTONES, decode_stored_value, get_creation_position,
+};
+use crate::{Catalog, Snapshot};
 
 impl Snapshot {
     pub(super) async fn find_key_verdict(&self, idempotency_key: &str) -> Result<QueryResult, LoadError> {
@@ -19,6 +23,35 @@ impl Snapshot {
         let stored = StoredVerdict { position: record.version, outcome };
         let verdict = Some(self.complete_verdict(&stored).await?);
         Ok(QueryResult::KeyVerdict { verdict, has_results: stored.outcome.has_results() })
+    }
+}
+
+impl Catalog {
+    /// Whether a table has `name`, and had it at `position` too.
+    pub fn has_table_since(&self, name: &str, position: Position) -> bool {
+        self.get_table(name).is_ok_and(|table| get_creation_position(table.keyspace) <= position)
+    }
+
+    /// The tables that the entry at `position` of `batch` wrote. `None` if one of them may have been dropped.
+    pub fn list_written_tables(&self, batch: &Batch, position: Position) -> Option<Vec<Name>> {
+        let entry = batch.entries.get_entry((position.0 - batch.first_position.0) as usize);
+        let keyspaces = entry.iter_effects().map(|effect| match effect.keyspace {
+            RANGE_TOMBSTONES => {
+                let value = effect.to_effect().value.expect("no entry deletes a range tombstone");
+                decode_stored_value::<RangeTombstone>(&value).start.keyspace
+            }
+            keyspace => keyspace,
+        });
+        let mut tables = Vec::new();
+        for keyspace in BTreeSet::from_iter(keyspaces).split_off(&FIRST_USER_KEYSPACE) {
+            match self.get_table_name(keyspace) {
+                Some(name) => tables.push(name.clone()),
+                // An index is written only with its table.
+                None if self.get_live_keyspaces().contains(&keyspace) || self.get_last_drop_position() < position => {}
+                None => return None,
+            }
+        }
+        Some(tables)
     }
 }
 

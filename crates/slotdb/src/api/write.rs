@@ -6,7 +6,8 @@ use slotdb_format::model::{Insert, Operation};
 
 use super::{Database, create_mismatch_error};
 use crate::{
-    Acknowledgement, Error, FailedCheck, IntentId, Key, MutationResult, Outcome, Position, Result, Value, WriteId,
+    Acknowledgement, Error, FailedCheck, IntentId, Key, MutationResult, Outcome, Position, RefusalReason, Result,
+    Value, WriteId,
 };
 
 /// What the log decided. It is durable and final.
@@ -125,7 +126,7 @@ impl Database {
         let write_id: WriteId = intent_id.into();
         let result = self.execute_write(Request::Resolve(write_id.intent_id)).await.into_verdict();
         let result = match (result, &write_id.idempotency_key) {
-            (Ok(verdict), Some(key)) if leaves_key_open(&verdict) => self.resolve_key(key).await,
+            (Ok(verdict), Some(key)) if leaves_key_open(&verdict) => self.resolve_key(key).await.map_err(advise_repeat),
             (result, _) => result,
         };
         result.map_err(|error| match error {
@@ -159,6 +160,18 @@ impl Database {
             });
             WriteReport { intent_id: completion.intent_id, result }
         })
+    }
+}
+
+/// A token that may not resolve keys can still get a key's verdict by repeating its write.
+fn advise_repeat(error: Error) -> Error {
+    match error {
+        Error::Refused(RefusalReason::PermissionDenied(cause)) => {
+            Error::Refused(RefusalReason::PermissionDenied(format!(
+                "{cause}; this send was not applied, but another may be: repeat the write with its idempotency key to get the verdict"
+            )))
+        }
+        error => error,
     }
 }
 

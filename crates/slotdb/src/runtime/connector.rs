@@ -6,6 +6,7 @@ use once_cell::race::OnceBox;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, Hello};
+use slotdb_format::writer_day::WriterOwner;
 use slotdb_net::{ClientTls, Connection, NetError, connect_to_any, open_socket};
 use tokio::net::TcpStream;
 
@@ -92,6 +93,14 @@ impl Connector {
         match &self.target {
             Target::Embedded { node, process } if process.is_current() => Some(node),
             _ => None,
+        }
+    }
+
+    pub fn get_owner(&self) -> Option<WriterOwner> {
+        match &self.target {
+            Target::Remote { .. } => self.token.as_deref().map(WriterOwner::from_token),
+            #[cfg(feature = "embedded")]
+            Target::Embedded { node, .. } => node.get_local_owner(),
         }
     }
 

@@ -1,0 +1,253 @@
+//! Keeps what a request does not name within the rights of a named token.
+//!
+//! The verdict of an idempotency key may concern any table, and a table's name may have belonged to a dropped table at
+//! an earlier position. Both are known only from the response.
+
+use std::collections::hash_map::Entry;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
+use slotdb_format::model::{
+    Consistency, InvalidInput, Name, Outcome, Query, QueryResult, ReadRequest, ReadResponse, Verdict,
+};
+use slotdb_format::wire::{ClientResponse, EncodedResponse, Refusal, RequestError, decode_client_response};
+use slotdb_txn::Catalog;
+use tokio::sync::Semaphore;
+
+use crate::Access;
+use crate::clients::{FilterResult, ResponseFilter};
+use crate::context::Context;
+
+/// Past this many unanswered resolves, every verdict of the connection is checked as that of a resolve.
+const MAX_KEY_RESOLVES: usize = 1024;
+/// Responses that wait for their log entry. Further ones are refused.
+const MAX_DEFERRED_RESPONSES: usize = 1024;
+const FOREIGN_VERDICT: &str = "reading this verdict, which concerns a dropped table or one outside its rights";
+const INVALID_KEY_VERDICT: &str = "the transaction that used the idempotency key was invalid; repeat it for the cause";
+
+enum CheckedRead {
+    /// Rows of these tables at an earlier position.
+    PastRows(Vec<Name>),
+    KeyVerdict,
+    Results(Position),
+}
+
+pub(super) struct NamedFilter {
+    context: Arc<Context>,
+    connection_id: ConnectionId,
+    access: Access,
+    reads: Mutex<HashMap<RequestId, CheckedRead>>,
+    /// The number of unanswered sends of each resolve of a key. `None` once `MAX_KEY_RESOLVES` was exceeded.
+    key_resolves: Mutex<Option<HashMap<IntentId, u64>>>,
+    deferral_permits: Arc<Semaphore>,
+}
+
+impl NamedFilter {
+    /// `None` if `access` applies to all tables.
+    pub fn for_access(context: &Arc<Context>, connection_id: ConnectionId, access: &Access) -> Option<Arc<Self>> {
+        matches!(access, Access::Named { .. }).then(|| {
+            Arc::new(Self {
+                context: context.clone(),
+                connection_id,
+                access: access.clone(),
+                reads: Mutex::default(),
+                key_resolves: Mutex::new(Some(HashMap::default())),
+                deferral_permits: Arc::new(Semaphore::new(MAX_DEFERRED_RESPONSES)),
+            })
+        })
+    }
+
+    /// Called once a read is admitted, and before it is dispatched.
+    pub fn record_read(&self, request_id: RequestId, request: &ReadRequest) {
+        let is_past = matches!(request.consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
+        let read = match &request.query {
+            Query::Get { keys } if is_past => {
+                let mut tables = Vec::from_iter(keys.iter().map(|(table, _)| table.clone()));
+                tables.dedup();
+                CheckedRead::PastRows(tables)
+            }
+            Query::Scan { table, .. } if is_past => CheckedRead::PastRows(vec![table.clone()]),
+            Query::KeyVerdict { .. } => CheckedRead::KeyVerdict,
+            Query::Results { position, .. } => CheckedRead::Results(*position),
+            _ => return,
+        };
+        self.reads.lock().insert(request_id, read);
+    }
+
+    /// Called before a resolve of an idempotency key is dispatched.
+    pub fn record_key_resolve(&self, intent_id: IntentId) {
+        let mut key_resolves = self.key_resolves.lock();
+        key_resolves.take_if(|counts| counts.len() >= MAX_KEY_RESOLVES);
+        key_resolves.iter_mut().for_each(|counts| *counts.entry(intent_id).or_default() += 1);
+    }
+
+    /// Whether a response for `intent_id` may answer a resolve of a key.
+    fn take_key_resolve(&self, intent_id: IntentId) -> bool {
+        match self.key_resolves.lock().as_mut().map(|counts| counts.entry(intent_id)) {
+            Some(Entry::Vacant(_)) => return false,
+            Some(Entry::Occupied(entry)) if *entry.get() == 1 => _ = entry.remove(),
+            Some(Entry::Occupied(entry)) => *entry.into_mut() -= 1,
+            None => {}
+        }
+        true
+    }
+
+    fn check_rejection(&self, verdict: &Verdict, is_key_verdict: bool) -> Result<(), RequestError> {
+        match &verdict.outcome {
+            // The rejection of an attempt whose key is used has no table.
+            Outcome::Rejected(check) if !check.table.is_empty() => {
+                let is_permitted = self.access.may_read(&check.table)
+                    && (!is_key_verdict || get_catalog(&self.context)?.has_table_since(&check.table, verdict.position));
+                if is_permitted { Ok(()) } else { Err(Refusal::PermissionDenied(FOREIGN_VERDICT.to_owned()).into()) }
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_past_rows(&self, tables: &[Name], position: Position) -> Result<(), RequestError> {
+        let catalog = get_catalog(&self.context)?;
+        match tables.iter().find(|table| !catalog.has_table_since(table, position)) {
+            None => Ok(()),
+            Some(table) => Err(Refusal::PermissionDenied(format!(
+                "reading table {table:?} at position {position}, because that table was dropped"
+            ))
+            .into()),
+        }
+    }
+
+    fn check_read(&self, read: &CheckedRead, response: &ClientResponse) -> FilterResult {
+        let ClientResponse::Read { result: Ok(read_response), .. } = response else { return FilterResult::Send };
+        let result = match (read, &read_response.result) {
+            (CheckedRead::PastRows(tables), _) => self.check_past_rows(tables, read_response.position),
+            (CheckedRead::KeyVerdict, QueryResult::KeyVerdict { verdict: Some(verdict), .. }) => {
+                return self.check_verdict(response, verdict, true);
+            }
+            (CheckedRead::Results(position), QueryResult::Results(results)) if !results.is_empty() => {
+                return self.defer_results(response, *position);
+            }
+            _ => Ok(()),
+        };
+        result.map_or_else(|error| FilterResult::Replace(create_refusal(response, error)), |()| FilterResult::Send)
+    }
+
+    fn check_verdict(&self, response: &ClientResponse, verdict: &Verdict, is_key_verdict: bool) -> FilterResult {
+        match self.check_rejection(verdict, is_key_verdict) {
+            Err(error) => FilterResult::Replace(create_refusal(response, error)),
+            // The cause may name any table and key.
+            Ok(()) if is_key_verdict && matches!(verdict.outcome, Outcome::Invalid(_)) => FilterResult::Replace(
+                replace_outcome(response, Outcome::Invalid(InvalidInput::new(INVALID_KEY_VERDICT))),
+            ),
+            Ok(()) => FilterResult::Send,
+        }
+    }
+
+    /// Results name no table, so `response` waits until the entry at `position` has been read.
+    fn defer_results(&self, response: &ClientResponse, position: Position) -> FilterResult {
+        let Ok(permit) = self.deferral_permits.clone().try_acquire_owned() else {
+            return FilterResult::Replace(create_refusal(response, Refusal::Overloaded.into()));
+        };
+        let (context, connection_id) = (self.context.clone(), self.connection_id);
+        let (access, mut response) = (self.access.clone(), Box::new(response.clone()));
+        self.context.spawn_task(&self.context.runtimes.background, async move {
+            let Some(output) = context.clients.find_output(connection_id) else { return };
+            let queue = output.lock().get_read_queue();
+            let result = tokio::select! {
+                result = check_entry(&context, &access, position) => result,
+                () = queue.wait_until_closed() => return,
+            };
+            match (result, &mut *response) {
+                (Ok(()), _) => {}
+                // The entry has left the history since its results were read.
+                (
+                    Err(RequestError::Refused(Refusal::NotRetained { .. })),
+                    ClientResponse::DecidedWithResults { results, .. },
+                ) => results.clear(),
+                (Err(error), _) => response = create_refusal(&response, error),
+            }
+            let mut output = output.lock();
+            output.queue_unfiltered_response(&response);
+            output.flush();
+            drop(permit);
+        });
+        FilterResult::Defer
+    }
+}
+
+impl ResponseFilter for NamedFilter {
+    fn check_response(&self, response: &ClientResponse) -> FilterResult {
+        match response {
+            ClientResponse::Decided { intent_id, verdict } => {
+                self.check_verdict(response, verdict, self.take_key_resolve(*intent_id))
+            }
+            ClientResponse::DecidedWithResults { intent_id, position, results }
+                if self.take_key_resolve(*intent_id) && !results.is_empty() =>
+            {
+                self.defer_results(response, *position)
+            }
+            ClientResponse::Read { request_id, .. } => {
+                let read = self.reads.lock().remove(request_id);
+                read.map_or(FilterResult::Send, |read| self.check_read(&read, response))
+            }
+            _ => FilterResult::Send,
+        }
+    }
+
+    fn check_encoded_response(&self, response: &EncodedResponse) -> FilterResult {
+        let Some(read) = self.reads.lock().remove(&response.request_id) else { return FilterResult::Send };
+        match (&read, response.decode_position()) {
+            (_, None) => FilterResult::Send,
+            // The rows stay encoded.
+            (CheckedRead::PastRows(tables), Some(position)) => match self.check_past_rows(tables, position) {
+                Ok(()) => FilterResult::Send,
+                Err(error) => FilterResult::Replace(Box::new(ClientResponse::Read {
+                    request_id: response.request_id,
+                    result: Err(error),
+                })),
+            },
+            _ => self.check_read(&read, &decode_client_response(&response.bytes).expect("this node encoded it")),
+        }
+    }
+}
+
+fn get_catalog(context: &Context) -> Result<Arc<Catalog>, RequestError> {
+    let catalog = context.reads.get_catalog();
+    catalog.ok_or_else(|| Refusal::Unavailable("it has not caught up with the log yet".to_owned()).into())
+}
+
+/// Fails unless `access` may read every table that the entry at `position` wrote.
+async fn check_entry(context: &Context, access: &Access, position: Position) -> Result<(), RequestError> {
+    let service = context.checkpoint_service.get().and_then(Weak::upgrade);
+    let service = service.ok_or_else(|| Refusal::Unavailable("it is stopping".to_owned()))?;
+    let _permit = context.reads.history_permits.acquire().await;
+    let batch = service.read_batch(position).await?;
+    match get_catalog(context)?.list_written_tables(&batch, position) {
+        Some(tables) if tables.iter().all(|table| access.may_read(table)) => Ok(()),
+        _ => Err(Refusal::PermissionDenied(FOREIGN_VERDICT.to_owned()).into()),
+    }
+}
+
+/// The refusal of the request that `response` answers.
+fn create_refusal(response: &ClientResponse, error: RequestError) -> Box<ClientResponse> {
+    Box::new(match *response {
+        ClientResponse::Read { request_id, .. } => ClientResponse::Read { request_id, result: Err(error) },
+        ClientResponse::Decided { intent_id, .. } | ClientResponse::DecidedWithResults { intent_id, .. } => {
+            ClientResponse::SubmitFailed { intent_id, error }
+        }
+        _ => unreachable!("only reads and verdicts are checked"),
+    })
+}
+
+fn replace_outcome(response: &ClientResponse, outcome: Outcome) -> Box<ClientResponse> {
+    let mut response = Box::new(response.clone());
+    match &mut *response {
+        ClientResponse::Decided { verdict, .. }
+        | ClientResponse::Read {
+            result: Ok(ReadResponse { result: QueryResult::KeyVerdict { verdict: Some(verdict), .. }, .. }),
+            ..
+        } => verdict.outcome = outcome,
+        _ => unreachable!("only these responses have a verdict"),
+    }
+    response
+}

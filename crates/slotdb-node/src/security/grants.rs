@@ -1,0 +1,131 @@
+//! The tokens that a node accepts. A file that is invalid adds none, and still revokes those that it no longer lists.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use slotdb_format::writer_day::WriterOwner;
+use tokio_util::sync::CancellationToken;
+
+use super::access::{Access, Permission};
+use super::files::{Files, NAMED_TOKENS_FILE, PEER_TOKEN_FILE};
+use super::tokens::{TokenHash, find_token_hashes, parse_named_tokens, parse_tokens};
+
+const MIN_TOKEN_BYTES: usize = 16;
+
+/// What an accepted token permits, and until when.
+#[derive(Clone, Debug)]
+pub struct Grant {
+    pub access: Access,
+    /// Identifies the writer ids of the token's clients. `None` if no token was presented.
+    pub owner: Option<WriterOwner>,
+    /// Cancelled when the token is removed or `access` changes.
+    pub revocation: CancellationToken,
+}
+
+impl From<Access> for Grant {
+    fn from(access: Access) -> Self {
+        Self { access, owner: None, revocation: CancellationToken::new() }
+    }
+}
+
+pub(super) type Grants = HashMap<TokenHash, Grant>;
+/// The tokens in one read of the directory.
+pub(super) type Listing = HashMap<TokenHash, Access>;
+
+/// A token that is listed twice gets the first of: its named rights, its lowest level.
+pub(super) fn list_client_tokens(files: &Files, current: &Grants, errors: &mut Vec<String>) -> Listing {
+    let mut listing = read_named_tokens(files).unwrap_or_else(|error| {
+        errors.push(error);
+        list_remaining_tokens(files, NAMED_TOKENS_FILE, current, |access| matches!(access, Access::Named { .. }))
+    });
+    for permission in Permission::ALL {
+        let (file_name, access) = (permission.get_token_file_name(), Access::AllTables(permission));
+        for (hash, access) in list_file_tokens(files, file_name, &access, current, errors) {
+            listing.entry(hash).or_insert(access);
+        }
+    }
+    listing
+}
+
+pub(super) fn list_peer_tokens(files: &Files, current: &Grants, errors: &mut Vec<String>) -> Listing {
+    list_file_tokens(files, PEER_TOKEN_FILE, &Access::ADMIN, current, errors)
+}
+
+/// Applies two consecutive reads to `grants`, and returns the number of tokens that it has added and revoked.
+/// A token is added or removed once both agree on it, so a file that is being rewritten changes nothing.
+pub(super) fn update_grants(grants: &mut Grants, previous: &Listing, latest: &Listing) -> (usize, usize) {
+    let initial_count = grants.len();
+    grants.retain(|hash, grant| {
+        let is_listed = [previous, latest].iter().any(|listing| listing.get(hash) == Some(&grant.access));
+        if !is_listed {
+            grant.revocation.cancel();
+        }
+        is_listed
+    });
+    let retained_count = grants.len();
+    for (hash, access) in latest.iter().filter(|(hash, access)| previous.get(hash) == Some(access)) {
+        grants.entry(*hash).or_insert_with(|| access.clone().into());
+    }
+    (grants.len() - retained_count, initial_count - retained_count)
+}
+
+pub(super) fn read_tokens(files: &Files, file_name: &str) -> Result<Vec<String>, String> {
+    let tokens = parse_tokens(files.get_text(file_name)?).map_err(|cause| files.describe_error(file_name, cause))?;
+    if tokens.iter().any(|token| token.len() < MIN_TOKEN_BYTES) {
+        return Err(files.describe_error(file_name, format_args!("a token is shorter than {MIN_TOKEN_BYTES} bytes")));
+    }
+    Ok(tokens)
+}
+
+fn read_named_tokens(files: &Files) -> Result<Listing, String> {
+    let named_tokens = parse_named_tokens(files.get_text(NAMED_TOKENS_FILE)?)
+        .map_err(|cause| files.describe_error(NAMED_TOKENS_FILE, cause))?;
+    let mut listing = Listing::new();
+    for (name, token) in named_tokens {
+        let access = Access::Named { name: escape_name(name).into(), rights: Arc::new(token.rights) };
+        for hash in token.sha256 {
+            listing.entry(hash).or_insert_with(|| access.clone());
+        }
+    }
+    Ok(listing)
+}
+
+/// Statistics identify a token by its name, which must differ from that of each level and of each other named token.
+fn escape_name(name: String) -> String {
+    const SUFFIX: &str = " (named)";
+    let is_level = |permission| Access::AllTables(permission).get_name() == name.trim_end_matches(SUFFIX);
+    if Permission::ALL.into_iter().any(is_level) { name + SUFFIX } else { name }
+}
+
+fn list_file_tokens(
+    files: &Files,
+    file_name: &str,
+    access: &Access,
+    current: &Grants,
+    errors: &mut Vec<String>,
+) -> Listing {
+    match read_tokens(files, file_name) {
+        Ok(tokens) => tokens.iter().map(|token| (TokenHash::new(token), access.clone())).collect(),
+        Err(error) => {
+            errors.push(error);
+            list_remaining_tokens(files, file_name, current, |current_access| current_access == access)
+        }
+    }
+}
+
+/// The tokens of `current` that came from the invalid file `file_name` and still occur in it. All of them if the file
+/// exists and cannot be read.
+fn list_remaining_tokens(
+    files: &Files,
+    file_name: &str,
+    current: &Grants,
+    is_from_file: impl Fn(&Access) -> bool,
+) -> Listing {
+    let hashes: Option<HashSet<_>> = match files.get_text(file_name) {
+        Ok(text) => Some(find_token_hashes(text).collect()),
+        Err(_) => files.is_deleted(file_name).then(HashSet::new),
+    };
+    let is_remaining = |hash: &TokenHash| hashes.as_ref().is_none_or(|hashes| hashes.contains(hash));
+    let grants = current.iter().filter(|(hash, grant)| is_from_file(&grant.access) && is_remaining(hash));
+    grants.map(|(hash, grant)| (*hash, grant.access.clone())).collect()
+}
