@@ -4,12 +4,27 @@ import os
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from playwright.async_api import Locator, Page, expect
+from playwright.async_api import Locator, Page, WebSocketRoute, expect
 
 TIMEOUT_MS = 60_000
 OpenPage = Callable[[str], Awaitable[Page]]
 
 expect.set_options(timeout=TIMEOUT_MS)
+
+
+class Stream:
+    """Passes the seat map's updates to the page, unless `is_cut`."""
+
+    is_cut = False
+
+    async def intercept(self, page: Page) -> None:
+        def connect_socket(socket: WebSocketRoute) -> None:
+            socket.connect_to_server().on_message(lambda message: None if self.is_cut else socket.send(message))
+
+        await page.get_by_label("Your name").blur()
+        await page.route_web_socket("**/api/seat-map", connect_socket)
+        await page.reload()
+        await expect(page.locator("#connection")).to_have_text("Live")
 
 
 def get_button(page: Page, name: str) -> Locator:

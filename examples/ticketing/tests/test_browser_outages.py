@@ -4,26 +4,11 @@ import asyncio
 import re
 
 import pytest
-from pages import OpenPage, expect_message, expect_seat_state, get_button, hold_seats
-from playwright.async_api import Page, Route, WebSocketRoute, expect
+from pages import OpenPage, Stream, expect_message, expect_seat_state, get_button, hold_seats
+from playwright.async_api import Route, expect
 
 from ticketing.box_office import BoxOffice
 from ticketing.model import SeatsRequest
-
-
-class Stream:
-    """Passes the seat map's updates to the page, unless `is_cut`."""
-
-    is_cut = False
-
-    async def intercept(self, page: Page) -> None:
-        def connect_socket(socket: WebSocketRoute) -> None:
-            socket.connect_to_server().on_message(lambda message: None if self.is_cut else socket.send(message))
-
-        await page.get_by_label("Your name").blur()
-        await page.route_web_socket("**/api/seat-map", connect_socket)
-        await page.reload()
-        await expect(page.locator("#connection")).to_have_text("Live")
 
 
 async def test_reconnection_replaces_a_stale_seat_map(open_page: OpenPage, box_office: BoxOffice) -> None:

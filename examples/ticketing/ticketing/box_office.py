@@ -2,7 +2,7 @@
 
 Table      Key                            Value
 seats      (event, row, number)           {}, for each seat of the event
-inventory  (event, row, number)           {state: "held", hold_digest, customer} with a TTL, or {state: "sold"}
+inventory  (event, row, number)           {state: "held", hold_id, hold_digest, customer} with a TTL, or {state: "sold"}
 inventory  (event, "general_admission")   {sold_count}, at most the capacity
 customers  (event, customer)              {ticket_count}, at most the limit
 orders     (event, order id)              {event, customer, seats, general_admission_count}
@@ -57,6 +57,7 @@ class SeatMapUpdate(TypedDict):
 
     seats: dict[str, dict[str, Any] | None]
     general_admission_sold_count: NotRequired[int]
+    event_id: NotRequired[str]
 
 
 class BoxOffice:
@@ -138,10 +139,23 @@ class BoxOffice:
         page = await self._database.scan("orders", index="by_customer", prefix=(self.event.event_id, customer))
         return [Order(str(row.key[1]), row.value["seats"], row.value["general_admission_count"]) for row in page.rows]
 
+    async def list_holds(self, customer: str) -> list[Hold]:
+        """The customer's active holds."""
+        holds: dict[str, Hold] = {}
+        for row in (await self._database.scan("inventory", prefix=self.event.event_id)).rows:
+            if row.value.get("customer") == customer and (hold_id := row.value.get("hold_id")):
+                holds.setdefault(hold_id, Hold(hold_id, row.value["hold_digest"], [])).seats.append(
+                    format_seat(row.key)
+                )
+        return list(holds.values())
+
     async def watch_seat_map(self) -> AsyncGenerator[SeatMapUpdate]:
         """Yields a snapshot, then each later transaction. Yields an empty update when idle, as a keepalive."""
         page = await self._database.scan("inventory", prefix=self.event.event_id)
-        yield create_seat_map_update(page.rows)
+        snapshot = create_seat_map_update(page.rows)
+        snapshot.setdefault("general_admission_sold_count", 0)
+        snapshot["event_id"] = self.event.event_id
+        yield snapshot
         watch = self._database.watch("inventory", prefix=self.event.event_id, after=page.position)
         while True:
             change_set = await watch.read_change_set(KEEPALIVE_INTERVAL_SECONDS)
@@ -153,7 +167,8 @@ class BoxOffice:
     def _create_hold_value(self, request: WriteRequest, seat_count: int) -> dict[str, str]:
         if seat_count > self.event.customer_ticket_limit:
             raise self._create_limit_error()
-        return {"state": "held", "hold_digest": compute_hold_digest(request.request_id), "customer": request.customer}
+        hold_id, hold_digest = request.request_id, compute_hold_digest(request.request_id)
+        return {"state": "held", "hold_id": hold_id, "hold_digest": hold_digest, "customer": request.customer}
 
     def _begin_hold_transaction(self, request: HeldSeatsRequest) -> slotdb.AsyncTransactionBuilder:
         """The checks fail if a seat's hold has expired, even if another hold has replaced it."""

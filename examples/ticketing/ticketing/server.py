@@ -4,6 +4,7 @@ import asyncio
 from contextlib import aclosing, suppress
 from dataclasses import asdict
 from pathlib import Path
+from urllib.parse import unquote
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -25,7 +26,8 @@ routes = web.RouteTableDef()
 
 
 def create_application(box_office: BoxOffice, max_stream_count: int = MAX_STREAM_COUNT) -> web.Application:
-    application = web.Application(middlewares=[reject_cross_site_requests, map_errors], client_max_size=MAX_BODY_BYTES)
+    middlewares = [reject_cross_site_requests, reject_other_events, map_errors]
+    application = web.Application(middlewares=middlewares, client_max_size=MAX_BODY_BYTES)
     application[BOX_OFFICE] = box_office
     application[STREAM_SEMAPHORE] = asyncio.Semaphore(max_stream_count)
     application.add_routes([*routes, web.static("/static", STATIC_DIRECTORY)])
@@ -85,6 +87,12 @@ async def list_orders(request: web.Request) -> web.Response:
     return web.json_response([asdict(order) for order in await request.app[BOX_OFFICE].list_orders(query.customer)])
 
 
+@routes.get("/api/holds")
+async def list_holds(request: web.Request) -> web.Response:
+    query = CustomerRequest.model_validate(dict(request.query))
+    return web.json_response([asdict(hold) for hold in await request.app[BOX_OFFICE].list_holds(query.customer)])
+
+
 @routes.get("/api/seat-map", allow_head=False)
 async def stream_seat_map(request: web.Request) -> web.StreamResponse:
     """A database error ends the stream. The browser then reconnects and receives a new snapshot."""
@@ -112,6 +120,16 @@ async def reject_cross_site_requests(request: web.Request, handler: Handler) -> 
         return create_error_response(403, "invalid_input", "Origin must be this server.")
     if request.method == "POST" and request.content_type != "application/json":
         return create_error_response(415, "invalid_input", "Content-Type must be application/json.")
+    return await handler(request)
+
+
+@web.middleware
+async def reject_other_events(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """A page names its event in the percent-encoded Event-Id header, since its retries can outlast a restart."""
+    event_id = request.headers.get("Event-Id")
+    if event_id is not None and unquote(event_id) != request.app[BOX_OFFICE].event.event_id:
+        message = f"The box office now serves another event. The result for {unquote(event_id)} is unknown."
+        return create_error_response(409, "event_changed", message)
     return await handler(request)
 
 

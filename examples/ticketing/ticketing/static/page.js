@@ -1,30 +1,51 @@
 // The box office page. Seat states come only from the server's stream. All text is set with textContent.
 
-import { requestJson, watchSeatMap } from "./server.js";
+import { Query, requestJson, watchSeatMap } from "./server.js";
 
 /** @typedef {{state: "held" | "sold", hold_digest: string | null, expires_in_ms: number | null}} Seat */
-/** @typedef {{seats: Record<string, Seat | null>, general_admission_sold_count?: number}} SeatMapUpdate */
+/** @typedef {{seats: Record<string, Seat | null>, general_admission_sold_count?: number, event_id?: string}} SeatMapUpdate */
 /** @typedef {{hold_id: string, hold_digest: string, seats: string[]}} Hold */
 /** @typedef {{order_id: string, seats: string[], general_admission_count: number}} Order */
-/** @typedef {{action: string, body: object}} Write */
+/** @typedef {{action: string, body: any, eventId: string}} Write */
 
-/** @type {{seat_rows: string[][], general_admission_capacity: number}} */
-const eventInfo = await requestJson("/api/event", undefined);
+const HOLD_END_MESSAGE = "The hold has ended.";
+
+/** @type {{event_id: string, seat_rows: string[][], general_admission_capacity: number}} */
+const eventInfo = await requestJson("/api/event");
 const customerInput = getInput("customer");
 /**
  * What survives a reload. `write` is saved before it is sent, so a reload repeats it and gets its result.
- * @type {{customer: string, hold: Hold | null, write: Write | null}}
+ * @type {{customer: string, write: Write | null}}
  */
-const session = { customer: "", hold: null, write: null, ...JSON.parse(sessionStorage.getItem("session") ?? "{}") };
+const session = { customer: "", write: null, ...JSON.parse(sessionStorage.getItem("session") ?? "{}") };
 /** @type {Map<string, HTMLButtonElement>} */
 const seatButtons = new Map();
 /** @type {Map<string, Seat & {deadline: number}>} */
 const takenSeats = new Map();
 /** @type {Set<string>} */
 const selectedSeats = new Set();
+/** @type {Hold[]} */
+let holds = [];
+/**
+ * `null` until the orders of the present name are known.
+ * @type {Order[] | null}
+ */
+let orders = null;
+/**
+ * The hold whose end the buyer is told of.
+ * @type {Hold | undefined}
+ */
+let watchedHold;
+/**
+ * The hold whose end is the present message.
+ * @type {Hold | undefined}
+ */
+let endedHold;
 let soldCount = 0;
-let hadHold = false;
-let ordersRequestCount = 0;
+let hasSnapshot = false;
+let isLive = false;
+const holdsQuery = new Query(() => fetchCustomerList("holds"), applyHolds);
+const ordersQuery = new Query(() => fetchCustomerList("orders"), applyOrders);
 
 /**
  * By the id of its button, which is also its path: a write's fields, and the message for its result.
@@ -45,20 +66,25 @@ const actions = {
 customerInput.value = session.customer;
 customerInput.addEventListener("change", () => {
   saveSession({ customer: customerInput.value.trim() });
-  loadOrders();
+  resetCustomer();
 });
 for (const [action, [getFields]] of Object.entries(actions)) {
   getElement(action).addEventListener("click", (event) => {
     const isDoubleClick = event.detail > 1;
     if (isDoubleClick) return;
     if (!session.customer) return showMessage("Enter your name first.");
-    runWrite({ action, body: { ...getFields(), customer: session.customer, request_id: crypto.randomUUID() } });
+    const body = { ...getFields(), customer: session.customer, request_id: crypto.randomUUID() };
+    runWrite({ action, body, eventId: eventInfo.event_id });
   });
 }
 createSeatButtons();
-watchSeatMap(applyUpdate, () => setText("connection", "Reconnecting"));
+watchSeatMap(applyUpdate, () => {
+  isLive = false;
+  setText("connection", "Reconnecting");
+  renderPage();
+});
 setInterval(renderPage, 250);
-loadOrders();
+resetCustomer();
 if (session.write) runWrite(session.write);
 
 /** @param {Write} write */
@@ -68,18 +94,31 @@ async function runWrite(write) {
   renderPage();
   try {
     const onRetry = () => showMessage("The box office is not answering. Retrying; nothing will be bought twice.");
-    const result = await requestJson(`/api/${write.action}`, write.body, onRetry);
-    if (result.hold_id) session.hold = result;
-    if (["release", "checkout"].includes(write.action)) session.hold = null;
-    showMessage(actions[write.action][1](result));
+    const result = await requestJson(`/api/${write.action}`, write, onRetry);
+    const holdId = result.hold_id ?? write.body.hold_id;
+    let message = actions[write.action][1](result);
+    watchedHold = undefined;
+    if (["release", "checkout"].includes(write.action)) {
+      holds = holds.filter((hold) => hold.hold_id !== holdId);
+    } else if (holdId) {
+      // A retry gets the result of the first attempt, and that hold may have ended since.
+      holds = (await fetchCustomerList("holds")) ?? [];
+      watchedHold = holds.find((hold) => hold.hold_id === holdId);
+      if (!watchedHold) message = HOLD_END_MESSAGE;
+    }
+    showMessage(message);
   } catch (error) {
-    showMessage(/** @type {Error} */ (error).message);
+    const { cause, message } = /** @type {Error} */ (error);
+    // The reloaded page repeats the write, and shows this message beside the new event.
+    if (cause === "event_changed" && write.eventId === eventInfo.event_id) return location.reload();
+    watchedHold = undefined;
+    showMessage(message);
   }
   if (write.action.startsWith("hold")) selectedSeats.clear();
-  hadHold = false;
   saveSession({ write: null });
+  holdsQuery.restart();
+  ordersQuery.refresh();
   renderPage();
-  loadOrders();
 }
 
 /**
@@ -87,12 +126,18 @@ async function runWrite(write) {
  * @param {boolean} isSnapshot
  */
 function applyUpdate(update, isSnapshot) {
+  if (isSnapshot && update.event_id !== eventInfo.event_id) return location.reload();
   if (isSnapshot) takenSeats.clear();
   for (const [name, seat] of Object.entries(update.seats)) {
     if (seat) takenSeats.set(name, { ...seat, deadline: Date.now() + (seat.expires_in_ms ?? Infinity) });
     else takenSeats.delete(name);
   }
   soldCount = update.general_admission_sold_count ?? soldCount;
+  hasSnapshot = isLive = true;
+  // Another tab with the same name may have caused the change.
+  const seats = Object.values(update.seats);
+  if (isSnapshot || seats.length > 0) holdsQuery.refresh();
+  if ("general_admission_sold_count" in update || seats.some((seat) => seat?.state === "sold")) ordersQuery.refresh();
   setText("connection", "Live");
   renderPage();
 }
@@ -104,41 +149,70 @@ function announceChanges() {
     selectedSeats.clear();
     showMessage(`Someone else took ${lostSeats.join(", ")}. Choose your seats again.`);
   }
-  const hasHold = listOwnSeats().length > 0;
-  if (hadHold && !hasHold) showMessage("The hold has ended.");
-  hadHold = hasHold;
+  if (watchedHold && hasEnded(watchedHold)) {
+    showMessage(HOLD_END_MESSAGE);
+    [endedHold, watchedHold] = [watchedHold, undefined];
+  }
+  watchedHold ??= findActiveHold();
+  // Another tab may have extended the hold during a disconnection, or bought its seats.
+  if (endedHold && endedHold.hold_id === watchedHold?.hold_id) showMessage("");
+  const order = orders?.find((order) => order.seats.some((seat) => endedHold?.seats.includes(seat)));
+  if (order) showMessage(`Bought ${describeOrder(order)}.`);
 }
 
 function renderPage() {
   if (!session.write) announceChanges();
-  const ownSeats = listOwnSeats();
+  const ownSeats = listLiveSeats(findActiveHold());
   const hasHold = ownSeats.length > 0;
   for (const [seat, button] of seatButtons) {
     const freeState = selectedSeats.has(seat) ? "selected" : "free";
-    const state = ownSeats.includes(seat) ? "own" : (takenSeats.get(seat)?.state ?? freeState);
+    const publicState = isLive ? (takenSeats.get(seat)?.state ?? freeState) : "unknown";
+    const state = ownSeats.includes(seat) ? "own" : publicState;
     button.dataset.state = state;
     button.title = `${seat}: ${state}`;
     button.disabled = hasHold || state !== freeState;
   }
-  getElement("controls").toggleAttribute("disabled", session.write !== null);
-  getElement("hold").toggleAttribute("disabled", hasHold || selectedSeats.size === 0);
-  for (const id of ["customer", "hold-best"]) getElement(id).toggleAttribute("disabled", hasHold);
+  getElement("controls").toggleAttribute("disabled", !hasSnapshot || session.write !== null);
+  getElement("hold").toggleAttribute("disabled", hasHold || !isLive || selectedSeats.size === 0);
+  getElement("hold-best").toggleAttribute("disabled", hasHold || !isLive);
+  customerInput.toggleAttribute("disabled", hasHold);
   for (const id of ["extend", "release", "checkout"]) getElement(id).toggleAttribute("disabled", !hasHold);
   const seconds = Math.ceil(((takenSeats.get(ownSeats[0])?.deadline ?? 0) - Date.now()) / 1000);
   const time = `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
   setText("countdown", hasHold ? `Your hold ends in ${time}` : "");
-  setText("remaining", `${eventInfo.general_admission_capacity - soldCount} remaining`);
+  setText("remaining", isLive ? `${eventInfo.general_admission_capacity - soldCount} remaining` : "");
 }
 
-/** A hold ends at its deadline, even if the stream is disconnected. */
-function listOwnSeats() {
-  return [...takenSeats]
-    .filter(([, seat]) => seat.hold_digest === session.hold?.hold_digest && seat.deadline > Date.now())
-    .map(([name]) => name);
+/**
+ * A hold ends at its deadline, even if the stream is disconnected.
+ * @param {Hold | undefined} hold
+ */
+function listLiveSeats(hold) {
+  return listMappedSeats(hold).filter((name) => (takenSeats.get(name)?.deadline ?? 0) > Date.now());
+}
+
+/** @param {Hold | undefined} hold */
+function listMappedSeats(hold) {
+  return hold?.seats.filter((name) => takenSeats.get(name)?.hold_digest === hold.hold_digest) ?? [];
+}
+
+/**
+ * A hold that is not in the seat map may be newer than the map, so only the server's list shows its end.
+ * @param {Hold} hold
+ */
+function hasEnded(hold) {
+  const isOverdue = listMappedSeats(hold).length > 0 && listLiveSeats(hold).length === 0;
+  return isOverdue || !holds.some(({ hold_id }) => hold_id === hold.hold_id);
+}
+
+/** The hold that the buttons apply to. Any other hold of the customer follows it. */
+function findActiveHold() {
+  return holds.find((hold) => listLiveSeats(hold).length > 0);
 }
 
 function getHoldFields() {
-  return { hold_id: session.hold?.hold_id, seats: session.hold?.seats };
+  const hold = findActiveHold();
+  return { hold_id: hold?.hold_id, seats: hold?.seats };
 }
 
 function createSeatButtons() {
@@ -156,17 +230,43 @@ function createSeatButtons() {
   }
 }
 
-async function loadOrders() {
-  const [{ customer }, requestNumber] = [session, ++ordersRequestCount];
-  const path = `/api/orders?${new URLSearchParams({ customer })}`;
-  /** @type {Order[] | undefined} */
-  const orders = customer ? await requestJson(path, undefined).catch((error) => showMessage(error.message)) : [];
-  if (requestNumber !== ordersRequestCount) return;
-  setText("orders-heading", customer ? `Orders of ${customer}` : "Orders");
+/** Removes what the page shows of the previous name. */
+function resetCustomer() {
+  watchedHold = endedHold = undefined;
+  applyHolds([]);
+  applyOrders(null);
+  holdsQuery.restart();
+  ordersQuery.restart();
+}
+
+/**
+ * Returns `null` if the server refuses the name.
+ * @param {"holds" | "orders"} name
+ */
+async function fetchCustomerList(name) {
+  const { customer } = session;
+  if (!customer) return [];
+  return requestJson(`/api/${name}?${new URLSearchParams({ customer })}`).catch((error) => {
+    if (customer === session.customer) showMessage(error.message);
+    return null;
+  });
+}
+
+/** @param {Hold[] | null} result */
+function applyHolds(result) {
+  holds = result ?? [];
+  renderPage();
+}
+
+/** @param {Order[] | null} result */
+function applyOrders(result) {
+  orders = result;
+  setText("orders-heading", session.customer ? `Orders of ${session.customer}${orders ? "" : " (loading)"}` : "Orders");
   const items = orders?.map((order) =>
     Object.assign(document.createElement("li"), { textContent: describeOrder(order) }),
   );
   getElement("orders").replaceChildren(...(items ?? []));
+  renderPage();
 }
 
 /** @param {Order} order */
@@ -181,6 +281,7 @@ function saveSession(changes) {
 
 /** @param {string} message */
 function showMessage(message) {
+  endedHold = undefined;
   setText("message", message);
 }
 

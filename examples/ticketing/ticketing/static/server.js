@@ -7,24 +7,59 @@ const SILENCE_TIMEOUT_MS = 5000;
 
 /**
  * Repeats the request until the server decides it, so a write's `body` must have a request_id.
+ * The `cause` of an error is the server's reason.
  * @param {string} path
- * @param {object | undefined} body
+ * @param {{body: object, eventId: string}} [write]
  * @param {() => void} [onRetry]
  */
-export async function requestJson(path, body, onRetry) {
-  const options = body && {
+export async function requestJson(path, write, onRetry) {
+  const options = write && {
     method: "POST",
-    headers: { "Content-Type": "application/json" },
-    body: JSON.stringify(body),
+    headers: { "Content-Type": "application/json", "Event-Id": encodeURIComponent(write.eventId) },
+    body: JSON.stringify(write.body),
   };
   for (;;) {
     const signal = AbortSignal.timeout(ATTEMPT_TIMEOUT_MS);
     const response = await fetch(path, { ...options, signal }).catch(() => null);
     const result = response && response.status < 500 ? await response.json().catch(() => null) : null;
     if (result && response?.ok) return result;
-    if (result) throw new Error(result.message);
+    if (result) throw new Error(result.message, { cause: result.reason });
     onRetry?.();
     await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+  }
+}
+
+/** A query that is repeated on demand, with one request at a time. */
+export class Query {
+  #isRunning = false;
+  #isDue = false;
+  #isObsolete = false;
+
+  /**
+   * @param {() => Promise<any>} fetchResult
+   * @param {(result: any) => void} onResult
+   */
+  constructor(fetchResult, onResult) {
+    this.fetchResult = fetchResult;
+    this.onResult = onResult;
+  }
+
+  async refresh() {
+    this.#isDue = true;
+    if (this.#isRunning) return;
+    this.#isRunning = true;
+    while (this.#isDue) {
+      this.#isDue = this.#isObsolete = false;
+      const result = await this.fetchResult();
+      if (!this.#isObsolete) this.onResult(result);
+    }
+    this.#isRunning = false;
+  }
+
+  /** As `refresh`, and discards the result of the running request. */
+  restart() {
+    this.#isObsolete = true;
+    this.refresh();
   }
 }
 
