@@ -3,9 +3,10 @@
 use std::pin::pin;
 
 use futures::TryStreamExt;
+use slotdb_format::codec::get_format_version;
 use slotdb_format::ids::{CheckpointNumber, SlotNumber};
 use slotdb_format::log::{Floor, LogPoint};
-use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
 use slotdb_lsm::table::TABLE_DIRECTORY;
 
 use crate::archive::ARCHIVE_DIRECTORY;
@@ -82,11 +83,29 @@ async fn has_published_floor(bucket: &impl CheckpointBucket) -> Result<bool, Sto
 }
 
 /// The floor, and the condition under which it may be replaced.
+///
+/// The marker of a copy can land in a new database that has no floor yet, and then counts as no floor. A copy of
+/// format 3 or later writes no slot, and no node starts on its marker, so a slot beside the marker shows that case.
 pub async fn read_floor(bucket: &impl CheckpointBucket) -> Result<(Floor, PutCondition), StorageError> {
     let path = ObjectName::Floor.to_string();
-    let Some(object) = bucket.get_object(&path).await? else { return Ok((Floor::default(), PutCondition::CreateOnly)) };
-    let floor = Floor::decode(&object.bytes).map_err(|source| StorageError::Damaged { path, source })?;
-    Ok((floor, PutCondition::IfMatch(object.version)))
+    let mut marker_version = None;
+    loop {
+        let Some(StoredObject { bytes, version, .. }) = bucket.get_object(&path).await? else {
+            return Ok((Floor::default(), PutCondition::CreateOnly));
+        };
+        if marker_version.as_ref() == Some(&version) {
+            return Ok((Floor::default(), PutCondition::IfMatch(version)));
+        }
+        let floor = Floor::decode(&bytes).map_err(|source| StorageError::Damaged { path: path.clone(), source })?;
+        let is_in_database = floor.checkpoint_number == INCOMPLETE_COPY
+            && get_format_version(&bytes).is_ok_and(|format_version| format_version >= 3)
+            && bucket.get_object(&ObjectName::Slot(SlotNumber(0)).to_string()).await?.is_some();
+        if !is_in_database {
+            return Ok((floor, PutCondition::IfMatch(version)));
+        }
+        // The copy may have been published, and a node may have started on it, between the two reads.
+        marker_version = Some(version);
+    }
 }
 
 pub(crate) async fn read_record(

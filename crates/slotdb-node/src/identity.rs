@@ -63,14 +63,18 @@ impl Identity {
 /// Fails if `bucket` holds a backup or an unfinished copy.
 pub async fn refuse_backup(bucket: &Bucket) -> Result<(), NodeError> {
     let client = ObjectClient::new(bucket.get_object_store());
-    if classify_prefix(&client).await.map_err(|error| NodeError::from_bucket(bucket, &error))? == PrefixKind::Backup {
-        let url = bucket.get_url();
-        return Err(NodeError::InvalidOptions(format!(
-            "{url} holds a backup, which a node would change; run `slotdb restore --bucket {url} --to NEW_URL`, and \
-             start the node on NEW_URL"
-        )));
-    }
-    Ok(())
+    let contents = match classify_prefix(&client).await.map_err(|error| NodeError::from_bucket(bucket, &error))? {
+        PrefixKind::Database => return Ok(()),
+        PrefixKind::Backup => "a backup, which a node would change",
+        PrefixKind::EarlierCopy => {
+            "a backup of format 1 or 2, or a restore of such a release on which no node has run; they have the same \
+             objects, and a node would change a backup"
+        }
+    };
+    let url = bucket.get_url();
+    Err(NodeError::InvalidOptions(format!(
+        "{url} holds {contents}; run `slotdb restore --bucket {url} --to NEW_URL`, and start the node on NEW_URL"
+    )))
 }
 
 /// Returns the id of the database to serve. `stored_id` is `None` for an empty prefix, where a database is

@@ -45,7 +45,7 @@ pub(super) async fn confirm_seal(confirmation: &ConfirmationArgs, source: &Sourc
     ensure!(!source.is_regional_only, "a seal must keep every acknowledged write, so it cannot use --regional-only");
     let url = &source.args.bucket;
     ensure!(
-        classify_prefix(&source.client).await? != PrefixKind::Backup,
+        classify_prefix(&source.client).await? == PrefixKind::Database,
         "{url} holds a backup, which accepts no writes; to retire the database that it was taken from, run \
          `slotdb seal --bucket LIVE_URL --successor NEW_URL`"
     );

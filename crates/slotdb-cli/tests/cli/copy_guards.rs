@@ -92,7 +92,7 @@ fn a_backup_and_a_database_of_an_earlier_format_are_not_sealed() {
 fn a_node_refuses_a_backup_of_an_earlier_format() {
     let (store, directory) = (Store::start(), get_fixture_directory(1).with_file_name("format-1-upgrade/backup"));
     store.upload_directory(&directory, &directory);
-    assert_node_refused(&store, "holds a backup");
+    assert_node_refused(&store, "holds a backup of format 1 or 2, or a restore of such a release");
 }
 
 #[test]

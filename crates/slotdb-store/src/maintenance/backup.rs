@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use slotdb_checkpoint::{
-    ARCHIVE_DIRECTORY, Archive, ArchiveConfig, ArchiveName, ArchiveWriter, CheckpointBucket, REPLAY_STEP_BYTES,
-    RetainedHistory, StorageError, read_newest, require_floor,
+    Archive, ArchiveConfig, ArchiveName, ArchiveWriter, CheckpointBucket, REPLAY_STEP_BYTES, RetainedHistory,
+    StorageError, read_newest, require_floor,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogPoint;
@@ -38,20 +38,21 @@ pub async fn back_up_database(
     destination.put_object(BACKUP_MARKER_PATH, Bytes::new(), PutCondition::Overwrite).await?;
     copy.copy_inbox().await?;
 
+    // The tables of a failed attempt stay, so a purge that ends during the run does not count as finished.
+    let purge = newest.history.purge;
     // Another attempt starts from another checkpoint and copies only the tables that have changed.
     let (record, unconfirmed_after) = retry_with_older_checkpoints(source, |newest, choice| async move {
         let mut record = choice.read_checkpoint(source, &newest, history_start).await?;
-        copy.retain_objects(|path| !path.starts_with(ARCHIVE_DIRECTORY)).await?;
-        let (mut archive, purge) = (Archive::default(), newest.history.purge);
+        copy.retain_archive_objects(|_| false).await?;
+        let mut archive = Archive::default();
         let mut scanner = create_scanner(source, newest, record.cursor.head, UncopiedBatches::Include);
         let replaced_names = copy_log(&mut scanner, &mut archive, copy).await?;
-        copy.retain_objects(|path| replaced_names.iter().all(|name| name.to_string() != path)).await?;
+        copy.retain_archive_objects(|path| replaced_names.iter().all(|name| name.to_string() != path)).await?;
         copy.copy_tables(&record).await?;
         record.history = RetainedHistory { archive, purge, ..RetainedHistory::default() };
         Ok((record, scanner.get_unconfirmed_after()))
     })
     .await?;
-    copy.retain_tables(&record).await?;
     Ok(CopySummary { unconfirmed_after, ..copy.finish(record).await? })
 }
 

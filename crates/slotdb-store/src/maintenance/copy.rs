@@ -7,7 +7,8 @@
 //! - A run owns its destination while the floor has the version that the run started with. It publishes by `If-Match`
 //!   on that version, after it has read the whole copy back.
 //! - Any write of a run may land after the prefix was deleted and written again. It then fails its condition, repeats
-//!   an object of the source, or has a random name, and it deletes nothing that a later run can copy.
+//!   an object of the source, or has a random name. A run deletes no table, since any copy of the source can have
+//!   the same one.
 
 use std::collections::HashSet;
 use std::future::ready;
@@ -18,15 +19,15 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use slotdb_checkpoint::{
-    CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, RetainedHistory, RetainedTables, StorageError,
-    TABLE_DIRECTORY, TableName, publish_own_record, read_floor,
+    ARCHIVE_DIRECTORY, CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, RetainedHistory, StorageError, TableName,
+    publish_own_record, read_floor,
 };
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{DatabaseId, Position, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor};
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::lease::encode_lease_without_holder;
-use slotdb_history::{read_recorded_slot, retry_if_collected};
+use slotdb_history::read_recorded_slot;
 
 use super::destination::{DATABASE_PATH, create_object};
 use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, list_inbox, read_inbox, reserve_names};
@@ -90,7 +91,8 @@ impl<'a> DatabaseCopy<'a> {
         if marker.bytes != floor.encode() {
             return Err(refuse(&path));
         }
-        // A node creates this object before it reads the floor, so it or this run sees the other.
+        // A node creates this object before it reads the floor, so it or this run sees the other. The marker
+        // stays, since a DELETE could remove that node's floor; `read_floor` ignores it once the node has a log.
         if destination.get_object(DATABASE_PATH).await?.is_some() {
             return Err(refuse(DATABASE_PATH));
         }
@@ -166,26 +168,10 @@ impl<'a> DatabaseCopy<'a> {
         (self.on_progress)(*copied_bytes);
     }
 
-    /// Deletes the copied tables that neither `record` nor any later copy of the source needs.
-    pub async fn retain_tables(&self, record: &CheckpointRecord) -> Result<(), StorageError> {
-        let mut tables: HashSet<String> = record.engine.tables.iter().map(ToString::to_string).collect();
-        let is_needed =
-            |path: &str, tables: &HashSet<String>| !path.starts_with(TABLE_DIRECTORY) || tables.contains(path);
-        if self.copied_paths.lock().iter().all(|path| is_needed(path, &tables)) {
-            return Ok(());
-        }
-        let list_tables = async |newest| RetainedTables::default().list_tables(self.source, &newest).await;
-        // Damage in the source's other checkpoints leaves unused tables in the copy, and does not fail it.
-        let Ok(source_tables) = retry_if_collected(self.source, list_tables).await else { return Ok(()) };
-        tables.extend(source_tables.keys().map(ToString::to_string));
-        // Any later run in this prefix starts after the source has given up the other tables.
-        self.require_ownership().await?;
-        self.retain_objects(|path| is_needed(path, &tables)).await
-    }
-
-    /// Deletes the copied objects that `is_needed` rejects.
-    pub async fn retain_objects(&self, is_needed: impl Fn(&str) -> bool) -> Result<(), StorageError> {
-        let paths: Vec<String> = self.copied_paths.lock().extract_if(|path| !is_needed(path)).collect();
+    /// Deletes the archive objects of this run that `is_needed` rejects. No other run uses their names.
+    pub async fn retain_archive_objects(&self, is_needed: impl Fn(&str) -> bool) -> Result<(), StorageError> {
+        let is_unused = |path: &String| path.starts_with(ARCHIVE_DIRECTORY) && !is_needed(path);
+        let paths: Vec<String> = self.copied_paths.lock().extract_if(is_unused).collect();
         self.destination.delete_objects(paths).await
     }
 

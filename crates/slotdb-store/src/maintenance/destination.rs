@@ -53,6 +53,9 @@ pub enum PrefixKind {
     /// Or nothing yet.
     Database,
     Backup,
+    /// Written by `backup` of format 1 or 2, or by `restore` without a position, which wrote the same objects. No node
+    /// has run on it.
+    EarlierCopy,
 }
 
 /// Also recognizes a backup without the marker. Fails with [`StorageError::IncompleteCopy`] for an unfinished restore,
@@ -71,11 +74,14 @@ pub async fn classify_prefix(client: &ObjectClient) -> Result<PrefixKind, Storag
         Some(_) => return Ok(PrefixKind::Database),
     };
     require_finished_copy(client).await?;
+    if resume_slot > SlotNumber(0) {
+        return Ok(PrefixKind::EarlierCopy);
+    }
     let record = read_newest(client).await?.record;
-    // The log of a restore is empty. A backup of format 1 or 2 has slots, and a later one an archive instead.
+    // The log of a restore is empty, and that of a backup is in its archive.
     let is_archive_ahead =
         record.history.archive.get_end().is_some_and(|end| end.position > record.cursor.head.position);
-    Ok(if resume_slot > SlotNumber(0) || is_archive_ahead { PrefixKind::Backup } else { PrefixKind::Database })
+    Ok(if is_archive_ahead { PrefixKind::Backup } else { PrefixKind::Database })
 }
 
 /// A node creates the object `database` before any floor. Earlier releases published a copy's floor first, and created

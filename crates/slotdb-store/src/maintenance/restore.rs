@@ -81,7 +81,6 @@ async fn finish_restore(
     mut record: CheckpointRecord,
     unconfirmed_after: Option<Position>,
 ) -> Result<CopySummary, StorageError> {
-    copy.retain_tables(&record).await?;
     let source_position = record.cursor.head.position;
     record.cursor.head.position = draw_start_position(source_position);
     // The source's erasure may be unfinished, and must continue even if the new database gets no write.

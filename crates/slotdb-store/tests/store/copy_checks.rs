@@ -5,7 +5,10 @@ use std::sync::Arc;
 use futures::FutureExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
-use slotdb_checkpoint::{Retention, read_newest};
+use slotdb_checkpoint::{Collector, INCOMPLETE_COPY, Newest, Retention, publish_record, read_newest};
+use slotdb_emulator::{Emulator, EmulatorConfig};
+use slotdb_format::ids::Position;
+use slotdb_format::log::Floor;
 use slotdb_format::model::Operation;
 use slotdb_format::time::Timestamp;
 use slotdb_history::retry_if_collected;
@@ -16,7 +19,9 @@ use slotdb_store::maintenance::{
 use slotdb_store::{ObjectClient, StorageError, recover_state};
 
 use crate::database::{RETENTION, TestDatabase, create_checkpointer, list_paths, recover_rows};
+use crate::interrupting_store::InterruptingStore;
 use crate::interruptions::write_insert;
+use crate::proxy::{Failure, Proxy, open_bucket};
 
 fn create_destination() -> (Arc<dyn ObjectStore>, ObjectClient) {
     let store: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
@@ -34,6 +39,20 @@ async fn create_source() -> (TestDatabase, [String; 3]) {
     let slot_path = list_paths(&database.store, "log").await.pop().unwrap();
     let inbox_path = write_insert(&database.store, 1).await;
     (database, [table_path, slot_path, inbox_path])
+}
+
+/// Returns the position before which the history is gone.
+async fn purge_history(database: &mut TestDatabase) -> Position {
+    let position = database.cursor.head.position;
+    database.commit_operation(Operation::Purge { position: Some(position) }).await;
+    // The leader deletes an inbox object after its fold, and a purge waits for that.
+    for path in list_paths(&database.store, "inbox").await {
+        database.store.delete(&path.into()).await.unwrap();
+    }
+    while read_newest(&database.client).await.unwrap().record.history.purge.finished_position < position {
+        database.run_rounds(1).await;
+    }
+    position
 }
 
 #[tokio::test]
@@ -85,6 +104,52 @@ async fn a_cut_over_ignores_probe_objects_and_foreign_objects() {
     database.assert_recoverable().await;
 }
 
+/// A DELETE could land in a later copy of the same tables, and its refusal would fail a cut-over after the seal.
+#[tokio::test]
+async fn a_cut_over_leaves_unused_tables_to_the_collection_of_the_new_database() {
+    let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
+    let proxy = Proxy::start(&emulator, |_, request| {
+        matches!(&*request.method, "DELETE" | "POST").then_some(Failure::Status(403))
+    })
+    .await;
+    let destination = ObjectClient::from_bucket(&proxy.open_bucket("next"));
+    let (mut database, [table_path, ..]) = create_source().await;
+    let source = database.client.clone();
+    let purge_source = async || {
+        purge_history(&mut database).await;
+        Ok::<_, StorageError>(())
+    };
+    cut_over_database(&source, &destination, purge_source, &drop).await.unwrap();
+    assert!(!list_paths(&database.store, "tables").await.contains(&table_path));
+
+    let store = open_bucket(&emulator.get_endpoint(), "next").get_object_store();
+    assert!(list_paths(&store, "tables").await.contains(&table_path));
+    let client = ObjectClient::new(store.clone());
+    let Newest { record, floor_condition } = read_newest(&client).await.unwrap();
+    let publication = publish_record(&client, record, floor_condition).await.unwrap().unwrap();
+    Collector::default().collect_garbage(&client, &publication).await.unwrap();
+    assert!(!list_paths(&store, "tables").await.contains(&table_path));
+    assert_eq!(Some(&recover_rows(&store).await.1), database.history.last());
+}
+
+/// Its unused tables may hold the purged values.
+#[tokio::test]
+async fn a_backup_during_which_the_source_was_purged_is_not_extended() {
+    let ((mut database, [table_path, ..]), (store, backup)) = (create_source().await, create_destination());
+    // The first write is the marker.
+    let held_store = InterruptingStore::new(store.clone(), 0);
+    let (source, destination) = (database.client.clone(), ObjectClient::new(Arc::new(held_store.clone())));
+    let purge_source = async {
+        held_store.wait_for_held_write().await;
+        purge_history(&mut database).await;
+        held_store.release_writes().await;
+    };
+    futures::join!(back_up_database(&source, &destination, None, &drop), purge_source).0.unwrap();
+    assert!(!list_paths(&database.store, "tables").await.contains(&table_path));
+    let error = extend_backup(&source, &backup, &drop).await.unwrap_err();
+    assert!(error.to_string().contains("may hold values that the purge"), "{error}");
+}
+
 #[tokio::test]
 async fn an_increment_fails_unless_the_backup_can_be_restored() {
     let ((mut database, _), (store, backup)) = (create_source().await, create_destination());
@@ -119,6 +184,19 @@ async fn a_copy_with_a_floor_and_no_id_is_unfinished() {
     }
     assert_eq!(extend_backup(&database.client, &backup, &drop).await, Err(StorageError::IncompleteCopy));
     assert_eq!(classify_prefix(&restored).await, Err(StorageError::IncompleteCopy));
+}
+
+/// Such a copy has slots, and a node that has refused it has created an id.
+#[tokio::test]
+async fn an_unfinished_backup_of_format_2_is_not_a_new_database() {
+    let database = TestDatabase::create().await;
+    let mut marker = Floor { checkpoint_number: INCOMPLETE_COPY, ..Floor::default() }.encode().to_vec();
+    marker[4] = 2;
+    marker.truncate(marker.len() - 8);
+    marker.extend(xxhash_rust::xxh3::xxh3_64(&marker).to_le_bytes());
+    database.store.put(&"floor".into(), marker.into()).await.unwrap();
+    database.store.put(&"database".into(), "id".into()).await.unwrap();
+    assert_eq!(classify_prefix(&database.client).await, Err(StorageError::IncompleteCopy));
 }
 
 #[tokio::test]
@@ -205,11 +283,7 @@ async fn a_restore_from_the_base_of_a_purge_has_finished_that_purge() {
     let retention = Retention { default_ms: 1_000_000, ..RETENTION };
     database.checkpointer = create_checkpointer(&database.client, Default::default(), retention);
     database.run_rounds(2).await;
-    let position = database.cursor.head.position;
-    database.commit_operation(Operation::Purge { position: Some(position) }).await;
-    while read_newest(&database.client).await.unwrap().record.history.purge.finished_position < position {
-        database.run_rounds(1).await;
-    }
+    let position = purge_history(&mut database).await;
     let ((_, restored), (_, backup)) = (create_destination(), create_destination());
     restore_database(&database.client, &restored, Some(LogPoint::Position(position)), &drop).await.unwrap();
     back_up_database(&restored, &backup, None, &drop).await.unwrap();

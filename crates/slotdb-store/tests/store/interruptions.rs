@@ -14,7 +14,8 @@ use slotdb_format::model::{Insert, Intent, Operation, Submission};
 use slotdb_format::store::{InboxName, ObjectName};
 use slotdb_format::stored::inbox::decode_inbox_object;
 use slotdb_store::maintenance::{
-    LogPoint, back_up_database, cut_over_database, extend_backup, restore_database, verify_database,
+    LogPoint, PrefixKind, back_up_database, classify_prefix, cut_over_database, extend_backup, restore_database,
+    verify_database,
 };
 use slotdb_store::{ObjectClient, StorageError, check_sealable, recover_state, seal_database};
 
@@ -183,6 +184,27 @@ async fn an_interrupted_cut_over_changes_nothing_for_its_rerun() {
     let cut_over =
         async |destination: &ObjectClient| cut_over_database(&database.client, destination, seal_source, &drop).await;
     interrupt_each_write(cut_over, cut_over, read_contents(&database.store).await).await;
+}
+
+#[tokio::test]
+async fn the_late_marker_of_a_copy_changes_nothing_for_a_new_database() {
+    let source = create_source().await;
+    for interruption in [Interruption::Pause, Interruption::Delay] {
+        let store: Store = Arc::new(InMemory::new());
+        let restore = async |client: &ObjectClient| restore_database(&source.client, client, None, &drop).await;
+        let copy = InterruptedRun::start(&store, 0, interruption, restore).await.unwrap();
+        store.put(&"database".into(), "id".into()).await.unwrap();
+        let mut database = TestDatabase::create_in(store.clone()).await;
+        database.write_batches(2).await;
+        assert!(copy.resume_run().await.is_none_or(|result| result.is_err()));
+        assert_eq!(list_paths(&store, "").await.iter().filter(|path| *path == "floor").count(), 1);
+
+        assert_eq!(classify_prefix(&database.client).await, Ok(PrefixKind::Database));
+        database.assert_recoverable().await;
+        database.run_rounds(1).await;
+        assert_eq!(read_newest(&database.client).await.unwrap().record.cursor.head, database.cursor.head);
+        database.assert_recoverable().await;
+    }
 }
 
 #[tokio::test]

@@ -4,16 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 use slotdb_checkpoint::{get_checkpoint_path, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind};
-use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{CheckpointNumber, IntentId, Position, Sequence};
 use slotdb_format::log::{DatabaseSeal, Slot};
-use slotdb_format::model::Submission;
 use slotdb_format::store::ObjectName;
 use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_format::time::Timestamp;
@@ -24,13 +23,19 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::database::{TestDatabase, WRITER_ID, list_paths, recover_restored_rows, recover_rows};
+use crate::interruptions::write_insert;
 use crate::proxy::{Failure, Proxy, open_bucket};
-
-const INBOX_PATH: &str = "inbox/00000000000000000000000000000001-000000000001";
 
 fn create_destination() -> (Arc<dyn ObjectStore>, ObjectClient) {
     let store: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
     (store.clone(), ObjectClient::new(store))
+}
+
+/// The path and the contents of the only inbox object.
+async fn read_inbox_object(store: &Arc<dyn ObjectStore>) -> (String, Bytes) {
+    let [path] = list_paths(store, "inbox").await.try_into().unwrap();
+    let bytes = store.get(&path.as_str().into()).await.unwrap().bytes().await.unwrap();
+    (path, bytes)
 }
 
 async fn is_applied(store: &Arc<dyn ObjectStore>, sequence: u64) -> bool {
@@ -50,15 +55,14 @@ async fn a_backup_restores_to_every_position_that_it_covers() {
         database.run_rounds(round_count).await;
         database.write_fence().await;
         database.write_batches(2).await;
-        let inbox_object = encode_object(ObjectKind::Inbox, &Vec::<Submission>::new());
-        database.store.put(&INBOX_PATH.into(), inbox_object.into()).await.unwrap();
+        write_insert(&database.store, 1).await;
         let oldest_position = read_newest(&database.client).await.unwrap().record.get_oldest_head().position;
 
         let (backup_store, backup) = create_destination();
         let history_start = Some(LogPoint::Position(oldest_position));
         let summary = back_up_database(&database.client, &backup, history_start, &drop).await.unwrap();
         assert_eq!((summary.first_position, summary.last_position), (oldest_position, database.cursor.head.position));
-        assert_eq!(list_paths(&backup_store, "inbox").await, [INBOX_PATH]);
+        assert_eq!(read_inbox_object(&backup_store).await, read_inbox_object(&database.store).await);
         assert_eq!(recover_rows(&backup_store).await, recover_rows(&database.store).await);
 
         for position in oldest_position.0.max(1)..=summary.last_position.0 {
@@ -88,8 +92,7 @@ async fn a_restore_of_the_end_has_the_inbox_and_shares_no_later_position() {
     let mut database = TestDatabase::create().await;
     database.run_rounds(2).await;
     database.write_batches(2).await;
-    let inbox_object = encode_object(ObjectKind::Inbox, &Vec::<Submission>::new());
-    database.store.put(&INBOX_PATH.into(), inbox_object.into()).await.unwrap();
+    write_insert(&database.store, 1).await;
     let (mut source, mut source_position) = (database.client.clone(), database.cursor.head.position);
     for _ in 0..3 {
         let (store, destination) = create_destination();
@@ -98,7 +101,7 @@ async fn a_restore_of_the_end_has_the_inbox_and_shares_no_later_position() {
             recover_restored_rows(&store, summary).await,
             (source_position, database.history.last().unwrap().clone())
         );
-        assert_eq!(list_paths(&store, "inbox").await, [INBOX_PATH]);
+        assert_eq!(read_inbox_object(&store).await, read_inbox_object(&database.store).await);
         assert!((source_position.0 + (1 << 39)..1 << 53).contains(&summary.first_position.0), "{summary:?}");
         let sibling = restore_database(&source, &create_destination().1, None, &drop).await.unwrap();
         assert_ne!(sibling.first_position, summary.first_position);
