@@ -33,3 +33,15 @@ install_npm_tool() {
   fi
   PATH="$prefix/node_modules/.bin:$PATH"
 }
+
+# Prints the path of the binary of an earlier commit. All of them share their compiled dependencies. build_release COMMIT
+build_release() {
+  local directory="$target_directory/releases/$1"
+  if [ ! -e "$directory/slotdb" ]; then
+    mkdir -p "$directory"
+    git archive "$1" | tar -x --touch -C "$directory"
+    CARGO_TARGET_DIR="$target_directory/releases/target" cargo build --locked --quiet --manifest-path "$directory/Cargo.toml" &&
+      cp "$target_directory/releases/target/debug/slotdb" "$directory/slotdb" || return
+  fi
+  echo "$directory/slotdb"
+}
