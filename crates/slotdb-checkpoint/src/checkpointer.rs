@@ -28,6 +28,8 @@ const MAX_COLLECTION_DELAY_MS: u64 = 240_000;
 const MIN_IDLE_INTERVAL_MS: u64 = 5000;
 /// Bounds a checkpoint's size while collection fails. An object that is forgotten is deleted when it expires.
 const MAX_REPLACED_OBJECTS: usize = 4096;
+/// Bounds the memory of one attempt, and the uploads that its failure discards. They take 40 s at 100 Mbit/s.
+const MAX_LAYER_BYTES: usize = 256 << 20;
 
 /// Dropping it cancels its compactions and its part of a purge.
 pub struct Checkpointer {
@@ -36,6 +38,8 @@ pub struct Checkpointer {
     pub collected: CollectionProgress,
     /// The next checkpoint archives it, unless another has done so.
     pub slot_step: Option<SlotStep>,
+    /// A checkpoint takes the oldest layers that fit this size, and at least one.
+    pub max_layer_bytes: usize,
     archive_writer: ArchiveWriter,
     retention: Retention,
     base_job: Option<BaseJob>,
@@ -56,6 +60,7 @@ impl Checkpointer {
             engine,
             collected: Default::default(),
             slot_step: None,
+            max_layer_bytes: MAX_LAYER_BYTES,
             archive_writer,
             retention,
             base_job: None,
@@ -63,7 +68,7 @@ impl Checkpointer {
         }
     }
 
-    /// Publishes a checkpoint of those `layers` that the newest checkpoint lacks. Returns `None` if it
+    /// Publishes a checkpoint of the oldest `layers` that the newest checkpoint lacks. Returns `None` if it
     /// lacks none, or if another process moved the floor past it. Overwrites the floor at most once.
     ///
     /// The caller then passes the published record to [`Self::start_background_work`].
@@ -76,6 +81,12 @@ impl Checkpointer {
         let parent_head = parent.cursor.head;
         let layers =
             &layers[layers.partition_point(|layer| layer.get_cursor().head.position <= parent_head.position)..];
+        let total_bytes = layers.iter().scan(0, |total_bytes, layer| {
+            *total_bytes += layer.get_memory_bytes();
+            Some(*total_bytes)
+        });
+        let layer_count = total_bytes.take_while(|total_bytes| *total_bytes <= self.max_layer_bytes).count().max(1);
+        let layers = layers.get(..layer_count).unwrap_or_default();
         let Some(last_layer) = layers.last() else { return Ok(None) };
         let (cursor, catalog) = (advance_cursor(parent.cursor, last_layer.get_cursor()), last_layer.get_catalog());
         let batches = collect_batches(layers, parent_head, cursor.head)?;

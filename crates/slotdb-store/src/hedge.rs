@@ -71,7 +71,7 @@ impl GetHedger {
     }
 }
 
-fn join_chunks(chunks: Vec<Bytes>) -> Bytes {
+pub(crate) fn join_chunks(chunks: Vec<Bytes>) -> Bytes {
     <[Bytes; 1]>::try_from(chunks).map_or_else(|chunks| chunks.concat().into(), |[chunk]| chunk)
 }
 

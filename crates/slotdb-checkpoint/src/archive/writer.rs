@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures::future::try_join_all;
 use futures::task::SpawnExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{CommittedBatch, LogHead};
 use slotdb_lsm::compaction::Spawner;
@@ -15,6 +15,9 @@ use super::scan::{ArchiveScan, BatchFilter};
 use super::section::{encode_block, encode_spans};
 use super::span::{Archive, ArchiveName, Root, Span, SpanKind, to_keyspace_list};
 use crate::ports::{ArchiveStore, StorageError};
+
+/// Uploads share the link, and each has a timeout by its own size.
+const MAX_CONCURRENT_UPLOADS: usize = 4;
 
 /// Sizes are those of entries before compression.
 #[derive(Clone, Copy, Debug)]
@@ -51,12 +54,14 @@ impl ArchiveWriter {
 
     /// Writes `batches`, which follow `start`. The objects of the returned spans are durable.
     pub async fn write_batches(&self, start: LogHead, batches: &[CommittedBatch]) -> Result<Vec<Span>, StorageError> {
-        let tasks = split_batches(start, batches, self.config.object_bytes).map(|(start, batches)| {
-            let (writer, batches) = (self.clone(), batches.to_vec());
+        let objects = split_batches(start, batches, self.config.object_bytes);
+        let objects = Vec::from_iter(objects.map(|(start, batches)| (start, batches.to_vec())));
+        let tasks = objects.into_iter().map(|(start, batches)| {
+            let writer = self.clone();
             let task = async move { writer.write_object(start, &batches).await };
             self.spawner.spawn_with_handle(task).expect("a spawner accepts tasks as long as it exists")
         });
-        try_join_all(tasks).await
+        stream::iter(tasks).buffered(MAX_CONCURRENT_UPLOADS).try_collect().await
     }
 
     /// Combines the roots of `archive` that lie within `positions`. No merged object continues past one of `boundaries`,

@@ -19,6 +19,7 @@ mod response_tests;
 mod responses;
 pub(crate) mod retry;
 mod session;
+mod slot_downloads;
 mod startup;
 mod success;
 #[cfg(test)]
@@ -32,7 +33,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
+use object_store::{
+    Error, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion,
+};
+use slotdb_format::ids::SlotNumber;
 use slotdb_format::store::{
     INBOX_DIRECTORY, InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, ObjectVersion, PutCondition, StoreRequest,
     StoreResponse, StoredObject,
@@ -49,6 +53,7 @@ pub(crate) use startup::retry_request;
 use counters::RequestCounters;
 use options::BucketClass;
 use rate_limits::RateLimits;
+use slot_downloads::SlotDownloads;
 
 /// A request's timeout grows with its size at this rate.
 const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 2e6;
@@ -63,6 +68,7 @@ pub struct Bucket {
     pub(crate) counters: Arc<RequestCounters>,
     pub(crate) rate_limits: Arc<RateLimits>,
     request_timeout: Duration,
+    slot_downloads: Arc<SlotDownloads>,
 }
 
 impl Bucket {
@@ -88,6 +94,7 @@ impl Bucket {
             counters,
             rate_limits: Arc::default(),
             request_timeout,
+            slot_downloads: Arc::default(),
         })
     }
 
@@ -115,7 +122,7 @@ impl Bucket {
         self.counters.get_counts()
     }
 
-    /// Makes one attempt, which ends within the request timeout.
+    /// Makes one attempt, which ends within the request timeout unless the body of a slot keeps arriving.
     pub async fn execute(&self, request: StoreRequest) -> StoreResponse {
         let result = self.try_execute(request).await;
         self.rate_limits.record_result(&result);
@@ -140,6 +147,9 @@ impl Bucket {
                     Err(BucketError::ConditionFailed { .. }) => Ok(StoreResponse::ConditionFailed),
                     Err(error) => Err(error),
                 }
+            }
+            StoreRequest::Get(ObjectName::Slot(slot_number)) => {
+                Ok(self.get_slot(slot_number).await?.map_or(StoreResponse::NotFound, StoreResponse::Found))
             }
             StoreRequest::Get(name) => {
                 Ok(self.get_object(&to_path(name)).await?.map_or(StoreResponse::NotFound, StoreResponse::Found))
@@ -177,12 +187,28 @@ impl Bucket {
         self.read_object(path, GetOptions::new()).await
     }
 
+    async fn get_slot(&self, slot_number: SlotNumber) -> Result<Option<StoredObject>, BucketError> {
+        if let Some(download) = self.slot_downloads.join_download(slot_number) {
+            return Ok(Some(download.await?));
+        }
+        let path = to_path(ObjectName::Slot(slot_number));
+        let Some(response) = self.start_get(&path, GetOptions::new()).await? else { return Ok(None) };
+        let download = self.slot_downloads.join_download(slot_number);
+        let download = download
+            .unwrap_or_else(move || self.slot_downloads.start_download(slot_number, response, self.request_timeout));
+        Ok(Some(download.await?))
+    }
+
+    async fn start_get(&self, path: &Path, options: GetOptions) -> Result<Option<GetResult>, BucketError> {
+        match self.limit_duration(path, 0, self.log_store.get_opts(path, options)).await? {
+            Ok(response) => Ok(Some(response)),
+            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     async fn read_object(&self, path: &Path, options: GetOptions) -> Result<Option<StoredObject>, BucketError> {
-        let response = match self.limit_duration(path, 0, self.log_store.get_opts(path, options)).await? {
-            Ok(response) => response,
-            Err(Error::NotFound { .. }) => return Ok(None),
-            Err(error) => return Err(error.into()),
-        };
+        let Some(response) = self.start_get(path, options).await? else { return Ok(None) };
         let metadata = response.meta.clone();
         let bytes = self.limit_duration(path, metadata.size, response.bytes()).await??;
         Ok(Some(to_stored_object(metadata, bytes)))

@@ -94,6 +94,9 @@ pub enum BucketError {
     UnknownZonalBucket { path: Path },
     #[error("the bucket has not answered {request_count} earlier requests")]
     TooManyRequests { request_count: usize },
+    /// The failure of a download that several requests wait for.
+    #[error(transparent)]
+    SharedDownload(#[from] std::sync::Arc<Self>),
 }
 
 impl BucketError {
@@ -102,6 +105,7 @@ impl BucketError {
         match self {
             Self::Timeout { .. } | Self::WriteNotVisible | Self::TooManyRequests { .. } => true,
             Self::Store(error) => super::retry::is_transient(error),
+            Self::SharedDownload(error) => error.is_transient(),
             _ => false,
         }
     }

@@ -350,3 +350,21 @@ async fn foreign_object_does_not_hide_that_an_inbox_listing_is_truncated() {
     }
     assert_eq!(bucket.list_inbox().await.unwrap().len(), MAX_LISTED_INBOX_OBJECTS);
 }
+
+#[tokio::test]
+async fn a_slot_that_keeps_arriving_is_downloaded_once_and_does_not_time_out() {
+    // The whole body takes 4 s.
+    let parts = [vec![create_head(200, "etag: 1\r\n", 200)], vec!["x".to_owned(); 200]].concat();
+    let endpoint = start_scripted_server(parts, Duration::from_millis(20)).await;
+    let bucket = open_scripted_bucket("s3://test/db", &endpoint, Duration::from_secs(3));
+    let send_hedge = async {
+        while bucket.get_request_counts().downloaded_bytes == 0 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        bucket.execute(StoreRequest::Get(SLOT)).await
+    };
+    for response in <[_; 2]>::from(tokio::join!(bucket.execute(StoreRequest::Get(SLOT)), send_hedge)) {
+        assert!(matches!(&response, StoreResponse::Found(slot) if slot.bytes.len() == 200), "{response:?}");
+    }
+    assert_eq!(bucket.get_request_counts().get_count, 1);
+}

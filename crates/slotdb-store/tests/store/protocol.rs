@@ -217,3 +217,21 @@ async fn void_slots_past_the_end_of_an_idle_log_are_replaced_by_fences() {
         assert_eq!(Slot::decode(SlotNumber(number), &bytes), Ok(expected), "slot {number}");
     }
 }
+
+#[tokio::test]
+async fn a_large_backlog_is_published_in_several_checkpoints() {
+    let mut database = TestDatabase::create().await;
+    let (client, mut expected) = (database.client.clone(), Vec::new());
+    for _ in 0..3 {
+        database.write_batches(3).await;
+        database.state.seal_layer(database.cursor);
+        expected.push(database.cursor.head.position);
+    }
+    database.checkpointer.max_layer_bytes = 1;
+    let (layers, mut positions) = (database.state.get_sealed_layers(), Vec::new());
+    while let Some(publication) = database.checkpointer.write_checkpoint(&client, &layers).await.unwrap() {
+        positions.push(publication.record.cursor.head.position);
+    }
+    assert_eq!(positions, expected);
+    database.assert_recoverable().await;
+}
