@@ -9,6 +9,9 @@ Found by the `user` tester, a model. Script: `user/delete_range_bound_becomes_st
 **Fix.** `delete-range` refuses an unquoted bound that is empty, has outer white space, parses as a number, or is a word for a boolean or
 null. Refusing every unquoted string would have broken `--end 2027-01-01`. Reads keep the documented syntax.
 
+The `copy_fixes` tester then showed that `2000,A` and `2000L` still deleted every integer key (`copy_fixes/check_compatibility`). Any unquoted
+`--start` is now refused if the last row of its range does not start with a string.
+
 **Test.** `write_targets::ambiguous_bound_deletes_nothing` in `slotdb-cli`.
 
 **Cost.** Such a string needs quotes.

@@ -2,7 +2,7 @@
 //!
 //! A transaction names its table, and a drop can give that name to another table at any moment. So each one checks an
 //! empty range at a position where the name still referred to the pinned table. The leader fails that check after a
-//! drop, and also once the position has left its memory; the position is then verified again.
+//! drop. A leader of release 0.3.0 also fails it once the position has left its memory, which is then verified again.
 
 use std::cell::Cell;
 

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use slotdb::json::{JsonBound, JsonMutationResult, JsonTransaction, JsonVerdict};
+use slotdb::json::{JsonBound, JsonKey, JsonMutationResult, JsonTransaction, JsonVerdict};
 use slotdb::limits::{MAX_FRAME_BYTES, MAX_VALUE_BYTES};
 use slotdb::model::{Mutation, MutationKind, RangeDeletion, Transaction};
-use slotdb::{Database, Key, KeyRange, MutationResult, Position, Scan, TransactionBuilder, Value, WriteId};
+use slotdb::{Database, Key, KeyPart, KeyRange, MutationResult, Position, Scan, TransactionBuilder, Value, WriteId};
 
 use super::output::{EXIT_NEGATIVE, Incomplete, Printer, escape_controls, format_key, format_row};
 use super::pinned_table::PinnedTable;
@@ -50,16 +50,22 @@ pub struct DeleteRangeArgs {
     table: String,
     /// Only this key and the keys that extend it with more parts.
     #[arg(long, allow_negative_numbers = true, value_name = "KEY", value_parser = parse_deletion_bound)]
-    prefix: Option<Key>,
+    prefix: Option<DeletionBound>,
     /// The first key, inclusive.
     #[arg(long, allow_negative_numbers = true, value_name = "KEY", value_parser = parse_deletion_bound)]
-    start: Option<Key>,
+    start: Option<DeletionBound>,
     /// The last key, exclusive.
     #[arg(long, allow_negative_numbers = true, value_name = "KEY", value_parser = parse_deletion_bound)]
-    end: Option<Key>,
+    end: Option<DeletionBound>,
     /// Delete a range of any size, in transactions of this many rows (at most 10,000). It is then not atomic.
     #[arg(long, value_name = "COUNT")]
     batch_size: Option<u32>,
+}
+
+#[derive(Clone)]
+struct DeletionBound {
+    key: Key,
+    is_unquoted_string: bool,
 }
 
 #[derive(clap::Args)]
@@ -126,7 +132,21 @@ pub async fn delete_range(
     database: &Database,
     printer: &mut Printer,
 ) -> anyhow::Result<ExitCode> {
-    let (range, mut row_count) = (slotdb::create_deleted_range(args.prefix, args.start, args.end)?, 0);
+    let unquoted_start = args.start.clone().filter(|start| start.is_unquoted_string);
+    let [prefix, start, end] = [args.prefix, args.start, args.end].map(|bound| Some(bound?.key));
+    let (range, mut row_count) = (slotdb::create_deleted_range(prefix, start, end)?, 0);
+    if let Some(start) = unquoted_start
+        && let Some(last_row) =
+            database.scan(Scan::new(&args.table, range.clone()).reverse().limit(1)).await?.rows.pop()
+    {
+        ensure!(
+            matches!(last_row.key.to_parts()?[..], [KeyPart::String(_), ..]),
+            "--start is read as the string in {}, and every number sorts after a string, so row {} would be deleted \
+             too; pass the bound as JSON",
+            format_key(&JsonKey(start.key)),
+            format_key(&JsonKey(last_row.key))
+        );
+    }
     let position = match args.batch_size {
         None => {
             let verdict = database.transaction().delete_range(&args.table, range, None).commit().await?;
@@ -182,18 +202,19 @@ fn get_deleted_count(results: &[MutationResult]) -> anyhow::Result<i64> {
 }
 
 /// Strings sort before integers, so text that was meant as another value would widen the deletion.
-fn parse_deletion_bound(text: &str) -> anyhow::Result<Key> {
+fn parse_deletion_bound(text: &str) -> anyhow::Result<DeletionBound> {
     let key = text.parse::<JsonBound>()?.into_key(false);
+    let is_unquoted_string = key == Key::from(text);
     let word = text.trim().to_ascii_lowercase();
     let is_ambiguous = word.len() != text.len()
         || word.replace([',', '_', ' '], "").parse::<f64>().is_ok()
         || ["", "true", "false", "null", "none", "nil", "undefined"].contains(&word.as_str());
     ensure!(
-        !is_ambiguous || key != Key::from(text),
+        !(is_ambiguous && is_unquoted_string),
         "the bound is ambiguous; pass an integer in its shortest form, JSON such as '[true]', or '{}' for the string",
         serde_json::Value::from(text)
     );
-    Ok(key)
+    Ok(DeletionBound { key, is_unquoted_string })
 }
 
 pub async fn commit_transaction(

@@ -6,7 +6,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::json;
 use slotdb_emulator::{Fault, FaultKind};
 
-use crate::process::Output;
+use crate::process::{Output, Server};
 use crate::store::{self, Store, put_row, run_client, scan_values, wait_until};
 use crate::transfer::Fixture;
 
@@ -99,6 +99,9 @@ fn ambiguous_bound_deletes_nothing() {
             delete_range(&[flag, bound]).expect_exit_code(2).expect_error("ambiguous");
         }
     }
+    for bound in ["2000,A", "(2000,)", "2000L", "$START"] {
+        delete_range(&["--start", bound]).expect_exit_code(1).expect_error("row [30000] would be deleted too");
+    }
     for bounds in [&["--prefix", "\"3e4\""][..], &["--end", "2027-01-15"], &["--start", "30000"]] {
         assert_eq!(delete_range(bounds).parse_lines()[0]["deleted"], 1, "{bounds:?}");
     }
@@ -134,4 +137,29 @@ fn restore_table_adopts_only_the_table_that_its_killed_run_created() {
     run_client(&node, &["drop-table", "copy"]);
     run_client(&node, &["create-table", "copy"]);
     node.run_client(&arguments).expect_error("exists, and is not a copy");
+}
+
+#[test]
+fn import_that_a_successor_finished_is_not_resumed_in_a_later_copy() {
+    let (store, directory) = (Store::start(), tempfile::tempdir().unwrap());
+    let rows: String = (0..3000).map(|id| format!("{{\"id\":{id}}}\n")).collect();
+    let run_import = |node: &Server| {
+        let mut command =
+            node.create_client_command(&["import", "t", "-", "--key", "id", "--concurrency", "1", "--json"]);
+        Output::collect(command.env("SLOTDB_STATE_DIRECTORY", directory.path()), rows.as_bytes())
+    };
+    let copy_database = |source: &str, destination: &str| {
+        store.run_command(source, &["restore", "--to", destination]).expect_exit_code(0);
+        store.start_node(destination, "100")
+    };
+    let node = store.start_node(store::LIVE, "100");
+    run_client(&node, &["create-table", "t"]);
+    put_row(&node, &["t", "2000", "0"]);
+    run_import(&node).expect_error("already has a row [2000]");
+    let node = copy_database(store::LIVE, "s3://test/second");
+    run_client(&node, &["delete", "t", "2000"]);
+    assert_eq!(run_import(&node).expect_exit_code(0).parse_lines()[0]["resumed_count"], 2000);
+    run_client(&node, &["delete-range", "t", "--start", "0"]);
+    let node = copy_database("s3://test/second", "s3://test/third");
+    assert_eq!(run_import(&node).expect_exit_code(0).parse_lines()[0]["imported_count"], 3000);
 }

@@ -36,7 +36,9 @@ pub(super) fn check_range(
     let keyspace = index.map_or(table.keyspace, |index| index.keyspace);
     let is_replaced = view.catalog.may_be_replaced_after(table, position)
         || index.is_some_and(|index| position < get_creation_position(index.keyspace));
-    let changed_key = if is_replaced || position < view.state.get_history_start() {
+    let changed_key = if range.is_empty() && !is_replaced {
+        None
+    } else if is_replaced || position < view.state.get_history_start() {
         Some(Bytes::new())
     } else {
         let checked = CheckedRange { table_keyspace: table.keyspace, keyspace, range: range.clone(), position };

@@ -156,3 +156,18 @@ fn a_row_that_expires_before_a_build_reaches_it_is_detected() {
         FailureReason::RangeChanged
     );
 }
+
+#[test]
+fn an_empty_range_fails_only_once_its_table_is_replaced() {
+    let (mut database, position) = create_database(None);
+    database.commit(write_rows([put_seat((2, 2), "{}")]));
+    database.flush_to_checkpoint();
+    database.reopen_checkpoint();
+    assert_range_result(&mut database, position, false);
+    let check = Check::RangeUnchanged { table: "seats".into(), index: None, range: KeyRange::between(0, 0), position };
+    database.commit(create_transaction(vec![check.clone()], []));
+    database.commit(Operation::DropTable { name: "seats".into() });
+    database.commit(Operation::CreateTable { name: "seats".into(), options: TableOptions::default() });
+    let verdict = database.execute(create_transaction(vec![check], []));
+    assert_eq!(expect_rejection(verdict).reason, FailureReason::RangeChanged);
+}

@@ -7,7 +7,8 @@
 //! A batch counts only if it committed after the table's creation; an earlier one went into a dropped table.
 //!
 //! Databases share the file, because a cut-over changes the database's id but keeps its idempotency keys. An import
-//! that finishes or restarts ends only the attempts of its own database.
+//! that finishes or restarts ends only the attempts of its own database in the file. It ends the others with a key in
+//! that database, which every later copy of it has too.
 //!
 //! Invariant: an attempt sends its batches in order, and only the first [`WINDOW_BATCHES`] of those
 //! that it has not seen commit.
@@ -21,6 +22,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use futures::future::try_join_all;
 use slotdb::{Database, Position};
+
+use crate::data::retries::commit_with_retries;
 
 pub const WINDOW_BATCHES: usize = 128;
 
@@ -49,6 +52,10 @@ impl AttemptId {
     pub fn create_idempotency_key(&self, batch_index: usize) -> String {
         format!("import:{}:{batch_index}", self.0)
     }
+
+    fn create_end_key(&self) -> String {
+        format!("import:{}:end", self.0)
+    }
 }
 
 impl StateFile {
@@ -75,7 +82,11 @@ impl StateFile {
     }
 
     /// Later runs in this database ignore every attempt so far, and those in other databases ignore its own.
-    pub fn end_attempts(&mut self) -> anyhow::Result<()> {
+    pub async fn end_attempts(&mut self, database: &Database) -> anyhow::Result<()> {
+        for attempt in list_open_attempts(&self.text).iter().filter(|attempt| attempt.database_id != self.database_id) {
+            let key = attempt.id.create_end_key();
+            _ = commit_with_retries(|| database.transaction().idempotency_key(&key).commit()).await?;
+        }
         self.append_line(&format!("{END_PREFIX}{}", self.database_id))
     }
 
@@ -94,6 +105,9 @@ impl StateFile {
         };
         let own_end = format!("{END_PREFIX}{}", self.database_id);
         for attempt in list_open_attempts(self.text.rsplit(&own_end).next().unwrap_or_default()) {
+            if database.lookup_key(&attempt.id.create_end_key()).await?.is_some() {
+                continue;
+            }
             let planned_indexes = list_remaining(&commit_positions, attempt.table_position);
             for window in planned_indexes.chunks(WINDOW_BATCHES) {
                 let keys: Vec<String> = window.iter().map(|index| attempt.id.create_idempotency_key(*index)).collect();
@@ -117,8 +131,8 @@ impl StateFile {
     }
 
     /// Removes the file unless another database has an unfinished import in it.
-    pub fn finish_import(mut self) -> anyhow::Result<()> {
-        self.end_attempts()?;
+    pub async fn finish_import(mut self, database: &Database) -> anyhow::Result<()> {
+        self.end_attempts(database).await?;
         if list_open_attempts(&self.text).is_empty() {
             std::fs::remove_file(&self.path).with_context(|| format!("cannot remove {}", self.path.display()))?;
         }

@@ -103,7 +103,7 @@ pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Pr
     let database_id = database.get_status().await?.database_id;
     let mut state_file = StateFile::open(args.state_directory, fingerprint.digest128(), database_id)?;
     if args.restart {
-        state_file.end_attempts()?;
+        state_file.end_attempts(database).await?;
     }
     let table_position = table.creation_position;
     let remaining = state_file.find_remaining_batches(database, digests.len(), table_position).await?;
@@ -117,7 +117,7 @@ pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Pr
     let result = async {
         writer.commit_batches(source, digests, remaining, &mut summary).await?;
         table.verify_identity().await?;
-        state_file.finish_import()
+        state_file.finish_import(database).await
     };
     (result.await).map_err(|error| {
         Incomplete::new(&error, "the import is incomplete; run it again to continue where it stopped")
