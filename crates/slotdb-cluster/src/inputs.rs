@@ -81,6 +81,7 @@ impl Node {
             }
             Input::Decoded(result) => self.replica.replay.handle_decoded(result),
             Input::Checkpoint(checkpoint) => self.replica.offer_checkpoint(checkpoint),
+            Input::TaskEnded { task, is_success } => self.handle_task_result(instant, task, is_success),
             Input::Shutdown => self.stop(Ok(())),
         }
         self.answer_committed();
@@ -170,6 +171,9 @@ impl Node {
     ) -> Result<(), LogError> {
         self.effects.store_latency.record_response(now.instant, operation_id, &response);
         let Some(operation) = self.effects.finish_operation(operation_id) else { return Ok(()) };
+        if response == StoreResponse::Failed && !matches!(operation, Operation::CheckAccess(_)) {
+            self.access_watch.request_check(Some(&operation));
+        }
         let instant = now.instant;
         if let Operation::Lease(_) = operation {
             self.clock.record_lease_response(now, &response);
@@ -187,6 +191,7 @@ impl Node {
             (Operation::Resolve(tag), _) => {
                 self.ingress.resolver.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }
+            (Operation::CheckAccess(kind), _) => self.access_watch.handle_response(instant, kind, &response),
             (Operation::CheckStore(tag), Role::Follower(follower)) => {
                 follower.handle_probe_response(instant, tag, &response)
             }
@@ -214,6 +219,7 @@ impl Node {
         let loaded = result.inspect_err(|error| tracing::warn!(%error, "a load failed and will be retried")).ok();
         let (replica, effects) = (&mut self.replica, &mut self.effects);
         if loaded.is_none() {
+            self.access_watch.request_check(None);
             replica.handle_failed_load(now.instant, effects);
         }
         match effects.finish_operation(operation_id) {

@@ -27,6 +27,8 @@ pub(crate) struct LeaderView {
     pub is_taking_over: bool,
     /// A leader serves other nodes and not this one, so clients should move.
     pub is_partitioned: bool,
+    /// Some kind of store request keeps failing on this node, so clients should move.
+    pub is_access_impaired: bool,
     /// By how much the cluster's slowness delays the replacement of a failed leader.
     pub detection_delay: Duration,
     /// The leader may have an older format, and then cannot read an inbox object or an abort list of this node.

@@ -6,6 +6,7 @@
 
 mod abort_list_reader;
 mod abort_list_writer;
+mod access_watch;
 mod announcements;
 mod clock;
 mod config;
@@ -22,6 +23,7 @@ mod leader;
 mod leader_view;
 mod older_format;
 mod operation;
+mod own_access;
 mod pacing;
 mod placement;
 mod probes;
@@ -37,6 +39,7 @@ mod seal_wait;
 mod status;
 mod store_access;
 mod store_latency;
+mod task_failures;
 #[cfg(test)]
 mod tests;
 mod timeouts;
@@ -62,6 +65,7 @@ pub use read_view::{LocalSnapshot, ReadView};
 pub use verdict_job::VerdictJob;
 pub use write_runs::{CommittedRun, ReceivedSubmission};
 
+use self::access_watch::AccessWatch;
 use self::clock::LogClock;
 use self::effects::Effects;
 use self::follower::Follower;
@@ -72,6 +76,7 @@ use self::placement::Advisor;
 use self::reads::Reads;
 use self::replica::Replica;
 use self::seal_wait::SealWait;
+use self::task_failures::TaskFailures;
 use self::timeouts::Timeouts;
 
 /// `handle_timeout` runs at least this often, so coarse timers need no deadline of their own.
@@ -100,6 +105,9 @@ pub struct Node {
     timeouts: Timeouts,
     older_format: Option<OlderFormat>,
     seal_wait: SealWait,
+    access_watch: AccessWatch,
+    task_failures: TaskFailures,
+    is_store_lost: bool,
     effects: Effects,
 }
 
@@ -118,6 +126,9 @@ impl Node {
             timeouts: Timeouts::new(now.instant),
             older_format: None,
             seal_wait: SealWait::default(),
+            access_watch: AccessWatch::default(),
+            task_failures: TaskFailures::default(),
+            is_store_lost: false,
             effects: Effects::default(),
             config,
         };
@@ -194,6 +205,7 @@ impl Node {
         if let Role::Leader(_) = self.role {
             self.timeouts.set_put_latency(self.effects.store_latency.put.get_hedge_delay());
         }
+        self.update_store_access(instant);
         self.replica.apply_from_tail(instant, &mut self.effects)?;
         self.answer_committed();
         self.update_older_format();
@@ -237,6 +249,9 @@ impl Node {
             Role::Follower(follower) => follower.is_checkpointer(),
             Role::Stopped => false,
         };
+        if !is_checkpointer {
+            self.task_failures.discard_duty_failures();
+        }
         self.replica.run_due_work(instant, is_checkpointer, &mut self.effects);
         Ok(())
     }
@@ -295,6 +310,7 @@ impl Node {
         LeaderView {
             is_partitioned: view.is_partitioned || self.older_format.is_some(),
             detection_delay: self.timeouts.get_detection_delay(),
+            is_access_impaired: self.is_access_impaired(),
             is_format_unconfirmed: self.older_format.is_some() || is_log_unread,
             ..view
         }

@@ -20,6 +20,8 @@ pub(crate) enum Operation {
     },
     LoadForIngress(IntentId),
     LoadWriterRecords,
+    /// A probe of this node's own access to the store.
+    CheckAccess(ProbeKind),
     Lease(LeaseTag),
     /// A probe of a follower whose leader has lost the store.
     CheckStore(CheckTag),

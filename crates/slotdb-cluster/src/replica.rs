@@ -54,6 +54,8 @@ pub(super) struct Replica {
     pub reader: LogReader,
     pub replay: Replay,
     pub announcements: Announcements,
+    /// While set, nothing is read or applied, and the oldest streamed batches are dropped.
+    pub is_suspended: bool,
     /// The last step did not drain the tail.
     is_replaying: bool,
     tuning: NodeTuning,
@@ -87,6 +89,7 @@ impl Replica {
             state: State::new(checkpoint),
             replay: Replay::new(tuning.apply_step_bytes),
             announcements: Announcements::default(),
+            is_suspended: false,
             is_replaying: false,
             tuning,
             backlog: BatchQueue::default(),
@@ -123,7 +126,7 @@ impl Replica {
     }
 
     pub fn is_streamed_batch_next(&self) -> bool {
-        let next = self.ahead.batches.front();
+        let next = self.ahead.batches.front().filter(|_| !self.is_suspended);
         next.is_some_and(|batch| batch.encoded.header.previous_position <= self.state.get_position())
     }
 
@@ -304,7 +307,7 @@ impl Replica {
             self.warm_writer_records(now, Some(LoadedRecords::default()), effects);
         }
         // Reading waits for the replay, which bounds the slots in memory and lets the replay end.
-        if !self.is_replaying {
+        if !self.is_replaying && !self.is_suspended {
             while let Some((tag, request)) = self.reader.poll_request(now, effects.store_latency.get.get_hedge_delay())
             {
                 effects.start_store_request(Operation::ReadLog(tag), request);

@@ -26,8 +26,8 @@ pub(crate) const MIN_CLUSTER_COST: usize = 2 << 20;
 /// Set in a heartbeat's [`CreditGrant::resend_token`] for [`crate::store_access::LeaderFault::Blocked`]. An earlier
 /// release, which could not decode a new field, only forwards its submissions again.
 pub(crate) const BLOCKED_FLAG: u64 = 1 << 62;
-/// Set in [`CreditGrant::resend_token`] by a leader that can decode [`PeerMessage::ReserveKeys`]. A follower of an
-/// earlier release only compares tokens.
+/// Set in [`CreditGrant::resend_token`] by a leader that can decode [`PeerMessage::ReserveKeys`] and the messages after
+/// it. A follower of an earlier release only compares tokens.
 pub(crate) const RESERVATIONS_FLAG: u64 = 1 << 63;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +125,8 @@ pub enum PeerMessage {
         request_number: u64,
         reply: ReservationReply,
     },
+    /// Only for a leader with [`RESERVATIONS_FLAG`].
+    ReportAccess(AccessReport),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +139,15 @@ pub enum ReservationReply {
     },
     /// Follows the object's `Forward`. These of its inserts will create their rows, whoever leads.
     Confirmed(Vec<IntentId>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessReport {
+    /// Until `StoreRestored`, the sender gets no checkpoint duty, and a rank only after the followers with the store.
+    StoreLost,
+    StoreRestored,
+    /// The sender cannot write checkpoints or collect their garbage, so the duty moves on.
+    DutyFailed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

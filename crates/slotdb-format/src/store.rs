@@ -163,3 +163,13 @@ pub struct StoredObject {
     /// When the object was written, by the store's clock.
     pub modified_at: Timestamp,
 }
+
+/// A node's background work on checkpoints, whose requests its state machine does not see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CheckpointTask {
+    /// Looks for a newer checkpoint, and opens it.
+    Open,
+    Write,
+    /// Deletes the garbage of a checkpoint that the node has written.
+    Collect,
+}

@@ -37,6 +37,10 @@ impl Checkpoints {
         let (service, checkpoint) = result
             .map_err(|error| NodeError::Internal(error.to_string()))?
             .map_err(|error| NodeError::from_bucket(&options.bucket, &error))?;
+        let observer_context = context.clone();
+        service.observe_tasks(move |task, is_success| {
+            observer_context.inputs.push_completion(Event::Input(Input::TaskEnded { task, is_success }));
+        });
         Ok((Self { service, context: context.clone() }, checkpoint))
     }
 

@@ -22,6 +22,7 @@ use crate::identity::Identity;
 use crate::inputs::InputQueue;
 use crate::read_executor::ReadExecutor;
 use crate::statistics::{Statistics, convert_histogram};
+use crate::store_access::StoreAccess;
 use crate::zonal::Zonal;
 use crate::{Access, NodeError, NodeOptions, Runtimes};
 
@@ -30,6 +31,7 @@ pub struct Context {
     pub runtimes: Runtimes,
     pub identity: Identity,
     pub zonal: Zonal,
+    pub store_access: StoreAccess,
     /// The addresses of former peers that a task is watching.
     pub watched_addresses: Mutex<HashSet<String>>,
     pub inputs: InputQueue,
@@ -70,6 +72,7 @@ impl Context {
             identity: Identity::new(database_id, &options),
             watched_addresses: Mutex::default(),
             zonal,
+            store_access: StoreAccess::default(),
             statistics: Arc::default(),
             checkpoint_service: OnceLock::new(),
             options,

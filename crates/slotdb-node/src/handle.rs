@@ -186,6 +186,11 @@ impl NodeHandle {
         self.owner.0.has_rebuilding_index.load(std::sync::atomic::Ordering::Relaxed)
     }
 
+    /// While this is set, the node is not ready.
+    pub fn is_store_lost(&self) -> bool {
+        self.owner.0.store_access.is_lost()
+    }
+
     pub fn get_security(&self) -> Option<&Security> {
         self.owner.0.options.security.as_ref()
     }

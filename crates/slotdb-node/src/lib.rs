@@ -23,6 +23,7 @@ mod read_executor;
 mod reads;
 pub mod security;
 mod statistics;
+mod store_access;
 mod warming;
 mod zonal;
 

@@ -103,6 +103,7 @@ fn poll_or_spawn(context: &Arc<Context>, output: &SharedOutput, job: ReadJob, is
 }
 
 /// Sends the response of `read`. Cancels it once its caller has gone: after `timeout`, or with the connection.
+/// It is refused if it waits for a store that the node has lost.
 async fn finish_read(
     context: &Context,
     output: &SharedOutput,
@@ -115,6 +116,10 @@ async fn finish_read(
         biased;
         result = tokio::time::timeout(timeout, read) => result.unwrap_or_else(|_| refuse_read(context, request_id)),
         () = queue.wait_until_closed() => None,
+        () = context.store_access.wait_for_loss() => {
+            let refusal = Refusal::Unavailable("the read needs the store, which this node cannot use".to_owned());
+            Some((EncodedResponse::new(request_id, Err(refusal.into())), None))
+        }
     };
     if let Some((response, permit)) = completion {
         let mut output = output.lock();

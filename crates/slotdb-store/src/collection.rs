@@ -61,6 +61,7 @@ pub(crate) async fn run_collector(
     client: ObjectClient,
     publications: Publications,
     collected: watch::Sender<CollectionProgress>,
+    on_result: impl Fn(bool),
 ) {
     let (mut schedule, mut collector) = (Schedule::new(publications), Collector::default());
     while let Some(publication) = schedule.wait_for_publication().await {
@@ -75,7 +76,9 @@ pub(crate) async fn run_collector(
             }
             Ok(collected.send_replace(progress))
         };
-        if let Err(error) = collect.await {
+        let result = collect.await;
+        on_result(result.is_ok());
+        if let Err(error) = result {
             schedule.record_failure(&error);
         }
     }

@@ -3,8 +3,8 @@
 //! One task follows the floor and hands each new checkpoint to the node once it is warm. Another
 //! writes checkpoints while the node is the checkpointer, and others collect garbage behind it.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use slotdb_checkpoint::{
 use slotdb_format::ids::Position;
 use slotdb_format::log::Batch;
 use slotdb_format::model::{QueryResult, ReadRequest, ReadResponse, RetentionStatus};
+use slotdb_format::store::CheckpointTask;
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{DEFAULT_STEP_BYTES, History, read_slot_step};
 use slotdb_lsm::compaction::TreeConfig;
@@ -48,7 +49,11 @@ pub struct CheckpointService {
     _tasks: Arc<JoinSet<()>>,
 }
 
+/// Takes a task and whether its latest attempt has succeeded.
+type TaskObserver = Box<dyn Fn(CheckpointTask, bool) + Send + Sync>;
+
 struct Shared {
+    task_observer: OnceLock<TaskObserver>,
     client: ObjectClient,
     cache: Arc<TableCache>,
     history: History<ObjectClient>,
@@ -62,6 +67,12 @@ struct Shared {
     collected: watch::Sender<CollectionProgress>,
     /// See [`erase_purged_copies`].
     erasure_generation: AtomicU64,
+}
+
+impl Shared {
+    fn report_result(&self, task: CheckpointTask, is_success: bool) {
+        self.task_observer.get().into_iter().for_each(|observer| observer(task, is_success));
+    }
 }
 
 impl CheckpointService {
@@ -79,6 +90,7 @@ impl CheckpointService {
 
         let default_ms = u64::try_from(config.history_retention.as_millis()).unwrap_or(u64::MAX);
         let shared = Arc::new(Shared {
+            task_observer: OnceLock::new(),
             history: History::new(client.clone(), cache.clone(), DEFAULT_STEP_BYTES),
             client,
             cache,
@@ -100,8 +112,15 @@ impl CheckpointService {
         tasks.spawn(follow_checkpoints(shared.clone(), reader, on_checkpoint));
         tasks.spawn(run_writer(shared.clone(), publication_sender));
         tasks.spawn(run_zonal_collectors(shared.client.clone(), publications.clone()));
-        tasks.spawn(run_collector(shared.client.clone(), publications, shared.collected.clone()));
+        let collector_shared = shared.clone();
+        let on_result = move |is_success| collector_shared.report_result(CheckpointTask::Collect, is_success);
+        tasks.spawn(run_collector(shared.client.clone(), publications, shared.collected.clone(), on_result));
         Ok((Self { shared, _tasks: Arc::new(tasks) }, checkpoint))
+    }
+
+    /// `observer` learns whether each later attempt at a task has succeeded, and must not block. Only the first is kept.
+    pub fn observe_tasks(&self, observer: impl Fn(CheckpointTask, bool) + Send + Sync + 'static) {
+        self.shared.task_observer.get_or_init(|| Box::new(observer));
     }
 
     /// Handles `Output::WriteCheckpoint` without blocking. The layers are written over the newest
@@ -179,7 +198,9 @@ async fn follow_checkpoints(shared: Arc<Shared>, mut reader: Arc<TableReader>, o
             continue;
         }
         let is_reload = shared.is_reload_requested.swap(false, Ordering::Relaxed);
-        let has_moved = match open_newer_checkpoint(&shared).await {
+        let result = open_newer_checkpoint(&shared).await;
+        shared.report_result(CheckpointTask::Open, result.is_ok());
+        let has_moved = match result {
             Ok(newer) => newer.map(|newer| reader = newer).is_some(),
             Err(error) => {
                 tracing::warn!(%error, "cannot open the newest checkpoint");
@@ -267,6 +288,7 @@ async fn write_checkpoints(
         checkpointer.collected = *shared.collected.borrow();
         let result = checkpointer.write_checkpoint(&shared.client, &layers).await;
         drop(layers);
+        shared.report_result(CheckpointTask::Write, result.is_ok());
         shared.poll_requested.notify_one();
         match result {
             Ok(None) => {}

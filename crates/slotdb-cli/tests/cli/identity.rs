@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use slotdb::{ConnectOptions, Database, Error, RefusalReason, Route, TableOptions};
-use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
+use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, StorageProfile};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::stored::abort_list::create_closing_request;
 use slotdb_store::{Bucket, BucketOptions, ObjectClient, check_sealable};
@@ -133,6 +133,29 @@ async fn a_node_of_another_database_at_a_peers_address_refuses_clients_until_the
 
     store.run_command(OLD, &["seal", "--successor", NEW]).expect_exit_code(0);
     wait_until("the node is ready", async || send_get(&foreign_node, "/readyz", None).await.0 == 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_without_the_store_is_not_ready_and_does_not_hold_back_the_successor() {
+    let store = Store::start();
+    let mut leader = store.start_ready_node(OLD);
+    let mut command = store.create_command(OLD, &["serve", "--listen", ANY_PORT, "--http-listen", ANY_PORT]);
+    let follower = Server::start(command.env("AWS_ACCESS_KEY_ID", "follower"));
+    wait_until("the follower is ready", async || send_get(&follower, "/readyz", None).await.0 == 200).await;
+    store.0.add_fault(Fault::new(FaultKind::Hang).with_client("follower")).unwrap();
+    wait_until("a read that needs the store is refused", async || {
+        let output = follower.run_client(&["retention", "--timeout-ms", "2000"]);
+        output.stderr.contains("the read needs the store")
+    })
+    .await;
+    assert!(send_get(&follower, "/readyz", None).await.1.contains("cannot use the store"));
+
+    store.run_command(OLD, &["restore", "--to", NEW, "--seal-source"]).expect_exit_code(0);
+    leader.stop(Signal::TERM);
+    let successor = store.start_node(NEW, &leader.addresses, &[]);
+    // A notice would arrive in this time.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    wait_until("the successor is ready", async || send_get(&successor, "/readyz", None).await.0 == 200).await;
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A node that does not lead. It applies a leader's stream while it hears one, and otherwise looks for a leader, reads
 //! the log from the bucket, or takes over.
 
+mod access_reports;
 mod election;
 mod lease_rule;
 mod lease_watch;
@@ -59,6 +60,8 @@ pub(super) struct Follower {
     search: Option<Search>,
     /// Empty unless the leader is heard, and reports that its requests fail.
     store_checks: StoreChecks,
+    /// The link of the session in which this node has reported that it lacks the store.
+    store_loss_link: Option<PeerLink>,
     relay: Relay,
     rounds: Rounds,
     /// A heartbeat's cursor and `current_at`, until the relayed stream reaches that cursor.
@@ -83,6 +86,7 @@ impl Follower {
             rank_unverified_until: now,
             search: Some(search),
             store_checks: StoreChecks::default(),
+            store_loss_link: None,
             relay: Relay::default(),
             rounds: Rounds::default(),
             awaited_cursor: None,

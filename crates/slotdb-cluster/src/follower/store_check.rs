@@ -88,7 +88,7 @@ struct StoreCheck {
     next_round_at: Instant,
     /// Whether each of the latest probes of a kind has failed, newest first.
     failures: BTreeMap<ProbeKind, VecDeque<bool>>,
-    /// From the end of the first round since the last outage.
+    /// From the end of the round in which the last kind has had its first success since an outage.
     working_period: Option<WorkingPeriod>,
 }
 
@@ -123,7 +123,10 @@ impl StoreCheck {
             failures.truncate(HISTORY_LENGTH);
         }
         let first_period = WorkingPeriod { started_at: now, ended_at: now, counted_until: now, retry_count: 0.0 };
-        self.working_period.get_or_insert(first_period).ended_at = now;
+        // The leader's failures during a shared outage must not be weighed against the successes after it.
+        if self.failures.values().all(|failures| failures.contains(&false)) {
+            self.working_period.get_or_insert(first_period).ended_at = now;
+        }
         let count_streak = |failures: &VecDeque<bool>| failures.iter().take_while(|has_failed| **has_failed).count();
         if self.failures.values().any(|failures| count_streak(failures) >= ROUND_PROBE_COUNT) {
             (self.failures, self.working_period) = Default::default();

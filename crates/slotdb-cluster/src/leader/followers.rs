@@ -12,7 +12,7 @@ use super::relays::{Delivery, RelayCandidate, get_direct_count};
 use crate::effects::Effects;
 use crate::replica::Replica;
 use crate::timeouts::{PeerDelay, Timeouts};
-use crate::wire::{CreditGrant, Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT};
+use crate::wire::{AccessReport, CreditGrant, Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT};
 use crate::{Output, PeerLink};
 
 /// A follower loses its rank when its ping is overdue by this many tolerances, and its subscribers by half as many.
@@ -32,6 +32,7 @@ struct FollowerLink {
     sent_position: Position,
     delivery: Delivery,
     link_delay: LinkDelay,
+    is_store_lost: bool,
 }
 
 /// What a heartbeat reports of the leader's writer.
@@ -46,7 +47,7 @@ pub(super) struct WriterProgress {
 }
 
 pub(super) struct Followers {
-    /// In order of arrival, which starts again for a standby that lags.
+    /// In order of arrival, which starts again for a standby that lags. Those without the store are last.
     links: Vec<FollowerLink>,
     min_direct_count: usize,
     commit_times: CommitTimes,
@@ -60,6 +61,8 @@ pub(super) struct Followers {
     /// Every follower has had the duty and produced nothing, so the leader keeps it.
     is_leader_checkpointer: bool,
     checkpoint_progress: (Position, Instant),
+    /// The node with the duty has reported that it fails at it.
+    is_duty_declined: bool,
 }
 
 impl Followers {
@@ -74,6 +77,7 @@ impl Followers {
             checkpointer: None,
             is_leader_checkpointer: false,
             checkpoint_progress: (Position(0), now),
+            is_duty_declined: false,
         }
     }
 
@@ -127,6 +131,7 @@ impl Followers {
                 sent_position: position,
                 delivery,
                 link_delay: LinkDelay::default(),
+                is_store_lost: false,
             };
             self.links.push(follower);
             self.links.len() - 1
@@ -151,6 +156,15 @@ impl Followers {
             && std::mem::replace(&mut follower.message_due_at, now + follower.ping_interval) == Instant::NEVER
         {
             effects.send(link, PeerMessage::Receiving);
+        }
+    }
+
+    /// `link` is `None` for the leader's own report.
+    pub fn record_access(&mut self, link: Option<PeerLink>, report: AccessReport) {
+        if report == AccessReport::DutyFailed {
+            self.is_duty_declined |= link == self.checkpointer;
+        } else if let Some(follower) = self.links.iter_mut().find(|follower| Some(follower.link) == link) {
+            follower.is_store_lost = report == AccessReport::StoreLost;
         }
     }
 
@@ -266,7 +280,9 @@ impl Followers {
     /// lag is longer than a whole takeover gives its rank to a follower that keeps up.
     fn demote_lagging_standby(&mut self, now: Instant, timeouts: &Timeouts) {
         let [standby, others @ ..] = &self.links[..] else { return };
-        let is_current = |other: &FollowerLink| !other.delivery.is_lagging(now) && !self.is_overdue(now, other, 1);
+        let is_current = |other: &FollowerLink| {
+            !other.is_store_lost && !other.delivery.is_lagging(now) && !self.is_overdue(now, other, 1)
+        };
         if standby.delivery.get_lag(now) >= timeouts.get_takeover_timeout() && others.iter().any(is_current) {
             tracing::info!(address = standby.address, "the standby lags, so it gets the last rank");
             self.links.rotate_left(1);
@@ -276,6 +292,7 @@ impl Followers {
     pub fn run_due_work(&mut self, now: Instant, timeouts: &Timeouts, replica: &Replica, effects: &mut Effects) {
         self.tolerance = timeouts.get_tolerance();
         self.demote_lagging_standby(now, timeouts);
+        self.links.sort_by_key(|follower| follower.is_store_lost);
         let link_timeout = LINK_TIMEOUT + timeouts.get_detection_delay();
         for follower in self.links.extract_if(.., |follower| now - follower.ping_due_at >= link_timeout) {
             effects.push(Output::Disconnect(follower.link));
@@ -290,13 +307,15 @@ impl Followers {
         if !replica.needs_checkpoint() || checkpoint_position != self.checkpoint_progress.0 {
             self.checkpoint_progress = (checkpoint_position, now);
         }
-        let index = self.links.iter().position(|follower| Some(follower.link) == self.checkpointer);
-        let is_overdue = now - self.checkpoint_progress.1 >= CHECKPOINT_TIMEOUT;
+        let candidates = &self.links[..self.links.partition_point(|follower| !follower.is_store_lost)];
+        let index = candidates.iter().position(|follower| Some(follower.link) == self.checkpointer);
+        let is_overdue =
+            std::mem::take(&mut self.is_duty_declined) || now - self.checkpoint_progress.1 >= CHECKPOINT_TIMEOUT;
         if (index.is_none() && !self.is_leader_checkpointer) || is_overdue {
             // The standby has the duty after the other followers, so that it stays ready.
             let next_index = index.map_or(1, |index| index + 1);
             self.is_leader_checkpointer = index == Some(0);
-            let next_follower = self.links.get(next_index).or(self.links.first());
+            let next_follower = candidates.get(next_index).or(candidates.first());
             self.checkpointer = next_follower.filter(|_| !self.is_leader_checkpointer).map(|follower| follower.link);
             self.checkpoint_progress.1 = now;
         }

@@ -44,7 +44,9 @@ use super::timeouts::Timeouts;
 use super::{NodeConfig, OperationId, Output, PeerLink};
 use crate::operation::{FoldTag, LeaderTag, Operation, SearchTag};
 use crate::probes::ProbeKind;
-use crate::wire::{BLOCKED_FLAG, Barrier, BarrierKeys, CreditGrant, PeerMessage, RESERVATIONS_FLAG, ReservationReply};
+use crate::wire::{
+    AccessReport, BLOCKED_FLAG, Barrier, BarrierKeys, CreditGrant, PeerMessage, RESERVATIONS_FLAG, ReservationReply,
+};
 
 /// No slot starts while this much is written and not committed.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
@@ -127,6 +129,15 @@ impl Leader {
         self.is_active() && self.followers.is_leader_checkpointing()
     }
 
+    pub fn decline_duty(&mut self) {
+        self.followers.record_access(None, AccessReport::DutyFailed);
+    }
+
+    /// How long the store has answered no PUT, or kept the log from advancing.
+    pub fn get_log_stall(&self, now: Instant) -> Duration {
+        self.get_store_wait(now).max(self.store_watch.get_silence(now))
+    }
+
     pub fn get_view(&self, now: Instant, timeouts: &Timeouts) -> LeaderView {
         let follower_count = self.get_follower_count();
         LeaderView {
@@ -202,6 +213,7 @@ impl Leader {
             PeerMessage::ReserveKeys { request_number, key_hashes } => {
                 self.fold.reserve_keys(now, link, request_number, &key_hashes)
             }
+            PeerMessage::ReportAccess(report) => self.followers.record_access(link, report),
             PeerMessage::ReportUsage(usage) => self.credits.record_usage(link, usage),
             message => self.barriers.add_request(
                 now,

@@ -2,7 +2,8 @@
 //!
 //! Each follower that can serve reports its number of clients, and the leader assigns every node a target. A node
 //! above its target tells some clients to look for one below it. A node that is cut off from a working leader still
-//! serves writes, through the bucket and at several times the latency, so it tells all clients to leave.
+//! serves writes, through the bucket and at several times the latency, so it tells all clients to leave. So does a
+//! node that has lost the store.
 //!
 //! Advice affects only speed, and no request is refused because of it. See `journal/placement.md`.
 
@@ -136,8 +137,9 @@ impl Advisor {
         put_latency: Duration,
         effects: &mut Effects,
     ) -> Option<PeerMessage> {
-        self.evict_if_partitioned(now, view.is_partitioned, effects);
-        if view.health != LeaderHealth::Responsive || view.is_partitioned || !(is_current || view.is_local) {
+        let is_cut_off = view.is_partitioned || view.is_access_impaired;
+        self.evict_if_partitioned(now, is_cut_off, effects);
+        if view.health != LeaderHealth::Responsive || is_cut_off || !(is_current || view.is_local) {
             (self.target_count, self.shares) = (None, None);
             self.queueing.discard_shortest_round_trip();
             return None;

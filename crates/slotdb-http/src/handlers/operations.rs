@@ -35,6 +35,9 @@ pub async fn get_readiness(call: Call) -> CallResult {
     if let Some(older_format) = call.context.node.get_older_format() {
         return Err(ApiError::for_unavailability(older_format.to_string()));
     }
+    if call.context.node.is_store_lost() {
+        return Err(ApiError::for_unavailability("the node cannot use the store"));
+    }
     match staleness_ms {
         Some(..=MAX_READY_STALENESS_MS) if call.context.node.has_rebuilding_index() => Err(
             ApiError::for_unavailability("indexes are being rebuilt from format 1; `slotdb status` shows the progress"),

@@ -34,7 +34,14 @@ async fn run_verdict_job(context: Arc<Context>, service: CheckpointService, outp
         }
     };
     let Some((connection_permit, _node_permit)) = permits else { return };
-    let response = match job.execute(|request| service.read_history(request)).await {
+    let mut execution = pin!(job.execute(|request| service.read_history(request)));
+    // A node that finds the store lost sends the client away, unless it has no other address.
+    let result = tokio::select! {
+        biased;
+        result = &mut execution => result,
+        () = context.store_access.wait_for_loss() => execution.await,
+    };
+    let response = match result {
         Ok(response) => response,
         Err(error) => {
             tracing::warn!(%error, "closing a client connection: a verdict's row or results are unreadable");

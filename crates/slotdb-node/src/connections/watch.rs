@@ -41,6 +41,10 @@ async fn watch_address(context: &Context, address: &str) {
         if context.identity.seal.get().is_some() {
             return;
         }
+        // Its database may have been sealed, and the node at `address` may be the successor's.
+        if context.store_access.is_isolated() {
+            continue;
+        }
         let handshake = open_connection(context, address, Some(context.identity.database_id));
         let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
         // A node that is shutting down may still answer once.

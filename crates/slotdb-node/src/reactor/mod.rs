@@ -117,6 +117,7 @@ impl Reactor {
         if let Some(seal) = self.node.get_seal() {
             self.context.identity.seal.get_or_init(|| seal.clone());
         }
+        self.context.store_access.synchronize_node(&mut self.node);
         *self.context.older_format.lock() = self.node.get_older_format();
         self.context.has_rebuilding_index.store(self.node.has_rebuilding_index(), Ordering::Relaxed);
         *self.context.flow_status.lock() = self.node.get_flow_status();

@@ -9,7 +9,7 @@ use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationI
 use slotdb_format::ids::{ConnectionId, NodeId};
 use slotdb_format::store::{ObjectName, StoreRequest};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, NodeRole};
+use slotdb_format::wire::{ClientResponse, NodeRole, NodeStatus};
 use slotdb_log::ZonalPolicy;
 
 use super::scheduler::SchedulerThread;
@@ -77,8 +77,12 @@ impl Machine {
         machine
     }
 
+    pub fn get_status(&self, true_time: Instant) -> Option<NodeStatus> {
+        Some(self.process.as_ref()?.node.as_ref()?.get_status(self.clock.read(true_time)))
+    }
+
     pub fn get_role(&self, true_time: Instant) -> Option<NodeRole> {
-        Some(self.process.as_ref()?.node.as_ref()?.get_status(self.clock.read(true_time)).role)
+        Some(self.get_status(true_time)?.role)
     }
 
     /// Replaces the remainder of any earlier pause or downtime.
@@ -263,6 +267,10 @@ impl Machine {
                     Input::ClientClosed(connection_id)
                 }
                 TaskResult::Read(ReadOutcome::Retry(retry)) => Input::RetryRead(retry),
+                TaskResult::Input(input @ Input::TaskEnded { .. }) => {
+                    process.node.iter_mut().zip([input]).for_each(|(node, input)| node.handle_input(now, input));
+                    continue;
+                }
                 TaskResult::Input(input) => input,
                 TaskResult::Wake => {
                     deadline = true_time;

@@ -19,6 +19,7 @@ use slotdb_checkpoint::{
 use slotdb_cluster::{Input, ReadOutcome, VerdictJob};
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::model::ReadRequest;
+use slotdb_format::store::CheckpointTask;
 use slotdb_format::wire::{ClientResponse, Refusal};
 use slotdb_history::{History, HistoryBucket};
 use slotdb_lsm::LoadError;
@@ -49,6 +50,18 @@ enum Completion {
     Published(Result<Input, StorageError>),
     Collected(Box<Collector>, Result<CollectionProgress, StorageError>),
     ZoneCollected(usize, Box<ZonalCollector>, Result<(), StorageError>),
+}
+
+impl Completion {
+    fn to_task_input(&self) -> Option<Input> {
+        let (task, is_success) = match self {
+            Self::Opened(result) => (CheckpointTask::Open, result.is_ok()),
+            Self::Written(_, result, _) => (CheckpointTask::Write, result.is_ok()),
+            Self::Collected(_, result) => (CheckpointTask::Collect, result.is_ok()),
+            Self::Result(_) | Self::Published(_) | Self::ZoneCollected(..) => return None,
+        };
+        Some(Input::TaskEnded { task, is_success })
+    }
 }
 
 pub struct Tasks {
@@ -163,6 +176,9 @@ impl Tasks {
                 continue;
             }
             let Some(completion) = self.completions.borrow_mut().pop_front() else { return Ok(None) };
+            if let Some(input) = completion.to_task_input() {
+                self.completions.borrow_mut().push_back(Completion::Result(TaskResult::Input(input)));
+            }
             match self.handle_completion(completion) {
                 Ok(Some(result)) => return Ok(Some(result)),
                 // A task that garbage collection has overtaken finds its objects missing.

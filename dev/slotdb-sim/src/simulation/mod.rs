@@ -240,6 +240,10 @@ impl Simulation {
     }
 
     /// The nodes that consider themselves to have `role`.
+    pub fn get_node_status(&self, node_index: usize) -> Option<slotdb_format::wire::NodeStatus> {
+        self.machines[node_index].get_status(self.get_time())
+    }
+
     pub fn list_nodes(&self, role: NodeRole) -> Vec<usize> {
         (0..self.machines.len()).filter(|index| self.machines[*index].get_role(self.get_time()) == Some(role)).collect()
     }

@@ -20,8 +20,8 @@ use crate::workload::{Workload, create_live_indexes, create_order, create_schema
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 /// Each success of a client restarts its timeout, since its requests can be many. All of them end within this many.
 const MAX_CLIENT_TIMEOUT_COUNT: u32 = 2;
-/// The documented 60 s, as measured by the slowest simulated clock.
-const CHECKPOINTER_TIMEOUT: Duration = Duration::from_secs(67);
+/// The documented 20 s after which a failing checkpointer gives up, as measured by the slowest simulated clock.
+const CHECKPOINTER_TIMEOUT: Duration = Duration::from_secs(23);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The bound of P3.
 const FOLD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -72,7 +72,8 @@ impl Simulation {
         Ok(())
     }
 
-    /// Every node that runs and reaches the bucket must serve writes and reads, whatever the others do.
+    /// Every node that runs and reaches the bucket must serve writes and reads, whatever the others do. So must every
+    /// client that has the address of such a node be served.
     fn check_degraded_progress(&mut self) -> CheckResult {
         let mut node_indexes: Vec<usize> = (0..self.machines.len()).collect();
         self.context.environment.store.faults.error_probability = self.scenario.lasting_error_probability;
@@ -89,7 +90,7 @@ impl Simulation {
         // The script creates one table and reads it.
         self.run_scripts(node_indexes.clone(), |_| vec![create_schema().remove(0), list_full_scans().remove(0)])?;
         self.wait_for_clients(|_, client| {
-            client.settings.node_indexes.iter().all(|index| node_indexes.contains(index))
+            client.settings.node_indexes.iter().any(|index| node_indexes.contains(index))
         })?;
         let takeover_count = self.get_statistics().epoch_count - epoch_count;
         let max_count = MAX_EPOCHS_PER_NODE * self.machines.len() as u64;
@@ -153,13 +154,11 @@ impl Simulation {
     }
 
     fn get_progress_timeout(&self) -> Duration {
-        // A node whose memory is full waits for checkpoint duty to pass each node that is cut off from the store.
-        let environment = &self.context.environment;
-        let disconnected_count =
-            (environment.store.disconnected_nodes.len() + environment.request_faults.node_faults.len()) as u32;
+        // A node whose memory is full waits for checkpoint duty to pass each node that can read the store but not write.
+        let failing_count = self.context.environment.request_faults.node_faults.len() as u32;
         let default_limit = NodeTuning::default().max_memory_state_bytes;
         let can_fill_memory = self.scenario.nodes.iter().any(|node| node.tuning.max_memory_state_bytes < default_limit);
-        let rotation_count = if can_fill_memory { disconnected_count } else { 0 };
+        let rotation_count = if can_fill_memory { failing_count } else { 0 };
         PROGRESS_TIMEOUT + CHECKPOINTER_TIMEOUT * rotation_count
     }
 

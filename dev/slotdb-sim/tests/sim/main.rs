@@ -12,6 +12,7 @@ mod history;
 mod idle;
 mod model_check;
 #[cfg(debug_assertions)]
+mod own_access;
 mod partial_access;
 mod planted_bugs;
 mod request_faults;

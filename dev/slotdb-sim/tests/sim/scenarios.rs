@@ -139,8 +139,6 @@ fn leader_writes_checkpoints_when_its_only_follower_cannot() {
     let mut simulation = Simulation::new(Scenario::new_healthy(0, 2));
     simulation.run_scripts(0..2, |_| create_schema()).unwrap();
     simulation.inject_fault(Fault::Node(Target::Followers, NodeFault::DisconnectStore));
-    simulation.run_for(30 * SECOND).unwrap();
-    assert_eq!(simulation.get_statistics().checkpoint_count, 0, "the follower has the duty at first");
-    simulation.run_for(60 * SECOND).unwrap();
+    simulation.run_for(15 * SECOND).unwrap();
     assert_eq!(simulation.get_oracle().get_checkpoint_position(), simulation.get_oracle().get_position());
 }

@@ -1,0 +1,24 @@
+//! Tells the leader when this node cannot do what its rank or its checkpoint duty requires.
+
+use super::Follower;
+use crate::effects::Effects;
+use crate::wire::{AccessReport, PeerMessage, RESERVATIONS_FLAG};
+
+impl Follower {
+    /// Reports each change once in each session.
+    pub fn report_store_loss(&mut self, is_lost: bool, effects: &mut Effects) {
+        let link = self.session.as_ref().map(|session| session.link);
+        let was_reported = link.is_some() && self.store_loss_link == link;
+        self.store_loss_link = link.filter(|_| is_lost);
+        if is_lost != was_reported {
+            let report = if is_lost { AccessReport::StoreLost } else { AccessReport::StoreRestored };
+            self.send_access_report(report, effects);
+        }
+    }
+
+    pub fn send_access_report(&self, report: AccessReport, effects: &mut Effects) {
+        if self.session.as_ref().is_some_and(|session| session.heartbeat.grant.resend_token & RESERVATIONS_FLAG != 0) {
+            self.send_to_leader(PeerMessage::ReportAccess(report), effects);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Shares the node's judgement of its access to the store with the tasks that wait for the store.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use slotdb_cluster::Node;
+
+/// A read that takes this long makes the node check its access.
+const SLOW_READ_DURATION: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct StoreAccess {
+    is_check_requested: AtomicBool,
+    is_lost: AtomicBool,
+    is_isolated: AtomicBool,
+}
+
+impl StoreAccess {
+    /// Called by the node's thread in each iteration.
+    pub fn synchronize_node(&self, node: &mut Node) {
+        if self.is_check_requested.swap(false, Relaxed) {
+            node.request_access_check();
+        }
+        self.is_lost.store(node.is_store_lost(), Relaxed);
+        self.is_isolated.store(node.is_isolated(), Relaxed);
+    }
+
+    /// See [`Node::is_store_lost`].
+    pub fn is_lost(&self) -> bool {
+        self.is_lost.load(Relaxed)
+    }
+
+    /// See [`Node::is_isolated`].
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated.load(Relaxed)
+    }
+
+    /// Runs beside a read. Returns once that read is slow and the node has lost the store.
+    pub async fn wait_for_loss(&self) {
+        loop {
+            tokio::time::sleep(SLOW_READ_DURATION).await;
+            if self.is_lost() {
+                return;
+            }
+            self.is_check_requested.store(true, Relaxed);
+        }
+    }
+}
