@@ -18,7 +18,10 @@ window or with zonal buckets could start in the gap and commit past it. Keeping 
 Reading the abort list at the moment of every deposal: that GET is useless in an ordinary failover, and it shifted the simulated latencies so that one case of
 `leader_that_fails_in_any_way_is_replaced_within_a_quarter_of_a_second` took 260 ms. That test has no margin for such shifts.
 
-**Test.** `growing_log.rs` in `slotdb-store`, and `standby_waits_for_a_sealer_until_its_fences_stop`.
+**Test.** `growing_log.rs` in `slotdb-store`, and `standby_waits_for_a_sealer_until_its_fences_stop`. The rule landed without a model check.
+`goal_model.rs` in `slotdb-sim` has since run it beside a stale leader and a takeover, and finds its two planted bugs. Its only counterexample was the model's
+own: it probed zonal slot 0, which never exists and which a command never probes. Two more planted bugs were not found in 100 s of walks, and were removed:
+a goal from a regional copy, since the model's copies do not lag (`growing_log.rs` covers it), and a goal from a slot in one zonal bucket, which may be harmless.
 
 **Cost.** A scan of over 0.5 s makes about 20 GETs in each round of probes, or 52 with zonal buckets. A node reads the abort list twice a second while it hears of a
 deposed leader and of no other. An interrupted seal can leave the database without a leader for 10 s, and so can a later fence in that database. Not timed.

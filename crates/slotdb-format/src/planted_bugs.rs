@@ -87,6 +87,9 @@ pub enum PlantedBug {
     ZonalReaderSkipsFloorCheck,
     ZonalDeleteBeforeRegionalCopy,
     ZonalDeleteFences,
+    /// A command's scan stops at any slot above an absent one.
+    GoalIgnoresCompleteBelow,
+    GoalSkipsFloorCheck,
     /// A watch that reads the bucket takes a dropped table for one that does not exist yet.
     HistoryPassesDrop,
     /// A read at a position returns the state at the end of the replay that covers it.

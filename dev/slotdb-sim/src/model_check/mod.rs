@@ -5,12 +5,14 @@
 //! omits timers and delivers each response when its request takes effect, unless the response is lost.
 
 pub mod direct;
+mod goal;
 mod old_release;
 mod process;
 mod search;
 mod system;
 pub mod zonal;
 
+pub use goal::GoalReport;
 pub use old_release::OldReleaseBounds;
 pub use process::{Assumption, EarlyFloorRead, ProcessBounds};
 pub use search::Counterexample;
@@ -67,4 +69,9 @@ pub fn sample_model(bounds: &Bounds, seeds: std::ops::Range<u64>) -> Result<Sear
     let record_state = |system: &System| report.record_state(system);
     let state_count = sample_states(System::new(bounds), bounds, seeds, |_, step| step.get_classes(), record_state)?;
     Ok(SearchReport { state_count, ..report })
+}
+
+/// As [`check_model`], beside a command that searches for the end of its scan.
+pub fn check_goal_model(bounds: &Bounds) -> Result<GoalReport, Counterexample> {
+    goal::search_goals(System::new(bounds), bounds)
 }

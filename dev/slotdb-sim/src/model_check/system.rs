@@ -7,12 +7,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use slotdb_format::ids::{NodeId, SlotNumber};
+use slotdb_format::ids::{NodeId, Position, SlotNumber};
 use slotdb_format::log::{FENCE_OBJECT, Floor, LogCursor, Slot};
 use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse, StoredObject};
 use slotdb_format::time::Timestamp;
 
 use super::Bounds;
+use super::goal::ObservedModel;
 use super::old_release::{OldDecision, OldRelease, find_old_cursor};
 use super::process::{Decision, Process, ProcessBounds, Tag, get_object_name};
 use super::search::{Model, Shared};
@@ -311,5 +312,33 @@ impl Model for System {
 
     fn describe_step(&self, step: Step) -> String {
         self.describe_step(step)
+    }
+}
+
+impl ObservedModel for System {
+    fn get_acknowledged_position(&self) -> Position {
+        self.log.get_head().position
+    }
+
+    fn get_floor_cursor(&self) -> LogCursor {
+        LogCursor { resume_slot: self.floor_slot, ..LogCursor::default() }
+    }
+
+    fn list_cursors(&self) -> Vec<LogCursor> {
+        self.processes.iter().map(|process| process.get_cursor()).collect()
+    }
+
+    fn get_slot_count(&self) -> u64 {
+        self.slots.last_key_value().map_or(0, |(slot_number, _)| slot_number.0 + 1)
+    }
+
+    fn read_object(&self, name: ObjectName) -> StoreResponse {
+        let ObjectName::Slot(slot_number) = name else { return StoreResponse::NotFound };
+        let object = self.slots.get(&slot_number).filter(|object| !object.bytes.is_empty());
+        object.map_or(StoreResponse::NotFound, |object| create_response(object.bytes.clone()))
+    }
+
+    fn may_be_deleted(&self, name: ObjectName, _: &Bounds) -> bool {
+        matches!(name, ObjectName::Slot(slot_number) if slot_number < self.floor_slot)
     }
 }

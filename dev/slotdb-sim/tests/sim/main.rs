@@ -8,6 +8,7 @@ mod direct_inserts;
 mod direct_model;
 mod drops;
 mod failover;
+mod goal_model;
 mod history;
 mod idle;
 mod model_check;

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 pub use process::{CallerBug, ZonalProcessBounds};
 use system::System;
 
+use super::goal::{GoalReport, sample_goals};
 use super::search::{Counterexample, sample_states, search_states};
 
 #[derive(Clone, Debug, Default)]
@@ -62,4 +63,12 @@ pub fn sample_zonal_model(bounds: &ZonalBounds, seeds: std::ops::Range<u64>) -> 
     let record_state = |system: &System| report.record_state(system);
     let state_count = sample_states(System::new(bounds), bounds, seeds, System::classify_step, record_state)?;
     Ok(ZonalReport { state_count, ..report })
+}
+
+/// As [`sample_zonal_model`], beside a command that searches for the end of its scan.
+pub fn sample_zonal_goal_model(
+    bounds: &ZonalBounds,
+    seeds: std::ops::Range<u64>,
+) -> Result<GoalReport, Counterexample> {
+    sample_goals(System::new(bounds), bounds, seeds, System::classify_step)
 }

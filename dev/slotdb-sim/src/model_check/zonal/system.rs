@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use slotdb_format::ids::{EpochId, NodeId};
+use slotdb_format::ids::{EpochId, NodeId, Position};
 use slotdb_format::log::{FENCE_OBJECT, LogCursor, Slot};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_log::{LogWriter, ZonalGarbage};
@@ -15,6 +15,7 @@ use slotdb_log::{LogWriter, ZonalGarbage};
 use super::ZonalBounds;
 use super::history::History;
 use super::process::{CallerBug, Decision, Process, ZonalProcessBounds};
+use crate::model_check::goal::ObservedModel;
 use crate::model_check::process::{Tag, get_object_name};
 use crate::model_check::search::Model;
 use crate::model_check::system::{create_floor_response, create_response};
@@ -289,6 +290,38 @@ impl Model for System {
             _ => "GET".to_owned(),
         };
         format!("process {process_index}: {method} {name} in bucket {bucket_id:?}: {outcome:?}")
+    }
+}
+
+impl ObservedModel for System {
+    fn get_acknowledged_position(&self) -> Position {
+        self.history.get_position()
+    }
+
+    fn get_floor_cursor(&self) -> LogCursor {
+        self.checkpoint
+    }
+
+    fn list_cursors(&self) -> Vec<LogCursor> {
+        self.processes.iter().map(|process| process.get_cursor()).chain([self.checkpoint]).collect()
+    }
+
+    fn get_slot_count(&self) -> u64 {
+        let get_count = |name: &ObjectName| match name {
+            ObjectName::Slot(slot_number) | ObjectName::Zonal { slot_number, .. } => slot_number.0 + 1,
+            _ => 0,
+        };
+        self.objects.keys().map(get_count).max().unwrap_or(0)
+    }
+
+    fn read_object(&self, name: ObjectName) -> StoreResponse {
+        let object = self.objects.get(&name).filter(|object| !object.bytes.is_empty());
+        object.map_or(StoreResponse::NotFound, |object| create_response(object.bytes.clone()))
+    }
+
+    fn may_be_deleted(&self, name: ObjectName, bounds: &ZonalBounds) -> bool {
+        let is_lossy = matches!(name, ObjectName::Zonal { bucket_id, .. } if bucket_id.0 < bounds.lossy_bucket_count);
+        is_lossy || (self.objects.contains_key(&name) && self.is_collectable(name))
     }
 }
 
