@@ -2,6 +2,8 @@
 # Installs pinned tools under the target directory and puts them first on PATH. The other scripts source it.
 
 target_directory="${CARGO_TARGET_DIR:-$PWD/target}"
+# shellcheck disable=SC2034
+format_2_commit=fe09d3de00fb32ad93dd77fbba55d21a1ae5d428
 
 # Takes the versions from .ci/requirements.txt. install_python_tools PIP_ARGUMENT...
 install_python_tools() {

@@ -14,9 +14,9 @@ TIMEOUT_SECONDS = 60
 
 
 @contextmanager
-def run_server(*arguments: str | Path) -> Iterator[tuple[subprocess.Popen[str], str]]:
+def run_server(*arguments: str | Path, binary: str = BINARY) -> Iterator[tuple[subprocess.Popen[str], str]]:
     """Yields the process and the addresses that it listens on."""
-    with subprocess.Popen([BINARY, *arguments], stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen([binary, *arguments], stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None
             line = next(line for line in process.stdout if line.startswith("listening on "))

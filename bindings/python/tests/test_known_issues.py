@@ -1,0 +1,211 @@
+"""The README's known issues. Each test asserts the right behaviour, and is expected to fail.
+
+A test whose trigger depends on timing is not strict. Those that need gigabytes run only with SLOTDB_LARGE_TESTS set.
+"""
+
+import json
+import os
+import secrets
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+import slotdb
+from conftest import BINARY, TIMEOUT_SECONDS, run_server
+
+StartNode = Callable[..., AbstractContextManager[tuple[subprocess.Popen[str], str]]]
+
+
+class KnownIssueError(Exception):
+    """Unlike a failed assertion, which is an error of the setup, this is the expected failure."""
+
+
+known_issue = pytest.mark.xfail(raises=KnownIssueError, strict=True)
+timing_dependent_issue = pytest.mark.xfail(raises=KnownIssueError, strict=False)
+large_test = pytest.mark.skipif("SLOTDB_LARGE_TESTS" not in os.environ, reason="SLOTDB_LARGE_TESTS is not set")
+
+
+def require_promise(is_kept: object, message: str) -> None:
+    if not is_kept:
+        raise KnownIssueError(message)
+
+
+def run_command(addresses: str, *arguments: str | Path, text: str = "") -> subprocess.CompletedProcess[str]:
+    command = [BINARY, *arguments, "--nodes", addresses]
+    return subprocess.run(command, input=text, capture_output=True, text=True, check=False)
+
+
+@pytest.fixture
+def start_node(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Iterator[StartNode]:
+    """Starts nodes on an emulator that keeps its objects under `tmp_path`."""
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+    monkeypatch.setenv("SLOTDB_STATE_DIRECTORY", str(tmp_path / "state"))
+    emulator = (
+        "emulator",
+        "--listen",
+        "127.0.0.1:0",
+        "--storage-profile",
+        "s3",
+        "--data-directory",
+        tmp_path / "bucket",
+    )
+    with run_server(*emulator) as (_, address):
+        store = ("--bucket", "s3://test/db", "--endpoint", f"http://{address}", "--listen", "127.0.0.1:0", "--no-http")
+        yield lambda *arguments, **options: run_server("serve", *store, *arguments, **options)
+
+
+@contextmanager
+def open_slow_link(address: str, bytes_per_second: int) -> Iterator[str]:
+    """Yields the address of a relay that limits the node's responses."""
+
+    def copy_bytes(source: socket.socket, destination: socket.socket, seconds_per_byte: float) -> None:
+        with suppress(OSError), destination:
+            while data := source.recv(16384):
+                destination.sendall(data)
+                time.sleep(len(data) * seconds_per_byte)
+
+    def accept_connections(listener: socket.socket) -> None:
+        with suppress(OSError):
+            while True:
+                client, node = listener.accept()[0], socket.create_connection(("127.0.0.1", int(address.split(":")[1])))
+                for arguments in ((client, node, 0), (node, client, 1 / bytes_per_second)):
+                    threading.Thread(target=copy_bytes, args=arguments, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=accept_connections, args=(listener,), daemon=True).start()
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+@known_issue
+@pytest.mark.parametrize("kind", ["direct_row", "idempotency_key"])
+def test_purge_erases_keys(start_node: StartNode, tmp_path: Path, kind: str) -> None:
+    name = secrets.token_hex(16)
+    with start_node() as (_, address), slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database:
+        database.create_table("users", direct=True)
+        key, idempotency_key = (name, None) if kind == "direct_row" else ("1", name)
+        assert database.transaction(idempotency_key=idempotency_key).put("users", key, {}).commit()
+        assert database.transaction().delete("users", key).commit()
+        assert run_command(address, "purge").returncode == 0
+    paths = [path for path in (tmp_path / "bucket").rglob("*") if path.is_file() and name.encode() in path.read_bytes()]
+    require_promise(not paths, f"{paths} keep the key")
+
+
+@known_issue
+def test_date_in_a_value_has_the_text_that_node_stores(database: slotdb.Database, table: str) -> None:
+    assert database.insert(table, 1, {"at": datetime(2030, 1, 31, 12, tzinfo=UTC)})
+    row = database.get(table, 1)
+    assert row is not None
+    require_promise(row.value == {"at": "2030-01-31T12:00:00.000Z"}, f"Python stores {row.value}")
+
+
+@known_issue
+def test_import_replaces_large_indexed_rows(start_node: StartNode) -> None:
+    with start_node() as (_, address), slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database:
+        database.create_table("venues")
+        database.create_index("venues", "by_id", ["id"])
+        results = []
+        for seat_map in ("x" * 40_000, "maps/1.svg"):
+            text = "".join(json.dumps({"id": index, "seat_map": seat_map}) + "\n" for index in range(1000))
+            results.append(run_command(address, "import", "venues", "-", "--key", "id", "--replace", text=text))
+    assert results[0].returncode == 0, results[0].stderr
+    require_promise(results[1].returncode == 0, results[1].stderr)
+
+
+@known_issue
+@pytest.mark.parametrize("command", [("export", "rows"), ("watch", "rows", "--after", "0", "--limit", "1")], ids=str)
+def test_full_page_crosses_a_slow_link(start_node: StartNode, command: tuple[str, ...]) -> None:
+    with start_node() as (_, address), slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database:
+        database.create_table("rows")
+        with ThreadPoolExecutor(16) as executor:
+            assert all(executor.map(lambda key: database.insert("rows", key, os.urandom(50_000)), range(100)))
+        # The link needs 8 s for a page of 4 MiB, and 0.1 s for a row.
+        with open_slow_link(address, 500_000) as slow_address:
+            result = run_command(slow_address, *command, "--timeout-ms", "3000")
+    require_promise(result.returncode == 0, result.stderr)
+
+
+@timing_dependent_issue
+def test_checkpoint_is_published_under_repeated_restarts(start_node: StartNode) -> None:
+    for _ in range(6):
+        with start_node() as (_, address), slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database:
+            deadline = time.monotonic() + 3
+            database.create_table("rows")
+            while time.monotonic() < deadline:
+                assert database.transaction().put("rows", 1, {}).commit()
+            checkpoint_position = database.get_status()["checkpoint_position"]
+    require_promise(checkpoint_position > 0, "18 s of writes have no checkpoint")
+
+
+@timing_dependent_issue
+@pytest.mark.skipif("SLOTDB_FORMAT_2_BINARY" not in os.environ, reason="SLOTDB_FORMAT_2_BINARY is not set")
+def test_status_of_a_replaced_follower_sees_a_leader_of_format_2(start_node: StartNode) -> None:
+    with ExitStack() as stack:
+        _, old_address = stack.enter_context(start_node(binary=os.environ["SLOTDB_FORMAT_2_BINARY"]))
+        stack.enter_context(slotdb.Database(old_address, timeout=TIMEOUT_SECONDS)).create_table("rows")
+        _, address = stack.enter_context(start_node())
+        results = [run_command(address, "status") for _ in range(3)]
+    require_promise(results[-1].returncode == 0, results[-1].stdout)
+
+
+def commit_without_limit_error(transaction: slotdb.TransactionBuilder) -> None:
+    try:
+        transaction.commit()
+    except slotdb.OutcomeUnknownError as error:
+        raise KnownIssueError("the transaction got no verdict") from error
+    except slotdb.InvalidInputError as error:
+        assert "limit" in str(error)
+
+
+@large_test
+@timing_dependent_issue
+def test_allocations_past_the_index_memory_get_a_verdict(start_node: StartNode) -> None:
+    held_count, padding = 45_000, "k" * 2000
+    with start_node() as (_, address), slotdb.Database(address, timeout=40) as database:
+        for table, count, ttl in (("venue", held_count + 1, None), ("seats", held_count, 3600)):
+            database.create_table(table)
+            for event, first in ((event, first) for event in range(3) for first in range(0, count, 1000)):
+                transaction = database.transaction()
+                for number in range(first, min(first + 1000, count)):
+                    transaction.put(table, (event, padding, number), 1, ttl=ttl)
+                assert transaction.commit()
+        transaction = database.transaction()
+        for event in range(3):
+            transaction.allocate("seats", 1, pool="venue", prefix=event)
+        commit_without_limit_error(transaction)
+
+
+@large_test
+@timing_dependent_issue
+def test_slow_range_deletion_beside_other_writes_gets_a_verdict(start_node: StartNode) -> None:
+    with start_node("--cache-mib", "16") as (_, address), slotdb.Database(address, timeout=40) as database:
+        database.create_table("queue", direct=True)
+        database.create_table("bulk")
+        is_finished = threading.Event()
+
+        def create_tombstones(first: int) -> None:
+            transaction = database.transaction()
+            for number in range(first, first + 999):
+                transaction.put("queue", (number, secrets.token_hex(250)), 1)
+            assert transaction.delete_range("queue", start=first, end=first + 999).commit()
+
+        def write_bulk_rows(key: int) -> None:
+            while not is_finished.wait(0.1):
+                assert database.transaction().put("bulk", key, bytes(1 << 20)).commit()
+
+        with ThreadPoolExecutor(16) as executor:
+            list(executor.map(create_tombstones, range(0, 1_000_000, 1000)))
+            time.sleep(12)
+            executor.map(write_bulk_rows, range(8))
+            try:
+                time.sleep(4)
+                commit_without_limit_error(database.transaction().delete_range("queue", prefix=(), limit=100))
+            finally:
+                is_finished.set()
