@@ -58,7 +58,7 @@ def start_node(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Iterator[Star
         tmp_path / "bucket",
     )
     with run_server(*emulator) as (_, address):
-        store = ("--bucket", "s3://test/db", "--endpoint", f"http://{address}", "--listen", "127.0.0.1:0", "--no-http")
+        store = ("--bucket", "s3://test/db", "--endpoint", address, "--listen", "127.0.0.1:0", "--no-http")
         yield lambda *arguments, **options: run_server("serve", *store, *arguments, **options)
 
 

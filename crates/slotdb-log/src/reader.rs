@@ -173,7 +173,8 @@ impl LogReader {
             if round.reads.is_empty() {
                 round.floor_read = Some(Backoff::default());
                 round.zonal.iter_mut().for_each(|(_, zonal)| zonal.start_floor_check());
-                if !round.is_truncated() {
+                // A takeover may follow this event, and its fence would hide the missing slot.
+                if !round.is_truncated() && round.find_missing_slot(tail).is_none() {
                     self.events.push_back(ReaderEvent::ReachedEnd { started_at: round.pass_started_at });
                 }
             }
@@ -234,9 +235,7 @@ impl LogReader {
     }
 
     fn finish_pass(&mut self, now: Instant, mut round: Round, floor_slot: SlotNumber) -> Result<(), LogError> {
-        if let Some((&slot_number, _)) =
-            round.missing.iter().find(|&(&slot_number, &was_expected)| was_expected && !self.tail.is_known(slot_number))
-        {
+        if let Some(slot_number) = round.find_missing_slot(&self.tail) {
             return Err(LogError::Missing { name: ObjectName::Slot(slot_number) });
         }
         // A checkpoint or a leader's cursor may have moved the resume slot past the floor during the
@@ -271,6 +270,14 @@ impl LogReader {
 }
 
 impl Round {
+    /// A slot that was known to exist before the read that did not find it.
+    fn find_missing_slot(&self, tail: &LogTail) -> Option<SlotNumber> {
+        let mut missing = self.missing.iter();
+        missing
+            .find(|&(&slot_number, &was_expected)| was_expected && !tail.is_known(slot_number))
+            .map(|(number, _)| *number)
+    }
+
     fn is_truncated(&self) -> bool {
         !self.found.has_capacity(0, MAX_UNVERIFIED_SLOTS)
     }
