@@ -87,7 +87,8 @@ def open_slow_link(address: str, bytes_per_second: int) -> Iterator[str]:
 @known_issue
 @pytest.mark.parametrize("kind", ["direct_row", "idempotency_key"])
 def test_purge_erases_keys(start_node: StartNode, tmp_path: Path, kind: str) -> None:
-    name = secrets.token_hex(16)
+    # It has no repetition, so compression leaves it readable.
+    name = "QZJXWKVBYFMPGHDC"
     with start_node() as (_, address), slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database:
         database.create_table("users", direct=True)
         key, idempotency_key = (name, None) if kind == "direct_row" else ("1", name)

@@ -278,3 +278,18 @@ fn a_lagging_node_does_not_deny_the_table_of_a_watch() {
     let output = crate::process::Output::from(watch.unwrap().wait_with_output().unwrap());
     assert_eq!(output.expect_exit_code(0).parse_lines()[0]["position"], position);
 }
+
+#[test]
+#[should_panic(expected = "history past the retention is readable")]
+fn known_issue_a_lower_retention_applies_only_after_a_checkpoint() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "3600000");
+    run_client(&node, &["create-table", "rows"]);
+    let position = put_row(&node, &["rows", "1", "1"]).to_string();
+    put_row(&node, &["rows", "1", "2"]);
+    run_client(&node, &["set-retention", "--history-seconds", "5"]);
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    put_row(&node, &["rows", "1", "3"]);
+    let output = node.run_client(&["get", "rows", "1", "--at-position", &position]);
+    assert_ne!(output.exit_code, Some(0), "history past the retention is readable");
+}

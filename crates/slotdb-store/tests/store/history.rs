@@ -268,3 +268,15 @@ async fn a_read_is_not_refused_for_the_size_of_a_replay_that_other_reads_have_bu
     let QueryResult::Rows(rows) = response.result else { panic!("expected rows") };
     assert_eq!(rows[0].as_ref().map(|row| &row.value), Some(value));
 }
+
+#[tokio::test]
+#[should_panic(expected = "a retained position is refused")]
+async fn known_issue_a_read_of_more_distinct_changed_rows_than_a_replay_holds_is_refused() {
+    let mut database = TestDatabase::create().await;
+    database.write_batches(300).await;
+    let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
+    let history = History::new(database.client.clone(), cache, 1).with_max_replay_bytes(2000);
+    let query = Query::Get { keys: Vec::from_iter((0..23).map(|key: i64| (TABLE.into(), key.into()))) };
+    let result = history.execute_read(&create_request(query, Consistency::AtPosition(Position(901)))).await;
+    assert!(result.is_ok(), "a retained position is refused: {result:?}");
+}
