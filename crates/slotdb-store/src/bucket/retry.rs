@@ -19,7 +19,7 @@ use super::{BucketError, to_put_error, to_put_mode};
 pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_DELAY: Duration = Duration::from_millis(50);
 /// Also the delay after a write gets status 429, with which some stores limit a key to one write a second.
-const MAX_DELAY: Duration = Duration::from_secs(1);
+pub(super) const MAX_DELAY: Duration = Duration::from_secs(1);
 /// With status 400, stores report an upload that stalled, ended early or was damaged in transit.
 const UPLOAD_ERROR_CODES: [&str; 5] =
     ["RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "Md5Mismatch"];

@@ -12,7 +12,7 @@ use slotdb_format::store::{PutCondition, StoredObject};
 use slotdb_format::time::{self, MAX_CLOCK_SAMPLE_DURATION, StoreClockSample, Timestamp};
 use tokio_util::sync::CancellationToken;
 
-use super::retry::{Access, Backoff, attempt_put, retry_transient_errors};
+use super::retry::{Access, Backoff, MAX_DELAY, attempt_put, retry_transient_errors};
 use super::{Bucket, BucketError};
 
 const DATABASE_OBJECT: &str = "database";
@@ -82,8 +82,10 @@ impl Bucket {
         let mut backoff = Backoff::new(Access::Read);
         loop {
             let (paths, mut garbage_paths) = (std::array::from_fn(|_| create_probe_path()), Vec::new());
-            let result = self.run_probe(&paths, &mut garbage_paths).await;
-            let deletions = paths.into_iter().chain(garbage_paths).map(|path| self.delete_probe_object(path, cleanup));
+            let mut is_key_limited = false;
+            let result = self.run_probe(&paths, &mut garbage_paths, &mut is_key_limited).await;
+            let deletions = (paths.into_iter().chain(garbage_paths))
+                .map(|path| self.delete_probe_object(path, cleanup, is_key_limited));
             let deletion = join_all(deletions).await.into_iter().collect::<Result<(), _>>();
             match result {
                 // A retry of only the read would accept a store whose reads always lag.
@@ -114,7 +116,12 @@ impl Bucket {
 
     /// Retries each request by itself. A PUT whose reply was lost fails its condition on the next attempt.
     /// Each condition is checked on an object of its own, since some stores accept one PUT of a key in a second.
-    async fn run_probe(&self, paths: &[Path; 3], abandoned_paths: &mut Vec<Path>) -> Result<ClockSample, BucketError> {
+    async fn run_probe(
+        &self,
+        paths: &[Path; 3],
+        abandoned_paths: &mut Vec<Path>,
+        is_key_limited: &mut bool,
+    ) -> Result<ClockSample, BucketError> {
         let [raced_path, replaced_path, kept_path] = paths;
         let put_text =
             |path, text, condition: PutCondition| retry_request(move || self.put_text(path, text, condition.clone()));
@@ -125,7 +132,8 @@ impl Bucket {
             put_text(replaced_path, "replaced", PutCondition::CreateOnly),
             put_text(kept_path, "kept", PutCondition::CreateOnly),
         );
-        race.and(replaced).and(kept)?;
+        *is_key_limited = race?;
+        replaced.and(kept)?;
         let taken_at = Instant::now();
 
         // Only a listing finds the acknowledged inserts of a node that has died.
@@ -148,6 +156,11 @@ impl Bucket {
         });
         abandoned_paths.extend(abandoned.map(|object| object.location).take(MAX_ABANDONED_PROBE_DELETES));
 
+        // A refused PUT would wait for longer. Meanwhile a DELETE shows the permission, which the clean-up then need not.
+        if *is_key_limited {
+            self.delete_probe_object(create_probe_path(), Cleanup::Awaited, false).await?;
+            tokio::time::sleep(MAX_DELAY.saturating_sub(taken_at.elapsed())).await;
+        }
         let if_match = PutCondition::IfMatch(replaced.version.clone());
         let replace_object = async {
             put_text(replaced_path, "current", if_match.clone()).await?;
@@ -171,15 +184,17 @@ impl Bucket {
         }
     }
 
-    /// Succeeds if any create shows that the object exists, whether it won or lost.
-    async fn race_creates(&self, path: &Path) -> Result<(), BucketError> {
+    /// Succeeds if any create shows that the object exists, whether it won or lost. Returns whether the store
+    /// limits the writes of a key.
+    async fn race_creates(&self, path: &Path) -> Result<bool, BucketError> {
         let creates = (0..CONCURRENT_CREATE_COUNT)
             .map(|index| async move { self.put_text(path, &index.to_string(), PutCondition::CreateOnly).await });
         let results = join_all(creates).await;
+        let is_key_limited = results.iter().any(|result| result.as_ref().is_err_and(BucketError::is_key_limited));
         match results.iter().filter(|result| matches!(result, Ok(true))).count() {
-            0 if results.iter().all(Result::is_err) => results.into_iter().try_for_each(|result| result.map(drop)),
+            0 if results.iter().all(Result::is_err) => results.into_iter().try_fold(false, |_, result| result),
             // A store that accepts one write a second to a key answers only one of the creates.
-            0 | 1 => Ok(()),
+            0 | 1 => Ok(is_key_limited),
             _ => Err(BucketError::ConditionNotEnforced(CREATE_ONLY)),
         }
     }
@@ -198,8 +213,11 @@ impl Bucket {
 
     /// Fails only on a permanent error. Nothing reads the object, so the retries continue in the background after
     /// `request_timeout`, or earlier as `cleanup` says.
-    async fn delete_probe_object(&self, path: Path, cleanup: Cleanup) -> Result<(), BucketError> {
+    async fn delete_probe_object(&self, path: Path, cleanup: Cleanup, is_key_limited: bool) -> Result<(), BucketError> {
         let (bucket, key_limited) = (self.clone(), CancellationToken::new());
+        if cleanup == Cleanup::DetachedAtKeyLimit && is_key_limited {
+            key_limited.cancel();
+        }
         let report_key_limit = {
             let key_limited = key_limited.clone();
             move |error: &BucketError| {

@@ -187,6 +187,15 @@ async fn the_startup_check_survives_lost_replies_with_one_write_a_second_to_a_ke
 }
 
 #[tokio::test]
+async fn the_startup_check_waits_for_the_key_limit_and_repeats_no_put() {
+    let emulator = start_emulator();
+    let proxy = start_throttling_proxy(&emulator).await;
+    proxy.open_bucket("started").probe_for_node().await.unwrap();
+    // Three racing creates and two others, then one more PUT of each object.
+    assert_eq!(proxy.get_requests().iter().filter(|request| request.method == "PUT").count(), 8);
+}
+
+#[tokio::test]
 async fn a_node_starts_before_the_deletes_that_the_key_limit_delays() {
     let (emulator, is_started) = (start_emulator(), Arc::new(AtomicBool::new(false)));
     let is_accepted = is_started.clone();
