@@ -20,7 +20,8 @@ with a PUT that stores bytes and with two zonal buckets, and must be twice as fa
 
 **Two further causes**, found in the simulation.
 - Among errors, a takeover took up to 4 s, because the read after each failed fence doubled the backoff too. It no longer does. The slowest of 40 failovers with a fifth of all requests failing fell from 5.5 to 2.2 s.
-- When the load saturated each new leader's link, 2 of 80 seeds had a takeover every 0.4 s without end. A takeover for silent PUTs that follows another now raises the tolerance, as one for a silent leader does.
+- When the load saturated each new leader's link, 2 of 80 seeds had a takeover every 0.4 s without end. A takeover for silent PUTs that follows another now gives the next leader more time.
+  Using the tolerance for that failed: after a few pauses, a candidate without the store was kept for 1.6 s.
 
 **Tests.** `dev/slotdb-sim/tests/sim/partial_access.rs`. `leaders_whose_links_are_saturated_from_the_start_settle_on_one`. The random seeds also have lasting faults of one kind on one node.
 

@@ -352,6 +352,9 @@ impl Node {
 
     fn step_down(&mut self, now: Instant, event: WriterEvent, successor_address: Option<&str>) {
         tracing::warn!(reason = ?event, "no longer leading");
+        if let Role::Leader(leader) = &self.role {
+            self.timeouts.record_store_timeout(now, leader.get_store_silence(now));
+        }
         if event == WriterEvent::BelowFloor {
             self.effects.push(Output::ReloadCheckpoint);
         }

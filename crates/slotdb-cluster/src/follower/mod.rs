@@ -119,11 +119,10 @@ impl Follower {
         self.session.as_ref().filter(|_| self.search.is_none())
     }
 
-    /// Call it when a leader that this node hears is replaced. Leaders that lose the store one after another are only
-    /// slow, as behind a link that the load saturates, so each then gets more time.
+    /// Call it when a leader that this node hears is replaced.
     fn record_store_timeout(&self, now: Instant, timeouts: &mut Timeouts) {
-        if let Some(session) = self.get_responsive_session().filter(|session| !session.is_log_writable) {
-            timeouts.record_timeout(now, session.heartbeat.store_silence);
+        if let Some(session) = self.get_responsive_session() {
+            timeouts.record_store_timeout(now, session.heartbeat.store_silence);
         }
     }
 

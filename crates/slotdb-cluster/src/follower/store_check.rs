@@ -50,7 +50,7 @@ impl CheckPlan {
                 round_timeout: timeouts.get_takeover_timeout(),
                 // The leader's probes become less frequent as its silence grows.
                 min_duration: (heartbeat.store_silence / 8).clamp(store_timeout / 3, store_timeout * 2)
-                    + timeouts.get_detection_delay(),
+                    + timeouts.get_store_allowance(),
                 retry_interval: get_probe_interval(heartbeat.store_silence, timeouts),
             },
             LeaderFault::Stalled if heartbeat.stall >= commit_timeout => Self {

@@ -156,6 +156,10 @@ impl Leader {
         CreditGrant { limit: self.credits.get_limit(), resend_token }
     }
 
+    pub fn get_store_silence(&self, now: Instant) -> Duration {
+        self.store_watch.get_silence(now)
+    }
+
     fn get_store_wait(&self, now: Instant) -> Duration {
         self.epoch.get_stall(now)
     }
