@@ -12,6 +12,9 @@ The later pages of a scan had the same gap.
 if any expiry is overdue. Always waiting would have cost an idle database a commit for each closure, and stopped closures while there is no
 leader.
 
+The `client_fixes` tester showed that a `local` closure still returned the hold (`client_fixes/local_closure_reads_expired_row`). Its first read is now
+`StrongSnapshot` too, which costs it a barrier.
+
 **Test.** `closures::snapshot_with_an_overdue_expiry_waits_for_the_log` in `slotdb`.
 
 **Cost.** One seek in the expiry queue for such a read on an idle database. Without a leader, an overdue row in any table makes these reads

@@ -12,6 +12,8 @@ null. Refusing every unquoted string would have broken `--end 2027-01-01`. Reads
 The `copy_fixes` tester then showed that `2000,A` and `2000L` still deleted every integer key (`copy_fixes/check_compatibility`). Any unquoted
 `--start` is now refused if the last row of its range does not start with a string.
 
+The `client_fixes` tester found the mirror: `--end 2027` deleted every string key (`client_fixes/delete_range_end_becomes_integer`). It gets the same check.
+
 **Test.** `write_targets::ambiguous_bound_deletes_nothing` in `slotdb-cli`.
 
 **Cost.** Such a string needs quotes.

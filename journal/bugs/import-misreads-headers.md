@@ -13,6 +13,8 @@ header.
 that both could have written, which the round-trip test now admits. The mark is skipped before each record. A repeated header may differ in
 case and in trailing cells. A line above the header with as many cells is an error.
 
+Skipping a header in another case silently dropped a record such as `KEY,Label` (`client_fixes/import_skips_record_like_header`), so that is an error instead.
+
 **Test.** `import_dialects::a_file_of_one_column_gets_the_checks_of_any_other` and
 `a_header_is_never_a_record_and_a_record_never_the_header` in `slotdb-cli`.
 

@@ -11,6 +11,9 @@ advised, gave `aborted`. In the other direction, that `aborted` did not abort th
 key's first use, resolves the key. Programs that follow the documented pattern get the right verdict unchanged, in every language. A
 separate field for the key would have left them wrong. Only looking the key up would leave an earlier send free to commit after `aborted`.
 
+The `client_fixes` tester showed that the rejected attempt of a closure still resolved to `rejected` beside a committed retry
+(`client_fixes/resolve_denies_committed_closure`). The key is now resolved after any rejection: `closures::id_of_a_rejected_attempt_gives_the_verdict_of_its_key`.
+
 **Test.** `failover::id_of_an_unknown_repeat_or_resolve_gives_the_verdict_of_its_key` in `slotdb`.
 
 **Cost.** A second commit to resolve an unapplied keyed send, after which the key is aborted. A Rust program that stores the id as an

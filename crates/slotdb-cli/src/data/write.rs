@@ -65,7 +65,7 @@ pub struct DeleteRangeArgs {
 #[derive(Clone)]
 struct DeletionBound {
     key: Key,
-    is_unquoted_string: bool,
+    is_unquoted: bool,
 }
 
 #[derive(clap::Args)]
@@ -132,20 +132,23 @@ pub async fn delete_range(
     database: &Database,
     printer: &mut Printer,
 ) -> anyhow::Result<ExitCode> {
-    let unquoted_start = args.start.clone().filter(|start| start.is_unquoted_string);
+    let unquoted_start = args.start.clone().filter(|start| start.is_unquoted && is_string(&start.key));
+    let unquoted_end = args.end.clone().filter(|end| end.is_unquoted && !is_string(&end.key));
     let [prefix, start, end] = [args.prefix, args.start, args.end].map(|bound| Some(bound?.key));
     let (range, mut row_count) = (slotdb::create_deleted_range(prefix, start, end)?, 0);
-    if let Some(start) = unquoted_start
-        && let Some(last_row) =
-            database.scan(Scan::new(&args.table, range.clone()).reverse().limit(1)).await?.rows.pop()
-    {
-        ensure!(
-            matches!(last_row.key.to_parts()?[..], [KeyPart::String(_), ..]),
-            "--start is read as the string in {}, and every number sorts after a string, so row {} would be deleted \
-             too; pass the bound as JSON",
-            format_key(&JsonKey(start.key)),
-            format_key(&JsonKey(last_row.key))
-        );
+    let scan = Scan::new(&args.table, range.clone()).limit(1);
+    for (flag, bound, scan) in [("--start", unquoted_start, scan.clone().reverse()), ("--end", unquoted_end, scan)] {
+        if let Some(bound) = bound
+            && let Some(farthest_row) = database.scan(scan).await?.rows.pop()
+        {
+            ensure!(
+                is_string(&farthest_row.key) == is_string(&bound.key),
+                "{flag} is read as {}, and every string sorts before every number, so row {} would be deleted too; \
+                 pass the bound as a JSON array",
+                format_key(&JsonKey(bound.key)),
+                format_key(&JsonKey(farthest_row.key))
+            );
+        }
     }
     let position = match args.batch_size {
         None => {
@@ -194,6 +197,10 @@ async fn delete_batches(
     }
 }
 
+fn is_string(key: &Key) -> bool {
+    key.to_parts().is_ok_and(|parts| matches!(parts[..], [KeyPart::String(_), ..]))
+}
+
 fn get_deleted_count(results: &[MutationResult]) -> anyhow::Result<i64> {
     let [MutationResult::Counter(row_count)] = results else {
         bail!(Incomplete::new(&anyhow!("the verdict has no number of deleted rows"), "run the command again"));
@@ -214,7 +221,7 @@ fn parse_deletion_bound(text: &str) -> anyhow::Result<DeletionBound> {
         "the bound is ambiguous; pass an integer in its shortest form, JSON such as '[true]', or '{}' for the string",
         serde_json::Value::from(text)
     );
-    Ok(DeletionBound { key, is_unquoted_string })
+    Ok(DeletionBound { key, is_unquoted: !text.starts_with(['[', '"', '{']) })
 }
 
 pub async fn commit_transaction(

@@ -146,12 +146,14 @@ fn a_header_is_never_a_record_and_a_record_never_the_header() {
         ("", "\u{feff}id,n\r\n1,5\r\n\u{feff}id,n\r\n2,6\r\n"),
         ("", "\u{feff}\"id\",\"n\"\n1,5\n\u{feff}\"id\",\"n\"\n2,6\n"),
         ("--columns id,n", "\u{feff}1,5\n\u{feff}2,6\n"),
-        ("--columns id,n", "ID,N\n1,5\n2,6\n"),
-        ("", "id,n\n1,5\nId,n,\n2,6\n"),
+        ("", "id,n\n1,5\nid,n,\n2,6\n"),
         ("", "Exported by,Ann\n\nid,n\n1,5\n2,6\n"),
     ] {
         assert_eq!(fixture.import_values(&format!("--format csv {options}"), input.as_bytes()), expected, "{input:?}");
     }
+    let output = fixture.run_with_input("import t - --key id --format csv", b"id,n\nA,b\nID,N\n");
+    output.expect_error("line 3: this may be a record, or the header");
+    assert_eq!(fixture.import_values("--format csv", b"id,n\n\"ID\",N\n"), json!([{ "id": "ID", "n": "N" }]));
     let input = b"ticket_id,item\n1,Parking\n2,Ticket\n3,Drink\n";
     fixture.run_with_input("import t - --key ticket --format csv", input).expect_error("line 3 has the key columns");
 }

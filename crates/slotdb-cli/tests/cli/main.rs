@@ -16,6 +16,7 @@ mod history;
 mod identity;
 mod import_dialects;
 mod indexes;
+mod known_issues;
 mod maintenance;
 mod member_names;
 mod process;

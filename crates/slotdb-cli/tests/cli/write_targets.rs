@@ -102,6 +102,7 @@ fn ambiguous_bound_deletes_nothing() {
     for bound in ["2000,A", "(2000,)", "2000L", "$START"] {
         delete_range(&["--start", bound]).expect_exit_code(1).expect_error("row [30000] would be deleted too");
     }
+    delete_range(&["--end", "2027"]).expect_exit_code(1).expect_error("row [\"2027-01-01\"] would be deleted too");
     for bounds in [&["--prefix", "\"3e4\""][..], &["--end", "2027-01-15"], &["--start", "30000"]] {
         assert_eq!(delete_range(bounds).parse_lines()[0]["deleted"], 1, "{bounds:?}");
     }

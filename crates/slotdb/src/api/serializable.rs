@@ -334,7 +334,8 @@ impl ReadWriteTransaction {
             // An unfolded row has no version to check, so the snapshot must hold the client's inserts itself.
             database.wait_until_folded().await?;
             let consistency = match database.consistency {
-                Consistency::Strong | Consistency::StrongPage => Consistency::StrongSnapshot,
+                // Only this level makes the node wait for every overdue expiry, which later reads of the snapshot need.
+                Consistency::Strong | Consistency::StrongPage | Consistency::Local => Consistency::StrongSnapshot,
                 consistency => consistency,
             };
             let (position, result) = read(Database { consistency, merges_unfolded: false, ..database.clone() }).await?;

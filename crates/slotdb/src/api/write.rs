@@ -126,7 +126,16 @@ impl Database {
         let write_id: WriteId = intent_id.into();
         let result = self.execute_write(Request::Resolve(write_id.intent_id)).await.into_verdict();
         let result = match (result, &write_id.idempotency_key) {
-            (Ok(verdict), Some(key)) if leaves_key_open(&verdict) => self.resolve_key(key).await.map_err(advise_repeat),
+            (Ok(Verdict { outcome: Outcome::Aborted, .. }), Some(key)) => {
+                self.resolve_key(key).await.map_err(advise_repeat)
+            }
+            // The rejection of a closure's attempt leaves its key open. A token that may not resolve keys runs no such closure.
+            (Ok(verdict @ Verdict { outcome: Outcome::Rejected(_), .. }), Some(key)) => {
+                match self.resolve_key(key).await {
+                    Err(Error::Refused(crate::RefusalReason::PermissionDenied(_))) => Ok(verdict),
+                    result => result,
+                }
+            }
             (result, _) => result,
         };
         result.map_err(|error| match error {
@@ -173,10 +182,4 @@ fn advise_repeat(error: Error) -> Error {
         }
         error => error,
     }
-}
-
-/// Whether an intent with an idempotency key and this `verdict` may not be the key's first use. The attempt of a closure
-/// is rejected without a table if its key is used.
-fn leaves_key_open(verdict: &Verdict) -> bool {
-    verdict.outcome == Outcome::Aborted || verdict.get_failed_check().is_some_and(|check| check.table.is_empty())
 }

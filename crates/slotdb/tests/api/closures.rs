@@ -88,12 +88,14 @@ async fn update_or_replacement_of_an_absent_row_is_an_error_and_creates_nothing(
 async fn snapshot_with_an_overdue_expiry_waits_for_the_log() -> Result<(), Error> {
     let mut cluster = Cluster::start(1).await;
     let ttl = Duration::from_secs(2);
-    assert!(cluster.database.transaction().create_with_ttl("rows", 2, json!({}), ttl).commit().await?.is_committed());
-    // Until it takes over, the new node has a state whose log time precedes the expiry.
-    cluster.restart_after(ttl + Duration::from_secs(1)).await;
-    let transaction = cluster.database.begin_transaction();
-    transaction.get("orders", 1).await?;
-    assert_eq!(transaction.get("rows", 2).await?, None);
+    for consistency in [slotdb::Consistency::Strong, slotdb::Consistency::Local] {
+        assert!(cluster.database.transaction().put_with_ttl("rows", 2, json!({}), ttl).commit().await?.is_committed());
+        // Until it takes over, the new node has a state whose log time precedes the expiry.
+        cluster.restart_after(ttl + Duration::from_secs(1)).await;
+        let transaction = cluster.database.with_consistency(consistency).begin_transaction();
+        transaction.get("orders", 1).await?;
+        assert_eq!(transaction.get("rows", 2).await?, None, "{consistency:?}");
+    }
     Ok(())
 }
 
@@ -108,5 +110,21 @@ async fn a_later_write_does_not_hide_the_update_of_an_absent_row() -> Result<(),
     for transaction in [deleting, putting] {
         assert!(transaction.commit().await.unwrap_err().to_string().contains("is absent"));
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn id_of_a_rejected_attempt_gives_the_verdict_of_its_key() -> Result<(), Error> {
+    use slotdb::model::{Check, Condition, Operation, Transaction};
+
+    let cluster = Cluster::start(1).await;
+    let checks = vec![Check::Row { table: "rows".into(), key: 1.into(), condition: Condition::Exists }];
+    let attempt =
+        Operation::Attempt(Transaction { checks, mutations: Vec::new(), idempotency_key: Some("pay".into()) });
+    let intent_id = cluster.connect().await.submit(attempt).await.intent_id.unwrap();
+    let position = cluster.database.transaction().idempotency_key("pay").commit().await?.position;
+    let verdict =
+        cluster.database.resolve_intent(slotdb::WriteId { intent_id, idempotency_key: Some("pay".into()) }).await?;
+    assert_eq!((verdict.is_committed(), verdict.position), (true, position));
     Ok(())
 }

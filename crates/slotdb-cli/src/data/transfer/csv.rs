@@ -184,6 +184,9 @@ impl Layout {
                 false => is_header || record.is_blank(),
             };
             if !is_skipped && !self.is_skipped_total(&record).with_context(describe_line)? {
+                if !self.format.is_dump() && !self.rules.is_exported {
+                    self.header.check_distinct(&record).with_context(describe_line)?;
+                }
                 self.check_cell_count(&record).with_context(describe_line)?;
                 consume_record(&record)?;
             }

@@ -143,17 +143,31 @@ impl Header {
         self.cells.iter().all(|(_, form)| *form == CellForm::Quoted)
     }
 
-    /// Whether `record` has the header's names. Unless `is_exact`, white space, quotes, empty cells at the end and the
-    /// letter case of several names may differ.
+    /// Whether `record` has the header's names. Unless `is_exact`, white space, quotes and empty cells at the end may differ.
     pub fn is_equal_to(&self, record: &Record, is_exact: bool) -> bool {
         if is_exact {
             let cells = self.cells.iter().map(|(text, form)| (text.as_str(), *form));
             return record.iter_cells().map(|cell| (cell.text, cell.form)).eq(cells);
         }
+        self.compare_cells(record, |text, name| text == name)
+    }
+
+    /// Fails if `record`, which does not equal the header, has its several names in another letter case and no quotes.
+    pub fn check_distinct(&self, record: &Record) -> anyhow::Result<()> {
+        ensure!(
+            self.cells.len() == 1
+                || record.iter_cells().any(|cell| cell.form == CellForm::Quoted)
+                || !self.compare_cells(record, str::eq_ignore_ascii_case),
+            "this may be a record, or the header in another letter case; quote a cell of a record, or remove a header"
+        );
+        Ok(())
+    }
+
+    fn compare_cells(&self, record: &Record, is_match: impl Fn(&str, &str) -> bool) -> bool {
         (0..self.cells.len().max(record.count_cells())).all(|index| {
             let name = self.cells.get(index).map_or("", |(text, _)| text.trim());
             let text = if index < record.count_cells() { record.get_cell(index).text.trim() } else { "" };
-            text == name || (self.cells.len() > 1 && text.eq_ignore_ascii_case(name))
+            is_match(text, name)
         })
     }
 
