@@ -15,3 +15,7 @@ The README lists them for users. Each was found by the tester, a model, that its
 | `core_fixes/failover_without_listings_stops_all_writes` | A new leader must list the inbox before any write, because its predecessor may have confirmed an insert. The reservations introduced this | Record durably that a leader grants reservations, and skip the wait otherwise |
 | `limits/damaged_inbox_object_stops_resolves`, with a direct table | The damaged object may hold the id | A command that quarantines the object |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
+| `core_fixes/blocked_leader_stays_while_deletes_fail` | The standby must pass a probe of every kind, also of deletes, which no write needs | Report which kinds fail for the leader |
+| `erasure_fixes/downtime_extends_history` | `has_gap` ignores checkpoints with consecutive numbers that are far apart in time | Compare their times |
+| `erasure_fixes/narrow_history_read_is_refused` | `KeyFilter` takes the whole table for an index scan, and the whole range for a watch | Filter by the keys that the read returns |
+| `client_fixes/tls_client_abandons_slow_link` | At 256 kbit/s the node's pongs during an upload come too late with TLS | Not analysed further |
