@@ -8,7 +8,7 @@ aborted its next write. With one invalid token file, a removed token stayed vali
 **Cause.** Rights were checked on requests alone, and a resolve or a lookup names no table. Nothing tied a writer id to a token.
 
 **Fix.** A client with a token puts 16 bits of a hash of that token into its writer ids, and a node lets a named token resolve only such ids, or the id under which the
-same connection last wrote. The responses to a named token pass a filter. It refuses a rejection from another table, hides the cause of an invalid keyed transaction,
+same connection last wrote (`released-client-cannot-resolve-own-write.md` changed the tag and this rule). The responses to a named token pass a filter. It refuses a rejection from another table, hides the cause of an invalid keyed transaction,
 and releases the results of a key only after it has read which tables the log entry wrote.
 
 **Designs that were rejected.** Rewriting ids on the node would make an operator's resolve report a committed write as aborted, and would apply a resend twice

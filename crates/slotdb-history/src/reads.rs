@@ -8,7 +8,7 @@ use slotdb_format::log::{Batch, LogHead, LogPoint};
 use slotdb_format::model::{Consistency, InvalidInput, KeyRange, Query, QueryResult, ReadRequest, ReadResponse};
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::table::TableCache;
-use slotdb_txn::{Snapshot, find_key_results};
+use slotdb_txn::{Catalog, Snapshot, find_key_results};
 
 use crate::changes::read_changes;
 use crate::ports::HistoryBucket;
@@ -128,6 +128,11 @@ impl<B: HistoryBucket> History<B> {
             let message = format!("the log in the bucket does not have position {position} yet");
             to_request_error(StorageError::Unavailable(message))
         })
+    }
+
+    /// The catalog at `position`.
+    pub async fn read_catalog(&self, position: Position) -> Result<Arc<Catalog>, RequestError> {
+        self.replays.read_catalog(&self.source, LogPoint::Position(position)).await.map_err(to_request_error)
     }
 
     /// Runs `read` on a snapshot that answers `query` at `point`. Starts over if the snapshot's checkpoint is collected.

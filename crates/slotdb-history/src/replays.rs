@@ -85,10 +85,7 @@ impl Replays {
     ) -> Result<PastSnapshot, StorageError> {
         let newest = source.find_newest(point).await?;
         let checkpoint = newest.find_checkpoint(point)?;
-        let resolved = match self.points.find_item(|resolved| resolved.point == point) {
-            Some(resolved) => resolved,
-            None => self.points.insert_item(resolve_point(source, checkpoint, point).await?),
-        };
+        let resolved = self.load_point(source, checkpoint, point).await?;
         let scan = match query {
             Query::Scan { table, index: None, range, is_reverse, .. } if !range.is_empty() => {
                 let keyspace = resolved.catalog.find_keyspace(table, None);
@@ -125,6 +122,27 @@ impl Replays {
             if has_start(&part) {
                 return Ok(PastSnapshot { snapshot, checkpoint: part.checkpoint, scan_range: part.get_range() });
             }
+        }
+    }
+
+    pub async fn read_catalog<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        point: LogPoint,
+    ) -> Result<Arc<Catalog>, StorageError> {
+        let checkpoint = source.find_newest(point).await?.find_checkpoint(point)?;
+        Ok(self.load_point(source, checkpoint, point).await?.catalog.clone())
+    }
+
+    async fn load_point<B: HistoryBucket>(
+        &self,
+        source: &HistorySource<B>,
+        checkpoint: RetainedCheckpoint,
+        point: LogPoint,
+    ) -> Result<Arc<ResolvedPoint>, StorageError> {
+        match self.points.find_item(|resolved| resolved.point == point) {
+            Some(resolved) => Ok(resolved),
+            None => Ok(self.points.insert_item(resolve_point(source, checkpoint, point).await?)),
         }
     }
 

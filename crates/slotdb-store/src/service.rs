@@ -165,6 +165,11 @@ impl CheckpointService {
         self.shared.history.read_batch(position).await
     }
 
+    /// The catalog at `position`. The caller bounds the number of concurrent calls.
+    pub async fn read_catalog(&self, position: Position) -> Result<Arc<Catalog>, RequestError> {
+        self.shared.history.read_catalog(position).await
+    }
+
     /// Answers `Query::Retention` for a node whose state has `catalog`.
     pub async fn read_retention(&self, catalog: &Catalog) -> Result<ReadResponse, RequestError> {
         let result = self.shared.history.measure_size().await;

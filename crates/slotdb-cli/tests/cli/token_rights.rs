@@ -1,6 +1,7 @@
 //! What each kind of token can read and change, by every route.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use serde_json::json;
 use slotdb::model::{Insert, MutationKind, Operation, Query, Transaction, WatchQuery};
@@ -9,7 +10,11 @@ use slotdb::{
     RefusalReason, TableOptions, Timestamp, WriteId,
 };
 use slotdb_emulator::{Emulator, EmulatorConfig};
-use slotdb_format::writer_day::WriterDay;
+use slotdb_format::ids::{Sequence, WriterId};
+use slotdb_format::model::{Intent, Route, Submission};
+use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, ClientRequest, ClientResponse, Hello};
+use slotdb_format::writer_day::{WriterDay, WriterOwner};
+use slotdb_net::{ClientTls, Connection};
 
 use crate::access::{add_token, create_http_client, run_security, try_connect};
 use crate::identity::wait_until;
@@ -51,6 +56,36 @@ impl SecureNode {
 
     pub async fn connect(&self, token_name: &str) -> Database {
         self.try_connect(&read_token(self.get_directory(), token_name)).await.unwrap()
+    }
+
+    /// A client of `token_name` whose tag, by chance, is not that of one of `other_names` too.
+    async fn connect_with_distinct_tag(&self, token_name: &str, other_names: &[&str]) -> Database {
+        let get_owner = |name: &str| WriterOwner::from_token(&read_token(self.get_directory(), name));
+        loop {
+            let database = self.connect(token_name).await;
+            let verdict = database.transaction().put("own", 100, json!({})).commit().await.unwrap();
+            if !other_names.iter().any(|name| get_owner(name).owns(verdict.intent_id.writer_id)) {
+                return database;
+            }
+        }
+    }
+
+    /// Submits `operation` as a client of an earlier release does, which stays connected while the result lives.
+    async fn submit_untagged(&self, token_name: &str, id: IntentId, operation: Operation) -> Connection {
+        let tls = ClientTls::from_pem(&std::fs::read(self.get_directory().join("ca.pem")).unwrap()).unwrap();
+        let mut connection = Connection::connect(&self.server.addresses, Some(&tls)).await.unwrap();
+        let token = Some(read_token(self.get_directory(), token_name));
+        let hello = Hello { protocol_version: CLIENT_PROTOCOL_VERSION, is_peer: false, database_id: None, token };
+        connection.send_hello(&hello).await.unwrap();
+        let intent = Intent { id, settled_below: Sequence(0), operation };
+        let submission = Arc::new(Submission { unfolded: Vec::new(), intent });
+        connection.writer.send_message(&ClientRequest::Submit { submission, route: Route::Log }).await.unwrap();
+        let response: ClientResponse = connection.reader.read_message().await.unwrap();
+        assert!(
+            matches!(response, ClientResponse::Decided { .. } | ClientResponse::DecidedWithResults { .. }),
+            "{response:?}"
+        );
+        connection
     }
 
     pub fn create_request(&self, token: &str, method: &str, path: &str) -> reqwest::RequestBuilder {
@@ -136,7 +171,9 @@ async fn every_kind_of_token_is_permitted_exactly_its_operations() {
     let commit =
         async |key, transaction: slotdb::TransactionBuilder| transaction.idempotency_key(key).commit().await.unwrap();
     let increment = |table| admin.transaction().increment(table, 2, "n", 1);
-    let foreign_write = node.connect("read-write").await.transaction().put("other", 3, json!({}));
+    let names = NAMED_TOKENS.map(|text| text.split(' ').next().unwrap());
+    let foreign_write =
+        node.connect_with_distinct_tag("read-write", &names).await.transaction().put("other", 3, json!({}));
     let foreign_id = foreign_write.commit().await.unwrap().intent_id;
     let _ = commit("own results", increment("own")).await;
     let _ = commit("other results", increment("other")).await;
@@ -184,7 +221,7 @@ async fn every_kind_of_token_is_permitted_exactly_its_operations() {
     cases.extend(admin_operations.map(|operation| (Request::Write(operation), 2, "")));
 
     let mut failures = Vec::new();
-    for name in NAMED_TOKENS.map(|text| text.split(' ').next().unwrap()).into_iter().chain(levels) {
+    for name in names.into_iter().chain(levels) {
         let database = node.connect(name).await;
         for (request, level_index, names) in &cases {
             let result = match request.clone() {
@@ -217,7 +254,7 @@ async fn every_kind_of_token_is_permitted_exactly_its_operations() {
 async fn named_token_settles_its_own_writes_from_any_client_and_no_others() {
     let node = SecureNode::start(&["shop --allow own=write", "scanner --allow own=write"]).await;
     let [shop_token, scanner_token] = ["shop", "scanner"].map(|name| read_token(node.get_directory(), name));
-    let shop = node.connect("shop").await;
+    let shop = node.connect_with_distinct_tag("shop", &["scanner"]).await;
     let put = || shop.transaction().put("own", 1, json!({}));
     let verdict = put().idempotency_key("payment").commit().await.unwrap();
     let next_id = IntentId { sequence: verdict.intent_id.sequence + 1, ..verdict.intent_id };
@@ -244,6 +281,51 @@ async fn named_token_settles_its_own_writes_from_any_client_and_no_others() {
         is_denied(&result) && result.unwrap_err().to_string().contains("repeat the write with its idempotency key")
     );
     assert_eq!(put().idempotency_key("payment").commit().await.unwrap().outcome, Outcome::Committed);
+}
+
+#[tokio::test]
+async fn named_token_resolves_untagged_ids_within_its_tables() {
+    let node = SecureNode::start(&["shop --allow own=write", "scanner --allow other=write"]).await;
+    let (admin, shop, scanner) =
+        (node.connect("admin").await, node.connect("shop").await, node.connect("scanner").await);
+    let create_operation = |kind| {
+        let mutations = vec![slotdb::model::Mutation { table: "own".into(), key: 1.into(), kind }];
+        Operation::Transaction(Transaction { mutations, ..Transaction::default() })
+    };
+    let increment = MutationKind::Increment { path: "n".into(), delta: 1, floor: None, ceiling: None };
+    let creation = MutationKind::Create { value: json!({}).into(), ttl_ms: None };
+    // The verdict of the first has results, and that of the second has the row.
+    for (random, kind) in [(1, increment), (2, creation)] {
+        let id = IntentId { writer_id: WriterId::new_dated(WriterDay(20_000), random), sequence: Sequence(0) };
+        let connection = node.submit_untagged("shop", id, create_operation(kind)).await;
+        let expected = admin.resolve_intent(id).await.unwrap();
+        assert!(!expected.results.is_empty() || matches!(expected.outcome, Outcome::Rejected(_)), "{expected:?}");
+        assert_eq!(shop.resolve_intent(id).await.unwrap(), expected);
+        let unused_id = IntentId { sequence: Sequence(1), ..id };
+        assert!(is_denied(&scanner.resolve_intent(unused_id).await));
+
+        drop(connection);
+        wait_until("the node has closed the connection", async || scanner.resolve_intent(unused_id).await.is_ok())
+            .await;
+        assert_eq!(shop.resolve_intent(id).await.unwrap(), expected);
+        assert!(is_denied(&scanner.resolve_intent(id).await));
+    }
+}
+
+#[tokio::test]
+async fn named_token_reads_its_results_after_an_index_and_another_table_are_dropped() {
+    let node = SecureNode::start(&["shop --allow own=write --allow-resolve"]).await;
+    let (admin, shop) = (node.connect("admin").await, node.connect("shop").await);
+    admin.create_index("own", IndexDefinition::new("by_n", ["n"])).await.unwrap();
+    let increment = || admin.transaction().increment("own", 1, "n", 1);
+    let expected = increment().idempotency_key("own").commit().await.unwrap().results;
+    let _ = increment().increment("other", 1, "n", 1).idempotency_key("both").commit().await.unwrap();
+    admin.drop_index("own", "by_n").await.unwrap();
+    admin.drop_table("other").await.unwrap();
+    assert_eq!(expected.len(), 1);
+    assert_eq!(shop.lookup_key("own").await.unwrap().unwrap().results, expected);
+    assert_eq!(shop.resolve_key("own").await.unwrap().results, expected);
+    assert!(is_denied(&shop.lookup_key("both").await) && is_denied(&shop.resolve_key("both").await));
 }
 
 #[tokio::test]

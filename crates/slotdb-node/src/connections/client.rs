@@ -67,7 +67,12 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant:
     let mut client_connection = ClientConnection {
         context,
         connection_id,
-        checker: SubmissionChecker::new(access.clone(), owner, context.runtimes.client.clone()),
+        checker: SubmissionChecker::new(
+            access.clone(),
+            owner,
+            context.clients.untagged_writers.clone(),
+            context.runtimes.client.clone(),
+        ),
         access,
         filter,
         meter,
@@ -193,10 +198,10 @@ impl ClientConnection<'_> {
                 }
             }
         }
-        let CheckedSubmissions { valid, failed, key_resolve_ids } =
+        let CheckedSubmissions { valid, failed, filtered_resolve_ids } =
             self.checker.poll_checked(task).map_err(NetError::from)?;
         if let Some(filter) = &self.filter {
-            key_resolve_ids.into_iter().for_each(|intent_id| filter.record_key_resolve(intent_id));
+            filtered_resolve_ids.into_iter().for_each(|intent_id| filter.record_key_resolve(intent_id));
         }
         for (intent_id, error) in failed {
             self.count_refusal(&error);

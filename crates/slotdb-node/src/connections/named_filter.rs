@@ -1,7 +1,7 @@
 //! Keeps what a request does not name within the rights of a named token.
 //!
-//! The verdict of an idempotency key may concern any table, and a table's name may have belonged to a dropped table at
-//! an earlier position. Both are known only from the response.
+//! The verdict of an idempotency key or of an untagged id may concern any table, and a table's name may have belonged
+//! to a dropped table at an earlier position. Both are known only from the response.
 
 use std::collections::hash_map::Entry;
 use std::sync::{Arc, Weak};
@@ -25,7 +25,7 @@ const MAX_KEY_RESOLVES: usize = 1024;
 /// Responses that wait for their log entry. Further ones are refused.
 const MAX_DEFERRED_RESPONSES: usize = 1024;
 const FOREIGN_VERDICT: &str = "reading this verdict, which concerns a dropped table or one outside its rights";
-const INVALID_KEY_VERDICT: &str = "the transaction that used the idempotency key was invalid; repeat it for the cause";
+const INVALID_KEY_VERDICT: &str = "the transaction was invalid; repeat it for the cause";
 
 enum CheckedRead {
     /// Rows of these tables at an earlier position.
@@ -76,7 +76,7 @@ impl NamedFilter {
         self.reads.lock().insert(request_id, read);
     }
 
-    /// Called before a resolve of an idempotency key is dispatched.
+    /// Called before a resolve of an idempotency key is dispatched. A resolve of an untagged id is checked as one.
     pub fn record_key_resolve(&self, intent_id: IntentId) {
         let mut key_resolves = self.key_resolves.lock();
         key_resolves.take_if(|counts| counts.len() >= MAX_KEY_RESOLVES);
@@ -222,8 +222,18 @@ async fn check_entry(context: &Context, access: &Access, position: Position) -> 
     let service = service.ok_or_else(|| Refusal::Unavailable("it is stopping".to_owned()))?;
     let _permit = context.reads.history_permits.acquire().await;
     let batch = service.read_batch(position).await?;
-    match get_catalog(context)?.list_written_tables(&batch, position) {
-        Some(tables) if tables.iter().all(|table| access.may_read(table)) => Ok(()),
+    let catalog = get_catalog(context)?;
+    let tables = match catalog.list_written_tables(&batch, position) {
+        // Only the catalog at `position` tells a dropped index from a dropped table.
+        None => service.read_catalog(position).await?.list_written_tables(&batch, position),
+        tables => tables,
+    };
+    match tables {
+        Some(tables)
+            if tables.iter().all(|table| access.may_read(table) && catalog.has_table_since(table, position)) =>
+        {
+            Ok(())
+        }
         _ => Err(Refusal::PermissionDenied(FOREIGN_VERDICT.to_owned()).into()),
     }
 }

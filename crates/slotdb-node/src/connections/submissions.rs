@@ -2,6 +2,7 @@
 //! thread, so that it delays neither other connections nor the later submissions of its own.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::task::{self, Poll};
 
 use futures::FutureExt;
@@ -16,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::Access;
+use crate::clients::{UntaggedWriters, WriterRegistration};
 use crate::statistics::Sample;
 
 /// JSON of this size takes about 0.3 ms.
@@ -28,8 +30,8 @@ type CheckResult = Result<Result<(), RequestError>, DecodeError>;
 pub(super) struct CheckedSubmissions {
     pub valid: Vec<ReceivedSubmission>,
     pub failed: Vec<(IntentId, RequestError)>,
-    /// Those of `valid` that resolve an idempotency key.
-    pub key_resolve_ids: Vec<IntentId>,
+    /// Those of `valid` that resolve an idempotency key, or an id whose token is unknown.
+    pub filtered_resolve_ids: Vec<IntentId>,
 }
 
 pub(super) struct SubmissionChecker {
@@ -37,6 +39,9 @@ pub(super) struct SubmissionChecker {
     owner: Option<WriterOwner>,
     /// Of the last permitted write. A client of an earlier release has no other proof that the id is its own.
     last_writer_id: Option<WriterId>,
+    /// Of `last_writer_id`, unless that has the tag of `owner`.
+    registration: Option<WriterRegistration>,
+    untagged_writers: Arc<UntaggedWriters>,
     runtime: Handle,
     checked: CheckedSubmissions,
     decode_error: Option<DecodeError>,
@@ -47,12 +52,19 @@ pub(super) struct SubmissionChecker {
 }
 
 impl SubmissionChecker {
-    pub fn new(access: Access, owner: Option<WriterOwner>, runtime: Handle) -> Self {
+    pub fn new(
+        access: Access,
+        owner: Option<WriterOwner>,
+        untagged_writers: Arc<UntaggedWriters>,
+        runtime: Handle,
+    ) -> Self {
         let (checked, unchecked) = Default::default();
         Self {
             access,
             owner,
             last_writer_id: None,
+            registration: None,
+            untagged_writers,
             runtime,
             checked,
             decode_error: None,
@@ -100,8 +112,9 @@ impl SubmissionChecker {
 
     fn record_result(&mut self, submission: EncodedSubmission, route: Route, result: CheckResult) {
         match result.map(|result| result.and_then(|()| self.check_writer(&submission))) {
-            Ok(Ok(())) => {
-                self.checked.key_resolve_ids.extend(submission.is_key_resolve().then(|| submission.get_id()));
+            Ok(Ok(is_owner_unknown)) => {
+                let is_filtered = is_owner_unknown || submission.is_key_resolve();
+                self.checked.filtered_resolve_ids.extend(is_filtered.then(|| submission.get_id()));
                 self.checked.valid.push(ReceivedSubmission::new(submission, route));
             }
             Ok(Err(error)) => self.checked.failed.push((submission.get_id(), error)),
@@ -109,21 +122,28 @@ impl SubmissionChecker {
         }
     }
 
-    /// A named token may resolve only the ids of its own clients.
-    fn check_writer(&mut self, submission: &EncodedSubmission) -> Result<(), RequestError> {
+    /// A named token may not resolve the ids of another token's clients. Returns `true` if it resolves an id without a
+    /// tag, which may be any token's.
+    fn check_writer(&mut self, submission: &EncodedSubmission) -> Result<bool, RequestError> {
         let writer_id = submission.get_id().writer_id;
+        if self.last_writer_id == Some(writer_id) {
+            return Ok(false);
+        }
+        let is_own = self.owner.is_some_and(|owner| owner.owns(writer_id));
         if !submission.is_abort() {
             self.last_writer_id = Some(writer_id);
-            return Ok(());
+            let owner = self.owner.filter(|_| !is_own);
+            self.registration = owner.map(|owner| self.untagged_writers.register_writer(writer_id, owner));
+            return Ok(false);
         }
-        let is_own = self.last_writer_id == Some(writer_id) || self.owner.is_some_and(|owner| owner.owns(writer_id));
-        match self.access {
-            Access::Named { .. } if !is_own => Err(Refusal::PermissionDenied(
-                "resolving an id that its clients did not create; use that id's token or a read-write token".to_owned(),
-            )
-            .into()),
-            _ => Ok(()),
+        if is_own || !matches!(self.access, Access::Named { .. }) {
+            return Ok(false);
         }
+        if writer_id.is_tagged() || self.owner.is_none_or(|owner| self.untagged_writers.is_foreign(writer_id, owner)) {
+            let cause = "resolving an id that its clients did not create; use that id's token or a read-write token";
+            return Err(Refusal::PermissionDenied(cause.to_owned()).into());
+        }
+        Ok(true)
     }
 }
 
