@@ -24,7 +24,7 @@ mod _native {
         imports::load_imports,
         operation::Operation,
         results::RangeCheck,
-        streams::{Pages, Watch},
+        streams::{BlockingIterator, Pages, Watch},
         transaction::{ReadWriteTransaction, TransactionBuilder},
     };
 }

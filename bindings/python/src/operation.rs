@@ -83,7 +83,7 @@ impl Operation {
 #[pymethods]
 impl Operation {
     /// Blocks without the GIL until the result is ready or a signal handler raises.
-    fn wait<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+    pub fn wait<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let (mut future, runtime) = (self.take_future()?, get_runtime(py)?);
         let waiter = runtime.create_waiter();
         let waker = waiter.get_waker();

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -18,13 +19,29 @@ use crate::results::{ToPython, create_page};
 
 struct Reader<S, T> {
     source: S,
-    /// It stays here until it is converted, which a signal handler or a lack of memory can interrupt.
-    unreturned: RefCell<Option<T>>,
+    /// It stays here until it is returned, which a signal handler or a lack of memory can interrupt.
+    unreturned: RefCell<Option<UnreturnedItem<T>>>,
+}
+
+enum UnreturnedItem<T> {
+    Received(T),
+    Converted(Py<PyAny>),
+}
+
+impl<T: ToPython> ToPython for UnreturnedItem<T> {
+    fn to_python<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        match self {
+            Self::Received(item) => item.to_python(py),
+            Self::Converted(object) => Ok(object.bind(py).clone()),
+        }
+    }
 }
 
 impl<S, T: ToPython> ToPython for OwnedMutexGuard<Reader<S, T>> {
     fn to_python<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let object = self.unreturned.borrow().to_python(py)?;
+        // Dropping the received item takes time in proportion to its size, so it precedes the signal check.
+        self.unreturned.replace(Some(UnreturnedItem::Converted(object.clone().unbind())));
         // Otherwise a pending signal's handler would raise in the caller, and discard `object`.
         py.check_signals()?;
         self.unreturned.take();
@@ -57,6 +74,24 @@ impl<S, T> SharedReader<S, T> {
     }
 }
 
+/// Waits for one read for each item, and stops at a result of `None`.
+///
+/// The interpreter runs signal handlers after a call, where their exception discards its result, but not between
+/// a native `__next__` and the assignment to the target of a `for` statement.
+#[pyclass(frozen, generic, module = "slotdb._native")]
+pub struct BlockingIterator(Box<dyn Fn() -> PyResult<Operation> + Send + Sync>);
+
+#[pymethods]
+impl BlockingIterator {
+    fn __iter__(iterator: Py<Self>) -> Py<Self> {
+        iterator
+    }
+
+    fn __next__<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        Ok(Some(self.0()?.wait(py)?).filter(|item| !item.is_none()))
+    }
+}
+
 #[pyclass(frozen, module = "slotdb._native")]
 pub struct Pages(SharedReader<slotdb::Pages, slotdb::Page>, FractionType);
 
@@ -73,11 +108,15 @@ impl Pages {
         let read = async move {
             let mut reader = reader.lock_owned().await;
             if reader.unreturned.get_mut().is_none() {
-                reader.unreturned = reader.source.next_page().await?.into();
+                reader.unreturned = reader.source.next_page().await?.map(UnreturnedItem::Received).into();
             }
             Ok(reader)
         };
         Ok(Operation::new(read).with_fraction_type(self.1))
+    }
+
+    fn create_iterator(pages: Py<Self>) -> BlockingIterator {
+        BlockingIterator(Box::new(move || pages.get().read_page()))
     }
 }
 
@@ -145,16 +184,15 @@ impl ToPython for WatchResult {
     }
 }
 
-#[pymethods]
 impl Watch {
-    fn read_change_set(&self, timeout: Option<&Bound<'_, PyAny>>) -> PyResult<Operation> {
-        let timeout = parse_optional_duration("timeout", timeout)?;
+    fn create_read_operation(&self, timeout: Option<Duration>) -> PyResult<Operation> {
         let (reader, resume_position) = (self.reader.get_reader()?, self.resume_position.clone());
         let read = async move {
             let mut reader = reader.lock_owned().await;
             while reader.unreturned.get_mut().is_none() {
                 resume_position.store(reader.source.get_resume_position().0, Ordering::Relaxed);
-                reader.unreturned = reader.source.next_change_set_or_progress().await?.into();
+                reader.unreturned =
+                    reader.source.next_change_set_or_progress().await?.map(UnreturnedItem::Received).into();
             }
             Ok(Some(WatchResult(reader, resume_position)))
         };
@@ -165,6 +203,19 @@ impl Watch {
             }
         });
         Ok(operation.with_fraction_type(self.fraction_type))
+    }
+}
+
+#[pymethods]
+impl Watch {
+    fn read_change_set(&self, timeout: Option<&Bound<'_, PyAny>>) -> PyResult<Operation> {
+        self.create_read_operation(parse_optional_duration("timeout", timeout)?)
+    }
+
+    /// The iterator stops when a read exceeds `timeout`.
+    fn create_iterator(watch: Py<Self>, timeout: Option<&Bound<'_, PyAny>>) -> PyResult<BlockingIterator> {
+        let timeout = parse_optional_duration("timeout", timeout)?;
+        Ok(BlockingIterator(Box::new(move || watch.get().create_read_operation(timeout))))
     }
 
     fn get_resume_position(&self) -> u64 {

@@ -2,6 +2,7 @@
 
 import _thread
 import asyncio
+import itertools
 import operator
 import os
 import signal
@@ -10,7 +11,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import datetime, timedelta, tzinfo
 from decimal import Decimal
 from types import FrameType
@@ -88,6 +89,83 @@ def test_a_signal_that_is_pending_during_a_read_skips_no_change_set(database: sl
         signal.signal(signal.SIGINT, handler)
     assert watch.resume_position == positions[0]
     assert next(change_sets).position == positions[1]
+
+
+@contextmanager
+def interrupt_client(check_index: int) -> Iterator[list[str]]:
+    """Raises and suppresses `InterruptedError` at signal check number `check_index` of the client's Python code.
+
+    The interpreter checks at the start of a function and after a native call. The list gets the interrupted function.
+    """
+    check_indexes = itertools.count()
+    function_names: list[str] = []
+
+    def profile_event(frame: FrameType, event: str, argument: object) -> None:
+        is_check = event in ("call", "c_return") and frame.f_globals.get("__name__", "").startswith("slotdb.")
+        if is_check and next(check_indexes) == check_index:
+            function_names.append(frame.f_code.co_name)
+            raise InterruptedError
+
+    sys.setprofile(profile_event)
+    try:
+        with suppress(InterruptedError):
+            yield function_names
+    finally:
+        sys.setprofile(None)
+
+
+@pytest.mark.parametrize("method", ["scan_pages", "iter", "read_change_set"])
+def test_a_signal_in_any_client_frame_skips_no_item(database: slotdb.Database, table: str, method: str) -> None:
+    start = database.last_position
+    for key in range(2):
+        assert database.transaction().put(table, key, key).commit()
+
+    def read_first_key(pages: Iterator[slotdb.Page], watch: slotdb.Watch) -> object:
+        if method == "scan_pages":
+            return next(pages).rows[0].key
+        change_set = next(iter(watch)) if method == "iter" else watch.read_change_set(TIMEOUT_SECONDS)
+        assert change_set is not None
+        return change_set.changes[0].key
+
+    for check_index in itertools.count():
+        pages, watch = database.scan_pages(table, page_rows=1), database.watch(table, after=start)
+        with interrupt_client(check_index) as function_names:
+            key_read = read_first_key(pages, watch)
+        if function_names:
+            key_read = read_first_key(pages, watch)
+        assert key_read == (0,), f"after a signal in {function_names}"
+        if not function_names:
+            break
+
+
+@pytest.mark.xfail(
+    reason="the interpreter runs signal handlers between the return of `next` and the assignment of its result",
+    strict=False,
+)
+def test_a_signal_during_the_builtin_next_skips_no_change_set(database: slotdb.Database, table: str) -> None:
+    def raise_error(*_: object) -> None:
+        raise InterruptedError
+
+    start = database.last_position
+    positions = [database.transaction().put(table, key, key).commit().position for key in range(100)]
+    handler = signal.signal(signal.SIGALRM, raise_error)
+    delays = itertools.cycle(microseconds / 1e6 for microseconds in range(1, 200))
+    try:
+        for _ in range(20):
+            watch = database.watch(table, after=start)
+            change_sets, read_positions = iter(watch), []
+            while watch.resume_position < positions[-1]:
+                change_set = None
+                with suppress(InterruptedError):
+                    signal.setitimer(signal.ITIMER_REAL, next(delays))
+                    change_set = next(change_sets)
+                    signal.setitimer(signal.ITIMER_REAL, 0)
+                if change_set is not None:
+                    read_positions.append(change_set.position)
+            assert read_positions == positions
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, handler)
 
 
 def test_scans_and_watches_continue_after_an_outage() -> None:

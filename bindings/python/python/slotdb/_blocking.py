@@ -45,11 +45,13 @@ class ReadWriteTransaction(BaseReadWriteTransaction):
 class Watch(BaseWatch):
     def read_change_set(self, timeout: float | None = None) -> ChangeSet | None:
         """Returns the next transaction, or `None` if there is none within `timeout` seconds."""
-        return self._native.read_change_set(timeout).wait()
+        # After a call such as `next`, a signal handler could raise and discard the change set.
+        for change_set in self._native.create_iterator(timeout):
+            return change_set
+        return None
 
     def __iter__(self) -> Iterator[ChangeSet]:
-        # A generator would end at its first exception.
-        return iter(self.read_change_set, None)
+        return self._native.create_iterator(None)
 
 
 class Database(BaseDatabase):
@@ -101,8 +103,7 @@ class Database(BaseDatabase):
 
     def scan_pages(self, table: str, *, page_rows: int = 1000, **options: Unpack[ScanOptions]) -> Iterator[Page]:
         """Reads the matching rows a page at a time, from one snapshot. After an error, it reads the same page."""
-        pages = self._native.scan_pages(table, page_rows, options)
-        return iter(lambda: pages.read_page().wait(), None)
+        return self._native.scan_pages(table, page_rows, options).create_iterator()
 
     def scan_page(self, table: str, *, cursor: str | None = None, **options: Unpack[ScanOptions]) -> CursorPage:
         """Reads at most `limit` rows, by default 1,000. With a page's `cursor`, reads the next page of its snapshot."""
