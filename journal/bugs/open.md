@@ -19,3 +19,4 @@ The README lists them for users. Each was found by the tester, a model, that its
 | `erasure_fixes/downtime_extends_history` | `has_gap` ignores checkpoints with consecutive numbers that are far apart in time | Compare their times |
 | `erasure_fixes/narrow_history_read_is_refused` | `KeyFilter` takes the whole table for an index scan, and the whole range for a watch | Filter by the keys that the read returns |
 | `client_fixes/tls_client_abandons_slow_link` | At 256 kbit/s the node's pongs during an upload come too late with TLS | Not analysed further |
+| `client_fixes/signal_skips_page`, with the built-in `next()` | Python runs handlers between that call's return and the assignment | Tried and failed; see `python-signal-skips-page.md` |

@@ -1,8 +1,10 @@
 """The README's known issues. Each test asserts the right behaviour, and is expected to fail.
 
-A test whose trigger depends on timing is not strict. Those that need gigabytes run only with SLOTDB_LARGE_TESTS set.
+A test whose trigger depends on timing is not strict.
+Those that need gigabytes or minutes run only with SLOTDB_LARGE_TESTS set.
 """
 
+import http.client
 import json
 import os
 import secrets
@@ -15,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import pytest
 import slotdb
@@ -58,28 +61,31 @@ def start_node(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Iterator[Star
         tmp_path / "bucket",
     )
     with run_server(*emulator) as (_, address):
-        store = ("--bucket", "s3://test/db", "--endpoint", address, "--listen", "127.0.0.1:0", "--no-http")
+        monkeypatch.setenv("SLOTDB_ENDPOINT", address)
+        store = ("--bucket", "s3://test/db", "--listen", "127.0.0.1:0", "--no-http")
         yield lambda *arguments, **options: run_server("serve", *store, *arguments, **options)
 
 
 @contextmanager
 def open_slow_link(address: str, bytes_per_second: int) -> Iterator[str]:
-    """Yields the address of a relay that limits the node's responses."""
+    """Yields the address of a relay that limits each direction."""
 
-    def copy_bytes(source: socket.socket, destination: socket.socket, seconds_per_byte: float) -> None:
+    def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
         with suppress(OSError), destination:
-            while data := source.recv(16384):
+            while data := source.recv(1400):
                 destination.sendall(data)
-                time.sleep(len(data) * seconds_per_byte)
+                time.sleep(len(data) / bytes_per_second)
 
     def accept_connections(listener: socket.socket) -> None:
         with suppress(OSError):
             while True:
                 client, node = listener.accept()[0], socket.create_connection(("127.0.0.1", int(address.split(":")[1])))
-                for arguments in ((client, node, 0), (node, client, 1 / bytes_per_second)):
+                for arguments in ((client, node), (node, client)):
+                    arguments[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     threading.Thread(target=copy_bytes, args=arguments, daemon=True).start()
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768)
         threading.Thread(target=accept_connections, args=(listener,), daemon=True).start()
         yield f"127.0.0.1:{listener.getsockname()[1]}"
 
@@ -156,10 +162,66 @@ def test_status_of_a_replaced_follower_sees_a_leader_of_format_2(start_node: Sta
     require_promise(results[-1].returncode == 0, results[-1].stdout)
 
 
-def commit_without_limit_error(transaction: slotdb.TransactionBuilder) -> None:
+@timing_dependent_issue
+def test_write_with_tls_crosses_a_slow_link(start_node: StartNode, tmp_path: Path) -> None:
+    directory = tmp_path / "security"
+    subprocess.run([BINARY, "security", "init", directory], capture_output=True, check=True)
+    token = (directory / "admin.token").read_text().split()[-1]
+    with start_node("--security-directory", directory) as (_, address), ExitStack() as stack:
+        addresses = [stack.enter_context(open_slow_link(address, 32_000)) for _ in range(3)]
+        options: dict[str, Any] = {"token": token, "ca_certificate": directory / "ca.pem"}
+        stack.enter_context(slotdb.Database(address, timeout=TIMEOUT_SECONDS, **options)).create_table("rows")
+        database = stack.enter_context(slotdb.Database(addresses, timeout=10, **options))
+        database.list_tables()
+        time.sleep(1)
+        # The link needs 7 s.
+        require_verdict(database.transaction().put("rows", 1, "x" * 224_000))
+
+
+@large_test
+@timing_dependent_issue
+def test_outage_does_not_extend_the_history(start_node: StartNode) -> None:
+    with start_node() as (_, address), slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database:
+        database.create_table("rows")
+        assert run_command(address, "set-retention", "--history-seconds", "80").returncode == 0
+        time.sleep(7)
+        position = database.transaction().put("rows", 1, 1).commit().position
+        assert database.transaction().put("rows", 1, 2).commit()
+    time.sleep(70)
+    with start_node() as (_, address), slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database:
+        for _ in range(45):
+            assert database.transaction().put("rows", 2, 0).commit()
+            time.sleep(1)
+        result = run_command(address, "get", "rows", "1", "--at-position", str(position))
+    require_promise(result.returncode != 0, "a value is readable 115 s after it was overwritten")
+
+
+def add_fault(**fault: str) -> None:
+    connection = http.client.HTTPConnection(os.environ["SLOTDB_ENDPOINT"].removeprefix("http://"))
+    connection.request("POST", "/_emulator", json.dumps({"command": "add_fault", "fault": fault}))
+    assert connection.getresponse().status == 200
+
+
+@timing_dependent_issue
+def test_leader_without_listings_is_replaced_while_deletes_fail(
+    start_node: StartNode, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with start_node() as (_, leader_address), ExitStack() as stack:
+        leader = stack.enter_context(slotdb.Database(leader_address, timeout=TIMEOUT_SECONDS))
+        leader.create_table("orders", direct=True)
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "follower")
+        _, address = stack.enter_context(start_node())
+        database = stack.enter_context(slotdb.Database(address, timeout=10))
+        add_fault(kind="slow_down", operation="delete", key_substring="/inbox")
+        add_fault(kind="slow_down", operation="list", client="dummy")
+        time.sleep(3)
+        require_verdict(database.transaction().put("orders", 1, {}))
+
+
+def require_verdict(transaction: slotdb.TransactionBuilder) -> None:
     try:
         transaction.commit()
-    except slotdb.OutcomeUnknownError as error:
+    except (slotdb.OutcomeUnknownError, slotdb.RefusedError) as error:
         raise KnownIssueError("the transaction got no verdict") from error
     except slotdb.InvalidInputError as error:
         assert "limit" in str(error)
@@ -180,7 +242,7 @@ def test_allocations_past_the_index_memory_get_a_verdict(start_node: StartNode) 
         transaction = database.transaction()
         for event in range(3):
             transaction.allocate("seats", 1, pool="venue", prefix=event)
-        commit_without_limit_error(transaction)
+        require_verdict(transaction)
 
 
 @large_test
@@ -207,6 +269,6 @@ def test_slow_range_deletion_beside_other_writes_gets_a_verdict(start_node: Star
             executor.map(write_bulk_rows, range(8))
             try:
                 time.sleep(4)
-                commit_without_limit_error(database.transaction().delete_range("queue", prefix=(), limit=100))
+                require_verdict(database.transaction().delete_range("queue", prefix=(), limit=100))
             finally:
                 is_finished.set()
