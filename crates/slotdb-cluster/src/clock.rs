@@ -2,6 +2,7 @@
 //!
 //! Log time advances by the monotonic clock, and departs from that only as far as the wall clock and
 //! the store's clock both do. No single wrong clock therefore expires rows early or stops expiry.
+//! A machine whose two clocks both run at a wrong rate is outvoted in [`crate::clock_votes`].
 //! Followers copy the leader's estimate, and the lease carries it across a restart of all nodes.
 //! A node that copies a log time also copies a lower reading of the store's clock. That log time may already lack a
 //! backward step of the store's clock, and a restart from a reading before the step would miss it again.
@@ -13,17 +14,19 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use slotdb_format::store::StoreResponse;
-use slotdb_format::stored::lease::{ClockReading, decode_clock_reading};
-use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, Now, StoreClockSample, Timestamp};
+use slotdb_format::stored::lease::{ClockReading, decode_clock_reading, decode_renewed_at};
+use slotdb_format::time::{
+    Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, Now, STORE_RESOLUTION, StoreClockSample, Timestamp,
+};
 
 use crate::wire::PeerMessage;
 
-/// Ordinary skew. Log time closes a difference of up to this size in one step. It steps forward only as far as
+/// Log time closes a difference of up to `MAX_CLOCK_SKEW_MS` in one step. It steps forward only as far as
 /// the wall clock has gained on it since the previous reading, because that shortens the TTL of every live row.
-const MAX_SKEW_MS: i64 = 2000;
 /// It closes the rest by 1 ms in this many, which bounds the error of a TTL meanwhile.
 const SLEW_DIVISOR: i64 = 100;
-const STORE_RESOLUTION: Duration = Duration::from_secs(1);
+/// A monotonic clock is wrong by less than 1 ms in this many. Linux limits the adjustment of its rate to 10%.
+const MAX_DRIFT_DIVISOR: i64 = 8;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 /// How often a follower asks for the leader's estimate. It discards an answer that takes longer.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,6 +44,8 @@ pub(super) struct LogClock {
     is_provisional: bool,
     /// There was no lease, so the estimate rests on one sample of the store's clock. A later lease replaces it.
     is_awaiting_lease: bool,
+    /// No checkpoint, lease, leader or batch has shown a log time, so the estimate rests on the store's clock alone.
+    is_unanchored: bool,
 }
 
 impl LogClock {
@@ -55,10 +60,11 @@ impl LogClock {
             next_request_at: now.instant,
             is_provisional: true,
             is_awaiting_lease: false,
+            is_unanchored: true,
         };
         match checkpoint_time {
             Timestamp(0) => clock.reading.log_time = clock.estimate_store_time(),
-            time => clock.resume_from(ClockReading { log_time: time, wall_clock: time, store_time: time }),
+            time => clock.resume_from_batch(time),
         }
         clock.correct_offset(Duration::ZERO, 0);
         clock
@@ -72,8 +78,10 @@ impl LogClock {
         self.is_provisional
     }
 
-    pub fn get_reading(&self) -> ClockReading {
-        self.reading
+    /// The latest reading, advanced to `now` by the monotonic clock.
+    pub fn get_reading(&self, now: Instant) -> ClockReading {
+        let wall_clock = self.reading.wall_clock + (now - self.read_at);
+        ClockReading { log_time: self.get_time(now), wall_clock, store_time: self.get_store_time(now) }
     }
 
     /// A lower bound on the age of an object, by the store's clock alone.
@@ -85,18 +93,21 @@ impl LogClock {
     pub fn record_lease_response(&mut self, now: Now, response: &StoreResponse) {
         match response {
             StoreResponse::Found(object) => {
-                self.record_lease(now, decode_clock_reading(&object.bytes));
+                self.record_lease(now, decode_clock_reading(&object.bytes), decode_renewed_at(&object.bytes));
             }
             StoreResponse::NotFound => self.is_awaiting_lease |= std::mem::take(&mut self.is_provisional),
             _ => {}
         }
     }
 
-    fn record_lease(&mut self, now: Now, previous: Option<ClockReading>) {
+    fn record_lease(&mut self, now: Now, previous: Option<ClockReading>, renewed_at: Option<Instant>) {
         let is_first = std::mem::take(&mut self.is_provisional) | std::mem::take(&mut self.is_awaiting_lease);
         if let (true, Some(previous)) = (is_first, previous) {
             self.set_time(now, previous.log_time);
-            self.resume_from(previous);
+            self.resume_from(
+                previous,
+                renewed_at.and_then(|renewed_at| now.instant.0.checked_sub(renewed_at.0)).map(Duration::from_micros),
+            );
             let elapsed_ms = self.reading.log_time.get_offset_ms(previous.log_time);
             let is_sample_older = (now.instant - self.sampled_at).as_millis() as i64 > elapsed_ms;
             let (store_time, max_uncertainty) =
@@ -110,12 +121,16 @@ impl LogClock {
 
     /// This node's estimate is the log's from now on.
     pub fn start_leading(&mut self) {
-        self.is_awaiting_lease = false;
+        (self.is_awaiting_lease, self.is_unanchored) = (false, false);
     }
 
     /// Continues from `head_time`, the time of the last committed batch, if the estimate is well behind it.
     pub fn record_head(&mut self, now: Now, head_time: Timestamp) {
-        if head_time.get_offset_ms(self.get_time(now.instant)) > MAX_SKEW_MS {
+        if self.is_unanchored && head_time > Timestamp(0) {
+            self.set_time(now, head_time);
+            self.resume_from_batch(head_time);
+        }
+        if head_time.get_offset_ms(self.get_time(now.instant)) > MAX_CLOCK_SKEW_MS {
             self.set_time(now, head_time);
         }
     }
@@ -149,7 +164,7 @@ impl LogClock {
     ) {
         let round_trip = now.instant - requested_at;
         if round_trip <= REQUEST_INTERVAL {
-            (self.is_provisional, self.is_awaiting_lease) = (false, false);
+            (self.is_provisional, self.is_awaiting_lease, self.is_unanchored) = (false, false, false);
             self.set_time(now, self.get_time(now.instant).clamp(time, time + round_trip));
             let (earliest_time, latest_time) = store_time.into_inner();
             if self.reading.store_time > earliest_time + round_trip {
@@ -161,7 +176,13 @@ impl LogClock {
     }
 
     pub fn needs_sample(&self, now: Now) -> bool {
-        now.instant - self.sampled_at >= SAMPLE_INTERVAL || self.get_wall_step_ms(now).abs() > MAX_SKEW_MS / 2
+        now.instant - self.sampled_at >= SAMPLE_INTERVAL || self.get_wall_step_ms(now).abs() > MAX_CLOCK_SKEW_MS / 2
+    }
+
+    /// Other clocks have gained `drift_ms` on both clocks of this machine.
+    pub fn correct_drift(&mut self, drift_ms: i64) {
+        self.reading.log_time = self.reading.log_time.add_offset_ms(drift_ms);
+        self.reading.store_time = self.reading.store_time.add_offset_ms(drift_ms);
     }
 
     /// `modified_at` belongs to an object whose PUT was sent at `sent_at`.
@@ -186,19 +207,37 @@ impl LogClock {
         self.correct_offset(interval, previous_wall_offset_ms);
     }
 
-    /// No monotonic clock spans the time since `previous`, so the other clock that shows less of it counts,
-    /// unless it has gone back. The store's shows less only if the upper end of its range does.
-    fn resume_from(&mut self, previous: ClockReading) {
+    fn resume_from_batch(&mut self, time: Timestamp) {
+        self.resume_from(ClockReading { log_time: time, wall_clock: time, store_time: time }, None);
+    }
+
+    /// Of the wall clock and the store's, the one that shows less of the time since `previous` counts, unless it has
+    /// gone back. The store's shows less only if the upper end of its range does.
+    ///
+    /// `monotonic_elapsed` is meaningful only if `previous` is from this boot of this machine, and matches neither
+    /// clock otherwise. It overrules a shorter time that no wrong rate explains: that clock has stepped back.
+    fn resume_from(&mut self, previous: ClockReading, monotonic_elapsed: Option<Duration>) {
         let wall_elapsed_ms = self.reading.wall_clock.get_offset_ms(previous.wall_clock);
         let store_elapsed_ms = self.reading.store_time.get_offset_ms(previous.store_time);
         let max_store_elapsed_ms = store_elapsed_ms + self.store_uncertainty.as_millis() as i64;
-        let elapsed_ms = match [wall_elapsed_ms, max_store_elapsed_ms].map(|elapsed_ms| elapsed_ms >= -MAX_SKEW_MS) {
-            [false, false] => 0,
-            [true, false] => wall_elapsed_ms,
-            [true, true] if wall_elapsed_ms <= max_store_elapsed_ms => wall_elapsed_ms,
-            [_, true] => store_elapsed_ms.max(0),
-        };
-        self.reading.log_time = previous.log_time.add_offset_ms(elapsed_ms);
+        let elapsed_ms =
+            match [wall_elapsed_ms, max_store_elapsed_ms].map(|elapsed_ms| elapsed_ms >= -MAX_CLOCK_SKEW_MS) {
+                [false, false] => 0,
+                [true, false] => wall_elapsed_ms,
+                [true, true] if wall_elapsed_ms <= max_store_elapsed_ms => wall_elapsed_ms,
+                [_, true] => store_elapsed_ms.max(0),
+            };
+        let monotonic_ms = monotonic_elapsed.map(|elapsed| elapsed.as_millis() as i64).filter(|&monotonic_ms| {
+            let store_ms = monotonic_ms.clamp(store_elapsed_ms, max_store_elapsed_ms);
+            let is_confirmed =
+                [wall_elapsed_ms, store_ms].iter().any(|ms| (ms - monotonic_ms).abs() <= MAX_CLOCK_SKEW_MS);
+            let shorter_ms = wall_elapsed_ms.min(max_store_elapsed_ms);
+            is_confirmed
+                && monotonic_ms - shorter_ms > monotonic_ms / MAX_DRIFT_DIVISOR
+                && monotonic_ms - elapsed_ms > MAX_CLOCK_SKEW_MS / 2
+        });
+        self.reading.log_time = previous.log_time.add_offset_ms(monotonic_ms.unwrap_or(elapsed_ms));
+        self.is_unanchored = false;
     }
 
     /// The wall clock if it is in the range of the store's clock, and otherwise the time in it that is nearest to log time.
@@ -220,13 +259,13 @@ impl LogClock {
             (wall_clock.get_offset_ms(log_time), store_time.get_offset_ms(log_time));
         let offset_ms = get_common_offset_ms(wall_offset_ms, store_offset_ms);
         let max_slew_ms = interval.as_millis() as i64 / SLEW_DIVISOR;
-        let correction_ms = if offset_ms.abs() <= MAX_SKEW_MS {
+        let correction_ms = if offset_ms.abs() <= MAX_CLOCK_SKEW_MS {
             offset_ms.min(max_slew_ms.max(wall_offset_ms - previous_wall_offset_ms))
         } else {
             offset_ms.clamp(-max_slew_ms, max_slew_ms)
         };
         self.reading.log_time = log_time.add_offset_ms(correction_ms);
-        if wall_offset_ms.abs().max(store_offset_ms.abs()) > MAX_SKEW_MS {
+        if wall_offset_ms.abs().max(store_offset_ms.abs()) > MAX_CLOCK_SKEW_MS {
             tracing::warn!(wall_offset_ms, store_offset_ms, "this node's clock or the store's differs from log time");
         }
     }
@@ -251,7 +290,7 @@ fn get_wall_offset_ms(reading: ClockReading) -> i64 {
 }
 
 /// The median of the two offsets and 0.
-fn get_common_offset_ms(first_ms: i64, second_ms: i64) -> i64 {
+pub(super) fn get_common_offset_ms(first_ms: i64, second_ms: i64) -> i64 {
     0.clamp(first_ms.min(second_ms), first_ms.max(second_ms))
 }
 
@@ -295,7 +334,7 @@ mod tests {
 
     #[test]
     fn first_lease_corrects_a_node_that_found_none_and_has_not_led() {
-        let (now, reading) = (create_now(0, 0), start_clock(0, 0, Timestamp(0)).get_reading());
+        let (now, reading) = (create_now(0, 0), start_clock(0, 0, Timestamp(0)).reading);
         for (has_led, expected_ms) in [(false, 0), (true, DAY_MS)] {
             let mut clock = start_clock(0, DAY_MS, Timestamp(0));
             clock.record_lease_response(now, &StoreResponse::NotFound);
@@ -303,7 +342,7 @@ mod tests {
             if has_led {
                 clock.start_leading();
             }
-            clock.record_lease(now, Some(reading));
+            clock.record_lease(now, Some(reading), None);
             assert_eq!(clock.get_time(now.instant), ORIGIN.add_offset_ms(expected_ms));
         }
     }
@@ -333,12 +372,12 @@ mod tests {
     fn a_restart_counts_the_exact_downtime_after_any_probes_and_with_any_store_offset() {
         for store_offset_ms in [0, 1500, -1500, DAY_MS, -DAY_MS] {
             for (first_ms, first_probe_ms) in list_starts() {
-                let previous = start_after_probe(first_ms, first_probe_ms, store_offset_ms, Timestamp(0)).get_reading();
+                let previous = start_after_probe(first_ms, first_probe_ms, store_offset_ms, Timestamp(0)).reading;
                 let previous = ClockReading { log_time: previous.wall_clock, ..previous };
                 for (phase_ms, probe_ms) in list_starts() {
                     let now = create_now(probe_ms, MINUTE_MS + phase_ms);
                     let mut clock = start_after_probe(MINUTE_MS + phase_ms, probe_ms, store_offset_ms, Timestamp(0));
-                    clock.record_lease(now, Some(previous));
+                    clock.record_lease(now, Some(previous), None);
                     let starts = [(first_ms, first_probe_ms), (phase_ms, probe_ms)];
                     assert_eq!(clock.get_time(now.instant), now.wall_clock, "{store_offset_ms} {starts:?}");
                 }
@@ -358,7 +397,7 @@ mod tests {
     fn a_log_time_that_is_behind_right_clocks_gains_one_percent_and_never_steps() {
         let previous = ClockReading { log_time: ORIGIN.add_offset_ms(-990), wall_clock: ORIGIN, store_time: ORIGIN };
         let mut clock = start_clock(MINUTE_MS, MINUTE_MS, ORIGIN);
-        clock.record_lease(create_now(0, MINUTE_MS), Some(previous));
+        clock.record_lease(create_now(0, MINUTE_MS), Some(previous), None);
         assert_eq!(clock.get_time(Instant(0)), ORIGIN.add_offset_ms(MINUTE_MS - 990));
         assert_eq!(sample_clocks(&mut clock, [MINUTE_MS, 2 * MINUTE_MS, 2 * MINUTE_MS]), 2 * MINUTE_MS - 390);
         assert_eq!(sample_clocks(&mut clock, [2 * MINUTE_MS, 3 * MINUTE_MS, 3 * MINUTE_MS]), 3 * MINUTE_MS);
@@ -385,11 +424,11 @@ mod tests {
 
     #[test]
     fn a_restart_counts_the_downtime_with_one_wrong_clock() {
-        let previous = start_clock(0, 0, Timestamp(0)).get_reading();
+        let previous = start_clock(0, 0, Timestamp(0)).reading;
         for (wall_ms, store_ms) in [(0, 0), (DAY_MS, 0), (-DAY_MS, 0), (0, DAY_MS), (0, -DAY_MS)] {
             let mut clock = start_clock(MINUTE_MS + wall_ms, MINUTE_MS + store_ms, ORIGIN);
             assert_eq!(clock.get_time(Instant(0)), ORIGIN.add_offset_ms(MINUTE_MS), "{wall_ms} {store_ms}");
-            clock.record_lease(create_now(0, MINUTE_MS + wall_ms), Some(previous));
+            clock.record_lease(create_now(0, MINUTE_MS + wall_ms), Some(previous), None);
             assert_eq!(clock.get_time(Instant(0)), ORIGIN.add_offset_ms(MINUTE_MS), "{wall_ms} {store_ms}");
         }
     }
@@ -400,7 +439,7 @@ mod tests {
         assert_eq!(clock.get_time(Instant(5_000_000)), ORIGIN.add_offset_ms(DAY_MS + 5000));
         let time_ms = sample_clocks(&mut clock, [MINUTE_MS; 3]);
         let mut restarted = start_clock(3 * MINUTE_MS, 3 * MINUTE_MS, ORIGIN.add_offset_ms(DAY_MS));
-        restarted.record_lease(create_now(0, 3 * MINUTE_MS), Some(clock.get_reading()));
+        restarted.record_lease(create_now(0, 3 * MINUTE_MS), Some(clock.reading), None);
         assert_eq!(restarted.get_time(Instant(0)), ORIGIN.add_offset_ms(time_ms + 2 * MINUTE_MS));
     }
 
@@ -410,19 +449,50 @@ mod tests {
         const STEP_MS: i64 = 6000;
         let restart = |true_ms, previous| {
             let mut clock = start_clock(true_ms, true_ms - STEP_MS, ORIGIN);
-            clock.record_lease(create_now(0, true_ms), Some(previous));
+            clock.record_lease(create_now(0, true_ms), Some(previous), None);
             clock
         };
-        let leader = restart(MINUTE_MS, start_clock(0, 0, Timestamp(0)).get_reading());
+        let leader = restart(MINUTE_MS, start_clock(0, 0, Timestamp(0)).reading);
         assert_eq!(leader.get_time(Instant(0)), ORIGIN.add_offset_ms(MINUTE_MS - STEP_MS));
         let (now, mut followers) = (create_now(MINUTE_MS, MINUTE_MS), [start_clock(0, 0, Timestamp(0)); 2]);
         let PeerMessage::LogTime { time, store_time, .. } = leader.answer_request(Instant(0), now.instant) else {
             unreachable!()
         };
         followers[0].record_leader_time(now, now.instant, time, store_time);
-        followers[1].record_lease(now, Some(leader.get_reading()));
-        let times = followers.map(|follower| restart(2 * MINUTE_MS, follower.get_reading()).get_time(Instant(0)));
+        followers[1].record_lease(now, Some(leader.reading), None);
+        let times = followers.map(|follower| restart(2 * MINUTE_MS, follower.reading).get_time(Instant(0)));
         assert_eq!(times, [ORIGIN.add_offset_ms(2 * MINUTE_MS - STEP_MS); 2]);
+    }
+
+    /// The machine and the store disagree about a downtime of 60 s or 56 s, or of 60 s or 1 s.
+    #[test]
+    fn monotonic_clock_of_the_same_boot_exposes_a_step_but_not_a_wrong_rate() {
+        let previous = start_clock(0, 0, Timestamp(0)).reading;
+        for (wall_ms, store_ms, renewed_at, expected_ms) in [
+            (MINUTE_MS, 1000, Instant(0), MINUTE_MS),
+            (1000, MINUTE_MS, Instant(0), MINUTE_MS),
+            (MINUTE_MS, 56_000, Instant(0), 56_000),
+            // Another boot gives the same readings as a wall clock that has stepped forward by 59 s.
+            (MINUTE_MS, 1000, Instant(30_000_000), 1000),
+        ] {
+            let now = create_now(MINUTE_MS, wall_ms);
+            let modified_at = ORIGIN.add_offset_ms(store_ms);
+            let sample = StoreClockSample { sent_at: now.instant, answered_at: now.instant, modified_at };
+            let mut clock = LogClock::new(now, sample, ORIGIN);
+            clock.record_lease(now, Some(previous), Some(renewed_at));
+            assert_eq!(clock.get_time(now.instant), ORIGIN.add_offset_ms(expected_ms), "{wall_ms} {store_ms}");
+        }
+    }
+
+    #[test]
+    fn first_batch_corrects_a_node_without_a_checkpoint_or_a_lease() {
+        for (wall_ms, store_ms) in [(0, DAY_MS), (0, -DAY_MS), (DAY_MS, 0), (-DAY_MS, 0)] {
+            let now = create_now(0, MINUTE_MS + wall_ms);
+            let mut clock = start_clock(MINUTE_MS + wall_ms, MINUTE_MS + store_ms, Timestamp(0));
+            clock.record_lease_response(now, &StoreResponse::NotFound);
+            clock.record_head(now, ORIGIN);
+            assert_eq!(clock.get_time(now.instant), ORIGIN.add_offset_ms(MINUTE_MS), "{wall_ms} {store_ms}");
+        }
     }
 
     #[test]

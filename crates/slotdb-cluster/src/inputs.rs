@@ -43,6 +43,20 @@ impl Node {
                 if let Role::Leader(_) = self.role {
                     self.effects.send(link, self.clock.answer_request(instant, requested_at));
                 }
+                match (&self.role, link) {
+                    (Role::Leader(_), PeerLink::Inbound(_)) => {
+                        self.effects.send(link, PeerMessage::RequestLogTime { requested_at: instant })
+                    }
+                    (Role::Follower(_), PeerLink::Outbound(_)) => {
+                        self.effects.send(link, PeerMessage::ClockVote { requested_at, instant })
+                    }
+                    _ => {}
+                }
+            }
+            Input::Peer { link, message: PeerMessage::ClockVote { requested_at, instant } } => {
+                if let Role::Leader(leader) = &mut self.role {
+                    leader.clock_votes.record_follower(now, link, requested_at, instant);
+                }
             }
             Input::Peer { message: PeerMessage::LogTime { requested_at, time, store_time }, .. } => {
                 if let Role::Follower(_) = self.role {

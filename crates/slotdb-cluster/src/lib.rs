@@ -9,6 +9,7 @@ mod abort_list_writer;
 mod access_watch;
 mod announcements;
 mod clock;
+mod clock_votes;
 mod config;
 mod decode_job;
 mod direct_path;

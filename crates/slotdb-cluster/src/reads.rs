@@ -359,6 +359,10 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
             Plan::Wait("it is rebuilding the index from format 1")
         }
         _ if clock.is_provisional() => Plan::Wait("it does not know the present log time yet"),
+        Consistency::AtTime(_) if clock.get_reading(now).may_lag() => Plan::Wait(
+            "its clock or the store's is more than 2 s ahead of log time, so a time could select a later write; \
+             read at a position instead",
+        ),
         Consistency::AtTime(time) if get_time_lead(read) > MAX_TIME_LEAD => Plan::Reject(InvalidInput(format!(
             "time {} is more than {} ms after the present log time, {}; both are in ms since the Unix epoch",
             time.0,

@@ -87,6 +87,7 @@ pub enum PeerMessage {
     /// Answers the first message after `NotReceiving`, since the next ping may queue behind many submissions.
     Receiving,
     /// Asks the leader for its estimate of the present log time. Answered by `LogTime`.
+    /// The leader also sends one back, which a follower answers with `ClockVote` and one of an earlier release ignores.
     RequestLogTime {
         requested_at: Instant,
     },
@@ -127,6 +128,12 @@ pub enum PeerMessage {
     },
     /// Only for a leader with [`RESERVATIONS_FLAG`].
     ReportAccess(AccessReport),
+    /// Answers a `RequestLogTime` from the leader, which a leader of an earlier release never sends.
+    ClockVote {
+        requested_at: Instant,
+        /// The follower's monotonic clock.
+        instant: Instant,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

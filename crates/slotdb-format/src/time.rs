@@ -1,4 +1,4 @@
-//! Time as the state machines see it. Monotonic instants of two processes are never compared.
+//! Time as the state machines see it. Monotonic instants of two machines have unrelated origins.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 
 /// A reading of the store's clock that took longer than this, as across a pause, is discarded.
 pub const MAX_CLOCK_SAMPLE_DURATION: Duration = Duration::from_secs(3);
+/// The resolution of an object's modification time.
+pub const STORE_RESOLUTION: Duration = Duration::from_secs(1);
+/// Clocks that differ by at most this much agree.
+pub const MAX_CLOCK_SKEW_MS: i64 = 2000;
 
 /// A reading of one process's monotonic clock, in microseconds since an arbitrary origin.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

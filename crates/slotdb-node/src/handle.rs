@@ -56,7 +56,7 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
     let (probe_result, backup_result) = tokio::join!(probe, refuse_backup(&bucket));
     let (clock_sample, database_id) = probe_result.map_err(convert_error)?;
     backup_result?;
-    let database_id = select_database(&options, database_id).await?;
+    let database_id = select_database(&options, database_id, clock_sample).await?;
     let zonal = Zonal::open(&options, database_id).await?;
 
     let context = Arc::new(Context::new(options, runtimes, database_id, zonal));

@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::DatabaseSeal;
+use slotdb_format::time::MAX_CLOCK_SKEW_MS;
 use slotdb_net::NetError;
 use slotdb_store::maintenance::{PrefixKind, classify_prefix};
-use slotdb_store::{Bucket, ObjectClient};
+use slotdb_store::{Bucket, ClockSample, ObjectClient};
 
+use crate::clock::measure_store_skew_ms;
 use crate::{NodeError, NodeOptions};
 
 /// In the cache directory. It holds the URL of the last database that was served from there.
@@ -78,8 +80,12 @@ pub async fn refuse_backup(bucket: &Bucket) -> Result<(), NodeError> {
 }
 
 /// Returns the id of the database to serve. `stored_id` is `None` for an empty prefix, where a database is
-/// created unless `options` show that an existing one was meant.
-pub async fn select_database(options: &NodeOptions, stored_id: Option<DatabaseId>) -> Result<DatabaseId, NodeError> {
+/// created unless `options` show that an existing one was meant, or its first log time is uncertain.
+pub async fn select_database(
+    options: &NodeOptions,
+    stored_id: Option<DatabaseId>,
+    clock_sample: ClockSample,
+) -> Result<DatabaseId, NodeError> {
     let url = options.bucket.get_url();
     let record_path = options.storage.cache_directory.as_ref().map(|directory| directory.join(LAST_DATABASE_FILE));
     let database_id = match (stored_id, options.database_id) {
@@ -100,6 +106,15 @@ pub async fn select_database(options: &NodeOptions, stored_id: Option<DatabaseId
                     "{url} holds no database, and the cache directory was last used for {last_url}; correct the \
                      URL, or delete {} to create a new database",
                     path.display()
+                )));
+            }
+            let skew_ms = measure_store_skew_ms(clock_sample);
+            if skew_ms.abs() > MAX_CLOCK_SKEW_MS {
+                return Err(NodeError::InvalidOptions(format!(
+                    "cannot create a database in {url}: this machine's clock is {} ms {} the store's, and the limit \
+                     is {MAX_CLOCK_SKEW_MS} ms; correct the wrong clock, since log time starts from them",
+                    skew_ms.abs(),
+                    if skew_ms > 0 { "ahead of" } else { "behind" }
                 )));
             }
             let bucket = &options.bucket;

@@ -3,6 +3,7 @@
 mod access;
 mod audit;
 mod bench;
+mod clocks;
 mod confirmation;
 mod copy_guards;
 mod data;

@@ -82,8 +82,7 @@ fn a_database_restored_from_an_incremental_backup_takes_writes() {
 #[test]
 fn a_copy_continues_a_log_time_that_is_behind() {
     let store = Store::start();
-    store.emulator.set_clock_offset_ms(-86_400_000).unwrap();
-    let mut node = store.start_node(LIVE, "100");
+    let mut node = store.start_node_with_lagging_log_time(86_400_000);
     run_client(&node, &["create-table", "seats"]);
     let position = put_row(&node, &["seats", "1", "\"held\"", "--ttl-ms", "3600000"]).to_string();
     node.stop(Signal::TERM);

@@ -8,7 +8,7 @@ use serde_json::Value;
 use slotdb_checkpoint::{CheckpointBucket, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
 use slotdb_format::codec::{ObjectKind, encode_object};
-use slotdb_format::ids::{IntentId, NodeId, Sequence, WriterId};
+use slotdb_format::ids::{DatabaseId, IntentId, NodeId, Sequence, WriterId};
 use slotdb_format::model::{Insert, Intent, Operation, Submission};
 use slotdb_format::store::{InboxName, ObjectName, PutCondition};
 use slotdb_store::{Bucket, BucketOptions, ObjectClient};
@@ -52,6 +52,13 @@ impl Store {
 
     pub fn start_node(&self, url: &str, layer_age_ms: &str) -> Server {
         Server::start(self.create_command(url, &["bench", "node", "--layer-age-ms", layer_age_ms]).args(ISOLATION))
+    }
+
+    /// The store's clock stays `lag_ms` behind. A node would not create the database then, but earlier releases did.
+    pub fn start_node_with_lagging_log_time(&self, lag_ms: i64) -> Server {
+        self.write_object("database", encode_object(ObjectKind::Database, &DatabaseId(1)).into());
+        self.emulator.set_clock_offset_ms(-lag_ms).unwrap();
+        self.start_node(LIVE, "100")
     }
 
     pub fn read_object(&self, path: &str) -> Vec<u8> {

@@ -121,7 +121,7 @@ impl LeaseWatch {
         clock: &LogClock,
         cursor: &LogCursor,
     ) -> Duration {
-        (self.request, self.clock_reading) = (None, Some(clock.get_reading()));
+        (self.request, self.clock_reading) = (None, Some(clock.get_reading(now)));
         let silence = self.silence.record_response(now, &response);
         match (tag, response) {
             (LeaseTag::Acquire, StoreResponse::Done) => self.is_won |= self.is_acquisition_unknown,

@@ -35,6 +35,7 @@ use self::resume_record::ResumeRecord;
 use self::scheduler_link::SchedulerLink;
 use self::store_watch::StoreWatch;
 use super::clock::LogClock;
+use super::clock_votes::ClockVotes;
 use super::effects::Effects;
 use super::follower::TakeoverPlan;
 use super::leader_view::{LeaderHealth, LeaderView};
@@ -71,6 +72,7 @@ pub(super) struct Leader {
     store_watch: StoreWatch,
     log_time: Timestamp,
     resume_record: ResumeRecord,
+    pub clock_votes: ClockVotes,
     renew_lease_at: Instant,
     /// The latest lease that was sent has [`Lease::is_idle`] set, and its PUT has not failed.
     is_lease_idle: bool,
@@ -100,6 +102,7 @@ impl Leader {
             isolation: Isolation::default(),
             barriers: Barriers::default(),
             log_time: Timestamp(0),
+            clock_votes: ClockVotes::default(),
             // Some stores refuse to overwrite an object more often.
             renew_lease_at: if plan.is_lease_won { now + RENEWAL_INTERVAL } else { now },
             is_lease_idle: false,
@@ -354,7 +357,7 @@ impl Leader {
                 self.is_lease_idle &= is_renewed;
                 self.renew_lease_at =
                     now + if is_renewed { RENEWAL_INTERVAL } else { context.timeouts.get_store_timeout() };
-                if is_renewed && context.clock.needs_sample(context.now) {
+                if is_renewed && (self.clock_votes.needs_sample(now) || context.clock.needs_sample(context.now)) {
                     context.effects.start_store_request(
                         Operation::Lead(LeaderTag::SampleClock { sent_at }),
                         StoreRequest::Get(ObjectName::Lease),
@@ -363,6 +366,11 @@ impl Leader {
             }
             LeaderTag::SampleClock { sent_at } => {
                 if let StoreResponse::Found(object) = response {
+                    context.clock.correct_drift(self.clock_votes.record_sample(
+                        context.now,
+                        sent_at,
+                        object.modified_at,
+                    ));
                     context.clock.record_sample(context.now, sent_at, object.modified_at);
                 }
             }
@@ -390,7 +398,7 @@ impl Leader {
         self.epoch.run_due_work(now, replica, &mut self.scheduler)?;
         self.followers.run_due_work(now, timeouts, replica, effects);
         self.resume_record.run_due_work(now, replica.get_cursor().resume_slot, timeouts, effects);
-        self.renew_lease(now, replica.get_cursor().resume_slot, clock.get_reading(), timeouts, effects);
+        self.renew_lease(now, replica.get_cursor().resume_slot, clock.get_reading(now), timeouts, effects);
         self.log_time = self.log_time.max(clock.get_time(now)).max(replica.get_cursor().head.time);
         self.fold.is_idle = self.is_idle(now);
         self.barriers.idle_probe_interval = self.fold.is_idle.then(|| self.get_idle_probe_interval(effects));

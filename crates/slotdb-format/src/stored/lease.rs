@@ -9,7 +9,7 @@ use crate::codec::{DecodeError, FORMAT_VERSION, ObjectKind, decode_object, encod
 use crate::ids::{NodeId, SlotNumber};
 use crate::log::LogCursor;
 use crate::store::{ObjectName, PutCondition, StoreRequest};
-use crate::time::{Instant, Timestamp};
+use crate::time::{Instant, MAX_CLOCK_SKEW_MS, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,14 @@ pub struct ClockReading {
     pub store_time: Timestamp,
 }
 
+impl ClockReading {
+    /// Whether log time may be behind real time by more than the tolerated skew. A real time would then select writes
+    /// that started after it.
+    pub fn may_lag(&self) -> bool {
+        self.wall_clock.max(self.store_time).get_offset_ms(self.log_time) > MAX_CLOCK_SKEW_MS
+    }
+}
+
 /// The slot below which the lease object in `bytes` shows every slot to have landed.
 pub fn decode_complete_below(bytes: &[u8]) -> Result<SlotNumber, DecodeError> {
     Ok(decode_body(bytes)?.0.resume_slot)
@@ -55,6 +63,11 @@ pub fn encode_lease_without_holder(resume_slot: SlotNumber, source_lease: Option
 /// The reading from which log time continues after a restart of all nodes.
 pub fn decode_clock_reading(bytes: &[u8]) -> Option<ClockReading> {
     decode_body(bytes).ok()?.1
+}
+
+/// The holder's monotonic clock when it wrote the lease object in `bytes`.
+pub fn decode_renewed_at(bytes: &[u8]) -> Option<Instant> {
+    Some(decode_body(bytes).ok()?.0.renewed_at)
 }
 
 fn decode_body(bytes: &[u8]) -> Result<(Lease, Option<ClockReading>), DecodeError> {

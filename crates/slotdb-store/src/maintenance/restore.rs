@@ -8,11 +8,14 @@ use std::future::ready;
 
 use futures::TryStreamExt;
 use slotdb_checkpoint::{
-    BatchFilter, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError, read_newest,
-    require_floor,
+    BatchFilter, CheckpointBucket, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError,
+    read_newest, require_floor,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogPoint;
+use slotdb_format::store::ObjectName;
+use slotdb_format::stored::lease::decode_clock_reading;
+use slotdb_format::time::MAX_CLOCK_SKEW_MS;
 use slotdb_history::UncopiedBatches;
 use slotdb_lsm::compaction::TreeConfig;
 use tokio::sync::OnceCell;
@@ -35,6 +38,16 @@ pub async fn restore_database(
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<CopySummary, StorageError> {
     require_floor(source).await?;
+    if let Some(LogPoint::Time(time)) = point
+        && let Some(lease) = source.get_object(&ObjectName::Lease.to_string()).await?
+        && decode_clock_reading(&lease.bytes).is_some_and(|reading| reading.may_lag())
+    {
+        return Err(StorageError::InvalidArgument(format!(
+            "time {} ms could select a later write, because the last leader's clock or the store's was more than \
+             {MAX_CLOCK_SKEW_MS} ms ahead of log time; restore to a position instead",
+            time.0
+        )));
+    }
     let copy = OnceCell::new();
     let start_copy = || copy.get_or_try_init(|| DatabaseCopy::start(source, destination, on_progress));
     if point.is_none() {

@@ -46,6 +46,11 @@ impl Clock {
         self.rate_ppm = rate_ppm;
     }
 
+    /// The monotonic clock gets an origin that is unrelated to the previous one.
+    pub fn reboot(&mut self) {
+        self.anchor.1.0 += 1 << 41;
+    }
+
     pub fn set_wall_offset(&mut self, wall_offset_ms: i64) {
         self.wall_offset_ms = wall_offset_ms;
     }

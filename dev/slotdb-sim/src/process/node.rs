@@ -68,7 +68,7 @@ enum Waiter {
 impl Machine {
     pub fn new(index: usize, settings: NodeSettings, context: &mut Context) -> Self {
         let random = &mut context.environment.random;
-        let clock = Clock::new(Instant(random.choose(&[0, 1 << 40])));
+        let clock = Clock::new(Instant(random.choose(&[0, 1 << 40]) + ((index as u64) << 32)));
         let start_delay = random.draw_duration(0..=50);
         let timer = Timer::new(Host::Node(index));
         let mut machine =
@@ -99,6 +99,7 @@ impl Machine {
             }
         } else if let Some(process) = &mut self.process {
             *process = Process::new(&self.settings, &mut context.environment.random);
+            self.clock.reboot();
         }
         self.pause_process(downtime, context);
     }

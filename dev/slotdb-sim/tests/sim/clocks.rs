@@ -27,6 +27,11 @@ fn kill_all_nodes(simulation: &mut Simulation, downtime: Duration) {
     simulation.run_for(downtime).unwrap();
 }
 
+fn reboot_all_machines(simulation: &mut Simulation, downtime: Duration) {
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::Kill { downtime, closes_sockets: false }));
+    simulation.run_for(downtime).unwrap();
+}
+
 #[test]
 fn one_wrong_clock_neither_shortens_nor_extends_a_ttl() {
     for (node_count, node_index) in [(1, None), (1, Some(0)), (3, None), (3, Some(0)), (3, Some(1)), (3, Some(2))] {
@@ -52,6 +57,69 @@ fn one_wrong_clock_neither_shortens_nor_extends_a_ttl() {
             simulation.run_to_end().unwrap();
         }
     }
+}
+
+/// Writes a row, and returns how far its log time is behind the true time at which the write started.
+fn measure_lag_ms(simulation: &mut Simulation) -> i64 {
+    let started_at = get_true_timestamp(simulation.get_time());
+    simulation.run_scripts(0..1, |_| vec![create_hold(2000)]).unwrap();
+    started_at.get_offset_ms(simulation.get_oracle().get_log_time())
+}
+
+#[test]
+fn machine_with_a_wrong_clock_rate_moves_no_expiry_by_more_than_the_skew() {
+    const STEP: Duration = Duration::from_millis(200);
+    for (node_count, role) in
+        [2, 3, 4].into_iter().flat_map(|count| [(count, NodeRole::Leader), (count, NodeRole::Follower)])
+    {
+        for error_percent in [8, -8, 2] {
+            let mut simulation = Simulation::new(Scenario::new_healthy(0, node_count));
+            simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+            simulation.run_for(3 * SECOND).unwrap();
+            let (target, started_at) = (Target::Node(simulation.list_nodes(role)[0]), simulation.get_time());
+            let rate_ppm = 1_000_000_u64.strict_add_signed(error_percent * 10_000);
+            simulation.inject_fault(Fault::Node(target, NodeFault::SetClockRate { rate_ppm }));
+            let mut lags_ms = Vec::new();
+            while simulation.get_time() - started_at < 130 * SECOND {
+                for _ in 0..5 {
+                    simulation.run_for(STEP).unwrap();
+                    let offset_ms = (simulation.get_time() - started_at).as_millis() as i64 * error_percent / 100;
+                    simulation.inject_fault(Fault::Node(target, NodeFault::SetWallClockOffset { offset_ms }));
+                }
+                lags_ms.push(measure_lag_ms(&mut simulation));
+            }
+            let error_ms = lags_ms.iter().max().unwrap() - lags_ms.iter().min().unwrap();
+            assert!(error_ms <= 2000, "{node_count} nodes, {role:?}, {error_percent}%: {lags_ms:?}");
+        }
+    }
+}
+
+#[test]
+fn restart_on_the_same_machine_counts_the_downtime_after_a_backward_step_of_the_store_clock() {
+    for seed in 0..5 {
+        let mut simulation = Simulation::new(Scenario::new_healthy(seed, 1));
+        simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+        simulation.run_for(30 * SECOND).unwrap();
+        simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -19_000 });
+        kill_all_nodes(&mut simulation, 20 * SECOND);
+        simulation.run_for(6 * SECOND).unwrap();
+        let lag_ms = measure_lag_ms(&mut simulation);
+        assert!(lag_ms.abs() <= 100, "seed {seed}: lag_ms is {lag_ms}");
+    }
+}
+
+/// Each node decides alone, and cannot tell this from a forward step of its own wall clock.
+#[test]
+#[should_panic(expected = "log time lags")]
+fn known_issue_reboot_of_all_machines_misses_a_backward_step_of_the_store_clock() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 3));
+    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+    simulation.run_for(30 * SECOND).unwrap();
+    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -15_000 });
+    reboot_all_machines(&mut simulation, 20 * SECOND);
+    simulation.run_for(6 * SECOND).unwrap();
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(lag_ms <= 2000, "log time lags by {lag_ms} ms");
 }
 
 #[test]
@@ -115,11 +183,9 @@ fn restarts_after_a_backward_step_of_the_store_clock_miss_that_step_once() {
         simulation.run_scripts(0..1, |_| create_schema()).unwrap();
         simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -STEP_MS });
         for _ in 0..3 {
-            kill_all_nodes(&mut simulation, 20 * SECOND);
+            reboot_all_machines(&mut simulation, 20 * SECOND);
             simulation.run_for(3 * SECOND).unwrap();
-            let started_at = get_true_timestamp(simulation.get_time());
-            simulation.run_scripts(0..1, |_| vec![create_hold(2000)]).unwrap();
-            let lag_ms = started_at.get_offset_ms(simulation.get_oracle().get_log_time());
+            let lag_ms = measure_lag_ms(&mut simulation);
             assert!((0..=STEP_MS + MAX_SAMPLE_UNCERTAINTY_MS).contains(&lag_ms), "seed {seed}: lag_ms is {lag_ms}");
         }
         simulation.run_to_end().unwrap();

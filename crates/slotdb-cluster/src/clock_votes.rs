@@ -1,0 +1,131 @@
+//! The vote by which a leader detects that its machine's clock runs at a wrong rate.
+//!
+//! A frequency error or a slewing time daemon changes the wall clock and the monotonic clock alike, so a machine has
+//! one vote. Each follower and the store report how far their clocks have drifted from the leader's machine. The
+//! median of the machines corrects log time if the store's clock admits it, and the store breaks a tie.
+//!
+//! Every drift is a range that covers the round trips of its readings, so delays cause no correction.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, Now, STORE_RESOLUTION, Timestamp};
+
+use crate::PeerLink;
+use crate::clock::get_common_offset_ms;
+
+/// A drift of this size makes the leader read the store's clock, which is when it corrects log time.
+const MAX_UNCHECKED_DRIFT_MS: i64 = MAX_CLOCK_SKEW_MS / 4;
+/// Both readings of both clocks are rounded down to a millisecond.
+const ROUNDING_ERROR_MS: i64 = 2;
+
+/// How far a voter's clock was ahead of each of the leader's corrected clocks, from an arbitrary origin.
+#[derive(Clone, Copy)]
+struct Offsets {
+    monotonic_ms: i64,
+    wall_ms: i64,
+    /// Both offsets may be higher by this much.
+    uncertainty_ms: i64,
+}
+
+struct Voter {
+    baseline: Offsets,
+    latest: Offsets,
+    read_at: Instant,
+}
+
+impl Voter {
+    fn new(now: Instant, offsets: Offsets) -> Self {
+        Self { baseline: offsets, latest: offsets, read_at: now }
+    }
+
+    /// How far the voter has gained on the leader since `baseline`. If only one of the leader's clocks departs from
+    /// the voter's, the range includes 0: `LogClock` handles that case.
+    fn get_drift_ms(&self) -> RangeInclusive<i64> {
+        let monotonic_ms = self.latest.monotonic_ms - self.baseline.monotonic_ms;
+        let wall_ms = self.latest.wall_ms - self.baseline.wall_ms;
+        monotonic_ms.min(wall_ms) - self.baseline.uncertainty_ms - ROUNDING_ERROR_MS
+            ..=monotonic_ms.max(wall_ms) + self.latest.uncertainty_ms + ROUNDING_ERROR_MS
+    }
+
+    fn get_vote_ms(&self) -> i64 {
+        let drift_ms = self.get_drift_ms();
+        0.clamp(*drift_ms.start(), *drift_ms.end())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ClockVotes {
+    followers: BTreeMap<PeerLink, Voter>,
+    store: Option<Voter>,
+    /// The sum of all corrections.
+    correction_ms: i64,
+}
+
+impl ClockVotes {
+    /// The follower's monotonic clock read `instant` at some moment since `requested_at`.
+    pub fn record_follower(&mut self, now: Now, link: PeerLink, requested_at: Instant, instant: Instant) {
+        let round_trip = now.instant - requested_at;
+        if round_trip <= MAX_CLOCK_SAMPLE_DURATION {
+            let offsets = self.compute_offsets(now, convert_to_ms(instant), round_trip);
+            let voter = self.followers.entry(link).or_insert(Voter::new(now.instant, offsets));
+            (voter.latest, voter.read_at) = (offsets, now.instant);
+        }
+    }
+
+    pub fn needs_sample(&mut self, now: Instant) -> bool {
+        self.followers.retain(|_, voter| now - voter.read_at <= MAX_CLOCK_SAMPLE_DURATION);
+        self.store.is_none() && !self.followers.is_empty()
+            || self.get_medians_ms().iter().any(|median_ms| median_ms.abs() > MAX_UNCHECKED_DRIFT_MS)
+    }
+
+    /// `modified_at` belongs to an object whose PUT was sent at `sent_at`. Returns the correction of log time.
+    pub fn record_sample(&mut self, now: Now, sent_at: Instant, modified_at: Timestamp) -> i64 {
+        let sample_duration = now.instant - sent_at;
+        if sample_duration > MAX_CLOCK_SAMPLE_DURATION {
+            return 0;
+        }
+        let offsets = self.compute_offsets(now, modified_at.0 as i64, STORE_RESOLUTION + sample_duration);
+        let [lower_ms, upper_ms] = self.get_medians_ms();
+        let store = self.store.get_or_insert(Voter::new(now.instant, offsets));
+        store.latest = offsets;
+        let (store_drift_ms, store_vote_ms) = (store.get_drift_ms(), store.get_vote_ms());
+        let correction_ms = [0.clamp(lower_ms, upper_ms), lower_ms, upper_ms]
+            .into_iter()
+            .find(|candidate_ms| store_drift_ms.contains(candidate_ms))
+            .unwrap_or(get_common_offset_ms(store_vote_ms.clamp(lower_ms, upper_ms), store_vote_ms));
+        self.correction_ms += correction_ms;
+        for voter in self.followers.values_mut().chain(&mut self.store) {
+            voter.latest.monotonic_ms -= correction_ms;
+            voter.latest.wall_ms -= correction_ms;
+            // The error of an outvoted clock must not combine with a later one of another clock. A step of one of the
+            // leader's clocks must not widen the range for ever.
+            let drift_ms = voter.get_drift_ms();
+            let uncertainty_ms = voter.baseline.uncertainty_ms + voter.latest.uncertainty_ms;
+            if voter.get_vote_ms().abs().max(drift_ms.end() - drift_ms.start() - uncertainty_ms) > MAX_CLOCK_SKEW_MS {
+                voter.baseline = voter.latest;
+            }
+        }
+        correction_ms
+    }
+
+    /// The two middle votes of the machines, which are the same vote if their count is odd. The leader votes 0.
+    fn get_medians_ms(&self) -> [i64; 2] {
+        let mut votes_ms = Vec::from_iter(self.followers.values().map(Voter::get_vote_ms).chain([0]));
+        votes_ms.sort_unstable();
+        [votes_ms[(votes_ms.len() - 1) / 2], votes_ms[votes_ms.len() / 2]]
+    }
+
+    fn compute_offsets(&self, now: Now, time_ms: i64, uncertainty: Duration) -> Offsets {
+        Offsets {
+            monotonic_ms: time_ms - convert_to_ms(now.instant) - self.correction_ms,
+            wall_ms: time_ms - now.wall_clock.0 as i64 - self.correction_ms,
+            uncertainty_ms: uncertainty.as_millis() as i64,
+        }
+    }
+}
+
+fn convert_to_ms(instant: Instant) -> i64 {
+    (instant - Instant(0)).as_millis() as i64
+}
