@@ -53,6 +53,8 @@ pub struct Simulation {
     hasher: Xxh3Default,
     /// Prints each event to standard error.
     pub is_traced: bool,
+    /// How often a wait checks its condition, which rounds up the duration of `run_scripts`.
+    pub poll_interval: Duration,
     /// If present, collects the encoding of every delivered message and written object.
     pub samples: Option<Vec<Vec<u8>>>,
 }
@@ -88,7 +90,16 @@ impl Simulation {
             })
             .collect();
         context.environment.request_faults.fault = scenario.request_fault.clone();
-        Self { scenario, context, machines, clients, hasher: Xxh3Default::new(), is_traced: false, samples: None }
+        Self {
+            scenario,
+            context,
+            machines,
+            clients,
+            hasher: Xxh3Default::new(),
+            is_traced: false,
+            poll_interval: recovery::POLL_INTERVAL,
+            samples: None,
+        }
     }
 
     /// A panic in the product is reported as a violation.

@@ -22,7 +22,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_CLIENT_TIMEOUT_COUNT: u32 = 2;
 /// The documented 20 s after which a failing checkpointer gives up, as measured by the slowest simulated clock.
 const CHECKPOINTER_TIMEOUT: Duration = Duration::from_secs(23);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The bound of P3.
 const FOLD_TIMEOUT: Duration = Duration::from_secs(1);
 /// While faults last, each node may take over, change to its zonal buckets and fall back.
@@ -177,7 +177,7 @@ impl Simulation {
             if self.get_time() >= deadline {
                 fail!(Progress, "after {timeout:?} without new faults, {wait_reason}");
             }
-            self.run_for(POLL_INTERVAL)?;
+            self.run_for(self.poll_interval)?;
         }
         Ok(())
     }

@@ -35,11 +35,13 @@ fn first_write_to_a_direct_table_takes_one_put() {
     for seed in 0..30 {
         let (mut simulation, follower_index) = start_idle_cluster(seed);
         simulation.set_put_latency(80);
+        simulation.poll_interval = Duration::from_millis(1);
         let (started_at, position) = (simulation.get_time(), simulation.get_oracle().get_position());
         simulation.run_scripts([follower_index], |_| vec![create_order(0, 0, Route::Log)]).unwrap();
         assert!(simulation.get_oracle().get_position() > position);
         let latency = simulation.get_time() - started_at;
-        assert!(latency <= Duration::from_millis(100), "seed {seed}: {latency:?}");
+        // The slowest PUT, and six messages of about 1 ms.
+        assert!(latency <= Duration::from_millis(88), "seed {seed}: {latency:?}");
     }
 }
 
