@@ -177,10 +177,10 @@ fn default_route_gives_only_verdicts_during_a_failover() {
 }
 
 /// Two nodes without a leader queue inserts of one key. The second starts over 2 s after the first was acknowledged, and
-/// has the earlier modification time.
+/// has the earlier modification time. The second node's own takeover races with its insert, unless `is_lease_blocked`.
 #[test]
 fn store_clock_step_does_not_reorder_unfolded_inserts() {
-    let run_seed = |seed| {
+    let run_seed = |seed, is_lease_blocked| {
         let (mut simulation, leader_index, first_index) = start_cluster(seed)?;
         let second_index = 3 - leader_index - first_index;
         let is_stored = store_unreserved_insert(&mut simulation, first_index, create_order_insert())?;
@@ -188,6 +188,9 @@ fn store_clock_step_does_not_reorder_unfolded_inserts() {
         kill_node(&mut simulation, leader_index, 8 * SECOND);
         kill_node(&mut simulation, second_index, 3 * SECOND);
         simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -86_400_000 });
+        if is_lease_blocked {
+            simulation.inject_fault(Fault::Node(Target::Node(second_index), NodeFault::FailRequests("PUT lease")));
+        }
         simulation.run_for(3 * SECOND + Duration::from_millis(seed * 15))?;
         let count_objects =
             |simulation: &mut Simulation| simulation.get_bucket_mut().list_objects(INBOX_DIRECTORY, None).len();
@@ -202,8 +205,11 @@ fn store_clock_step_does_not_reorder_unfolded_inserts() {
         assert!(first_id.is_none_or(|intent_id| simulation.get_oracle().is_committed(intent_id)), "seed {seed}");
         simulation.run_to_end().map(|_| is_stored && are_both_unfolded)
     };
-    let results = (0..40).map(|seed| run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
-    assert_ne!(results.filter(|are_unfolded| *are_unfolded).count(), 0, "no seed left both inserts in the inbox");
+    for (seed, is_lease_blocked) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let are_both_unfolded =
+            run_seed(seed, is_lease_blocked).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        assert!(are_both_unfolded || !is_lease_blocked, "seed {seed} did not leave both inserts in the inbox");
+    }
 }
 
 #[test]
