@@ -204,7 +204,7 @@ impl Node {
         let instant = now.instant;
         self.discount_own_stall(instant);
         if let Role::Leader(_) = self.role {
-            self.timeouts.set_put_latency(self.effects.store_latency.put.get_hedge_delay());
+            self.timeouts.set_put_latency(self.effects.store_latency.put.get_rising_hedge_delay());
         }
         self.update_store_access(instant);
         self.replica.apply_from_tail(instant, &mut self.effects)?;

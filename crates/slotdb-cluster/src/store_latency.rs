@@ -1,6 +1,7 @@
 //! The latency of the regional bucket as this node sees it, from the responses to its requests.
 //!
-//! A failed request is no sample: an error can come at once or after the request timeout.
+//! A failed request is no sample: an error can come at once or after the request timeout. A rejected PUT stores
+//! nothing, so its latency is a lower bound, and a sample only above the high estimate. Most PUTs of a slow leader are such.
 //!
 //! Only as many requests of a kind are timed at once as the estimator ignores as outliers. Responses arrive in order of
 //! latency, so the newest samples of a burst would all be its slowest, and one outage would delay a sample of every
@@ -54,8 +55,10 @@ impl StoreLatency {
 
     pub fn record_response(&mut self, now: Instant, operation_id: OperationId, response: &StoreResponse) {
         let Some((sent_at, kind)) = self.sent_at.remove(&operation_id) else { return };
-        if matches!(response, StoreResponse::Failed | StoreResponse::ConditionFailed) {
-            return;
+        match response {
+            StoreResponse::Failed => return,
+            StoreResponse::ConditionFailed if now - sent_at <= self.put.get_high() => return,
+            _ => {}
         }
         let estimator = match kind {
             RequestKind::Get => &mut self.get,
@@ -100,6 +103,18 @@ mod tests {
         (0..32).for_each(|_| _ = run_burst(&mut latency, [20]));
         assert_eq!(run_burst(&mut latency, [2500; 64]), [20, 20]);
         assert_eq!(run_burst(&mut latency, [2500; 64]), [20, 2500]);
+    }
+
+    #[test]
+    fn rejected_put_raises_the_estimate_but_never_lowers_it() {
+        let put = StoreRequest::Put { name: ObjectName::Lease, chunks: Vec::new(), condition: PutCondition::Overwrite };
+        let mut latency = StoreLatency::default();
+        let estimates_ms = [5, 900, 5].map(|latency_ms| {
+            latency.record_request(Instant(0), OperationId(1), &put);
+            latency.record_response(Instant(latency_ms * 1000), OperationId(1), &StoreResponse::ConditionFailed);
+            latency.put.get_typical().as_millis()
+        });
+        assert_eq!(estimates_ms, [125, 900, 900]);
     }
 
     #[test]

@@ -83,6 +83,13 @@ impl LatencyEstimator {
     pub fn get_hedge_delay(&self) -> Duration {
         (self.get_typical() + self.get_high()).max(MIN_HEDGE_DELAY)
     }
+
+    /// The hedge delay, or more while the latency rises. The median needs half of the samples to follow a rise, so the
+    /// shortest of the newest samples replaces it if that is longer. Those are too many to be outliers.
+    pub fn get_rising_hedge_delay(&self) -> Duration {
+        let newest_us = self.samples_us.into_iter().take(MAX_OUTLIER_COUNT + 1).min().unwrap_or(0);
+        self.get_hedge_delay().max(Duration::from_micros(newest_us.into()) + self.get_high())
+    }
 }
 
 fn round_to_micros(latency: Duration) -> u32 {
@@ -120,6 +127,16 @@ mod tests {
         assert_eq!(record_samples(&mut estimator, [900; 3]), [50, 50, 100]);
         assert_eq!(record_samples(&mut estimator, [900]), [50, 900, 950]);
         assert_eq!(record_samples(&mut estimator, [50; 29]), [50, 50, 100]);
+    }
+
+    #[test]
+    fn rising_hedge_delay_follows_four_slow_samples_in_a_row() {
+        let mut estimator = LatencyEstimator::default();
+        let delays_ms = [&[50; 32][..], &[900; 3], &[900], &[50]].map(|samples_ms| {
+            record_samples(&mut estimator, samples_ms.iter().copied());
+            estimator.get_rising_hedge_delay().as_millis()
+        });
+        assert_eq!(delays_ms, [100, 100, 1800, 950]);
     }
 
     #[test]
