@@ -11,7 +11,7 @@ first two alike, so one machine had two votes of three.
 clock admits it (`clock_votes.rs`). It asks with the existing `RequestLogTime`, which a released follower ignores, and only the answer is a
 new message. Not built: using the times in the followers' own messages, which have no bound on their delay, so that a queue looks like a
 slow clock; and a vote of the followers alone, in which two followers on one wrong machine would win. A single node has no third vote, and
-still follows its machine's rate.
+still follows its machine's rate (`known_issue_single_node_follows_the_clock_rate_of_its_machine`).
 
 **Test.** `machine_with_a_wrong_clock_rate_moves_no_expiry_by_more_than_the_skew`. With an error of 8%, log time stayed within a range of
 0.7 s on three or four simulated nodes, and of 1.4 s on two.

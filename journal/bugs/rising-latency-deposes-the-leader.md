@@ -11,12 +11,14 @@ sample, so there were 14 samples in those 4 s. The median was still that of the 
 **Fix.** The shortest of the four newest samples replaces the median if it is longer, and a rejected PUT is a sample if it took longer than the high
 estimate. Three outliers still change nothing.
 
-| Variant, before other changes of that day to the election | Seeds of 320 with a takeover | Most epochs |
+| Variant | Seeds of 320 with a takeover | Most epochs |
 |---|---|---|
 | Probes are not timed, so that they displace no sample (not kept) | 20 | 5 |
 | Slow rejected PUTs alone | 14 | 4 |
 | The newest samples alone | 8 | 4 |
 | Both | 7 | 3 |
+
+Those seven takeovers all follow the first sudden step, to about 200 ms, which looks like a lost store. With 20 nodes, none of 80 seeds had one.
 
 **Test.** `leader_with_a_saturated_link_is_kept`, unchanged; `rising_hedge_delay_follows_four_slow_samples_in_a_row`;
 `rejected_put_raises_the_estimate_but_never_lowers_it`.

@@ -66,32 +66,44 @@ fn measure_lag_ms(simulation: &mut Simulation) -> i64 {
     started_at.get_offset_ms(simulation.get_oracle().get_log_time())
 }
 
+/// Both clocks of one machine with `role` run `error_percent` fast.
+fn check_wrong_clock_rate(node_count: usize, role: NodeRole, error_percent: i64) {
+    const STEP: Duration = Duration::from_millis(200);
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, node_count));
+    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+    simulation.run_for(3 * SECOND).unwrap();
+    let (target, started_at) = (Target::Node(simulation.list_nodes(role)[0]), simulation.get_time());
+    let rate_ppm = 1_000_000_u64.strict_add_signed(error_percent * 10_000);
+    simulation.inject_fault(Fault::Node(target, NodeFault::SetClockRate { rate_ppm }));
+    let mut lags_ms = Vec::new();
+    while simulation.get_time() - started_at < 130 * SECOND {
+        for _ in 0..5 {
+            simulation.run_for(STEP).unwrap();
+            let offset_ms = (simulation.get_time() - started_at).as_millis() as i64 * error_percent / 100;
+            simulation.inject_fault(Fault::Node(target, NodeFault::SetWallClockOffset { offset_ms }));
+        }
+        lags_ms.push(measure_lag_ms(&mut simulation));
+    }
+    let error_ms = lags_ms.iter().max().unwrap() - lags_ms.iter().min().unwrap();
+    assert!(error_ms <= 2000, "log time drifts with {node_count} nodes, {role:?}, {error_percent}%: {lags_ms:?}");
+}
+
 #[test]
 fn machine_with_a_wrong_clock_rate_moves_no_expiry_by_more_than_the_skew() {
-    const STEP: Duration = Duration::from_millis(200);
     for (node_count, role) in
         [2, 3, 4].into_iter().flat_map(|count| [(count, NodeRole::Leader), (count, NodeRole::Follower)])
     {
         for error_percent in [8, -8, 2] {
-            let mut simulation = Simulation::new(Scenario::new_healthy(0, node_count));
-            simulation.run_scripts(0..1, |_| create_schema()).unwrap();
-            simulation.run_for(3 * SECOND).unwrap();
-            let (target, started_at) = (Target::Node(simulation.list_nodes(role)[0]), simulation.get_time());
-            let rate_ppm = 1_000_000_u64.strict_add_signed(error_percent * 10_000);
-            simulation.inject_fault(Fault::Node(target, NodeFault::SetClockRate { rate_ppm }));
-            let mut lags_ms = Vec::new();
-            while simulation.get_time() - started_at < 130 * SECOND {
-                for _ in 0..5 {
-                    simulation.run_for(STEP).unwrap();
-                    let offset_ms = (simulation.get_time() - started_at).as_millis() as i64 * error_percent / 100;
-                    simulation.inject_fault(Fault::Node(target, NodeFault::SetWallClockOffset { offset_ms }));
-                }
-                lags_ms.push(measure_lag_ms(&mut simulation));
-            }
-            let error_ms = lags_ms.iter().max().unwrap() - lags_ms.iter().min().unwrap();
-            assert!(error_ms <= 2000, "{node_count} nodes, {role:?}, {error_percent}%: {lags_ms:?}");
+            check_wrong_clock_rate(node_count, role, error_percent);
         }
     }
+}
+
+/// No follower breaks the tie between the machine and the store.
+#[test]
+#[should_panic(expected = "log time drifts")]
+fn known_issue_single_node_follows_the_clock_rate_of_its_machine() {
+    check_wrong_clock_rate(1, NodeRole::Leader, 8);
 }
 
 #[test]
@@ -120,6 +132,32 @@ fn known_issue_reboot_of_all_machines_misses_a_backward_step_of_the_store_clock(
     simulation.run_for(6 * SECOND).unwrap();
     let lag_ms = measure_lag_ms(&mut simulation);
     assert!(lag_ms <= 2000, "log time lags by {lag_ms} ms");
+}
+
+/// The log does not record a past lag, so a node refuses a time argument only while the lag lasts.
+#[test]
+#[should_panic(expected = "selects a write that started")]
+fn known_issue_time_within_a_closed_lag_selects_a_later_write() {
+    const WRITE_DELAY: Duration = Duration::from_secs(3);
+    let mut scenario = Scenario::new_healthy(0, 1);
+    scenario.nodes[0].retention.default_ms = 3_600_000;
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+    simulation.run_for(30 * SECOND).unwrap();
+    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -6000 });
+    reboot_all_machines(&mut simulation, 20 * SECOND);
+    simulation.run_for(6 * SECOND).unwrap();
+    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: 0 });
+    let time = get_true_timestamp(simulation.get_time());
+    simulation.run_for(WRITE_DELAY).unwrap();
+    simulation.run_scripts(0..1, |_| vec![create_hold(3_600_000)]).unwrap();
+    let write_time = simulation.get_oracle().get_log_time();
+    // The lag closes at 1%.
+    simulation.run_for(700 * SECOND).unwrap();
+    // The oracle checks that an answer has every write up to that log time.
+    simulation.run_scripts(0..1, |_| vec![read_hold(Consistency::AtTime(time))]).unwrap();
+    let is_answered = simulation.get_statistics().read_count == 1;
+    assert!(!is_answered || write_time > time, "{time:?} selects a write that started {WRITE_DELAY:?} later");
 }
 
 #[test]
