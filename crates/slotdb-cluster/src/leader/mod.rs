@@ -291,7 +291,10 @@ impl Leader {
                 self.fold.record_sequenced(objects, created, position);
             }
             Report::LoadFailed => {
-                self.store_watch.record_result(now, ProbeKind::TableGet, false);
+                // The table may have been collected, and only the floor names the checkpoint that replaces it.
+                for kind in [ProbeKind::TableGet, ProbeKind::FloorGet] {
+                    self.store_watch.record_result(now, kind, false);
+                }
                 replica.handle_failed_load(now, effects);
             }
         }

@@ -59,6 +59,27 @@ fn leader_for_which_one_kind_of_request_fails_is_replaced_once() {
     }
 }
 
+/// The leader's GETs of tables work, but find that those of its old checkpoint have been collected.
+#[test]
+fn leader_that_cannot_read_the_floor_is_replaced_once_its_tables_are_collected() {
+    for seed in 0..SEED_COUNT {
+        let mut scenario = Scenario::new_healthy(seed, 3);
+        for node in &mut scenario.nodes {
+            (node.engine.cache_bytes, node.tuning.layer_age) = (0, SECOND / 5);
+            (node.engine.tree.merge_width, node.engine.tree.min_garbage_age_ms) = (2, 300);
+            (node.retention.default_ms, node.retention.recent_ms) = (0, 200);
+        }
+        let (mut simulation, leader_index) = start_cluster(scenario);
+        simulation.run_scripts(0..1, |_| vec![create_order(1, 0, Route::Log)]).unwrap();
+        simulation.run_for(3 * SECOND).unwrap();
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::FailRequests("GET floor")));
+        simulation.run_for(20 * SECOND).unwrap();
+        // Its verdict needs the stored row.
+        simulation.run_scripts([(leader_index + 1) % 3], |_| vec![create_order(1, 1, Route::Log)]).unwrap();
+        assert!(!simulation.list_nodes(NodeRole::Leader).contains(&leader_index), "seed {seed}");
+    }
+}
+
 #[test]
 fn kind_of_request_that_fails_for_every_node_deposes_nobody() {
     let errors = LEADER_KINDS.into_iter().chain(["GET log"]).map(|kind| (kind, RequestFailure::Error));
