@@ -50,14 +50,14 @@ pub async fn restore_database(
     }
     let copy = OnceCell::new();
     let start_copy = || copy.get_or_try_init(|| DatabaseCopy::start(source, destination, on_progress));
+    // A source that cannot be read is refused before anything is written.
+    let progress = read_newest(source).await?.record.history.purge;
     if point.is_none() {
-        // A source that cannot be read is refused before anything is written.
-        read_newest(source).await?;
         start_copy().await?.copy_inbox().await?;
     }
     // Another attempt starts from another checkpoint before `point`, if one is retained.
     let (record, unconfirmed_after) = retry_with_older_checkpoints(source, |newest, choice| {
-        write_state(source, destination, newest, choice, point, start_copy())
+        write_state(source, destination, newest, choice, point, progress, start_copy())
     })
     .await?;
     let copy = copy.into_inner().expect("a successful attempt has started the copy");
@@ -73,11 +73,11 @@ pub async fn cut_over_database<E: From<StorageError>>(
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<CopySummary, E> {
     require_floor(source).await?;
-    read_newest(source).await?;
+    let progress = read_newest(source).await?.record.history.purge;
     let copy = &DatabaseCopy::start(source, destination, on_progress).await?;
     let write_last_state = || {
         retry_with_older_checkpoints(source, |newest, choice| {
-            write_state(source, destination, newest, choice, None, ready(Ok(copy)))
+            write_state(source, destination, newest, choice, None, progress, ready(Ok(copy)))
         })
     };
     // The second pass copies and verifies only the tables that have changed.
@@ -110,18 +110,19 @@ fn draw_start_position(source_position: Position) -> Position {
 
 /// Writes the tables of the state at `point` and returns its checkpoint, and [`CopySummary::unconfirmed_after`].
 /// `start_copy` is awaited after the first step of the replay, so that a bad `point` is refused before anything is written.
+/// `progress` is the source's before the first attempt, whose tables stay in `destination` until it collects them.
 async fn write_state<'a, 'b: 'a>(
     source: &ObjectClient,
     destination: &ObjectClient,
     newest: CheckpointRecord,
     choice: CheckpointChoice,
     point: Option<LogPoint>,
+    progress: PurgeProgress,
     start_copy: impl Future<Output = Result<&'a DatabaseCopy<'b>, StorageError>>,
 ) -> Result<(CheckpointRecord, Option<Position>), StorageError> {
     let mut record = choice.read_checkpoint(source, &newest, point).await?;
     // A purge that the checkpoint has not finished starts again in the new database. A purge's base records no
     // progress, but every checkpoint that is retained after a purge is free of its values.
-    let progress = newest.history.purge;
     let erased_position = if progress.is_collecting() { progress.position } else { progress.finished_position };
     let position = erased_position.min(record.catalog.get_purge_position());
     let purge = PurgeProgress { position, finished_position: position, ..PurgeProgress::default() };

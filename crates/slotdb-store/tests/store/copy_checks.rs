@@ -126,6 +126,7 @@ async fn a_cut_over_leaves_unused_tables_to_the_collection_of_the_new_database()
     assert!(list_paths(&store, "tables").await.contains(&table_path));
     let client = ObjectClient::new(store.clone());
     let Newest { record, floor_condition } = read_newest(&client).await.unwrap();
+    assert!(record.history.purge.finished_position < record.catalog.get_purge_position(), "{:?}", record.history.purge);
     let publication = publish_record(&client, record, floor_condition).await.unwrap().unwrap();
     Collector::default().collect_garbage(&client, &publication).await.unwrap();
     assert!(!list_paths(&store, "tables").await.contains(&table_path));

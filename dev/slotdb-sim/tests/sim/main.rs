@@ -12,9 +12,9 @@ mod goal_model;
 mod history;
 mod idle;
 mod model_check;
-#[cfg(debug_assertions)]
 mod own_access;
 mod partial_access;
+#[cfg(debug_assertions)]
 mod planted_bugs;
 mod request_faults;
 mod retirement;
