@@ -158,6 +158,19 @@ async fn a_node_without_the_store_is_not_ready_and_does_not_hold_back_the_succes
     wait_until("the successor is ready", async || send_get(&successor, "/readyz", None).await.0 == 200).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the idle follower is still ready")]
+async fn known_issue_idle_follower_notices_the_loss_of_the_store_late() {
+    let store = Store::start();
+    let _leader = store.start_ready_node(OLD);
+    let mut command = store.create_command(OLD, &["serve", "--listen", ANY_PORT, "--http-listen", ANY_PORT]);
+    let follower = Server::start(command.env("AWS_ACCESS_KEY_ID", "follower"));
+    wait_until("the follower is ready", async || send_get(&follower, "/readyz", None).await.0 == 200).await;
+    store.0.add_fault(Fault::new(FaultKind::Hang).with_client("follower")).unwrap();
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    assert_eq!(send_get(&follower, "/readyz", None).await.0, 503, "the idle follower is still ready");
+}
+
 #[test]
 fn a_node_creates_no_database_when_an_existing_one_was_meant() {
     let (store, cache) = (Store::start(), tempfile::tempdir().unwrap());
