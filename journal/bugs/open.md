@@ -11,7 +11,6 @@ The README lists them for users. Each was found by the tester, a model, that its
 | `interfaces/import_replace_never_finishes` | A batch is sized by its new rows only | Split an invalid batch. Each part needs an idempotency key that a resumed run can find |
 | `user/upgrade_status_never_succeeds` | A new node under a leader of an older format is `Detached`, and names no leader | Report that leader. The procedure now names all addresses, with which `status` succeeds |
 | `operator/export_fails_on_slow_link`, `connectors/watch_never_advances_on_slow_link` | A page has up to 4 MiB, and a timeout discards what has arrived | Ask for smaller pages after a timeout |
-| `client_fixes/date_in_unique_index_differs` | A date in a value has three decimals in Node.js and six in Python | Stored text must not change silently. Refuse dates in values too, or require a format |
 | `core_fixes/failover_without_listings_stops_all_writes` | A new leader must list the inbox before any write, because its predecessor may have confirmed an insert. The reservations introduced this | Record durably that a leader grants reservations, and skip the wait otherwise |
 | `limits/damaged_inbox_object_stops_resolves`, with a direct table | The damaged object may hold the id | A command that quarantines the object |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |

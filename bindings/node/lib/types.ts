@@ -6,8 +6,8 @@ import type { ExactNumber } from "./exact-number.js";
 export type KeyPart = string | number | bigint | boolean | Uint8Array;
 /** A tuple, or one part, which means the tuple of that part. Results always hold tuples. */
 export type Key = KeyPart | readonly KeyPart[];
-/** A key whose numbers can have any precision, as indexed values can. Only that of an index can hold a `Date`. */
-export type ScanBound = KeyPart | Date | ExactNumber | readonly (KeyPart | Date | ExactNumber)[];
+/** A key whose numbers can have any precision, as indexed values can. */
+export type ScanBound = KeyPart | ExactNumber | readonly (KeyPart | ExactNumber)[];
 export type Operator = "==" | "!=" | "<" | "<=" | ">" | ">=";
 
 /** Settings of one handle. */

@@ -15,11 +15,20 @@ const MAX_JSON_DEPTH = 64;
 /** `JSON.stringify` escapes a surrogate only if it is unpaired. */
 const LONE_SURROGATE_ESCAPE = /(?<!\\)(?:\\\\)*\\ud/;
 
-export const DATE_RANGE_REASON = "the Date is outside the years 0 to 9999, so its string would not sort by time";
-
-/** The ISO string of such a date starts with a sign. */
-export function isOutsideSortedYears(date: Date): boolean {
-  return date.getUTCFullYear() < 0 || date.getUTCFullYear() > 9999;
+/**
+ * Why `date` is refused. Nodes compare strings, and stored rows hold one instant with three decimals from Node.js and
+ * with six from Python, so only the caller knows which string matches its data.
+ */
+export function describeRefusedDate(date: Date): string {
+  if (Number.isNaN(date.getTime())) return "the Date is invalid";
+  if (date.getUTCFullYear() < 0 || date.getUTCFullYear() > 9999) {
+    return "the Date is outside the years 0 to 9999, so its string would not sort by time";
+  }
+  const text = date.toISOString();
+  return (
+    `a Date has two possible strings; pass "${text}", from toISOString(), to match rows that Node.js has written, ` +
+    `or "${text.replace("Z", "000Z")}" to match a Python datetime`
+  );
 }
 
 /** An error's path starts with `parameter`. */
@@ -55,6 +64,7 @@ function encodePart(part: unknown, path: Path): string {
   if (typeof value === "boolean" || typeof value === "bigint" || value === null) return String(value);
   if (value instanceof ExactNumber || (isPlainObject(value) && isExactNumberCopy(value))) return value.text;
   if (!Array.isArray(value) && !isPlainObject(value)) {
+    if (types.isDate(value)) throw createError(path, describeRefusedDate(value));
     throw createError(path, `the type ${getTypeName(value)} has no JSON form${getAdvice(value)}`);
   }
   if (path.length > MAX_JSON_DEPTH)
@@ -81,11 +91,11 @@ function encodeChild(child: unknown, subscript: string | number, path: Path): st
   return text;
 }
 
-/** An object with a `toJSON` method, such as a `Date`, chooses its own JSON form. An invalid date returns `null`. */
+/** An object with a `toJSON` method, other than a `Date`, chooses its own JSON form. An invalid one returns `null`. */
 function applyToJson(value: unknown, path: Path): unknown {
   if (typeof value !== "object" || value === null || !("toJSON" in value)) return value;
   if (typeof value.toJSON !== "function" || value instanceof ExactNumber || ArrayBuffer.isView(value)) return value;
-  if (types.isDate(value) && isOutsideSortedYears(value)) throw createError(path, DATE_RANGE_REASON);
+  if (types.isDate(value)) return value;
   let converted: unknown;
   try {
     converted = value.toJSON(path.length > 1 ? String(path.at(-1)) : "value");

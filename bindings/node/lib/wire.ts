@@ -21,7 +21,7 @@ import type {
   TableInfo,
   Verdict,
 } from "./types.js";
-import { DATE_RANGE_REASON, encodeValue, getTypeName, isOutsideSortedYears, isPlainObject } from "./value.js";
+import { describeRefusedDate, encodeValue, getTypeName, isPlainObject } from "./value.js";
 
 type WireKey = (Exclude<KeyPart, Uint8Array> | { base64: string })[];
 
@@ -89,18 +89,10 @@ export function encodeKey(key: Key): WireKey {
   return [...parts].map(encodeKeyPart);
 }
 
-function encodeKeyPart(part: KeyPart | Date, index: number): WireKey[number] {
+function encodeKeyPart(part: KeyPart, index: number): WireKey[number] {
   if (part instanceof Uint8Array) return { base64: encodeBase64(part) };
-  if (!types.isDate(part)) {
-    if (KEY_PART_TYPES.includes(typeof part) || Number.isSafeInteger(part)) return part;
-  } else if (!Number.isNaN(part.getTime())) {
-    if (isOutsideSortedYears(part)) throw new InvalidInputError(`key[${index}]: ${DATE_RANGE_REASON}`);
-    const text = part.toISOString();
-    throw new InvalidInputError(
-      `key[${index}] is a Date, which has two possible strings; pass "${text}", from toISOString(), for rows ` +
-        `that Node.js has written, or "${text.replace("Z", "000Z")}" for the key of a Python datetime`,
-    );
-  }
+  if (KEY_PART_TYPES.includes(typeof part) || Number.isSafeInteger(part)) return part;
+  if (types.isDate(part)) throw new InvalidInputError(`key[${index}]: ${describeRefusedDate(part)}`);
   throw new InvalidInputError(
     `key[${index}] must be a string, safe integer, bigint, boolean or Uint8Array, not ${describeArgument(part)}`,
   );
@@ -134,8 +126,7 @@ export function encodeRange(range: KeyRange): object {
 
 export function encodeScan(scanOptions: ScanOptions): object {
   const { prefix, start, end, ...options } = readOptions(scanOptions);
-  const bounds = [prefix, start, end].map((bound) => encodeBound(bound, typeof options.index === "string"));
-  return { ...options, prefix: bounds[0], start: bounds[1], end: bounds[2] };
+  return { ...options, prefix: encodeBound(prefix), start: encodeBound(start), end: encodeBound(end) };
 }
 
 /** The scan and the cursor. */
@@ -144,12 +135,12 @@ export function encodePageOptions(options: PageOptions): [object, unknown] {
   return [encodeScan(scan), cursor];
 }
 
-/** Unlike a row key, a bound can hold any number, as an indexed value can. That of an index can also hold a date. */
-function encodeBound(bound: ScanBound | undefined, isIndexScan: boolean): unknown[] | undefined {
+/** Unlike a row key, a bound can hold any number, as an indexed value can. */
+function encodeBound(bound: ScanBound | undefined): unknown[] | undefined {
   if (bound === undefined) return undefined;
-  const parts: readonly (KeyPart | Date | ExactNumber)[] = Array.isArray(bound) ? bound : [bound];
+  const parts: readonly (KeyPart | ExactNumber)[] = Array.isArray(bound) ? bound : [bound];
   return [...parts].map((part, index) => {
-    if (part instanceof ExactNumber || Number.isFinite(part) || (isIndexScan && types.isDate(part))) return part;
+    if (part instanceof ExactNumber || Number.isFinite(part)) return part;
     return encodeKeyPart(part, index);
   });
 }

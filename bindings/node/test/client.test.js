@@ -34,11 +34,11 @@ test("concurrent requests each get their own result", async (context) => {
   assert.equal((await database.get("rows", 0))?.value, 4);
 });
 
-test("a Date is its string in values, bounds of an index and operands", async (context) => {
+test("the string of a Date sorts by time in an index and in a check", async (context) => {
   const { database } = await startDatabase(context);
-  const dates = [new Date(0), new Date(999), new Date(1000)];
+  const dates = [0, 999, 1000].map((timeMs) => new Date(timeMs).toISOString());
   await database.createIndex("rows", "by_time", ["at"]);
-  for (const at of dates) await database.transaction().put("rows", ["event", at.toISOString()], { at }).commit();
+  for (const at of dates) await database.transaction().put("rows", ["event", at], { at }).commit();
   const { rows } = await database.scan("rows", { index: "by_time", start: dates[1] });
   assert.deepEqual(
     rows.map((row) => row.key[1]),
@@ -46,7 +46,6 @@ test("a Date is its string in values, bounds of an index and operands", async (c
   );
   const check = database.transaction().checkField("rows", ["event", new Date(0).toISOString()], "at", "<", dates[1]);
   assert.ok((await check.commit()).committed);
-  await assert.rejects(database.scan("rows", { index: "by_time", start: new Date(Number.NaN) }), /Date is invalid/);
 });
 
 test("update and replace in a closure keep the expiry", async (context) => {
@@ -114,8 +113,8 @@ test("exact integers are told from text and fractions that look like them", asyn
   };
   await database.insert("rows", 1, value);
   assert.deepEqual((await database.get("rows", 1))?.value, value);
-  await database.insert("rows", 2, { date: new Date(0), converted: { toJSON: () => 2n ** 60n } });
-  assert.deepEqual((await database.get("rows", 2))?.value, { date: "1970-01-01T00:00:00.000Z", converted: 2n ** 60n });
+  await database.insert("rows", 2, { converted: { toJSON: () => 2n ** 60n } });
+  assert.deepEqual((await database.get("rows", 2))?.value, { converted: 2n ** 60n });
 });
 
 test("input that would be changed or ignored is invalid", async (context) => {

@@ -67,6 +67,7 @@ test("a part without a JSON form is refused with its path and its type", async (
     [Object.assign([1], { total: 1 }), '["total"]: a JSON array has no named properties'],
     [{ [Symbol("id")]: 1 }, ": the key Symbol(id) is a symbol"],
     [{ toJSON() {} }, ": the type undefined"],
+    [{ toJSON: () => null }, ": the Object is invalid: its toJSON returned null"],
     [Object.create({ inherited: 1 }), ": the type Object"],
   ];
   for (const [part, expected] of cases) {
@@ -164,7 +165,6 @@ test("-0 keeps its sign in a value, and counts as the integer 0", async (context
 test("values outside the fast path have the text of JSON.stringify", async (context) => {
   const { database, runCommand } = await startDatabase(context);
   const value = {
-    date: new Date(0),
     url: new URL("file:///a"),
     query: parseQuery("a=1&__proto__=2"),
     foreign: runInNewContext("({ list: [1, { a: null }] })"),
@@ -185,19 +185,32 @@ test("a dropped index and table do not exist", async (context) => {
   await assert.rejects(database.dropTable("rows"), InvalidInputError);
 });
 
-test("a Date is refused in a key, and where its string would not sort by time", async (context) => {
+test("a Date is refused wherever it could be compared with the string of another client", async (context) => {
   const { database } = await startDatabase(context);
-  const advice = /"1970-01-01T00:00:00.000Z".*Node.js.*"1970-01-01T00:00:00.000000Z".*Python/;
-  await assert.rejects(database.insert("rows", [new Date(0), "A"], 1), advice);
-  await assert.rejects(database.scan("rows", { start: new Date(0) }), advice);
   await database.createIndex("rows", "by_time", ["at"]);
-  for (const at of [new Date(8.64e15), new Date("+010000-01-01"), new Date("-000001-12-31")]) {
-    await assertInvalid(() => database.insert("rows", 1, { at }), 'value["at"]: the Date is outside');
-    await assertInvalid(() => database.scan("rows", { index: "by_time", end: at }), "end: the Date is outside");
+  /** @type {[string, (at: unknown) => unknown][]} */
+  const calls = [
+    ["key[0]", (at) => database.insert("rows", [at, "A"], 1)],
+    ["key[0]", (at) => database.scan("rows", { start: at })],
+    ["key[0]", (at) => database.scan("rows", { index: "by_time", prefix: [at] })],
+    ['value["at"]', (at) => database.insert("rows", 1, { at })],
+    ['value["at"]', (at) => database.insert("rows", 1, { at: { toJSON: () => at } })],
+    ['value["at"]', (at) => database.insert("rows", 1, { toJSON: () => ({ at }) })],
+    ['fields["at"]', (at) => database.transaction().update("rows", 1, { at })],
+    ["operand", (at) => database.transaction().checkField("rows", 1, "at", "==", at)],
+  ];
+  const advice =
+    'a Date has two possible strings; pass "1970-01-01T00:00:00.000Z", from toISOString(), to match rows that ' +
+    'Node.js has written, or "1970-01-01T00:00:00.000000Z" to match a Python datetime';
+  const unsortedDates = [new Date(8.64e15), new Date("+010000-01-01"), new Date("-000001-12-31")];
+  for (const [path, call] of calls) {
+    for (const at of [new Date(0), runInNewContext("new Date(0)")]) {
+      await assertInvalid(() => call(at), `${path}: ${advice}`);
+    }
+    for (const at of unsortedDates) await assertInvalid(() => call(at), `${path}: the Date is outside`);
+    await assertInvalid(() => call(new Date(Number.NaN)), `${path}: the Date is invalid`);
   }
-  assert.ok(
-    (await database.insert("rows", 1, [new Date("0000-01-01"), new Date("9999-12-31T23:59:59.999Z")])).accepted,
-  );
+  assert.deepEqual((await database.scan("rows")).rows, []);
 });
 
 test("a structured clone of a row keeps its exact numbers", async (context) => {

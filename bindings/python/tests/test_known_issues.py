@@ -15,7 +15,6 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -103,14 +102,6 @@ def test_purge_erases_keys(start_node: StartNode, tmp_path: Path, kind: str) -> 
         assert run_command(address, "purge").returncode == 0
     paths = [path for path in (tmp_path / "bucket").rglob("*") if path.is_file() and name.encode() in path.read_bytes()]
     require_promise(not paths, f"{paths} keep the key")
-
-
-@known_issue
-def test_date_in_a_value_has_the_text_that_node_stores(database: slotdb.Database, table: str) -> None:
-    assert database.insert(table, 1, {"at": datetime(2030, 1, 31, 12, tzinfo=UTC)})
-    row = database.get(table, 1)
-    assert row is not None
-    require_promise(row.value == {"at": "2030-01-31T12:00:00.000Z"}, f"Python stores {row.value}")
 
 
 @known_issue
