@@ -8,8 +8,10 @@ Found by the `operator` tester, a model: `operator/old_node_without_store_blocks
 
 **Fix.** A node that has neither the store nor a leader or follower sends no such notice. Stopping at the loss of the store alone was not chosen:
 during an outage of a whole cluster, a node with a mistyped bucket would start to serve. Recording the source's id in the copy would not cover a separate `seal`.
-Two old nodes that both lack the store, and of which one follows the other, still count as a running cluster.
+Two old nodes that both lack the store, and of which one follows the other, still count as a running cluster. Neither side can do better: to those nodes and to
+the new one, this looks exactly like an outage of the store during which a node starts with the bucket of a test restore, and serving would then lose writes. Only the
+old bucket tells the two apart, and the new node may have no access to it. The refusal names both remedies.
 
-**Test.** `a_node_without_the_store_is_not_ready_and_does_not_hold_back_the_successor`.
+**Test.** `a_node_without_the_store_is_not_ready_and_does_not_hold_back_the_successor`; `known_issue_two_linked_nodes_without_the_store_hold_back_the_successor` shows the rest.
 
 **Cost.** The last node of a cluster does not guard its former peers' addresses while it lacks the store.

@@ -19,6 +19,4 @@ The README lists them for users. Each was found by the tester, a model, that its
 | `erasure_fixes/narrow_history_read_is_refused` | `KeyFilter` takes the whole table for an index scan, and the whole range for a watch | Filter by the keys that the read returns |
 | `client_fixes/tls_client_abandons_slow_link` | At 256 kbit/s the node's pongs during an upload come too late with TLS | Not analysed further |
 | `client_fixes/signal_skips_page`, with the built-in `next()` | Python runs handlers between that call's return and the assignment | Tried and failed; see `python-signal-skips-page.md` |
-| `access_fixes/slow_gets_cancel_reads` | The store counts as lost after 2 s, and the refused read is dropped with its GET, so nothing reaches the cache. The access checks introduced this | Send the refusal, but let the load finish without a second response |
-| `access_fixes/idle_follower_notices_late` | A poll reports its failure only after its retries | Start an access check when a poll has run for 500 ms, as for reads |
 | Simulation seeds 9204053, 9237877, 9268600 and 13 more of 9200000 to 9299999 | Not analysed. Eight similar seeds of an earlier commit showed a candidate without GETs of the log that stays the candidate, and full memory while the duty holder cannot read tables or the leader the inbox | Replay each, and hand over the role in each case |

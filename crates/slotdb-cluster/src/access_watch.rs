@@ -20,7 +20,8 @@ use crate::timeouts::Timeouts;
 const ESSENTIAL_KINDS: [ProbeKind; 2] = [ProbeKind::FloorGet, ProbeKind::TableGet];
 /// A kind is lost once this many of its probes have had no answer. A pause of the process counts as one round.
 const MAX_ROUND_COUNT: u32 = 8;
-/// Between these limits, rounds are one store timeout apart. The longer one applies between checks and after the loss.
+/// Between these limits, the rounds last twice as long as the latest answer took, and are at least one store timeout
+/// apart. The longer limit applies between checks and after the loss.
 const MIN_ACCESS_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_ACCESS_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -29,6 +30,8 @@ struct KindCheck {
     is_running: bool,
     round_count: u32,
     next_round_at: Instant,
+    /// Of the latest answered probe. The store timeout measures only PUTs.
+    latency: Duration,
 }
 
 #[derive(Default)]
@@ -57,14 +60,19 @@ impl AccessWatch {
         self.iter_lost_kinds().any(|kind| ESSENTIAL_KINDS.contains(kind))
     }
 
+    pub fn are_tables_lost(&self) -> bool {
+        self.iter_lost_kinds().any(|kind| *kind == ProbeKind::TableGet)
+    }
+
     /// Whether any kind fails, so that another node may serve this one's clients better.
     pub fn has_lost_kind(&self) -> bool {
         self.iter_lost_kinds().next().is_some()
     }
 
-    pub fn handle_response(&mut self, now: Instant, kind: ProbeKind, response: &StoreResponse) {
+    pub fn handle_response(&mut self, now: Instant, kind: ProbeKind, sent_at: Instant, response: &StoreResponse) {
         if kind.is_success(response) {
-            self.0.insert(kind, KindCheck { next_round_at: now + MAX_ACCESS_PROBE_INTERVAL, ..KindCheck::default() });
+            let (next_round_at, latency) = (now + MAX_ACCESS_PROBE_INTERVAL, now - sent_at);
+            self.0.insert(kind, KindCheck { next_round_at, latency, ..KindCheck::default() });
         }
     }
 
@@ -79,9 +87,10 @@ impl AccessWatch {
             if effects.poll_deadline(now, check.next_round_at) {
                 check.round_count = check.round_count.saturating_add(1);
                 let is_lost = check.round_count > MAX_ROUND_COUNT;
-                check.next_round_at =
-                    now + if is_lost { MAX_ACCESS_PROBE_INTERVAL } else { get_round_interval(timeouts) };
-                effects.start_probe(kind, node_id, cursor, || Operation::CheckAccess(kind));
+                let interval = (check.latency * 2 / MAX_ROUND_COUNT)
+                    .clamp(get_round_interval(timeouts), MAX_ACCESS_PROBE_INTERVAL);
+                check.next_round_at = now + if is_lost { MAX_ACCESS_PROBE_INTERVAL } else { interval };
+                effects.start_probe(kind, node_id, cursor, || Operation::CheckAccess { kind, sent_at: now });
             }
         }
     }

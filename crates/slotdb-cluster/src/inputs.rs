@@ -185,7 +185,7 @@ impl Node {
     ) -> Result<(), LogError> {
         self.effects.store_latency.record_response(now.instant, operation_id, &response);
         let Some(operation) = self.effects.finish_operation(operation_id) else { return Ok(()) };
-        if response == StoreResponse::Failed && !matches!(operation, Operation::CheckAccess(_)) {
+        if response == StoreResponse::Failed && !matches!(operation, Operation::CheckAccess { .. }) {
             self.access_watch.request_check(Some(&operation));
         }
         let instant = now.instant;
@@ -205,7 +205,9 @@ impl Node {
             (Operation::Resolve(tag), _) => {
                 self.ingress.resolver.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }
-            (Operation::CheckAccess(kind), _) => self.access_watch.handle_response(instant, kind, &response),
+            (Operation::CheckAccess { kind, sent_at }, _) => {
+                self.access_watch.handle_response(instant, kind, sent_at, &response)
+            }
             (Operation::CheckStore(tag), Role::Follower(follower)) => {
                 follower.handle_probe_response(instant, tag, &response)
             }

@@ -21,7 +21,10 @@ pub(crate) enum Operation {
     LoadForIngress(IntentId),
     LoadWriterRecords,
     /// A probe of this node's own access to the store.
-    CheckAccess(ProbeKind),
+    CheckAccess {
+        kind: ProbeKind,
+        sent_at: Instant,
+    },
     Lease(LeaseTag),
     /// A probe of a follower whose leader has lost the store.
     CheckStore(CheckTag),

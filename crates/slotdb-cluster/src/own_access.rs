@@ -9,9 +9,14 @@ use crate::access_watch::get_max_log_stall;
 use crate::wire::AccessReport;
 
 impl Node {
-    /// While this is set, the node is not ready, and the driver refuses the reads that wait for the store.
+    /// While this is set, the node is not ready.
     pub fn is_store_lost(&self) -> bool {
         self.is_store_lost
+    }
+
+    /// While this is set, the driver refuses the reads that wait for the store.
+    pub fn are_tables_lost(&self) -> bool {
+        self.access_watch.are_tables_lost()
     }
 
     /// Also if only requests fail that few clients need. Such a node stays ready, since the fault may be every node's.

@@ -13,6 +13,7 @@ const SLOW_READ_DURATION: Duration = Duration::from_millis(500);
 pub struct StoreAccess {
     is_check_requested: AtomicBool,
     is_lost: AtomicBool,
+    are_tables_lost: AtomicBool,
     is_isolated: AtomicBool,
 }
 
@@ -23,6 +24,7 @@ impl StoreAccess {
             node.request_access_check();
         }
         self.is_lost.store(node.is_store_lost(), Relaxed);
+        self.are_tables_lost.store(node.are_tables_lost(), Relaxed);
         self.is_isolated.store(node.is_isolated(), Relaxed);
     }
 
@@ -36,11 +38,11 @@ impl StoreAccess {
         self.is_isolated.load(Relaxed)
     }
 
-    /// Runs beside a read. Returns once that read is slow and the node has lost the store.
+    /// Runs beside a read. Returns once that read is slow and the node cannot read the tables.
     pub async fn wait_for_loss(&self) {
         loop {
             tokio::time::sleep(SLOW_READ_DURATION).await;
-            if self.is_lost() {
+            if self.are_tables_lost.load(Relaxed) {
                 return;
             }
             self.is_check_requested.store(true, Relaxed);

@@ -3,6 +3,7 @@
 //! One task follows the floor and hands each new checkpoint to the node once it is warm. Another
 //! writes checkpoints while the node is the checkpointer, and others collect garbage behind it.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -203,7 +204,14 @@ async fn follow_checkpoints(shared: Arc<Shared>, mut reader: Arc<TableReader>, o
             continue;
         }
         let is_reload = shared.is_reload_requested.swap(false, Ordering::Relaxed);
-        let result = open_newer_checkpoint(&shared).await;
+        let mut poll = pin!(open_newer_checkpoint(&shared));
+        let result = loop {
+            match timeout(MAX_POLL_INTERVAL, &mut poll).await {
+                Ok(result) => break result,
+                // The poll itself fails only after its retries, which take up to a minute.
+                Err(_) => shared.report_result(CheckpointTask::Open, false),
+            }
+        };
         shared.report_result(CheckpointTask::Open, result.is_ok());
         let has_moved = match result {
             Ok(newer) => newer.map(|newer| reader = newer).is_some(),

@@ -159,16 +159,41 @@ async fn a_node_without_the_store_is_not_ready_and_does_not_hold_back_the_succes
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the idle follower is still ready")]
-async fn known_issue_idle_follower_notices_the_loss_of_the_store_late() {
+async fn an_idle_follower_notices_the_loss_of_the_store_before_its_poll_fails() {
     let store = Store::start();
     let _leader = store.start_ready_node(OLD);
     let mut command = store.create_command(OLD, &["serve", "--listen", ANY_PORT, "--http-listen", ANY_PORT]);
     let follower = Server::start(command.env("AWS_ACCESS_KEY_ID", "follower"));
     wait_until("the follower is ready", async || send_get(&follower, "/readyz", None).await.0 == 200).await;
+    // A hanging poll fails only after 60 s.
     store.0.add_fault(Fault::new(FaultKind::Hang).with_client("follower")).unwrap();
-    tokio::time::sleep(Duration::from_secs(15)).await;
-    assert_eq!(send_get(&follower, "/readyz", None).await.0, 503, "the idle follower is still ready");
+    let lost_at = Instant::now();
+    wait_until("the follower is not ready", async || send_get(&follower, "/readyz", None).await.0 == 503).await;
+    assert!(lost_at.elapsed() < Duration::from_secs(30), "the follower was ready for {:?}", lost_at.elapsed());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the successor refuses clients")]
+async fn known_issue_two_linked_nodes_without_the_store_hold_back_the_successor() {
+    let store = Store::start();
+    let old_nodes = [(); 2].map(|()| {
+        let mut command = store.create_command(OLD, &["serve", "--listen", ANY_PORT, "--http-listen", ANY_PORT]);
+        Server::start(command.env("AWS_ACCESS_KEY_ID", "old"))
+    });
+    let mut replaced_node = store.start_ready_node(OLD);
+    wait_until("the nodes are linked", async || old_nodes.iter().any(|node| get_status(node)["follower_count"] == 2))
+        .await;
+    replaced_node.stop(Signal::TERM);
+    store.0.add_fault(Fault::new(FaultKind::Hang).with_client("old")).unwrap();
+    for node in &old_nodes {
+        wait_until("the node is not ready", async || send_get(node, "/readyz", None).await.0 == 503).await;
+    }
+
+    store.run_command(OLD, &["restore", "--to", NEW, "--seal-source"]).expect_exit_code(0);
+    let successor = store.start_node(NEW, &replaced_node.addresses, &[]);
+    // A notice arrives in this time.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_ne!(send_get(&successor, "/v1/tables", None).await.0, 421, "the successor refuses clients");
 }
 
 #[test]

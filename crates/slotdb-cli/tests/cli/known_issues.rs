@@ -30,19 +30,3 @@ fn known_issue_damaged_inbox_object_stops_resolves() {
     let output = node.run_client(&["resolve", "--intent-id", &format!("{:032x}-0", 7), "--timeout-ms", "5000"]);
     assert_eq!(output.exit_code, Some(3), "the id is not resolved");
 }
-
-#[test]
-#[should_panic(expected = "the read needs the store")]
-fn known_issue_slow_gets_cancel_a_read_of_uncached_rows() {
-    let store = Store::start();
-    let node = store.start_node(LIVE, "100");
-    run_client(&node, &["create-table", "seats"]);
-    store.wait_for_checkpoint(&put_row(&node, &["seats", "1", "1"]));
-    drop(node);
-    let node = store.start_node(LIVE, "3600000");
-    run_client(&node, &["create-table", "events"]);
-    let fault = Fault::new(FaultKind::Delay { delay_ms: 4000 }).with_operation(Operation::Get);
-    store.emulator.add_fault(fault.with_key_substring("live/tables/")).unwrap();
-    let output = node.run_client(&["get", "seats", "1", "--timeout-ms", "20000"]);
-    assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
-}

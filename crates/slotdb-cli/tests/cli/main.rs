@@ -28,6 +28,7 @@ mod revocation;
 mod round_trip;
 mod security;
 mod servers;
+mod slow_store;
 mod standard_output;
 mod store;
 mod token_rights;

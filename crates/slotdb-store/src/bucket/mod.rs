@@ -122,7 +122,7 @@ impl Bucket {
         self.counters.get_counts()
     }
 
-    /// Makes one attempt, which ends within the request timeout unless the body of a slot keeps arriving.
+    /// Makes one attempt, which ends within the request timeout unless it probes the tables or the body of a slot keeps arriving.
     pub async fn execute(&self, request: StoreRequest) -> StoreResponse {
         let result = self.try_execute(request).await;
         self.rate_limits.record_result(&result);
@@ -151,6 +151,11 @@ impl Bucket {
             StoreRequest::Get(ObjectName::Slot(slot_number)) => {
                 Ok(self.get_slot(slot_number).await?.map_or(StoreResponse::NotFound, StoreResponse::Found))
             }
+            // It stands for the reads of tables, which have only the transport's longer timeout.
+            StoreRequest::Get(name @ ObjectName::TableProbe) => match self.log_store.get(&to_path(name)).await {
+                Ok(_) | Err(Error::NotFound { .. }) => Ok(StoreResponse::NotFound),
+                Err(error) => Err(error.into()),
+            },
             StoreRequest::Get(name) => {
                 Ok(self.get_object(&to_path(name)).await?.map_or(StoreResponse::NotFound, StoreResponse::Found))
             }

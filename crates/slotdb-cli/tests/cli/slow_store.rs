@@ -1,0 +1,41 @@
+//! A store that is slow for every node is not lost.
+
+use slotdb_emulator::{Fault, FaultKind, Operation};
+
+use crate::process::{Output, Server, create_command};
+use crate::store::*;
+
+fn check_read_with_slow_gets(node_count: usize, key_prefixes: &[&str]) {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "seats"]);
+    store.wait_for_checkpoint(&put_row(&node, &["seats", "1", "1"]));
+    drop(node);
+    let arguments = ["bench", "node", "--layer-age-ms", "3600000", "--listen", "127.0.0.1:0"];
+    let nodes: Vec<_> = (0..node_count).map(|_| Server::start(&mut store.create_command(LIVE, &arguments))).collect();
+    for node in &nodes {
+        run_client(node, &["create-table", "events"]);
+    }
+    for key_prefix in key_prefixes {
+        let fault = Fault::new(FaultKind::Delay { delay_ms: 4000 }).with_operation(Operation::Get);
+        store.emulator.add_fault(fault.with_key_substring(*key_prefix)).unwrap();
+    }
+    let addresses: Vec<&str> = nodes.iter().map(|node| node.addresses.as_str()).collect();
+    let mut command = create_command(&["get", "seats", "1", "--timeout-ms", "40000"]);
+    Output::collect(command.env("SLOTDB_NODES", addresses.join(",")), b"").expect_exit_code(0);
+}
+
+#[test]
+fn one_node_reads_an_uncached_row_while_gets_take_4_s() {
+    check_read_with_slow_gets(1, &["live/tables/"]);
+}
+
+#[test]
+fn three_nodes_read_an_uncached_row_while_gets_take_4_s() {
+    check_read_with_slow_gets(3, &["live/tables/"]);
+}
+
+#[test]
+fn one_node_reads_an_uncached_row_while_gets_of_the_floor_take_4_s_too() {
+    check_read_with_slow_gets(1, &["live/tables/", "live/floor"]);
+}
