@@ -11,9 +11,8 @@ rows into the finished table.
 **Fix.** `PinnedTable` adds to each batch a check of an empty range at a position where the name referred to the pinned table; the leader
 fails it after a drop. A check at the creation position would fail for good once that position leaves the leader's memory, so batches are
 attempts, whose rejection leaves their idempotency key unused, and the position advances with each commit. An unknown outcome is resolved
-instead of repeated, because a repeated attempt does not return the first verdict. `CreateIndex` has no checks, so `restore-table` verifies
-the table before and after each index: a drop and a creation between those two requests can still give the later table that index, and the
-command then fails.
+instead of repeated, because a repeated attempt does not return the first verdict. `restore-table-indexes-later-table.md`
+covers the indexes.
 
 **Test.** `write_targets::import_and_restore_table_write_nothing_into_a_later_table` and
 `batched_deletion_removes_nothing_from_a_later_table` in `slotdb-cli`.

@@ -7,8 +7,11 @@
 use std::cell::Cell;
 
 use anyhow::{bail, ensure};
-use slotdb::model::{Operation, Query, QueryResult, Transaction};
-use slotdb::{Acknowledgement, Check, Database, Error, FailureReason, KeyRange, KeyVerdict, Outcome, Position};
+use slotdb::model::{Operation, Query, QueryResult, Transaction, create_pinned_name};
+use slotdb::{
+    Acknowledgement, Check, Database, Error, FailureReason, IndexDefinition, InvalidInput, KeyRange, KeyVerdict,
+    Outcome, Position,
+};
 
 use super::retries::{MAX_UNKNOWN_RETRY_COUNT, commit_with_retries, retry_overloaded};
 
@@ -64,6 +67,25 @@ impl<'a> PinnedTable<'a> {
                 }
                 (Outcome::Rejected(_), _) => return Ok(verdict),
             }
+        }
+    }
+
+    /// Creates `index` on this table or on none, and waits for its build. The inner error is that of the index itself.
+    pub async fn create_index(&self, index: IndexDefinition) -> anyhow::Result<Result<(), InvalidInput>> {
+        let create_index = async |index: IndexDefinition| {
+            commit_with_retries(|| self.database.create_index(self.name, index.clone())).await
+        };
+        let quoted_name = format!("{:?}", create_pinned_name(self.name, self.creation_position));
+        let mut result = create_index(index.clone().pin_table(self.creation_position)).await;
+        // Only a node of release 0.3.0 takes the pinned name for a name. It has no such check.
+        if matches!(&result, Err(Error::InvalidInput(error)) if error.0.contains(&quoted_name)) {
+            self.verify_identity().await?;
+            result = create_index(index).await;
+        }
+        match result {
+            Ok(()) => Ok(Ok(())),
+            Err(Error::InvalidInput(error)) => self.verify_identity().await.map(|()| Err(error)),
+            Err(error) => Err(error.into()),
         }
     }
 

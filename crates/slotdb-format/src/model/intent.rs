@@ -31,7 +31,7 @@ pub enum Operation {
         name: Name,
         options: TableOptions,
     },
-    /// Starts building an index on the JSON fields at `paths`.
+    /// Starts building an index on the JSON fields at `paths`. `table` may be from [`super::create_pinned_name`].
     CreateIndex {
         table: Name,
         name: Name,

@@ -7,6 +7,7 @@ mod insert;
 mod intent;
 pub mod json;
 mod key;
+mod pinned_name;
 mod query;
 mod retention;
 mod transaction;
@@ -22,6 +23,7 @@ pub use insert::Insert;
 pub use intent::{Intent, Operation, Route, Submission, TableOptions};
 pub use key::split_parts;
 pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
+pub use pinned_name::{create_pinned_name, split_pinned_name};
 pub use query::{
     Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexBuildInfo, IndexInfo, Query, QueryResult, ReadRequest,
     ReadResponse, ReadTimeouts, TableInfo,

@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use super::{
     Allocation, Check, Condition, Insert, Intent, InvalidInput, Key, KeyRange, Mutation, MutationKind, Operation,
-    Query, RangeDeletion, ReadRequest, Submission, Transaction, Value, WatchQuery, json,
+    Query, RangeDeletion, ReadRequest, Submission, Transaction, Value, WatchQuery, json, split_pinned_name,
 };
 use crate::codec::get_encoded_size;
 use crate::limits::{
@@ -56,7 +56,7 @@ impl Operation {
             Self::CreateTable { name, .. } | Self::DropTable { name } => validate_table_name(name),
             Self::DropIndex { table, name } => validate_table_name(table).and(validate_index_name(name)),
             Self::CreateIndex { table, name, paths, .. } => {
-                validate_table_name(table)?;
+                validate_table_name(split_pinned_name(table).0)?;
                 validate_index_name(name)?;
                 validate_count("the number of index paths", paths.len(), 1, MAX_INDEX_PATHS)?;
                 paths.iter().try_for_each(|path| validate_path(path))

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_INDEXES_PER_TABLE, MAX_TABLES};
 use slotdb_format::log::{Effect, StateKey};
-use slotdb_format::model::{InvalidInput, Name, TableOptions};
+use slotdb_format::model::{InvalidInput, Name, TableOptions, split_pinned_name};
 use slotdb_format::writer_day::WriterDay;
 use slotdb_lsm::{RangeTombstone, get_successor};
 
@@ -12,7 +12,9 @@ use super::indexed_row::{IndexedRow, create_entry_effects};
 use super::view::{Stop, View};
 use crate::catalog::{Catalog, PURGE_KEY, Retention, Table, WRITER_DAY_KEY};
 use crate::index::{Index, IndexStatus};
-use crate::keyspace::{CATALOG, FIRST_USER_KEYSPACE, allocate_keyspace, create_effect, create_tombstone_effects};
+use crate::keyspace::{
+    CATALOG, FIRST_USER_KEYSPACE, allocate_keyspace, create_effect, create_tombstone_effects, get_creation_position,
+};
 use crate::load::Deferred;
 
 /// The most rows, and roughly the most bytes of JSON, that the entry which creates an index also indexes.
@@ -84,7 +86,11 @@ pub(super) fn create_index(
     paths: &[String],
     is_unique: bool,
 ) -> Result<Vec<Effect>, Stop> {
-    let mut table = view.catalog.get_table(table)?.clone();
+    let (table_name, creation_position) = split_pinned_name(table);
+    let mut table = view.catalog.get_table(table_name)?.clone();
+    if creation_position.is_some_and(|position| position != get_creation_position(table.keyspace)) {
+        return Err(InvalidInput(format!("table {table_name:?} was dropped and created again meanwhile")).into());
+    }
     table.indexes.retain(|index| index.name != *name || !matches!(index.status, IndexStatus::Failed(_)));
     let problem = match table.indexes.iter().find(|index| index.name == *name) {
         Some(index) if index.paths == paths && index.is_unique == is_unique => return Ok(Vec::new()),

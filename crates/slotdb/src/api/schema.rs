@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotdb_format::model::{Name, Operation, Query, QueryResult};
+use slotdb_format::model::{Name, Operation, Query, QueryResult, create_pinned_name};
 use slotdb_format::writer_day::WriterDay;
 
 use super::{Database, convert_to_ms, create_mismatch_error};
@@ -25,16 +25,24 @@ pub struct IndexDefinition {
     name: Name,
     paths: Vec<String>,
     is_unique: bool,
+    table_position: Option<Position>,
 }
 
 impl IndexDefinition {
     /// `paths` are dot-separated; the index's keys are the tuples of those fields.
     pub fn new(name: &str, paths: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        Self { name: name.into(), paths: paths.into_iter().map(Into::into).collect(), is_unique: false }
+        let paths = paths.into_iter().map(Into::into).collect();
+        Self { name: name.into(), paths, is_unique: false, table_position: None }
     }
 
     pub fn unique(self) -> Self {
         Self { is_unique: true, ..self }
+    }
+
+    /// Makes the creation invalid unless the table was created at `table_position`. On nodes of release 0.3.0 it always is.
+    #[doc(hidden)]
+    pub fn pin_table(self, table_position: Position) -> Self {
+        Self { table_position: Some(table_position), ..self }
     }
 }
 
@@ -49,8 +57,9 @@ impl Database {
     /// [`Error::OutcomeUnknown`], with the id of the committed change.
     /// The error of a failed build lists the first results of [`Self::find_index_violations`].
     pub async fn create_index(&self, table: &str, index: IndexDefinition) -> Result<()> {
-        let IndexDefinition { name, paths, is_unique } = index;
-        let operation = Operation::CreateIndex { table: table.into(), name: name.clone(), paths, is_unique };
+        let IndexDefinition { name, paths, is_unique, table_position } = index;
+        let table_name = table_position.map_or_else(|| table.into(), |position| create_pinned_name(table, position));
+        let operation = Operation::CreateIndex { table: table_name, name: name.clone(), paths, is_unique };
         let intent_id = self.commit_schema_change(operation).await?.intent_id;
         let convert_error = |error| Error::OutcomeUnknown {
             intent_id: intent_id.into(),

@@ -126,13 +126,12 @@ async fn copy_table(source: &Source, destination: &Destination<'_>, concurrency:
     {
         let index = IndexDefinition::new(name, paths);
         let index = if *is_unique { index.unique() } else { index };
-        destination.table.verify_identity().await?;
-        match commit_with_retries(|| database.create_index(destination.table.name, index.clone())).await {
+        match destination.table.create_index(index).await? {
             Ok(()) => summary.index_count += 1,
-            Err(Error::InvalidInput(error)) if !is_ready => {
+            Err(error) if !is_ready => {
                 print_message(format_args!("index {name:?} was still being built at that point, and fails: {error}"));
             }
-            Err(error) => return Err(error.into()),
+            Err(error) => return Err(Error::from(error).into()),
         }
     }
     destination.table.verify_identity().await?;
