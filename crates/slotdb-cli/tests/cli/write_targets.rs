@@ -1,5 +1,7 @@
 //! A command writes only to the database and table that it started with, and deletes only what was named.
 
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::Child;
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
@@ -52,6 +54,37 @@ fn import_and_restore_table_write_nothing_into_a_later_table() {
         assert_eq!(fixture.export_table(table).stdout.lines().count(), 0, "{command_line}");
         output.expect_exit_code(4).expect_error("was dropped and created again");
     }
+}
+
+#[test]
+fn restore_table_creates_no_index_on_a_later_table() {
+    const INDEX: &str = "by_seat_number";
+    let fixture = Fixture::start(&["t"]);
+    fixture.run_command(&format!("create-index t {INDEX} n --unique")).expect_exit_code(0);
+    let position = fixture.run_command("put t 1 {} --json").parse_lines()[0]["position"].clone();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let command_line =
+        format!("restore-table t --as copy --at-position {position} --nodes {}", listener.local_addr().unwrap());
+    let command = fixture.create_command(&command_line).spawn().unwrap();
+    let node_address = fixture.server.addresses.split(',').next().unwrap();
+
+    // Forwards the requests, and replaces the table just before the first that names the index.
+    let (mut client, mut node) = (listener.accept().unwrap().0, TcpStream::connect(node_address).unwrap());
+    let (mut client_writer, mut node_reader) = (client.try_clone().unwrap(), node.try_clone().unwrap());
+    std::thread::spawn(move || std::io::copy(&mut node_reader, &mut client_writer));
+    let (mut buffer, mut requests, mut is_replaced) = ([0; 4096], String::new(), false);
+    while let Ok(byte_count @ 1..) = client.read(&mut buffer) {
+        requests += &String::from_utf8_lossy(&buffer[..byte_count]);
+        if !is_replaced && requests.contains(INDEX) {
+            fixture.recreate_table("copy");
+            is_replaced = true;
+        }
+        node.write_all(&buffer[..byte_count]).unwrap();
+    }
+    let output = Output::from(command.wait_with_output().unwrap());
+    let tables = fixture.run_command("tables --json").parse_lines();
+    assert_eq!(tables.iter().find(|table| table["name"] == "copy").unwrap()["indexes"], json!([]));
+    output.expect_exit_code(4).expect_error("was dropped and created again");
 }
 
 #[test]
@@ -163,4 +196,31 @@ fn import_that_a_successor_finished_is_not_resumed_in_a_later_copy() {
     run_client(&node, &["delete-range", "t", "--start", "0"]);
     let node = copy_database("s3://test/second", "s3://test/third");
     assert_eq!(run_import(&node).expect_exit_code(0).parse_lines()[0]["imported_count"], 3000);
+}
+
+#[test]
+fn import_replaces_large_indexed_rows_in_parts_and_repeats_none() {
+    const IMPORT: &str = "import t - --key id --replace --json";
+    let fixture = Fixture::start(&["t"]);
+    fixture.run_command("create-index t by_seat seat --unique").expect_exit_code(0);
+    let create_rows = |first_seat: u32, map: &str| -> String {
+        (0..100).map(|id| json!({"id": id, "seat": first_seat + id, "map": map}).to_string() + "\n").collect()
+    };
+    fixture.run_with_input(IMPORT, create_rows(0, &"x".repeat(400_000)).as_bytes()).expect_exit_code(0);
+    let run_import = || fixture.run_with_input(IMPORT, create_rows(1000, "new").as_bytes());
+    let put_seat =
+        |key: u32, seat: u32| fixture.run_command(&format!("put t {key} {{\"seat\":{seat}}}")).expect_exit_code(0);
+    // Two runs stop within the only batch.
+    for seat in [1040, 1070] {
+        put_seat(500, seat);
+        run_import().expect_error("as row [500]");
+        put_seat(seat - 1020, seat + 1000);
+    }
+    put_seat(500, 500);
+    let summary = run_import().expect_exit_code(0).parse_lines().remove(0);
+    assert_eq!([&summary["resumed_count"], &summary["imported_count"]], [64, 36]);
+    let rows = fixture.export_table("t").parse_lines();
+    let seats = Vec::from_iter(rows.iter().map(|row| row["value"]["seat"].as_u64().unwrap()));
+    let expected = (0..100).map(|id| if [20, 50].contains(&id) { id + 2020 } else { id + 1000 });
+    assert_eq!(seats, Vec::from_iter(expected.chain([500])));
 }

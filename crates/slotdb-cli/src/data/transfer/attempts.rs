@@ -4,6 +4,8 @@
 //! A batch's idempotency key is that id and its index. Resolving the key gives the batch's final
 //! outcome and aborts it if it is still in transit, so the database alone records the progress.
 //!
+//! A batch that is invalid as a whole is sent in parts, in order. Each has a key of its own, and the last has the batch's.
+//!
 //! A batch counts only if it committed after the table's creation; an earlier one went into a dropped table.
 //!
 //! Databases share the file, because a cut-over changes the database's id but keeps its idempotency keys. An import
@@ -13,7 +15,7 @@
 //! Invariant: an attempt sends its batches in order, and only the first [`WINDOW_BATCHES`] of those
 //! that it has not seen commit.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{Read, Write};
 use std::os::unix::fs::MetadataExt;
@@ -48,9 +50,52 @@ struct Attempt<'a> {
 #[derive(Clone)]
 pub struct AttemptId(String);
 
+/// What the attempts have committed of one batch.
+#[derive(Clone, Copy, Default)]
+struct BatchProgress {
+    /// Of the batch, or of its last part. `Position(0)` if that has not committed.
+    commit_position: Position,
+    /// The parts that have committed, and the position of the latest.
+    part_count: usize,
+    part_position: Position,
+}
+
+impl BatchProgress {
+    /// The committed parts in the table that was created at `table_position`. `None` if it has the whole batch.
+    fn count_parts(&self, table_position: Position) -> Option<usize> {
+        let part_count = if self.part_position > table_position { self.part_count } else { 0 };
+        (self.commit_position <= table_position).then_some(part_count)
+    }
+}
+
 impl AttemptId {
     pub fn create_idempotency_key(&self, batch_index: usize) -> String {
         format!("import:{}:{batch_index}", self.0)
+    }
+
+    pub fn create_part_key(&self, batch_index: usize, part_index: usize) -> String {
+        format!("import:{}:{batch_index}:{part_index}", self.0)
+    }
+
+    /// Adds to `progress` what this attempt has committed of a batch, from part `first_part` on.
+    async fn resolve_batch(
+        &self,
+        database: &Database,
+        (batch_index, first_part): (usize, usize),
+        mut progress: BatchProgress,
+    ) -> slotdb::Result<BatchProgress> {
+        let verdict = database.resolve_key(&self.create_idempotency_key(batch_index)).await?;
+        if verdict.is_committed() {
+            return Ok(BatchProgress { commit_position: verdict.position, ..progress });
+        }
+        for part_index in first_part.. {
+            let verdict = database.resolve_key(&self.create_part_key(batch_index, part_index)).await?;
+            if !verdict.is_committed() {
+                break;
+            }
+            (progress.part_count, progress.part_position) = (part_index + 1, verdict.position);
+        }
+        Ok(progress)
     }
 
     fn create_end_key(&self) -> String {
@@ -91,37 +136,34 @@ impl StateFile {
     }
 
     /// The indexes of the batches that no recorded attempt has committed, or can still commit, into the table
-    /// that was created at `table_position`.
+    /// that was created at `table_position`. Each has the number of its parts that have committed.
     pub async fn find_remaining_batches(
         &self,
         database: &Database,
         batch_count: usize,
         table_position: Position,
-    ) -> anyhow::Result<BTreeSet<usize>> {
-        // `Position(0)` stands for a batch that has not committed.
-        let mut commit_positions = vec![Position(0); batch_count];
-        let list_remaining = |commit_positions: &[Position], table_position: Position| -> Vec<usize> {
-            (0..batch_count).filter(|index| commit_positions[*index] <= table_position).collect()
+    ) -> anyhow::Result<BTreeMap<usize, usize>> {
+        let mut batches = vec![BatchProgress::default(); batch_count];
+        let list_remaining = |batches: &[BatchProgress], table_position: Position| -> Vec<(usize, usize)> {
+            (0..batch_count).filter_map(|index| Some((index, batches[index].count_parts(table_position)?))).collect()
         };
         let own_end = format!("{END_PREFIX}{}", self.database_id);
         for attempt in list_open_attempts(self.text.rsplit(&own_end).next().unwrap_or_default()) {
             if database.lookup_key(&attempt.id.create_end_key()).await?.is_some() {
                 continue;
             }
-            let planned_indexes = list_remaining(&commit_positions, attempt.table_position);
-            for window in planned_indexes.chunks(WINDOW_BATCHES) {
-                let keys: Vec<String> = window.iter().map(|index| attempt.id.create_idempotency_key(*index)).collect();
-                let verdicts = try_join_all(keys.iter().map(|key| database.resolve_key(key))).await?;
-                // The attempt never saw this window's first batch commit, so it sent none past the window.
-                if !verdicts.iter().any(slotdb::Verdict::is_committed) {
-                    break;
+            for window in list_remaining(&batches, attempt.table_position).chunks(WINDOW_BATCHES) {
+                let resolves = window.iter().map(|batch| attempt.id.resolve_batch(database, *batch, batches[batch.0]));
+                for ((index, _), progress) in window.iter().zip(try_join_all(resolves).await?) {
+                    batches[*index] = progress;
                 }
-                for (index, verdict) in window.iter().zip(verdicts).filter(|(_, verdict)| verdict.is_committed()) {
-                    commit_positions[*index] = verdict.position;
+                // The attempt never saw this window's first batch commit, so it sent none past the window.
+                if window.iter().all(|(index, _)| batches[*index].commit_position <= attempt.table_position) {
+                    break;
                 }
             }
         }
-        Ok(BTreeSet::from_iter(list_remaining(&commit_positions, table_position)))
+        Ok(BTreeMap::from_iter(list_remaining(&batches, table_position)))
     }
 
     pub fn begin_attempt(&mut self, table_position: Position) -> anyhow::Result<AttemptId> {

@@ -4,7 +4,7 @@
 //! concurrent batches commit does not matter. Batch boundaries depend on the rows alone, so every
 //! run of an import has the same batches.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::Hash;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -16,9 +16,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use slotdb::json::JsonKey;
-use slotdb::limits::{MAX_MUTATIONS, MAX_TTL_MS};
+use slotdb::limits::{MAX_EVALUATED_BYTES, MAX_MUTATIONS, MAX_TTL_MS, MAX_VALUE_BYTES};
 use slotdb::model::{Mutation, MutationKind, Transaction};
-use slotdb::{Database, FailedCheck, FailureReason, Outcome};
+use slotdb::{Database, Error, FailedCheck, FailureReason, Outcome};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -31,6 +31,9 @@ use crate::data::pinned_table::PinnedTable;
 
 /// A batch ends with the row that takes it to this size.
 pub(super) const BATCH_BYTES: usize = 256 << 10;
+/// A part of a batch stays within the limits of a transaction, whatever rows it replaces. Resumed runs rely on its size.
+const PART_ROWS: usize = 16;
+const _: () = assert!(2 * PART_ROWS * MAX_VALUE_BYTES <= MAX_EVALUATED_BYTES);
 const CHANGED_FILE_MESSAGE: &str = "the file changed after it was checked";
 
 #[derive(clap::Args)]
@@ -107,7 +110,9 @@ pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Pr
     }
     let table_position = table.creation_position;
     let remaining = state_file.find_remaining_batches(database, digests.len(), table_position).await?;
-    summary.resumed_count = summary.row_count - remaining.iter().map(|index| digests[*index].row_count).sum::<u64>();
+    let remaining_counts =
+        remaining.iter().map(|(index, parts)| digests[*index].row_count - (parts * PART_ROWS) as u64);
+    summary.resumed_count = summary.row_count - remaining_counts.sum::<u64>();
     let writer = Writer {
         table: &table,
         attempt_id: state_file.begin_attempt(table_position)?,
@@ -190,7 +195,7 @@ impl Writer<'_> {
         &self,
         mut source: Source,
         digests: Vec<BatchDigest>,
-        mut remaining: BTreeSet<usize>,
+        mut remaining: BTreeMap<usize, usize>,
         summary: &mut Summary,
     ) -> anyhow::Result<()> {
         let template = "importing {wide_bar} {human_pos}/{human_len} rows {per_sec:0} {eta}";
@@ -199,8 +204,8 @@ impl Writer<'_> {
         let reader = tokio::task::spawn_blocking(move || {
             read_batches(&mut source, &ProgressBar::hidden(), |batch| {
                 ensure!(digests.get(batch.index) == Some(&batch.digest), CHANGED_FILE_MESSAGE);
-                if remaining.remove(&batch.index) {
-                    sender.blocking_send(batch).map_err(|_| anyhow!("the import has stopped"))?;
+                if let Some(first_part) = remaining.remove(&batch.index) {
+                    sender.blocking_send((batch, first_part)).map_err(|_| anyhow!("the import has stopped"))?;
                 }
                 Ok(())
             })?;
@@ -209,7 +214,8 @@ impl Writer<'_> {
         });
         // `buffered` starts a batch only after the one `concurrency` before it has succeeded.
         let batches = stream::poll_fn(move |context| receiver.poll_recv(context));
-        let mut results = batches.map(|batch| self.commit_batch(batch)).buffered(self.concurrency);
+        let mut results =
+            batches.map(|(batch, first_part)| self.commit_batch(batch, first_part)).buffered(self.concurrency);
         while let Some((imported_count, expired_count)) = results.try_next().await? {
             summary.imported_count += imported_count;
             summary.expired_count += expired_count;
@@ -218,12 +224,34 @@ impl Writer<'_> {
         reader.await?
     }
 
-    /// Returns the numbers of written and of expired rows.
-    async fn commit_batch(&self, batch: Batch) -> anyhow::Result<(u64, u64)> {
+    /// Commits `batch` from part `first_part` on. Returns the numbers of written and of expired rows.
+    async fn commit_batch(&self, batch: Batch, first_part: usize) -> anyhow::Result<(u64, u64)> {
+        let batch_key = self.attempt_id.create_idempotency_key(batch.index);
+        if first_part == 0 {
+            // The limits of a transaction also count the rows that it replaces, whose size only the leader knows.
+            match self.commit_rows(&batch.rows, batch_key.clone()).await {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::InvalidInput(_))) => {}
+                result => return result,
+            }
+        }
+        let (parts, mut totals) = (batch.rows.chunks(PART_ROWS), (0, 0));
+        let last_part = parts.len() - 1;
+        for (part_index, rows) in parts.enumerate().skip(first_part) {
+            let key = match part_index == last_part {
+                true => batch_key.clone(),
+                false => self.attempt_id.create_part_key(batch.index, part_index),
+            };
+            let (imported_count, expired_count) = self.commit_rows(rows, key).await?;
+            totals = (totals.0 + imported_count, totals.1 + expired_count);
+        }
+        Ok(totals)
+    }
+
+    /// Commits `rows` in one transaction, with the result of [`Self::commit_batch`].
+    async fn commit_rows(&self, rows: &[SourceRow], idempotency_key: String) -> anyhow::Result<(u64, u64)> {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        let idempotency_key = Some(self.attempt_id.create_idempotency_key(batch.index));
-        let mut transaction = Transaction { idempotency_key, ..Transaction::default() };
-        for row in batch.rows.iter().filter(|row| row.expires_at_ms.is_none_or(|time_ms| time_ms > now_ms)) {
+        let mut transaction = Transaction { idempotency_key: Some(idempotency_key), ..Transaction::default() };
+        for row in rows.iter().filter(|row| row.expires_at_ms.is_none_or(|time_ms| time_ms > now_ms)) {
             let (value, ttl_ms) =
                 (row.value.clone(), row.expires_at_ms.map(|time_ms| (time_ms - now_ms).min(MAX_TTL_MS)));
             let kind = match self.replaces_rows {
@@ -233,15 +261,15 @@ impl Writer<'_> {
             transaction.mutations.push(Mutation { table: self.table.name.into(), key: row.key.clone(), kind });
         }
         let imported_count = transaction.mutations.len() as u64;
-        let describe_batch = || format!("the batch that starts on line {}", batch.rows[0].line_number);
+        let describe_batch = || format!("the batch that starts on line {}", rows[0].line_number);
         let verdict = self.table.commit_transaction(transaction).await.with_context(describe_batch)?;
         if let Outcome::Rejected(failed_check) = &verdict.outcome {
-            let row = batch.rows.iter().find(|row| row.key == failed_check.key);
+            let row = rows.iter().find(|row| row.key == failed_check.key);
             let location = row.map_or_else(describe_batch, |row| format!("line {}", row.line_number));
             bail!("{location}: {}", describe_rejection(failed_check));
         }
         ensure!(verdict.is_committed(), "{} was aborted by another run of this import", describe_batch());
-        Ok((imported_count, batch.digest.row_count - imported_count))
+        Ok((imported_count, rows.len() as u64 - imported_count))
     }
 }
 
