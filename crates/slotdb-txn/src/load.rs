@@ -4,6 +4,7 @@
 //! effect and returns a [`LoadRequest`]; the caller executes it elsewhere and retries with the result.
 
 mod key_listing;
+mod priority;
 mod range_expiry;
 mod records;
 mod state_reads;
@@ -23,6 +24,7 @@ use slotdb_lsm::{Layer, LoadError, Run, ScanPage, ScanRequest, scan_records};
 
 use self::key_listing::ListedRange;
 pub(super) use self::key_listing::{KeyListing, ListingRequest};
+pub(super) use self::priority::Priority;
 use self::range_expiry::execute_searches;
 pub(super) use self::range_expiry::{CheckedRange, ExpirySearch, NextExpiry};
 use self::records::{LoadedRecord, convert_header, read_records};
@@ -61,10 +63,11 @@ struct LoadNeeds {
     /// The keys that an earlier load answered.
     used_keys: Vec<StateKey>,
     watches: Option<KeyWatches>,
+    priority: Option<Arc<Priority>>,
 }
 
-/// Results of a `LoadRequest`. A row stays usable until it is written; a page or a listing, while every
-/// later write is in memory; the next expiry of a range, until the range is written; any other result, until its checkpoint is replaced.
+/// Results of a `LoadRequest`. A row stays usable until it is written; a page, while every later write is in memory;
+/// a listing, while its watch knows those that are not; the next expiry of a range, until the range is written; any other result, until its checkpoint is replaced.
 #[derive(Clone, Default)]
 pub struct LoadedRecords(Option<Arc<LoadedData>>);
 
@@ -75,6 +78,7 @@ struct LoadedData {
     pages: Vec<(ScanRequest, Position, Arc<ScanPage>)>,
     next_expiries: HashMap<CheckedRange, NextExpiry>,
     listings: HashMap<ListedRange, Arc<KeyListing>>,
+    priority: Option<Arc<Priority>>,
     byte_count: usize,
     is_truncated: bool,
 }
@@ -181,6 +185,15 @@ impl<'a> Loader<'a> {
         Deferred
     }
 
+    pub fn get_priority(&self) -> Option<&Arc<Priority>> {
+        self.needs.priority.as_ref().or_else(|| self.loaded.0.as_ref()?.priority.as_ref())
+    }
+
+    /// The load and its result keep `priority`.
+    pub fn set_priority(&mut self, priority: Arc<Priority>) {
+        self.needs.priority = Some(priority);
+    }
+
     /// Adds the sorting of `keyspace` in `layers` to the load, because it would take too long on this thread.
     pub fn request_sort<'b>(
         &mut self,
@@ -246,6 +259,7 @@ impl LoadRequest {
             tasks,
             used_keys,
             watches,
+            priority,
         } = needs;
         let (reader, position) = (&*checkpoint.reader, checkpoint.get_position());
         let watch = Arc::new(KeyWatch::new(position, missing_keys.iter().map(|(key, _)| key)));
@@ -255,6 +269,7 @@ impl LoadRequest {
             layer.sort_keyspace(keyspace).await;
         }
         let mut data = previous.0.map(Arc::unwrap_or_clone).unwrap_or_default();
+        data.priority = priority.or(data.priority);
         data.pages.retain(|(_, page_position, _)| *page_position >= min_page_position);
         if data.is_truncated {
             let used_keys: HashSet<StateKey> = used_keys.into_iter().collect();

@@ -1,6 +1,8 @@
 //! The committed state at one position, with the recent history that range checks need.
 
 mod key_watch;
+mod range_watch;
+mod watch_list;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,7 +11,9 @@ use slotdb_format::ids::Position;
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::Layer;
 
-pub(crate) use self::key_watch::{KeyWatch, KeyWatches};
+pub(crate) use self::key_watch::KeyWatch;
+pub(crate) use self::range_watch::RangeWatch;
+pub(crate) use self::watch_list::KeyWatches;
 use super::{Checkpoint, SealedLayer, Snapshot};
 
 /// A clone shares the layers. Its newest layer may hold later positions, which only `find_change` sees.

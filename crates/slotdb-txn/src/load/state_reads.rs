@@ -37,7 +37,7 @@ impl StateView {
         Ok(written.merge(stored))
     }
 
-    /// A key in `range` that was written after `position`, which is at least the history start.
+    /// A key in `range` that was written after `position` and after the history start.
     /// Adds the rows and leaves that it examines to `step_count`.
     pub(crate) fn find_change(
         &self,

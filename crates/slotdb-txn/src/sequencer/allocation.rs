@@ -33,6 +33,7 @@ pub(super) fn allocate_keys<'a>(
     }
     let Some(pools) = view.pools else { return Ok(Vec::new()) };
     let (mut pools, tables) = (pools.borrow_mut(), TablePair { pool: pool_table.keyspace, claims: table.keyspace });
+    pools.retain_pool(tables, view.loader);
     let pool = pools.get_pool(tables, view.overlay, view.position, view.time);
     for write in rows.writes.iter().filter(|write| tables.may_release_key(write.key.keyspace, write.new.is_some())) {
         pool.runs.insert_key(&write.key.key);

@@ -174,6 +174,12 @@ impl Sequencer {
         Ok(())
     }
 
+    /// Lowers the limit on the indexes of pools, so that a test can reach it.
+    #[doc(hidden)]
+    pub fn set_max_pool_bytes(&mut self, max_bytes: usize) {
+        self.pools.iter_mut().for_each(|pools| pools.get_mut().max_bytes = Some(max_bytes));
+    }
+
     /// Appends an entry without effects.
     pub fn append_tick(&mut self, time: Timestamp) {
         self.append_entry(Entry { origin: None, effects: Vec::new() }, time);

@@ -1,7 +1,7 @@
 //! Range deletion: finds the rows of a range, so that the entry removes each of them as a delete would.
 //!
-//! A load lists the range's keys in a snapshot. Every later write is in memory: in a layer, in the overlay or in the
-//! transaction itself. Only the keys that those have are read again. See `journal/range-deletion.md`.
+//! A load lists the range's keys in a snapshot. Every later write is in the listing's watch, in a layer, in the overlay
+//! or in the transaction itself. Only the keys that those have are read again. See `journal/range-deletion.md`.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +20,8 @@ use crate::load::{Deferred, KeyListing, ListingRequest, ValueNeed};
 const KEY_EVALUATION_BYTES: usize = 256;
 /// A listing is at least this long, so that few are needed where uncommitted entries have deleted the listed rows.
 const MIN_LISTED_KEYS: usize = 1024;
+/// How often one range is listed, if each listing is followed by too many writes.
+const MAX_LISTING_COUNT: usize = 16;
 
 /// A key with its live row, which may lack its value.
 pub(super) type FoundRow = (StateKey, StoredValue);
@@ -47,7 +49,15 @@ pub(super) fn find_deleted_rows(
         let listing = get_listing(view, table, deletion, &remaining)?;
         let covered = KeyRange { start: remaining.start.clone(), end: listing.end.clone() };
         let Some(written_keys) = list_written_keys(view, table, &covered, listing, rows)? else {
-            return Err(request_listing(view, table, deletion, &remaining).into());
+            if listing.earlier_count + 1 == MAX_LISTING_COUNT {
+                return Err(InvalidInput(format!(
+                    "over {MAX_RANGE_DELETED_ROWS} keys of the range were written in table {:?} during each of \
+                     {MAX_LISTING_COUNT} attempts to list it; use a narrower range",
+                    table.name
+                ))
+                .into());
+            }
+            return Err(request_listing(view, table, deletion, &remaining, listing.earlier_count + 1).into());
         };
         let listed_count = listing.keys.len().min(max_count - found_rows.len());
         view.json.spend_bytes(listed_count * KEY_EVALUATION_BYTES)?;
@@ -82,14 +92,19 @@ fn get_listing<'l>(
     range: &KeyRange,
 ) -> Result<&'l KeyListing, Deferred> {
     let listing = view.loader.get_listing(&(table.keyspace, range.clone()));
-    let listing = listing.filter(|listing| listing.snapshot_position >= view.state.get_history_start());
-    listing.ok_or_else(|| request_listing(view, table, deletion, range))
+    listing.ok_or_else(|| request_listing(view, table, deletion, range, 0))
 }
 
-fn request_listing(view: &mut View<'_, '_>, table: &Table, deletion: &RangeDeletion, range: &KeyRange) -> Deferred {
+fn request_listing(
+    view: &mut View<'_, '_>,
+    table: &Table,
+    deletion: &RangeDeletion,
+    range: &KeyRange,
+    earlier_count: usize,
+) -> Deferred {
     let max_key_count = deletion.limit.map_or(MAX_RANGE_DELETED_ROWS + 1, |limit| MIN_LISTED_KEYS.max(limit as usize));
-    let (listed, snapshot) = ((table.keyspace, range.clone()), view.state.head.clone());
-    view.loader.request_listing(ListingRequest { listed, snapshot, max_key_count })
+    let listed = (table.keyspace, range.clone());
+    view.loader.request_listing(ListingRequest::new(listed, view.state, max_key_count, earlier_count))
 }
 
 /// Every key of `range` that was written after the snapshot of `listing`, and possibly others.
@@ -101,6 +116,7 @@ fn list_written_keys(
     listing: &KeyListing,
     rows: &RowWrites<'_>,
 ) -> Result<Option<Vec<Bytes>>, Deferred> {
+    let Some(released_keys) = listing.watch.list_released_keys(view.state, &range.end) else { return Ok(None) };
     let (mut keys, mut unsearched, position) = (Vec::new(), vec![range.clone()], listing.snapshot_position);
     while let Some(range) = unsearched.pop().filter(|_| position < view.state.get_position()) {
         let Some(key) = view.state.find_change((table.keyspace, &range), position, &mut 0, view.loader)? else {
@@ -115,6 +131,7 @@ fn list_written_keys(
         keys.push(key);
     }
     let (committed_count, mut key_count) = (keys.len(), 0);
+    keys.extend(released_keys);
     let uncommitted = view.overlay.iter_range(table.keyspace, range, &mut key_count);
     keys.extend(uncommitted.map(|(key, _)| Bytes::copy_from_slice(key)));
     let own_keys = rows.writes.iter().map(|write| &write.key).filter(|key| key.keyspace == table.keyspace);

@@ -4,17 +4,14 @@
 //! memory answer that for recent positions. Before the state releases a layer, it marks the layer's
 //! keys in the watch of every live load, so a load retains no layer.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex};
 
 use slotdb_format::ids::Position;
 use slotdb_format::log::StateKey;
 use slotdb_lsm::KeyHash;
 
+use super::watch_list::{LayerObserver, lock_mutex};
 use crate::{SealedLayer, StateView};
-
-/// The watches of all loads that are running or whose results are held. Clones share the list.
-#[derive(Clone, Default)]
-pub(crate) struct KeyWatches(Arc<Mutex<Vec<Weak<KeyWatch>>>>);
 
 /// The keys of one load.
 pub(crate) struct KeyWatch {
@@ -30,31 +27,13 @@ struct ObservedWrites {
     is_written: Vec<bool>,
 }
 
-impl KeyWatches {
-    /// `layers` are about to leave the state, oldest first.
-    pub fn observe_released_layers(&self, layers: &[Arc<SealedLayer>]) {
-        let mut watches = Vec::new();
-        lock_mutex(&self.0).retain(|watch| watch.upgrade().map(|watch| watches.push(watch)).is_some());
-        for watch in watches {
-            let mut writes = lock_mutex(&watch.writes);
-            for sealed in layers {
-                let end_position = sealed.cursor.head.position;
-                if (sealed.get_start_position()..end_position).contains(&writes.last_position) {
-                    sealed.layer.mark_present(&watch.hashes, &mut writes.is_written);
-                    writes.last_position = end_position;
-                }
-            }
+impl LayerObserver for KeyWatch {
+    fn observe_released_layer(&self, sealed: &Arc<SealedLayer>) {
+        let (mut writes, end_position) = (lock_mutex(&self.writes), sealed.cursor.head.position);
+        if (sealed.get_start_position()..end_position).contains(&writes.last_position) {
+            sealed.layer.mark_present(&self.hashes, &mut writes.is_written);
+            writes.last_position = end_position;
         }
-    }
-
-    pub(crate) fn add_watch(&self, watch: &Arc<KeyWatch>) {
-        let mut watches = lock_mutex(&self.0);
-        if watches.len() == watches.capacity() {
-            watches.retain(|watch| watch.strong_count() > 0);
-            let watch_count = watches.len();
-            watches.reserve(watch_count);
-        }
-        watches.push(Arc::downgrade(watch));
     }
 }
 
@@ -78,8 +57,4 @@ impl KeyWatch {
             && !writes.is_written[key_index]
             && later_layers.all(|sealed| sealed.layer.get(key, self.hashes[key_index], checkpoint_position).is_none())
     }
-}
-
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

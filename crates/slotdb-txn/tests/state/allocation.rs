@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use slotdb_format::codec::encode_value;
 use slotdb_format::log::StoredOutcome;
 use slotdb_format::model::*;
+use slotdb_txn::LoadedRecords;
 
 use crate::harness::*;
 
@@ -149,6 +151,52 @@ fn a_search_continues_over_pages_and_over_attempts() {
     assert_eq!(allocate_seats(&mut database, request_seats(1)), list_keys(["08000"]));
     database.replace_leader();
     assert_eq!(allocate_seats(&mut database, request_seats(1)), list_keys(["08001"]));
+}
+
+/// Sequences `transactions` on a new leader, an attempt of each in turn. Each allocates one seat of each of its events.
+/// The holds of an event take 1.8 MB, and the indexes may hold 2 MB beside the 1 MiB that an empty one counts as.
+fn allocate_past_holds(transactions: &[&[i64]]) -> Vec<Verdict> {
+    const HOLD_COUNT: i64 = 13_000;
+    let events = transactions.concat();
+    let list_seats = |seat_count| events.iter().flat_map(move |event| (0..seat_count).map(move |seat| (*event, seat)));
+    let mut database = create_database(list_seats(HOLD_COUNT + 1));
+    let holds = Vec::from_iter(list_seats(HOLD_COUNT).map(|key| create_seat(key, "{}", Some(3_600_000))));
+    holds.chunks(1000).for_each(|chunk| _ = database.commit(write_rows(chunk.to_vec())));
+    database.sequencer.set_max_pool_bytes((1 << 20) + 2_000_000);
+
+    let allocate_seat = |event: &i64| to_mutation(request_seats(1).ranges([KeyRange::between(*event, event + 1)]));
+    let create_submission = |(writer, events): (u128, &&[i64])| {
+        let intent = create_intent(writer, 0, 0, write_rows(events.iter().map(allocate_seat)));
+        Submission { unfolded: Vec::new(), intent }
+    };
+    let submissions = Vec::from_iter((1..).zip(transactions).map(create_submission));
+    let start_load = |submission| (submission, std::future::ready(Ok(LoadedRecords::default())).boxed());
+    let mut waiting = Vec::from_iter(submissions.iter().map(start_load));
+    for _ in 0..100 {
+        waiting.retain_mut(|(submission, load)| {
+            // A scan yields several times.
+            let Some(loaded) = (0..1000).find_map(|_| load.now_or_never()) else { return true };
+            let result =
+                database.sequencer.sequence_submission(submission, Default::default(), &loaded.unwrap(), database.time);
+            result.map_err(|request| *load = request.execute().boxed()).is_err()
+        });
+        database.run_background_step();
+    }
+    assert_eq!(waiting.len(), 0, "transactions have no verdict");
+    drop(waiting);
+    database.commit_all();
+    submissions.iter().map(|submission| database.get_verdict(submission.intent.id)).collect()
+}
+
+#[test]
+fn transactions_that_together_need_more_than_the_indexes_hold_all_commit() {
+    let outcomes = allocate_past_holds(&[&[0], &[1], &[2], &[3]]).into_iter().map(|verdict| verdict.outcome);
+    assert_eq!(Vec::from_iter(outcomes), vec![Outcome::Committed; 4]);
+}
+
+#[test]
+fn one_transaction_whose_allocations_need_more_than_the_indexes_hold_is_invalid() {
+    assert_invalid(allocate_past_holds(&[&[0, 1, 2]]).remove(0), "allocations together pass more than the limit");
 }
 
 #[test]

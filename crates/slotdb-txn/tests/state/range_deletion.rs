@@ -89,6 +89,59 @@ fn writes_and_checkpoints_after_the_listing_are_seen() {
     }
 }
 
+/// Sequences a deletion of the keys from 0 to 100,000. After each of its loads, `write_keys` runs and its layer is released.
+fn delete_beside_writes(mut write_keys: impl FnMut(&mut TestDatabase, i64)) -> (TestDatabase, Verdict) {
+    let mut database = TestDatabase::new();
+    put_seats(&mut database, 0..100);
+    database.flush_to_checkpoint();
+    // The other writes keep the record of this writer in memory.
+    let intent = create_intent(0, 100_000, 0, write_rows([delete_seats(KeyRange::between(0, 100_000), None)]));
+    let (submission, mut round) = (Submission { unfolded: Vec::new(), intent }, 0);
+    database.run_with_loads(|database, loaded| {
+        if loaded.get_byte_count() > 0 {
+            write_keys(database, round);
+            round += 1;
+            for _ in 0..2 {
+                database.time.0 += 60_000;
+                database.commit(write_rows([]));
+                database.flush_to_checkpoint();
+            }
+        }
+        database.sequencer.sequence_submission(&submission, Default::default(), loaded, database.time)
+    });
+    database.commit_all();
+    let verdict = database.get_verdict(submission.intent.id);
+    (database, verdict)
+}
+
+#[test]
+fn a_listing_outlasts_the_layers_in_memory() {
+    let (database, verdict) = delete_beside_writes(|database, round| {
+        put_seats(database, [100_000 + round].into_iter());
+        if round == 0 {
+            database.commit(write_rows([
+                put_seat(500, "{}"),
+                put_seat(501, "{}"),
+                mutate_seat(7, MutationKind::Delete),
+            ]));
+        }
+    });
+    let results = database.committed.last().unwrap().find_results(verdict.position);
+    assert_eq!(results, Some(vec![MutationResult::Counter(101)]));
+    assert_eq!(database.scan_keys("seats", None, KeyRange::between(0, 100_000)), []);
+}
+
+#[test]
+fn a_range_that_is_rewritten_during_every_listing_gets_a_verdict() {
+    let (_, verdict) = delete_beside_writes(|database, _| {
+        for start in (1000..12_000).step_by(1000) {
+            put_seats(database, start..start + 1000);
+            database.commit(write_rows((start..start + 1000).map(|key| mutate_seat(key, MutationKind::Delete))));
+        }
+    });
+    assert_invalid(verdict, "during each of 16 attempts to list it");
+}
+
 #[test]
 fn edits_of_a_row_do_not_carry_across_its_deletion() {
     let mut database = TestDatabase::new();

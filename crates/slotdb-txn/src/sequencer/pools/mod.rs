@@ -8,7 +8,8 @@ mod runs;
 mod scan;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
@@ -27,10 +28,11 @@ use self::runs::{ENTRY_OVERHEAD_BYTES, KeyRuns};
 pub use self::scan::TablePair;
 use self::scan::{PoolPage, scan_pool};
 use super::overlay::Overlay;
-use crate::load::{Deferred, Loader};
+use crate::load::{Deferred, Loader, Priority};
 use crate::{Catalog, LoadRequest, StateView};
 
-/// Past this total, the index that was used least recently is dropped.
+/// Past this total, the index that was used least recently is dropped, unless the transaction with the [`Priority`] uses
+/// it. Only that transaction then starts scans, and it is invalid once they have added this much.
 const MAX_INDEX_BYTES: usize = 2 * MAX_PASSED_KEY_BYTES;
 /// What an empty index counts as. It bounds the number of indexes that a write visits.
 const POOL_OVERHEAD_BYTES: usize = MAX_INDEX_BYTES / 256;
@@ -48,6 +50,9 @@ pub struct Pools {
     keyspaces: HashSet<KeyspaceId>,
     observed_position: Position,
     loads: Vec<LoadRequest>,
+    priority: Weak<Priority>,
+    /// Replaces `MAX_INDEX_BYTES` in tests.
+    pub max_bytes: Option<usize>,
 }
 
 #[derive(Default)]
@@ -65,6 +70,8 @@ pub struct Pool {
     /// The size of the expiries and the ranges.
     byte_count: usize,
     used_at: Position,
+    /// That of the last transaction that had one and used this index.
+    priority: Weak<Priority>,
 }
 
 impl Pools {
@@ -77,6 +84,13 @@ impl Pools {
         pool.receive_pages();
         pool.release_expired(time);
         pool
+    }
+
+    /// Keeps the index of `tables` if the transaction of `loader` has the priority.
+    pub fn retain_pool(&mut self, tables: TablePair, loader: &Loader<'_>) {
+        if let Some(priority) = loader.get_priority() {
+            self.pools.entry(tables).or_default().priority = Arc::downgrade(priority);
+        }
     }
 
     /// Call it before `overlay` releases entries. `time` is a log time.
@@ -114,13 +128,34 @@ impl Pools {
             );
             return Err(InvalidInput(message));
         }
+        let max_bytes = self.get_max_bytes();
+        match (self.priority.upgrade(), loader.get_priority()) {
+            (None, _) if !self.is_full() => {
+                let priority = Priority::create();
+                self.priority = Arc::downgrade(&priority);
+                loader.set_priority(priority);
+                self.retain_pool(tables, loader);
+            }
+            (Some(priority), None) if self.is_full() => return Ok(loader.request_task(priority.wait_for_end().map(Ok))),
+            (_, Some(priority)) if priority.scanned_bytes.load(Relaxed) > max_bytes => {
+                return Err(InvalidInput(format!(
+                    "the transaction's allocations together pass more than the limit of {max_bytes} bytes of keys that are \
+                     held with an expiry or not adjacent; use narrower ranges, or several transactions"
+                )));
+            }
+            _ => {}
+        }
         let scan = self.start_scan(tables, gap, state);
-        Ok(loader.request_task(scan.map_ok(drop)))
+        let priority = loader.get_priority().cloned();
+        Ok(loader.request_task(scan.map_ok(move |page| {
+            priority.inspect(|priority| _ = priority.scanned_bytes.fetch_add(page.count_bytes(), Relaxed));
+        })))
     }
 
     /// Starts the scan of `gap` if `key`, which has been allocated, is in the page before it.
     pub fn read_ahead(&mut self, tables: TablePair, key: &Bytes, gap: KeyRange, state: &StateView) {
-        if self.pools[&tables].last_pages.get(&gap.start).is_some_and(|(page_start, _)| page_start <= key) {
+        let is_near_gap = self.pools[&tables].last_pages.get(&gap.start).is_some_and(|(start, _)| start <= key);
+        if is_near_gap && !self.is_full() {
             let scan = self.start_scan(tables, gap, state);
             self.loads.push(LoadRequest::from_task(scan.map_ok(drop)));
         }
@@ -151,16 +186,27 @@ impl Pools {
         self.loads.drain(..).chain(release).collect()
     }
 
+    fn get_max_bytes(&self) -> usize {
+        self.max_bytes.unwrap_or(MAX_INDEX_BYTES)
+    }
+
+    fn is_full(&self) -> bool {
+        self.pools.values().map(Pool::get_byte_count).sum::<usize>() > self.get_max_bytes()
+    }
+
     /// Drops the scans that nobody awaits, and at most one index.
     fn release_memory(&mut self, catalog: &Catalog) -> Option<LoadRequest> {
         for pool in self.pools.values_mut() {
             pool.receive_pages();
             pool.scans.retain(|_, scan| scan.strong_count() != Some(1) || scan.peek().is_some());
         }
-        let is_full = self.pools.values().map(Pool::get_byte_count).sum::<usize>() > MAX_INDEX_BYTES;
+        let is_full = self.is_full();
         let is_dropped =
             |tables: &TablePair| [tables.pool, tables.claims].map(|id| catalog.get_table_name(id)).contains(&None);
-        let removable = self.pools.iter().filter(|(tables, _)| is_full || is_dropped(tables));
+        let removable = self
+            .pools
+            .iter()
+            .filter(|(tables, pool)| is_full && pool.priority.strong_count() == 0 || is_dropped(tables));
         let tables = *removable.min_by_key(|(_, pool)| pool.used_at)?.0;
         let pool = self.pools.remove(&tables);
         self.keyspaces = self.pools.keys().flat_map(|tables| [tables.pool, tables.claims]).collect();

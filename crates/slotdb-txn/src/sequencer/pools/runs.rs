@@ -46,6 +46,10 @@ impl Run {
         true
     }
 
+    pub fn get_first_key(&self) -> Bytes {
+        self.get_key(0)
+    }
+
     /// The index that the first key of `later` would have in this run.
     fn get_offset(&self, later: &Self) -> Option<u64> {
         match (self.first, later.first) {

@@ -7,7 +7,7 @@ use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::{HeaderReader, LoadError, ScanRequest, Scanner, break_if, get_successor};
 
-use super::runs::Run;
+use super::runs::{ENTRY_OVERHEAD_BYTES, Run};
 use crate::Snapshot;
 
 /// One step reads this many entries of each table. A page ends once it has as many, which bounds the sequencer's work.
@@ -28,6 +28,14 @@ pub struct PoolPage {
     pub expiries: Vec<(Bytes, Timestamp)>,
     pub end: Bytes,
     pub step_count: usize,
+}
+
+impl PoolPage {
+    /// What it adds to an index.
+    pub fn count_bytes(&self) -> usize {
+        let key_sizes = self.runs.iter().map(|run| run.get_first_key().len());
+        key_sizes.chain(self.expiries.iter().map(|(key, _)| key.len())).map(|size| size + ENTRY_OVERHEAD_BYTES).sum()
+    }
 }
 
 impl TablePair {
