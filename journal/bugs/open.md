@@ -6,9 +6,6 @@ The README lists them for users. Each was found by the tester, a model, that its
 |---|---|---|
 | `limits/purge_keeps_deleted_keys`; the text of idempotency keys has no script | A tombstone of a direct table and a key's record are stored under the key itself | Store a keyed hash once a purge has passed them, which changes the format |
 | `limits/zonal_collection_falls_behind` | A layer's age counts from the process's own start of it, and checkpoint duty moves with each restart | Seal by the log time of the oldest unsaved batch |
-| `transactions/allocations_exceed_index_memory` | Each allocation may pass 128 MiB, but the leader drops a pool's index at 256 MiB while the transaction needs it | One limit for a transaction. 128 MiB would refuse two allocations that commit today |
-| `transactions/range_deletion_starves` | A listing is discarded once its snapshot has left the leader's memory, whatever was written | Keep it unless a released layer wrote its range |
-| `interfaces/import_replace_never_finishes` | A batch is sized by its new rows only | Split an invalid batch. Each part needs an idempotency key that a resumed run can find |
 | `user/upgrade_status_never_succeeds` | A new node under a leader of an older format is `Detached`, and names no leader | Report that leader. The procedure now names all addresses, with which `status` succeeds |
 | `operator/export_fails_on_slow_link`, `connectors/watch_never_advances_on_slow_link` | A page has up to 4 MiB, and a timeout discards what has arrived | Ask for smaller pages after a timeout |
 | `core_fixes/failover_without_listings_stops_all_writes` | A new leader must list the inbox before any write, because its predecessor may have confirmed an insert. The reservations introduced this | Record durably that a leader grants reservations, and skip the wait otherwise |
