@@ -26,7 +26,7 @@ A payment that starts after an order's acknowledgement must follow it, or a rest
 Waiting for the search after the claim would add a PUT, a GET and a LIST to them. But an ordinary write needs only the inserts acknowledged before *it* arrived, so a listing beside the
 fences that starts after its arrival and shows no reserved object releases it. A write of a direct table cannot use that: the old leader may confirm an insert of its key after the listing.
 
-A durable flag "the direct route is in use" would spare databases that have a direct table and never use the route. It needs a new log entry that released nodes would drop from checkpoints, and was not built.
+Listings alone stopped all writes of a successor that cannot list. [The object `direct-path`](bugs/failover-without-listings-stops-all-writes.md) now spares it the wait unless the route was in use.
 
 ## The model
 
@@ -51,5 +51,4 @@ released version, so the check stays and has unit tests. The resolver's and the 
 
 ## Limits
 
-- A stored insert whose leader dies gets the successor's log time, which is later than its acknowledgement. A restore to a time between the two lacks it, and every write that started after it.
 - A store that does not list in order, with over 100,000 inbox objects at a takeover, may omit reserved ones from the first listing. The leader keeps those below 4,096, so the rest would have to come from nodes without a leader.

@@ -8,7 +8,6 @@ The README lists them for users. Each was found by the tester, a model, that its
 | `limits/zonal_collection_falls_behind` | A layer's age counts from the process's own start of it, and checkpoint duty moves with each restart | Seal by the log time of the oldest unsaved batch |
 | `user/upgrade_status_never_succeeds` | A new node under a leader of an older format is `Detached`, and names no leader | Report that leader. The procedure now names all addresses, with which `status` succeeds |
 | `operator/export_fails_on_slow_link`, `connectors/watch_never_advances_on_slow_link` | A page has up to 4 MiB, and a timeout discards what has arrived | Ask for smaller pages after a timeout |
-| `core_fixes/failover_without_listings_stops_all_writes` | A new leader must list the inbox before any write, because its predecessor may have confirmed an insert. The reservations introduced this | Record durably that a leader grants reservations, and skip the wait otherwise |
 | `limits/damaged_inbox_object_stops_resolves`, with a direct table | The damaged object may hold the id | A command that quarantines the object |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 | `core_fixes/blocked_leader_stays_while_deletes_fail` | The standby must pass a probe of every kind, also of deletes, which no write needs | Report which kinds fail for the leader |

@@ -57,6 +57,11 @@ impl NodeTuning {
         let max_batch_age = self.slot_policy.max_slot_wait.max(self.slot_policy.slot_interval) * 2;
         SchedulerLimits { max_batch_age, ..self.scheduler_limits }
     }
+
+    /// Whether the slot policy lets this node, as the leader, commit a confirmed insert within `max_fold_delay`.
+    pub(crate) fn is_fold_timely(&self) -> bool {
+        self.get_scheduler_limits().max_batch_age <= self.max_fold_delay
+    }
 }
 
 impl Default for NodeTuning {

@@ -3,7 +3,7 @@
 use slotdb_format::ids::{IntentId, SlotNumber};
 use slotdb_format::store::InboxName;
 use slotdb_format::stored::abort_list::AbortList;
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, Timestamp};
 use slotdb_log::{EpochTag, ReaderTag};
 
 use crate::probes::ProbeKind;
@@ -64,7 +64,8 @@ pub(crate) enum LeaderTag {
 #[derive(Clone, Copy)]
 pub(crate) enum FoldTag {
     Search(SearchTag),
-    List { started_at: Instant },
+    List { started_at: Instant, log_time: Timestamp },
+    PathRecord { request_number: u64 },
     Delete(InboxDelete),
 }
 

@@ -31,6 +31,7 @@ pub enum ObjectKind {
     Checkpoint = 6,
     AbortList = 7,
     Archive = 8,
+    DirectPath = 9,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]

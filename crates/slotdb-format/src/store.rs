@@ -16,6 +16,7 @@ pub const ZONAL_BUCKET_DIRECTORY: &str = "zonal-buckets";
 pub const INBOX_DIRECTORY: &str = "inbox";
 /// One listing returns at most this many inbox objects. The rest appear once these are deleted.
 pub const MAX_LISTED_INBOX_OBJECTS: usize = 100_000;
+const RESERVED_NUMBERS_PER_MS: u64 = 1000;
 
 /// The unique name of an inbox object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -29,6 +30,16 @@ impl InboxName {
     /// reservations' term, so listings start with these objects, those of the latest term first.
     pub fn new_reserved(claim_slot: SlotNumber, term_number: u32, number: u64) -> Self {
         Self { node_id: NodeId(u128::from(!claim_slot.0) << 32 | u128::from(!term_number)), number }
+    }
+
+    /// The lowest number of an object that is reserved at the log time `time`.
+    pub fn get_first_reserved_number(time: Timestamp) -> u64 {
+        time.0.saturating_mul(RESERVED_NUMBERS_PER_MS)
+    }
+
+    /// The log time of the object's reservation, which is between the start and the acknowledgement of its inserts.
+    pub fn get_reservation_time(self) -> Option<Timestamp> {
+        self.is_reserved().then_some(Timestamp(self.number / RESERVED_NUMBERS_PER_MS))
     }
 
     /// Claim slots are below 2^48, and a random node id has this prefix with a probability of 2^-48.
@@ -52,6 +63,7 @@ pub enum ObjectName {
     /// A second record of the lease's `resume_slot`, encoded as a lease without a holder.
     ResumeSlot,
     Floor,
+    DirectPath,
     /// One version of the abort list.
     AbortList(u64),
     /// The name of a PUT whose condition cannot hold. No such object exists.
@@ -93,6 +105,7 @@ impl fmt::Display for ObjectName {
             Self::TableProbe => formatter.write_str("tables/probe"),
             Self::Lease => formatter.write_str("lease"),
             Self::ResumeSlot => formatter.write_str("resume-slot"),
+            Self::DirectPath => formatter.write_str("direct-path"),
             Self::Floor => formatter.write_str("floor"),
         }
     }

@@ -51,6 +51,8 @@ impl Sub for Instant {
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
+    pub const MAX: Self = Self(u64::MAX);
+
     /// How far this time is after `origin`; negative if it is before.
     pub fn get_offset_ms(self, origin: Self) -> i64 {
         self.0.wrapping_sub(origin.0).cast_signed()

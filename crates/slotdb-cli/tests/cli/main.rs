@@ -10,6 +10,7 @@ mod data;
 #[cfg(target_os = "linux")]
 mod descriptors;
 mod diagnosis;
+mod direct_path;
 mod doctor;
 mod exit_statuses;
 mod export_destination;

@@ -14,14 +14,13 @@ use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{IntentId, Position, SlotNumber};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{InboxName, ObjectName, StoreRequest, StoreResponse};
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::SubmissionGroup;
 use slotdb_log::LogWriter;
 
 use super::reservations::Reservations;
 use super::scheduler_link::SchedulerLink;
 use super::takeover_listings::TakeoverListings;
-use crate::PeerLink;
 use crate::effects::Effects;
 use crate::inbox::MAX_SEARCH_AGE;
 use crate::inbox::deletion::InboxDeletes;
@@ -82,17 +81,19 @@ pub(super) struct FoldTask {
     awaited_name: Option<InboxName>,
     listings: TakeoverListings,
     pub reservations: Reservations,
+    /// Otherwise no keys are reserved, and every insert waits for its verdict.
+    is_fold_timely: bool,
 }
 
 impl FoldTask {
-    /// Forgets everything that a discarded scheduler was given. Responses to earlier searches are ignored.
-    pub fn restart(&mut self) {
-        *self = Self { search_count: self.search_count, deletes: std::mem::take(&mut self.deletes), ..Self::default() };
+    pub fn new(is_fold_timely: bool) -> Self {
+        Self { is_fold_timely, ..Self::default() }
     }
 
-    pub fn reserve_keys(&mut self, now: Instant, link: Option<PeerLink>, request_number: u64, key_hashes: &[u64]) {
-        let has_capacity = now < self.covered_until && self.queued.len() < MAX_UNDELETED_OBJECTS;
-        self.reservations.reserve_keys(link, request_number, key_hashes, has_capacity);
+    /// Forgets everything that a discarded scheduler was given. Responses to earlier searches are ignored.
+    pub fn restart(&mut self) {
+        let (deletes, reservations) = (std::mem::take(&mut self.deletes), self.reservations.restart());
+        *self = Self { search_count: self.search_count, deletes, reservations, ..Self::new(self.is_fold_timely) };
     }
 
     /// Takes forwarded submissions. `inbox_name` is the landed object that holds exactly these.
@@ -141,9 +142,16 @@ impl FoldTask {
                 }
                 return self.deletes.record_result(now, delete, is_deleted);
             }
-            (FoldTag::List { started_at }, _) => {
+            (FoldTag::PathRecord { request_number }, _) => {
+                if self.reservations.path_record.handle_response(now, request_number, response) {
+                    self.listings.is_stopped = true;
+                    scheduler.finish_listing(Instant::NEVER, Timestamp::MAX);
+                }
+                return;
+            }
+            (FoldTag::List { started_at, log_time }, _) => {
                 if self.listings.handle_response(started_at, &response) {
-                    scheduler.finish_listing(started_at);
+                    scheduler.finish_listing(started_at, log_time);
                 }
                 return;
             }
@@ -203,21 +211,32 @@ impl FoldTask {
         scheduler.finish_search(self.covered_until, search.get_error().is_some());
     }
 
+    fn advance_reservations(&mut self, now: Instant, epoch: ActiveEpoch, effects: &mut Effects) {
+        let ActiveEpoch { claim_slot, committed_position, current_at } = epoch;
+        if self.is_recovered {
+            self.reservations.start_term(now, claim_slot, committed_position);
+        }
+        let should_be_open = self.reservations.should_open_path(now, committed_position);
+        self.reservations.path_record.run_due_work(now, (claim_slot, current_at), should_be_open, effects);
+        let opened_at = self.reservations.path_record.get_opened_at();
+        current_at.into_iter().for_each(|current_at| self.reservations.confirm_objects(current_at, opened_at));
+    }
+
     /// `epoch` is `None` during a takeover.
     pub fn run_due_work(
         &mut self,
-        now: Instant,
+        (now, log_time): (Instant, Timestamp),
         epoch: Option<ActiveEpoch>,
         scheduler: &mut SchedulerLink,
         effects: &mut Effects,
     ) {
         self.advance_search(scheduler);
         if !self.is_recovered {
-            self.listings.run_due_work(now, effects);
-        } else if let Some(epoch) = epoch {
-            self.reservations.start_term(epoch.claim_slot, epoch.committed_position);
-            epoch.current_at.into_iter().for_each(|current_at| self.reservations.confirm_objects(current_at));
+            self.listings.run_due_work(now, log_time, effects);
         }
+        let has_capacity = self.is_fold_timely && now < self.covered_until && self.queued.len() < MAX_UNDELETED_OBJECTS;
+        self.reservations.answer_requests(now, log_time, has_capacity);
+        epoch.into_iter().for_each(|epoch| self.advance_reservations(now, epoch, effects));
         let committed_position = epoch.unwrap_or_default().committed_position;
         let is_committed =
             |position: Position| position <= committed_position || is_planted(PlantedBug::DeleteInboxBeforeCommit);
@@ -253,7 +272,6 @@ mod tests {
     use slotdb_format::ids::{NodeId, Sequence, WriterId};
     use slotdb_format::model::{self, Insert, Intent, Submission};
     use slotdb_format::store::StoredObject;
-    use slotdb_format::time::Timestamp;
     use slotdb_format::wire::EncodedSubmission;
     use slotdb_txn::scheduler::{Command, SchedulerLimits};
 
@@ -278,7 +296,7 @@ mod tests {
         let (mut task, mut effects, now) = (FoldTask::default(), Effects::default(), Instant(1));
         let mut scheduler = SchedulerLink::start_scheduler(now, SchedulerLimits::default(), &mut effects);
         task.handle_forward(now, group.clone(), forwarded_name, &mut scheduler);
-        task.run_due_work(now, Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
+        task.run_due_work((now, Timestamp(0)), Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
         while let Some(Output::Store { operation_id, request }) = effects.outputs.pop_back() {
             let Some(Operation::Lead(LeaderTag::Fold(tag))) = effects.finish_operation(operation_id) else {
                 panic!("{request:?} has no fold tag")
@@ -289,7 +307,7 @@ mod tests {
                 _ => StoreResponse::Found(StoredObject { bytes: group.encode_inbox_object(), version, modified_at }),
             };
             task.handle_response(now, tag, response, &mut scheduler);
-            task.run_due_work(now, Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
+            task.run_due_work((now, Timestamp(0)), Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
         }
         let commands = take_commands(&mut scheduler, &mut effects);
         let get_objects = |command| if let Command::Fold(objects) = command { objects } else { Vec::new() };
@@ -308,11 +326,11 @@ mod tests {
             [(9, 1), (9, 2), (5, 1)].map(|(slot, number)| InboxName::new_reserved(SlotNumber(slot), 1, number));
         let (mut task, mut effects, now) = (FoldTask::default(), Effects::default(), Instant(1));
         let mut scheduler = SchedulerLink::start_scheduler(now, SchedulerLimits::default(), &mut Effects::default());
-        task.run_due_work(now, None, &mut scheduler, &mut effects);
+        task.run_due_work((now, Timestamp(0)), None, &mut scheduler, &mut effects);
         assert!(effects.outputs.is_empty());
         let mut run_task = |task: &mut FoldTask| {
             loop {
-                task.run_due_work(now, Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
+                task.run_due_work((now, Timestamp(0)), Some(ActiveEpoch::default()), &mut scheduler, &mut effects);
                 let Some(Output::Store { operation_id, request }) = effects.outputs.pop_back() else { break };
                 let Some(Operation::Lead(LeaderTag::Fold(tag))) = effects.finish_operation(operation_id) else { break };
                 let (bytes, version, modified_at) =

@@ -8,6 +8,7 @@ mod fold;
 mod followers;
 mod isolation;
 mod link_delay;
+mod path_record;
 mod relays;
 mod reservations;
 mod resume_record;
@@ -96,7 +97,7 @@ impl Leader {
             epoch: LeaderEpoch::new(now, &config, &plan, replica),
             scheduler: SchedulerLink::start_scheduler(now, config.tuning.get_scheduler_limits(), effects),
             credits: CreditControl::new(now, credit_limit),
-            fold: FoldTask::default(),
+            fold: FoldTask::new(config.tuning.is_fold_timely()),
             followers: Followers::new(now, config.tuning.min_direct_followers),
             store_watch: StoreWatch::default(),
             isolation: Isolation::default(),
@@ -218,7 +219,7 @@ impl Leader {
                 self.fold.handle_forward(now, submissions, inbox_name, &mut self.scheduler)
             }
             PeerMessage::ReserveKeys { request_number, key_hashes } => {
-                self.fold.reserve_keys(now, link, request_number, &key_hashes)
+                self.fold.reservations.add_request(link, request_number, key_hashes)
             }
             PeerMessage::ReportAccess(report) => self.followers.record_access(link, report),
             PeerMessage::ReportUsage(usage) => self.credits.record_usage(link, usage),
@@ -347,11 +348,13 @@ impl Leader {
             LeaderTag::RecordResumeSlot(slot) => self.resume_record.handle_response(now, slot, &response),
             LeaderTag::Fold(tag) => {
                 let kind = match tag {
-                    FoldTag::Delete(_) => ProbeKind::InboxDelete,
-                    FoldTag::Search(SearchTag { name: Some(_), .. }) => ProbeKind::InboxGet,
-                    _ => ProbeKind::InboxList,
+                    FoldTag::Delete(_) => Some(ProbeKind::InboxDelete),
+                    FoldTag::Search(SearchTag { name: Some(_), .. }) => Some(ProbeKind::InboxGet),
+                    FoldTag::Search(_) | FoldTag::List { .. } => Some(ProbeKind::InboxList),
+                    // No verdict depends on it alone.
+                    FoldTag::PathRecord { .. } => None,
                 };
-                self.store_watch.record_result(now, kind, kind.is_success(&response));
+                kind.into_iter().for_each(|kind| self.store_watch.record_result(now, kind, kind.is_success(&response)));
                 self.fold.handle_response(now, tag, response, &mut self.scheduler);
             }
             LeaderTag::ProbeKind(kind) => self.store_watch.record_result(now, kind, kind.is_success(&response)),
@@ -406,7 +409,7 @@ impl Leader {
         self.fold.is_idle = self.is_idle(now);
         self.barriers.idle_probe_interval = self.fold.is_idle.then(|| self.get_idle_probe_interval(effects));
         let epoch = self.get_writer().and_then(ActiveEpoch::from_writer);
-        self.fold.run_due_work(now, epoch, &mut self.scheduler, effects);
+        self.fold.run_due_work((now, self.log_time), epoch, &mut self.scheduler, effects);
         self.barriers.awaited_proof_at = self.fold.reservations.get_awaited_time();
         self.update_scheduler(now, timeouts, replica, effects);
         let writer = self.epoch.log.get_writer_mut();

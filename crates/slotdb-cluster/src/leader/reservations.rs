@@ -9,6 +9,8 @@
 //! - A term starts only when every insert that an earlier term may have confirmed is committed.
 //! - Within a term, names ascend in the order of the reservations.
 //!
+//! A name also has the log time of its reservation, at which a successor logs the object's inserts.
+//!
 //! No reservation expires or delays another write. See `journal/direct-insert-reservations.md`.
 
 use std::collections::VecDeque;
@@ -17,10 +19,12 @@ use slotdb_format::collections::{HashMap, HashSet};
 use slotdb_format::ids::{IntentId, Position, SlotNumber};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::InboxName;
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, Timestamp};
 
+use super::path_record::PathRecord;
 use crate::PeerLink;
 use crate::effects::Effects;
+use crate::inbox::MAX_SEARCH_AGE;
 use crate::wire::{PeerMessage, ReservationReply};
 
 /// A term ends at either limit, which bounds its memory. The inserts that are in flight then wait for their verdicts.
@@ -38,7 +42,7 @@ struct ReservedObject {
 #[derive(Default)]
 struct Term {
     claim_slot: SlotNumber,
-    object_count: u64,
+    last_number: u64,
     key_hashes: HashSet<u64>,
     unconfirmed: HashMap<InboxName, ReservedObject>,
     /// The unconfirmed objects that have landed, each with the arrival time of its fold request, oldest first.
@@ -51,26 +55,50 @@ pub(super) struct Reservations {
     term_count: u32,
     /// The next term starts once this position has committed.
     required_position: Position,
-    /// Each with its link and request number.
+    /// Each with its link and request number, as are `replies`.
+    requests: Vec<(Option<PeerLink>, u64, Vec<u64>)>,
     replies: VecDeque<(Option<PeerLink>, u64, ReservationReply)>,
+    has_granted: bool,
+    /// `path_record` is closed from this time on, once the reserved objects are committed.
+    idle_at: Instant,
+    pub path_record: PathRecord,
 }
 
 impl Reservations {
+    /// The reservations for the next claim of the same leader.
+    pub fn restart(&self) -> Self {
+        Self { path_record: self.path_record.restart(), ..Self::default() }
+    }
+
+    pub fn add_request(&mut self, link: Option<PeerLink>, request_number: u64, key_hashes: Vec<u64>) {
+        self.requests.push((link, request_number, key_hashes));
+    }
+
     /// Refuses every key unless `has_capacity`.
-    pub fn reserve_keys(
+    pub fn answer_requests(&mut self, now: Instant, log_time: Timestamp, has_capacity: bool) {
+        for (link, request_number, key_hashes) in std::mem::take(&mut self.requests) {
+            let reply = self.reserve_keys(log_time, (link, request_number), &key_hashes, has_capacity);
+            if reply != ReservationReply::Refused {
+                (self.has_granted, self.idle_at) = (true, now + MAX_SEARCH_AGE);
+            }
+            self.replies.push_back((link, request_number, reply));
+        }
+    }
+
+    fn reserve_keys(
         &mut self,
-        link: Option<PeerLink>,
-        request_number: u64,
+        log_time: Timestamp,
+        (link, request_number): (Option<PeerLink>, u64),
         key_hashes: &[u64],
         has_capacity: bool,
-    ) {
+    ) -> ReservationReply {
         self.term.take_if(|term| {
             term.key_hashes.len() >= MAX_TERM_KEYS || term.unconfirmed.len() >= MAX_UNCONFIRMED_OBJECTS
         });
-        let reply = match self.term.as_mut().filter(|_| has_capacity) {
+        match self.term.as_mut().filter(|_| has_capacity) {
             Some(term) => {
-                term.object_count += 1;
-                let name = InboxName::new_reserved(term.claim_slot, self.term_count, term.object_count);
+                term.last_number = InboxName::get_first_reserved_number(log_time).max(term.last_number + 1);
+                let name = InboxName::new_reserved(term.claim_slot, self.term_count, term.last_number);
                 let reserve_key = |hash: &u64| term.key_hashes.insert(*hash) || is_planted(PlantedBug::ReserveKeyTwice);
                 let are_reserved = key_hashes.iter().map(reserve_key).collect();
                 let object = ReservedObject { link, request_number, created_ids: Vec::new(), is_sequenced: false };
@@ -78,8 +106,15 @@ impl Reservations {
                 ReservationReply::Granted { name, are_reserved }
             }
             None => ReservationReply::Refused,
-        };
-        self.replies.push_back((link, request_number, reply));
+        }
+    }
+
+    /// What `path_record` should become. `None` if it should stay as it is.
+    pub fn should_open_path(&self, now: Instant, committed_position: Position) -> Option<bool> {
+        match now < self.idle_at {
+            true => self.has_granted.then_some(true),
+            false => (self.term_count > 0 && committed_position >= self.required_position).then_some(false),
+        }
     }
 
     pub fn record_landed(&mut self, now: Instant, name: InboxName) {
@@ -104,21 +139,22 @@ impl Reservations {
     }
 
     /// Call it only after the takeover's search has been sequenced. `claim_slot` is that of the active epoch.
-    pub fn start_term(&mut self, claim_slot: SlotNumber, committed_position: Position) {
+    pub fn start_term(&mut self, now: Instant, claim_slot: SlotNumber, committed_position: Position) {
         if self.term.is_none() && committed_position >= self.required_position {
-            self.term_count += 1;
+            (self.term_count, self.idle_at) = (self.term_count + 1, now + MAX_SEARCH_AGE);
             self.term = Some(Term { claim_slot, ..Term::default() });
         }
     }
 
     /// The latest time after which a confirmation needs the leader to be proven current.
     pub fn get_awaited_time(&self) -> Option<Instant> {
-        self.term.as_ref()?.landed.back().map(|(landed_at, _)| *landed_at)
+        self.term.as_ref()?.landed.back().map(|(landed_at, _)| *landed_at).max(self.path_record.get_opened_at())
     }
 
-    /// No successor was active at `current_at`.
-    pub fn confirm_objects(&mut self, current_at: Instant) {
-        let Some(Term { unconfirmed, landed, .. }) = &mut self.term else { return };
+    /// No successor was active at `current_at`. `opened_at` is that of `path_record`.
+    pub fn confirm_objects(&mut self, current_at: Instant, opened_at: Option<Instant>) {
+        let is_open = opened_at.is_some_and(|opened_at| opened_at < current_at);
+        let Some(Term { unconfirmed, landed, .. }) = self.term.as_mut().filter(|_| is_open) else { return };
         landed.retain(|(landed_at, name)| {
             if *landed_at >= current_at || unconfirmed.get(name).is_some_and(|object| !object.is_sequenced) {
                 return true;
@@ -157,14 +193,15 @@ mod tests {
     }
 
     fn reserve_keys(reservations: &mut Reservations, key_hashes: &[u64]) -> Option<(InboxName, Vec<bool>)> {
-        reservations.reserve_keys(None, 0, key_hashes, true);
+        reservations.add_request(None, 0, key_hashes.to_vec());
+        reservations.answer_requests(Instant(0), Timestamp(0), true);
         let ReservationReply::Granted { name, are_reserved } = poll_reply(reservations)? else { return None };
         Some((name, are_reserved))
     }
 
     fn start_reservations() -> Reservations {
         let mut reservations = Reservations::default();
-        reservations.start_term(SlotNumber(7), Position(0));
+        reservations.start_term(Instant(0), SlotNumber(7), Position(0));
         reservations
     }
 
@@ -173,13 +210,30 @@ mod tests {
         let mut reservations = start_reservations();
         let (name, _) = reserve_keys(&mut reservations, &[1]).unwrap();
         reservations.record_landed(Instant(10), name);
-        reservations.confirm_objects(Instant(11));
+        reservations.confirm_objects(Instant(11), Some(Instant(0)));
         assert_eq!(poll_reply(&mut reservations), None);
         reservations.record_sequenced(&[name], vec![(name, INTENT_ID)], Position(1));
-        reservations.confirm_objects(Instant(10));
+        reservations.confirm_objects(Instant(10), Some(Instant(0)));
         assert_eq!(poll_reply(&mut reservations), None);
-        reservations.confirm_objects(Instant(11));
+        for opened_at in [None, Some(Instant(11))] {
+            reservations.confirm_objects(Instant(11), opened_at);
+            assert_eq!(poll_reply(&mut reservations), None);
+        }
+        reservations.confirm_objects(Instant(11), Some(Instant(0)));
         assert_eq!(poll_reply(&mut reservations), Some(ReservationReply::Confirmed(vec![INTENT_ID])));
+    }
+
+    #[test]
+    fn path_closes_only_after_the_first_search_and_the_commit_of_every_reserved_object() {
+        let idle_at = Instant(0) + MAX_SEARCH_AGE;
+        assert_eq!(Reservations::default().should_open_path(idle_at, Position(5)), None);
+        let mut reservations = start_reservations();
+        assert_eq!(reservations.should_open_path(Instant(1), Position(0)), None);
+        let (name, _) = reserve_keys(&mut reservations, &[1]).unwrap();
+        reservations.record_sequenced(&[name], Vec::new(), Position(5));
+        assert_eq!(reservations.should_open_path(Instant(1), Position(5)), Some(true));
+        assert_eq!(reservations.should_open_path(idle_at, Position(4)), None);
+        assert_eq!(reservations.should_open_path(idle_at, Position(5)), Some(false));
     }
 
     #[test]
@@ -191,14 +245,14 @@ mod tests {
         reservations.record_sequenced(&[first_name], Vec::new(), Position(5));
         reserve_keys(&mut reservations, &Vec::from_iter(0..MAX_TERM_KEYS as u64));
         assert_eq!(reserve_keys(&mut reservations, &[1]), None);
-        reservations.start_term(SlotNumber(7), Position(4));
+        reservations.start_term(Instant(0), SlotNumber(7), Position(4));
         assert_eq!(reserve_keys(&mut reservations, &[1]), None);
-        reservations.start_term(SlotNumber(7), Position(5));
+        reservations.start_term(Instant(0), SlotNumber(7), Position(5));
         let (third_name, are_reserved) = reserve_keys(&mut reservations, &[1]).unwrap();
         assert_eq!(are_reserved, [true]);
         assert!([third_name, first_name, second_name].map(get_fold_order).is_sorted());
         reservations.record_landed(Instant(10), first_name);
-        reservations.confirm_objects(Instant(11));
+        reservations.confirm_objects(Instant(11), Some(Instant(0)));
         assert_eq!(poll_reply(&mut reservations), None);
     }
 }

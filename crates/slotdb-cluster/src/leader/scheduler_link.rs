@@ -88,8 +88,8 @@ impl SchedulerLink {
         self.commands.push(Command::FinishSearch { covered_until, has_damaged_object });
     }
 
-    pub fn finish_listing(&mut self, started_at: Instant) {
-        self.commands.push(Command::FinishListing { started_at });
+    pub fn finish_listing(&mut self, started_at: Instant, log_time: Timestamp) {
+        self.commands.push(Command::FinishListing { started_at, log_time });
     }
 
     /// The leader's first batch follows `state` and then the `inherited` batches.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use slotdb_format::store::{MAX_LISTED_INBOX_OBJECTS, StoreRequest, StoreResponse};
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, Timestamp};
 
 use crate::effects::Effects;
 use crate::operation::{FoldTag, LeaderTag, Operation};
@@ -21,8 +21,8 @@ pub(super) struct TakeoverListings {
     awaited_at: Option<Instant>,
     next_listing_at: Instant,
     in_flight_count: u32,
-    /// The inbox may have reserved objects, so only the search can release writes.
-    is_search_needed: bool,
+    /// The inbox may have reserved objects, so only the search can release writes, or all of them are released.
+    pub is_stopped: bool,
 }
 
 impl TakeoverListings {
@@ -30,16 +30,16 @@ impl TakeoverListings {
         self.awaited_at = Some(now);
     }
 
-    pub fn run_due_work(&mut self, now: Instant, effects: &mut Effects) {
+    pub fn run_due_work(&mut self, now: Instant, log_time: Timestamp, effects: &mut Effects) {
         if let Some(awaited_at) = self.awaited_at
-            && !self.is_search_needed
+            && !self.is_stopped
             && self.in_flight_count < MAX_LISTINGS_IN_FLIGHT
             && effects.poll_deadline(now, self.next_listing_at.max(awaited_at + Duration::from_micros(1)))
         {
             self.in_flight_count += 1;
             self.next_listing_at = now + effects.store_latency.list.get_typical() / MAX_LISTINGS_IN_FLIGHT;
             effects.wake_at(self.next_listing_at);
-            let operation = Operation::Lead(LeaderTag::Fold(FoldTag::List { started_at: now }));
+            let operation = Operation::Lead(LeaderTag::Fold(FoldTag::List { started_at: now, log_time }));
             effects.start_store_request(operation, StoreRequest::ListInbox);
         }
     }
@@ -49,7 +49,7 @@ impl TakeoverListings {
         self.in_flight_count = self.in_flight_count.saturating_sub(1);
         let StoreResponse::Listed(names) = response else { return false };
         if names.len() >= MAX_LISTED_INBOX_OBJECTS || names.iter().any(|name| name.is_reserved()) {
-            self.is_search_needed = true;
+            self.is_stopped = true;
             return false;
         }
         self.awaited_at.take_if(|awaited_at| *awaited_at < started_at);

@@ -15,6 +15,7 @@ use slotdb_format::ids::Position;
 use slotdb_format::log::{LogHead, ZonalBucketId};
 use slotdb_format::store::{ObjectName, ZONAL_BUCKET_DIRECTORY};
 use slotdb_format::stored::abort_list::AbortList;
+use slotdb_format::stored::direct_path::DirectPathRecord;
 use slotdb_history::{read_recorded_slot, retry_if_collected};
 use slotdb_lsm::table::{TableInfo, verify_table};
 use tokio::sync::Mutex;
@@ -207,6 +208,10 @@ async fn verify_inbox(client: &ObjectClient, report: &mut VerifyReport) -> Resul
     while let Some(result) = objects.next().await {
         report.record_result(result)?;
         report.inbox_object_count += 1;
+    }
+    let path = ObjectName::DirectPath.to_string();
+    if let Some(Err(source)) = client.get_object(&path).await?.map(|object| DirectPathRecord::decode(&object.bytes)) {
+        report.problems.push(StorageError::Damaged { path, source });
     }
     Ok(())
 }

@@ -14,6 +14,7 @@ use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind};
 use slotdb_format::ids::{CheckpointNumber, IntentId, Position, Sequence};
 use slotdb_format::log::{DatabaseSeal, Slot};
 use slotdb_format::store::ObjectName;
+use slotdb_format::stored::direct_path::DirectPathRecord;
 use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_format::time::Timestamp;
 use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database, scan_log, verify_database};
@@ -88,6 +89,14 @@ async fn a_backup_restores_to_every_position_that_it_covers() {
 }
 
 #[tokio::test]
+async fn verify_names_a_damaged_record_of_the_direct_path() {
+    let database = TestDatabase::create().await;
+    database.store.put(&"direct-path".into(), "damaged".into()).await.unwrap();
+    let problems = verify_database(&database.client).await.unwrap().problems;
+    assert!(matches!(&problems[..], [StorageError::Damaged { path, .. }] if path == "direct-path"), "{problems:?}");
+}
+
+#[tokio::test]
 async fn a_restore_of_the_end_has_the_inbox_and_shares_no_later_position() {
     let mut database = TestDatabase::create().await;
     database.run_rounds(2).await;
@@ -102,6 +111,8 @@ async fn a_restore_of_the_end_has_the_inbox_and_shares_no_later_position() {
             (source_position, database.history.last().unwrap().clone())
         );
         assert_eq!(read_inbox_object(&store).await, read_inbox_object(&database.store).await);
+        let record = store.get(&"direct-path".into()).await.unwrap().bytes().await.unwrap();
+        assert!(DirectPathRecord::decode(&record).unwrap().is_open);
         assert!((source_position.0 + (1 << 39)..1 << 53).contains(&summary.first_position.0), "{summary:?}");
         let sibling = restore_database(&source, &create_destination().1, None, &drop).await.unwrap();
         assert_ne!(sibling.first_position, summary.first_position);

@@ -4,6 +4,9 @@
 //! held only in a takeover, until the first search or a listing that started after its arrival.
 //! An insert from the inbox that must wait reserves its key, and later writes of that key wait for it.
 //!
+//! In a takeover, log time passes no time at which an insert that is not sequenced may have been acknowledged. So a
+//! read or a restore as of any later time has the insert.
+//!
 //! An insert in the inbox has its table's id, but a copy that was sent earlier has not. So the name of a dropped
 //! direct table is used again only after a later search has read every object, and so has folded the acknowledged inserts.
 
@@ -13,7 +16,7 @@ use std::time::Duration;
 use slotdb_format::collections::HashMap;
 use slotdb_format::model::{Check, Key, Mutation, MutationKind, Name, Operation, Submission, split_pinned_name};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, Timestamp};
 
 use super::queued::QueuedSubmission;
 use crate::Catalog;
@@ -33,6 +36,8 @@ pub(super) struct DirectOrder {
     last_search: FinishedSearch,
     /// What was received before this time follows every insert that an earlier leader had confirmed at its arrival.
     ordered_until: Instant,
+    /// Every confirmed insert of an earlier leader that is not sequenced was acknowledged at this log time or later.
+    max_time: Timestamp,
     held: VecDeque<Box<QueuedSubmission>>,
     /// Each reserved key with the later submissions that write it.
     reserved_keys: HashMap<(Name, Key), VecDeque<Box<QueuedSubmission>>>,
@@ -45,11 +50,20 @@ pub(super) enum WaitReason {
 }
 
 impl DirectOrder {
-    /// `catalog` is that at the start of the epoch. A leader confirms inserts only into committed tables.
-    pub fn record_start(&mut self, catalog: &Catalog) {
+    /// `catalog` and `log_time` are those at the start of the epoch. A leader confirms inserts only into committed tables.
+    pub fn record_start(&mut self, catalog: &Catalog, log_time: Timestamp) {
+        self.raise_max_time(log_time);
         if !catalog.has_direct_table() {
-            self.ordered_until = Instant::NEVER;
+            (self.ordered_until, self.max_time) = (Instant::NEVER, Timestamp::MAX);
         }
+    }
+
+    pub fn get_max_time(&self) -> Timestamp {
+        self.max_time
+    }
+
+    pub fn raise_max_time(&mut self, log_time: Timestamp) {
+        self.max_time = self.max_time.max(log_time);
     }
 
     /// Whether everything that was received at `received_at` would be admitted.

@@ -37,9 +37,10 @@ pub enum Command {
         has_damaged_object: bool,
     },
     /// A listing of the inbox had no reserved object. Before the first `FinishSearch`, submissions that were received
-    /// before `started_at` may use other tables.
+    /// before `started_at` may use other tables. `log_time` is the leader's at `started_at`.
     FinishListing {
         started_at: Instant,
+        log_time: Timestamp,
     },
     AdvanceState(StateView),
     /// While checkpoints or the followers are behind, the classes above the base class get less of the log.

@@ -534,7 +534,7 @@ fn listing_in_a_takeover_releases_only_earlier_writes_of_ordinary_tables() {
     scenario.now = Instant(2);
     scenario.submit(None, [(3, 0, insert_seat(2))]);
     scenario.finish_loads();
-    scenario.send_command(Command::FinishListing { started_at: Instant(2) });
+    scenario.send_command(Command::FinishListing { started_at: Instant(2), log_time: Timestamp::MAX });
     scenario.finish_loads();
     assert_eq!(scenario.close_batch(), [2]);
     assert_eq!(finish_search(&mut scenario, Instant::NEVER, false), [1, 3]);

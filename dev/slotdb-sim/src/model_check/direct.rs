@@ -37,6 +37,13 @@ pub enum DirectBug {
     SearchBesideFences,
     TrustListingBeforeArrival,
     TrustListingForDirectTable,
+    ProveBeforeOpening,
+    TrustEarlierOpening,
+    CloseBeforeSearch,
+    CloseBeforeCommit,
+    CloseWithoutProof,
+    CloseAnyVersion,
+    ReadRecordBesideFences,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -46,6 +53,8 @@ pub struct DirectBounds {
     pub leader_count: usize,
     /// The terms that the first leader may start. Each other leader may start one.
     pub first_leader_term_count: u32,
+    /// How many PUTs of `direct-path` each leader may send. With 0 the object is always open.
+    pub record_write_count: u32,
     pub bug: Option<DirectBug>,
 }
 
@@ -54,7 +63,8 @@ pub fn check_direct_model(bounds: &DirectBounds) -> Result<(usize, bool), Counte
     let mut leaders = vec![Leader::default(); bounds.leader_count];
     (leaders[0].has_claimed, leaders[0].search) = (true, Some(Vec::new()));
     let writes = vec![Write::default(); bounds.writes.len()];
-    let initial = System { bounds, leaders, writes, log: Vec::new(), live_index: 0 };
+    let is_record_open = bounds.record_write_count == 0;
+    let initial = System { bounds, leaders, writes, log: Vec::new(), live_index: 0, is_record_open, record_version: 0 };
     let mut has_inherited_insert = false;
     let state_count = search_states(initial, &(), |system| {
         let is_inherited =
@@ -79,6 +89,12 @@ struct Leader {
     has_term: bool,
     /// The keys of the term, in the order of their reservations.
     reserved_keys: Vec<u8>,
+    record_write_count: u32,
+    has_opened_record: bool,
+    /// The version that a PUT in flight would close.
+    closing_version: Option<u32>,
+    /// It has read a closed record, which releases every write of an ordinary table.
+    has_found_closed_record: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -108,6 +124,8 @@ struct System<'a> {
     log: Vec<usize>,
     /// The leader with the last valid claim.
     live_index: usize,
+    is_record_open: bool,
+    record_version: u32,
 }
 
 /// The fields are the index of a leader, of a write, or of both in this order.
@@ -128,6 +146,10 @@ enum Step {
     Fold(usize),
     StartTerm(usize),
     EndTerm(usize),
+    ReadRecord(usize),
+    OpenRecord(usize),
+    SendClosing(usize),
+    LandClosing(usize),
 }
 
 impl System<'_> {
@@ -153,6 +175,17 @@ impl System<'_> {
 
     fn is_recovered(&self, leader_index: usize) -> bool {
         self.leaders[leader_index].search.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    fn has_committed_objects(&self, leader_index: usize) -> bool {
+        let is_committed = |index: &usize| self.writes[*index].object == Object::Absent || self.log.contains(index);
+        self.leaders[leader_index].sequence.iter().all(is_committed)
+    }
+
+    fn has_open_record(&self, leader_index: usize) -> bool {
+        self.leaders[leader_index].has_opened_record
+            || self.bounds.record_write_count == 0
+            || (self.is_record_open && self.has_bug(DirectBug::TrustEarlierOpening))
     }
 
     fn list_inbox(&self) -> Vec<usize> {
@@ -188,11 +221,13 @@ impl System<'_> {
             Step::Prove(index) => self.writes[index].reservation.is_some_and(|(leader_index, ..)| {
                 (leader_index == self.live_index || self.has_bug(DirectBug::ConfirmWithoutProof))
                     && (self.writes[index].object > Object::Absent || self.has_bug(DirectBug::ProveBeforePut))
+                    && (self.has_open_record(leader_index) || self.has_bug(DirectBug::ProveBeforeOpening))
             }),
             Step::Acknowledge(index) => self.writes[index].reservation.is_some_and(|(leader_index, term_number, _)| {
                 let (leader, creator) =
                     (&self.leaders[leader_index], self.find_creator(&self.leaders[leader_index].sequence, index));
                 self.writes[index].is_proven
+                    && self.has_open_record(leader_index)
                     && self.writes[index].object > Object::Absent
                     && ((leader.has_term && leader.term_count == term_number)
                         || self.has_bug(DirectBug::ConfirmInLaterTerm))
@@ -204,7 +239,9 @@ impl System<'_> {
                 let leader = &self.leaders[leader_index];
                 self.writes[index].preceding.is_some()
                     && !leader.sequence.contains(&index)
-                    && (self.is_recovered(leader_index) || leader.released.contains(&index))
+                    && (self.is_recovered(leader_index)
+                        || leader.released.contains(&index)
+                        || (leader.has_found_closed_record && self.get_key(index).is_none()))
             }
             Step::Commit => self.leaders[self.live_index].sequence.len() > self.log.len(),
             Step::Claim(leader_index) => {
@@ -227,18 +264,40 @@ impl System<'_> {
             }
             Step::StartTerm(leader_index) => {
                 let leader = &self.leaders[leader_index];
-                let is_committed =
-                    |index: &usize| self.writes[*index].object == Object::Absent || self.log.contains(index);
                 self.is_recovered(leader_index)
                     && leader.claim_start.0 == leader_index
                     && !leader.has_term
                     && leader.term_count < self.get_max_term_count(leader_index)
-                    && (leader.sequence.iter().all(is_committed) || self.has_bug(DirectBug::StartTermBeforeCommit))
+                    && (self.has_committed_objects(leader_index) || self.has_bug(DirectBug::StartTermBeforeCommit))
             }
             Step::EndTerm(leader_index) => {
                 let leader = &self.leaders[leader_index];
                 leader.has_term && leader.term_count < self.get_max_term_count(leader_index)
             }
+            Step::ReadRecord(leader_index) => {
+                let leader = &self.leaders[leader_index];
+                let is_fenced = leader.claim_start.0 == leader_index;
+                !self.is_record_open
+                    && !self.is_recovered(leader_index)
+                    && (is_fenced || (leader.has_claimed && self.has_bug(DirectBug::ReadRecordBesideFences)))
+            }
+            Step::OpenRecord(leader_index) => {
+                let leader = &self.leaders[leader_index];
+                leader.record_write_count < self.bounds.record_write_count
+                    && !leader.reserved_keys.is_empty()
+                    && !leader.has_opened_record
+            }
+            Step::SendClosing(leader_index) => {
+                let leader = &self.leaders[leader_index];
+                leader.record_write_count < self.bounds.record_write_count
+                    && self.is_record_open
+                    && leader.closing_version.is_none()
+                    && leader.has_claimed
+                    && (leader_index == self.live_index || self.has_bug(DirectBug::CloseWithoutProof))
+                    && (self.is_recovered(leader_index) || self.has_bug(DirectBug::CloseBeforeSearch))
+                    && (self.has_committed_objects(leader_index) || self.has_bug(DirectBug::CloseBeforeCommit))
+            }
+            Step::LandClosing(leader_index) => self.leaders[leader_index].closing_version.is_some(),
         }
     }
 
@@ -286,7 +345,8 @@ impl Model for System<'_> {
         for leader_index in 0..self.leaders.len() {
             let leader_steps =
                 [Step::Claim, Step::Fence, Step::List, Step::Search, Step::Fold, Step::StartTerm, Step::EndTerm];
-            steps.extend(leader_steps.map(|step| step(leader_index)));
+            let record_steps = [Step::ReadRecord, Step::OpenRecord, Step::SendClosing, Step::LandClosing];
+            steps.extend(leader_steps.into_iter().chain(record_steps).map(|step| step(leader_index)));
         }
         steps.retain(|step| self.is_enabled(*step));
         steps
@@ -348,6 +408,28 @@ impl Model for System<'_> {
             }
             Step::EndTerm(leader_index) => {
                 (self.leaders[leader_index].has_term, self.leaders[leader_index].reserved_keys) = (false, Vec::new())
+            }
+            Step::ReadRecord(leader_index) => self.leaders[leader_index].has_found_closed_record = true,
+            Step::OpenRecord(leader_index) => {
+                let leader = &mut self.leaders[leader_index];
+                (leader.has_opened_record, leader.record_write_count) = (true, leader.record_write_count + 1);
+                (self.is_record_open, self.record_version) = (true, self.record_version + 1);
+            }
+            Step::SendClosing(leader_index) => {
+                let leader = &mut self.leaders[leader_index];
+                (leader.has_opened_record, leader.record_write_count) = (false, leader.record_write_count + 1);
+                leader.closing_version = Some(self.record_version);
+                // A confirmation needs a proof from after the next opening.
+                for write in &mut self.writes {
+                    write.is_proven &= write.reservation.is_some_and(|(index, ..)| index != leader_index);
+                }
+            }
+            Step::LandClosing(leader_index) => {
+                if self.leaders[leader_index].closing_version.take() == Some(self.record_version)
+                    || self.has_bug(DirectBug::CloseAnyVersion)
+                {
+                    (self.is_record_open, self.record_version) = (false, self.record_version + 1);
+                }
             }
         }
         self.check_acknowledged_inserts()

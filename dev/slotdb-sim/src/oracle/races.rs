@@ -1,7 +1,9 @@
 //! An acknowledged direct insert creates its row, and precedes every write that starts after its acknowledgement.
+//! Its log time is not after the acknowledgement, so every later time selects it.
 
 use slotdb_format::ids::IntentId;
 use slotdb_format::model::Outcome;
+use slotdb_format::time::{Instant, Timestamp};
 
 use super::{CheckResult, Oracle, require};
 
@@ -20,6 +22,12 @@ impl Oracle {
         self.intents[&intent_id].entry.as_ref().is_some_and(|(_, verdict)| verdict.outcome == Outcome::Committed)
     }
 
+    /// The log time of the intent's entry, and when the intent was first acknowledged as stored.
+    pub fn get_times(&self, intent_id: IntentId) -> (Option<Timestamp>, Option<Instant>) {
+        let record = &self.intents[&intent_id];
+        (record.entry.as_ref().map(|(position, _)| self.evaluator.tables.get_time(*position)), record.stored_at)
+    }
+
     /// Call it when the intent is acknowledged as stored, and when it is logged.
     pub(super) fn check_race(&mut self, intent_id: IntentId) -> CheckResult {
         let record = &self.intents[&intent_id];
@@ -32,7 +40,15 @@ impl Oracle {
             DirectInsertRace,
             "{record:?} was acknowledged, and did not create its row"
         );
-        self.unfolded_ids.remove(&intent_id);
+        if let Some(stored_at) = record.stored_at.filter(|_| self.unfolded_ids.remove(&intent_id))
+            && let Some(&time) = self.evaluator.tables.times.last()
+        {
+            require!(
+                !self.time_model.is_ahead(stored_at, time),
+                DirectInsertRace,
+                "{record:?} has the log time {time:?}, which is after its acknowledgement"
+            );
+        }
         Ok(())
     }
 

@@ -90,8 +90,13 @@ impl TimeModel {
             self.origin_offset_ms = possible_ms.min_by_key(|origin_ms| origin_ms.abs_diff(offset_ms)).or(Some(0));
         }
         let lead_ms = -self.get_lag_ms(now, time);
-        require!(lead_ms <= self.get_max_error_ms(), Expiry, "log time is {lead_ms} ms ahead of true time");
+        require!(!self.is_ahead(now, time), Expiry, "log time is {lead_ms} ms ahead of true time");
         Ok(())
+    }
+
+    /// Whether no leader's clock may have shown `time` by `instant`.
+    pub(super) fn is_ahead(&self, instant: Instant, time: Timestamp) -> bool {
+        -self.get_lag_ms(instant, time) > self.get_max_error_ms()
     }
 
     /// `time` is that of a batch that was started at `started_at` or later.

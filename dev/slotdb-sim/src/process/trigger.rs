@@ -46,7 +46,7 @@ impl CommandKind {
         Self::Delete,
     ];
 
-    /// `None` for a write of the lease or of `resume-slot`.
+    /// `None` for a write of a small object other than the floor, such as the lease.
     pub fn classify_command(command: &Command) -> Option<Self> {
         let is_floor = |path: &str| path == ObjectName::Floor.to_string();
         let is_zonal = command.get_zonal_bucket_id().is_some();

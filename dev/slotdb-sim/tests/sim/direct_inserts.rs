@@ -26,7 +26,7 @@ const PARTITION: NodeFault =
     NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
 
 /// Returns the indexes of the leader and of a follower.
-fn start_cluster(seed: u64) -> CheckResult<(Simulation, usize, usize)> {
+pub fn start_cluster(seed: u64) -> CheckResult<(Simulation, usize, usize)> {
     let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3));
     simulation.run_scripts(0..3, |_| create_schema())?;
     simulation.run_for(SECOND + Duration::from_millis(seed * 10))?;
@@ -38,7 +38,7 @@ pub fn start_request(simulation: &mut Simulation, node_index: usize, request: Re
     simulation.add_client(ClientSettings::new_pinned(node_index), Workload::new_scripted(vec![request]));
 }
 
-fn kill_node(simulation: &mut Simulation, node_index: usize, downtime: Duration) {
+pub fn kill_node(simulation: &mut Simulation, node_index: usize, downtime: Duration) {
     simulation.inject_fault(Fault::Node(Target::Node(node_index), NodeFault::Kill { downtime, closes_sockets: true }));
 }
 
@@ -87,12 +87,16 @@ fn create_later_write(seed: u64) -> Request {
 /// only the inbox has the inserts. The leader's node restarts, and its first request is a later write.
 fn run_write_after_a_restart(seed: u64) -> CheckResult {
     let (mut simulation, leader_index, follower_index) = start_cluster(seed)?;
+    // The leader confirms nothing until one of its PUTs has opened the direct path.
+    simulation.run_scripts([follower_index], |_| vec![create_order(0, 0, Route::Direct)])?;
+    simulation.run_for(SECOND / 4)?;
+    let insert_count = simulation.get_statistics().direct_insert_count;
     simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::LosePuts));
     for node_index in [follower_index, 3 - leader_index - follower_index] {
         start_request(&mut simulation, node_index, create_order(1, 2 + node_index as i32, Route::Direct));
         simulation.run_for(Duration::from_millis(if node_index == follower_index { seed } else { 0 }))?;
     }
-    run_until(&mut simulation, |simulation| simulation.get_statistics().direct_insert_count > 0)?;
+    run_until(&mut simulation, |simulation| simulation.get_statistics().direct_insert_count > insert_count)?;
     for node_index in 0..3 {
         kill_node(&mut simulation, node_index, if node_index == leader_index { SECOND } else { 30 * SECOND });
     }

@@ -6,6 +6,7 @@ mod damage;
 mod decoders;
 mod direct_inserts;
 mod direct_model;
+mod direct_takeover;
 mod drops;
 mod failover;
 mod goal_model;

@@ -15,13 +15,14 @@ use crate::planted_bugs::assert_caught;
 use crate::zonal::create_policy;
 
 /// Every request that a node sends. Tables are written with one PUT, so there is no multipart upload.
-const REQUEST_KINDS: [&str; 29] = [
+const REQUEST_KINDS: [&str; 31] = [
     "PUT log",
     "PUT fence",
     "PUT claim",
     "PUT floor",
     "PUT lease",
     "PUT resume-slot",
+    "PUT direct-path",
     "PUT inbox",
     "PUT aborts",
     "PUT tables",
@@ -30,6 +31,7 @@ const REQUEST_KINDS: [&str; 29] = [
     "GET log",
     "GET floor",
     "GET lease",
+    "GET direct-path",
     "GET inbox",
     "GET aborts",
     "GET tables",

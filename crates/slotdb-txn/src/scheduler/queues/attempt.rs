@@ -91,7 +91,8 @@ impl Queues {
     ) -> Option<Box<QueuedSubmission>> {
         // An expired row is absent to reads, but a purge erases only what an earlier entry has removed.
         if matches!(queued.submission.intent.operation, Operation::Purge { position: None })
-            && !sequencer.has_reclaimed_rows(*queued.purge_time.get_or_insert(self.time.max(sequencer.get_last_time())))
+            && !sequencer
+                .has_reclaimed_rows(*queued.purge_time.get_or_insert(self.get_time().max(sequencer.get_last_time())))
         {
             if self.add_to_backlog(&mut queued) {
                 self.held_purges.push_back(queued);
@@ -229,7 +230,7 @@ impl Queues {
         sequencer.release_committed(self.get_oldest_used_position());
         self.evaluating_at = Some(sequencer.get_released_position());
         let ((copy, copy_cost), time, clock) =
-            (self.clock.measure_cost(|| sequencer.create_copy()), self.time, self.clock.clone());
+            (self.clock.measure_cost(|| sequencer.create_copy()), self.get_time(), self.clock.clone());
         self.outputs.push_back(SchedulerOutput::Compute(Job::new(move || {
             let (result, cost) = clock.measure_cost(|| copy.fill_memo(&queued.submission, &queued.loaded, time));
             JobResult::Completion(Completion(Completed::Evaluated { queued, result, cost }))

@@ -27,7 +27,9 @@ impl Queues {
     #[inline]
     pub(super) fn get_next_batch_time(&self, sequencer: &Sequencer) -> Timestamp {
         let assumed_time = self.arrivals.iter_assumed_times().flatten().next_back();
-        assumed_time.filter(|time| *time > sequencer.get_last_time() && self.is_recent(*time)).unwrap_or(self.time)
+        assumed_time
+            .filter(|time| *time > sequencer.get_last_time() && self.is_recent(*time))
+            .unwrap_or(self.get_time())
     }
 
     /// Whether a slot waits for the open batch, and that has an entry.
@@ -38,7 +40,7 @@ impl Queues {
     pub(super) fn is_batch_due(&self, sequencer: &Sequencer) -> bool {
         let time = sequencer.get_last_time();
         let needs_stage =
-            || time < self.time && self.arrivals.iter_assumed_times().any(|assumed| assumed == Some(time));
+            || time < self.get_time() && self.arrivals.iter_assumed_times().any(|assumed| assumed == Some(time));
         self.is_batch_awaited(sequencer) && !(needs_stage() && self.has_batch_capacity(sequencer))
     }
 
@@ -48,11 +50,11 @@ impl Queues {
     }
 
     pub(super) fn has_batch_capacity(&self, sequencer: &Sequencer) -> bool {
-        sequencer.get_open_bytes() < MAX_BATCH_BYTES && self.is_recent(sequencer.get_batch_time(self.time))
+        sequencer.get_open_bytes() < MAX_BATCH_BYTES && self.is_recent(sequencer.get_batch_time(self.get_time()))
     }
 
     fn is_recent(&self, batch_time: Timestamp) -> bool {
-        Duration::from_millis(self.time.0.saturating_sub(batch_time.0)) <= self.limits.max_batch_age
+        Duration::from_millis(self.get_time().0.saturating_sub(batch_time.0)) <= self.limits.max_batch_age
     }
 
     pub(super) fn close_batch(&mut self, now: Instant, sequencer: &mut Sequencer) {

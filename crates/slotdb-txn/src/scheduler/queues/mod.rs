@@ -55,7 +55,7 @@ pub(super) struct Queues {
     is_batch_requested: bool,
     /// Since when the requested batch has waited for its stages.
     batch_awaited_at: Option<Instant>,
-    time: Timestamp,
+    leader_time: Timestamp,
     limits: SchedulerLimits,
     pub clock: CostClock,
     pub counters: SchedulerCounters,
@@ -82,7 +82,7 @@ impl Queues {
             progress: ProgressTracker::default(),
             is_batch_requested: false,
             batch_awaited_at: None,
-            time: Timestamp(0),
+            leader_time: Timestamp(0),
             limits,
             clock: CostClock::new(|| Duration::ZERO),
             counters: SchedulerCounters::default(),
@@ -95,7 +95,7 @@ impl Queues {
         match (command, sequencer) {
             (Command::Start { sequencer: mut started, inherited }, sequencer) => {
                 inherited.iter().for_each(|batch| started.inherit_batch(batch));
-                self.direct_order.record_start(started.get_catalog());
+                self.direct_order.record_start(started.get_catalog(), started.get_last_time());
                 *sequencer = Some(started);
             }
             (Command::Submit { submissions, inbox_name, received_at }, _) => {
@@ -103,30 +103,41 @@ impl Queues {
                 self.arrivals.push(Arrival::Forwarded { submissions, inbox_name, received_at });
             }
             (Command::Fold(objects), _) => {
-                objects.iter().for_each(|(name, submissions)| self.progress.add_object(*name, submissions.len()));
+                for (name, submissions) in &objects {
+                    self.progress.add_object(*name, submissions.len());
+                    // A takeover folds each object only after the reserved ones that precede it are sequenced.
+                    self.direct_order.raise_max_time(name.get_reservation_time().unwrap_or(Timestamp::MAX));
+                }
                 self.arrivals.push(Arrival::Found(objects));
             }
             (Command::FinishSearch { covered_until, has_damaged_object }, _) => {
+                self.direct_order.raise_max_time(Timestamp::MAX);
                 self.arrivals.push(Arrival::SearchFinished(FinishedSearch { covered_until, has_damaged_object }))
             }
-            (Command::FinishListing { started_at }, _) => {
+            (Command::FinishListing { started_at, log_time }, _) => {
+                self.direct_order.raise_max_time(log_time);
                 self.released.append(&mut self.direct_order.finish_listing(started_at))
             }
             (Command::SetCongested(is_congested), _) => self.log_share.is_congested = is_congested,
             (Command::AdvanceTime { time, awaited_time }, sequencer) => {
-                self.time = time;
-                sequencer.iter_mut().for_each(|sequencer| sequencer.advance_time(awaited_time, time));
+                self.leader_time = time;
+                sequencer.iter_mut().for_each(|sequencer| sequencer.advance_time(awaited_time, self.get_time()));
             }
             (Command::AdvanceState(state), Some(sequencer)) => {
                 self.log_share.record_commit(now, state.get_position());
                 sequencer.advance_state(state, self.get_oldest_used_position());
             }
             (Command::AppendTick, Some(sequencer)) if sequencer.get_open_bytes() == 0 => {
-                sequencer.append_tick(self.time)
+                sequencer.append_tick(self.get_time())
             }
             (Command::CloseBatch, _) => self.is_batch_requested = true,
             (Command::AdvanceState(_) | Command::AppendTick, _) => {}
         }
+    }
+
+    /// The log time of the next batch.
+    fn get_time(&self) -> Timestamp {
+        self.leader_time.min(self.direct_order.get_max_time())
     }
 
     /// The overlay must keep every write after this position.
