@@ -14,9 +14,7 @@ from its start, and `--incremental` then asks for a new prefix.
 
 **Rejected.** Emptying a table by `If-Match`: S3's ETag is a hash of the contents, so it also matches the table of another copy.
 
-**Still open.** `backup --incremental` deletes folded inbox objects under the source's names. By the code, a late one of those DELETEs can remove
-an inbox object of an older copy that is written into the same prefix. Keeping them would make each restore fold every insert that the backup
-ever saw, including those of retired writers.
+**Elsewhere.** `backup --incremental` [had the same mistake](late-delete-of-killed-increment.md) with inbox objects.
 
 **Test.** `a_cut_over_leaves_unused_tables_to_the_collection_of_the_new_database`, `a_backup_during_which_the_source_was_purged_is_not_extended`.
 

@@ -6,9 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use slotdb_format::ids::NodeId;
 use slotdb_format::store::{InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, StoreRequest, StoreResponse};
-use slotdb_format::stored::inbox::decode_inbox_object;
+use slotdb_format::stored::inbox::{FoldOrder, decode_inbox_object, get_fold_order};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::SubmissionGroup;
 use slotdb_log::{Backoff, LogError};
@@ -31,27 +30,6 @@ pub(super) enum SearchError {
 pub(super) struct FoundObject {
     pub name: InboxName,
     pub submissions: SubmissionGroup,
-}
-
-/// Reserved objects come first, in the order of their names. Each other object follows those that its node had listed
-/// before writing it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum FoldOrder {
-    Reserved(InboxName),
-    Unreserved(u64, NodeId),
-}
-
-pub(super) fn get_fold_order(name: InboxName) -> FoldOrder {
-    if name.is_reserved() { FoldOrder::Reserved(name) } else { FoldOrder::Unreserved(name.number, name.node_id) }
-}
-
-impl FoldOrder {
-    fn get_name(self) -> InboxName {
-        match self {
-            Self::Reserved(name) => name,
-            Self::Unreserved(number, node_id) => InboxName { node_id, number },
-        }
-    }
 }
 
 #[derive(Default)]
@@ -176,6 +154,7 @@ impl InboxSearch {
 
 #[cfg(test)]
 mod tests {
+    use slotdb_format::ids::NodeId;
     use slotdb_format::store::StoredObject;
 
     use super::*;

@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{EpochId, NodeId, SlotNumber};
+use crate::ids::{DatabaseId, EpochId, NodeId, SlotNumber};
 use crate::log::ZonalBucketId;
 use crate::time::Timestamp;
 
@@ -17,6 +17,8 @@ pub const INBOX_DIRECTORY: &str = "inbox";
 /// One listing returns at most this many inbox objects. The rest appear once these are deleted.
 pub const MAX_LISTED_INBOX_OBJECTS: usize = 100_000;
 const RESERVED_NUMBERS_PER_MS: u64 = 1000;
+/// A reserved name stays one through 2^23 successive copies.
+const MAX_COPY_OFFSET: u128 = 1 << 56;
 
 /// The unique name of an inbox object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,6 +47,12 @@ impl InboxName {
     /// Claim slots are below 2^48, and a random node id has this prefix with a probability of 2^-48.
     pub fn is_reserved(self) -> bool {
         self.node_id.0 >> 80 == 0xffff
+    }
+
+    /// The object's name in the copy whose database has the id `copy_id`. It keeps the fold order and the reservation
+    /// time, and precedes `self`, which a backup of an earlier release may hold too.
+    pub fn to_copied_name(self, copy_id: DatabaseId) -> Self {
+        Self { node_id: NodeId(self.node_id.0.wrapping_sub(1 + copy_id.0 % MAX_COPY_OFFSET)), ..self }
     }
 
     /// Parses the last segment of an inbox object's path.
@@ -185,4 +193,21 @@ pub enum CheckpointTask {
     Write,
     /// Deletes the garbage of a checkpoint that the node has written.
     Collect,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copied_names_keep_their_order_and_reservation_time() {
+        let names = [(1 << 40, 2, 9000), (1 << 40, 1, 5000), (1 << 40, 1, 6000), (0, 1, 1000)].map(
+            |(claim_slot, term_number, number)| InboxName::new_reserved(SlotNumber(claim_slot), term_number, number),
+        );
+        for copy_id in [0, u128::MAX].map(DatabaseId) {
+            let copied_names = names.map(|name| name.to_copied_name(copy_id));
+            assert!(copied_names.is_sorted() && copied_names.iter().zip(names).all(|(copied, name)| *copied < name));
+            assert_eq!(copied_names.map(InboxName::get_reservation_time), names.map(InboxName::get_reservation_time));
+        }
+    }
 }

@@ -14,6 +14,7 @@ use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{IntentId, Position, SlotNumber};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{InboxName, ObjectName, StoreRequest, StoreResponse};
+use slotdb_format::stored::inbox::{FoldOrder, get_fold_order};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::SubmissionGroup;
 use slotdb_log::LogWriter;
@@ -24,7 +25,7 @@ use super::takeover_listings::TakeoverListings;
 use crate::effects::Effects;
 use crate::inbox::MAX_SEARCH_AGE;
 use crate::inbox::deletion::InboxDeletes;
-use crate::inbox_search::{FoldOrder, FoundObject, InboxSearch, SearchError, get_fold_order};
+use crate::inbox_search::{FoundObject, InboxSearch, SearchError};
 use crate::operation::{FoldTag, LeaderTag, Operation};
 
 /// Finds the objects of nodes that died or cannot reach the leader, within a second in all.

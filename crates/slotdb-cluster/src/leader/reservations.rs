@@ -182,9 +182,9 @@ impl Reservations {
 #[cfg(test)]
 mod tests {
     use slotdb_format::ids::{Sequence, WriterId};
+    use slotdb_format::stored::inbox::get_fold_order;
 
     use super::*;
-    use crate::inbox_search::get_fold_order;
 
     const INTENT_ID: IntentId = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
 

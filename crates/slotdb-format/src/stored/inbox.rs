@@ -4,8 +4,31 @@
 //! Both may only gain variants, and the tests here spell out the existing ones.
 
 use crate::codec::{DecodeError, ObjectKind, decode_object, get_format_version};
+use crate::ids::NodeId;
 use crate::model::Submission;
+use crate::store::InboxName;
 use crate::wire::{EncodedSubmission, SubmissionGroup};
+
+/// Reserved objects come first, in the order of their names. Each other object follows those that its node had listed
+/// before writing it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FoldOrder {
+    Reserved(InboxName),
+    Unreserved(u64, NodeId),
+}
+
+pub fn get_fold_order(name: InboxName) -> FoldOrder {
+    if name.is_reserved() { FoldOrder::Reserved(name) } else { FoldOrder::Unreserved(name.number, name.node_id) }
+}
+
+impl FoldOrder {
+    pub fn get_name(self) -> InboxName {
+        match self {
+            Self::Reserved(name) => name,
+            Self::Unreserved(number, node_id) => InboxName { node_id, number },
+        }
+    }
+}
 
 /// Omits the aborts of a format 1 object. Its writer took later formats for empty objects, so it may have missed
 /// an acknowledged insert. No abort is acknowledged before it is logged, so none is lost.

@@ -61,6 +61,8 @@ pub(super) struct DatabaseCopy<'a> {
     floor_condition: PutCondition,
     /// The source's object `database` at the start of the run.
     source_id: Option<Bytes>,
+    /// The id of the destination's database.
+    copy_id: DatabaseId,
     verified_tables: tokio::sync::Mutex<HashSet<TableName>>,
     copied_paths: Mutex<HashSet<String>>,
     copied_bytes: Mutex<u64>,
@@ -97,7 +99,14 @@ impl<'a> DatabaseCopy<'a> {
         if destination.get_object(DATABASE_PATH).await?.is_some() {
             return Err(refuse(DATABASE_PATH));
         }
-        Self::resume(source, destination, PutCondition::IfMatch(marker.version), on_progress).await
+        Self::resume(
+            source,
+            destination,
+            PutCondition::IfMatch(marker.version),
+            DatabaseId(rand::random()),
+            on_progress,
+        )
+        .await
     }
 
     /// As [`Self::start`], for a `destination` that holds a finished copy whose floor satisfies `floor_condition`.
@@ -105,6 +114,7 @@ impl<'a> DatabaseCopy<'a> {
         source: &'a ObjectClient,
         destination: &'a ObjectClient,
         floor_condition: PutCondition,
+        copy_id: DatabaseId,
         on_progress: &'a (dyn Fn(u64) + Sync),
     ) -> Result<Self, StorageError> {
         let source_id = read_id(source).await?;
@@ -114,6 +124,7 @@ impl<'a> DatabaseCopy<'a> {
             destination,
             floor_condition,
             source_id,
+            copy_id,
             verified_tables,
             copied_paths,
             copied_bytes,
@@ -158,9 +169,12 @@ impl<'a> DatabaseCopy<'a> {
         Ok(())
     }
 
-    /// Reserves the names of `objects`, which then count as copied.
-    pub async fn reserve_inbox(&self, objects: Vec<InboxObject>) -> Result<Vec<Reservation>, StorageError> {
-        objects.iter().for_each(|object| self.record_object(object.path.clone(), object.bytes.len() as u64));
+    /// Reserves the copy's names for the source's `objects`, which then count as copied.
+    pub async fn reserve_inbox(&self, mut objects: Vec<InboxObject>) -> Result<Vec<Reservation>, StorageError> {
+        for object in &mut objects {
+            object.name = object.name.to_copied_name(self.copy_id);
+            self.record_object(ObjectName::Inbox(object.name).to_string(), object.bytes.len() as u64);
+        }
         reserve_names(self.destination, objects).await
     }
 
@@ -200,7 +214,7 @@ impl<'a> DatabaseCopy<'a> {
         self.verify_record(&record).await?;
         create_object(self.destination, &ObjectName::Lease.to_string(), self.create_lease().await?).await?;
         read_recorded_slot(self.destination, ObjectName::Lease).await?;
-        let database_id = encode_object(ObjectKind::Database, &DatabaseId(rand::random()));
+        let database_id = encode_object(ObjectKind::Database, &self.copy_id);
         create_object(self.destination, DATABASE_PATH, database_id).await?;
         let number = record.number + rand::random_range(1..=MAX_NUMBER_GAP);
         self.publish_checkpoint(CheckpointRecord { number, ..record }).await

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use slotdb_checkpoint::{CheckpointBucket, INCOMPLETE_COPY, StorageError, read_floor, read_newest, require_floor};
-use slotdb_format::ids::{NodeId, SlotNumber};
+use slotdb_format::codec::{ObjectKind, decode_object};
+use slotdb_format::ids::{DatabaseId, NodeId, SlotNumber};
 use slotdb_format::log::LogCursor;
 use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
 use slotdb_format::stored::lease::Lease;
@@ -92,6 +93,12 @@ pub(super) async fn require_finished_copy(client: &ObjectClient) -> Result<(), S
         (floor, _) if floor.checkpoint_number == INCOMPLETE_COPY => Err(StorageError::IncompleteCopy),
         _ => client.get_object(DATABASE_PATH).await?.map(drop).ok_or(StorageError::IncompleteCopy),
     }
+}
+
+pub(super) async fn read_copy_id(client: &ObjectClient) -> Result<DatabaseId, StorageError> {
+    let object = client.get_object(DATABASE_PATH).await?.ok_or(StorageError::IncompleteCopy)?;
+    decode_object(ObjectKind::Database, &object.bytes)
+        .map_err(|source| StorageError::Damaged { path: DATABASE_PATH.to_owned(), source })
 }
 
 /// Creates the object unless it exists, and returns what the store holds afterwards.

@@ -3,14 +3,18 @@
 //! A database applies whatever its inbox holds, so a copy's PUT must not land in a later database of the same prefix.
 //! A copy therefore *reserves* each name with an object that has no submission, checks that it still owns the
 //! destination, and then replaces that object by `If-Match`. The deletion of the prefix makes a late PUT fail.
+//!
+//! A DELETE has no condition. So each copy gives the objects names of its own, which no late DELETE of another has.
+
+use std::future::ready;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use slotdb_checkpoint::{CheckpointBucket, StorageError};
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::model::Submission;
-use slotdb_format::store::{INBOX_DIRECTORY, InboxName, PutCondition, StoredObject};
-use slotdb_format::stored::inbox::decode_inbox_object;
+use slotdb_format::store::{INBOX_DIRECTORY, InboxName, ObjectName, PutCondition, StoredObject};
+use slotdb_format::stored::inbox::{decode_inbox_object, get_fold_order};
 
 use super::destination::create_object;
 use crate::ObjectClient;
@@ -18,7 +22,7 @@ use crate::ObjectClient;
 pub(super) const CONCURRENT_INBOX_COPIES: usize = 64;
 
 pub(super) struct InboxObject {
-    pub path: String,
+    pub name: InboxName,
     pub bytes: Bytes,
 }
 
@@ -28,29 +32,30 @@ pub(super) struct Reservation {
     current: StoredObject,
 }
 
-/// The paths of the inbox objects, in the order in which a leader folds them.
-pub(super) async fn list_inbox(client: &ObjectClient) -> Result<Vec<String>, StorageError> {
+/// The names of the inbox objects, in the order in which a leader folds them.
+pub(super) async fn list_inbox(client: &ObjectClient) -> Result<Vec<InboxName>, StorageError> {
     let parse_name = |path: &str| InboxName::parse(path.strip_prefix(INBOX_DIRECTORY)?.strip_prefix('/')?);
-    let mut paths: Vec<_> =
-        client.list_objects(INBOX_DIRECTORY, None).map_ok(|object| object.path).try_collect().await?;
-    paths.sort_by_cached_key(|path| parse_name(path).map(|name| (name.number, name.node_id)));
-    Ok(paths)
+    let objects = client.list_objects(INBOX_DIRECTORY, None);
+    let mut names: Vec<_> = objects.try_filter_map(|object| ready(Ok(parse_name(&object.path)))).try_collect().await?;
+    names.sort_by_key(|name| get_fold_order(*name));
+    Ok(names)
 }
 
-/// Reads and checks the objects of `paths` that still exist. A copy does so before it reads the log: an inbox object
+/// Reads and checks the objects of `names` that still exist. A copy does so before it reads the log: an inbox object
 /// that disappears has been committed, so the log then has it.
 pub(super) fn read_inbox(
     client: &ObjectClient,
-    paths: Vec<String>,
+    names: Vec<InboxName>,
 ) -> impl Stream<Item = Result<InboxObject, StorageError>> {
-    let read_object = async |path: String| {
+    let read_object = async |name: InboxName| {
+        let path = ObjectName::Inbox(name).to_string();
         let Some(StoredObject { bytes, .. }) = client.get_object(&path).await? else { return Ok(None) };
         match decode_inbox_object(&bytes) {
-            Ok(_) => Ok(Some(InboxObject { path, bytes })),
+            Ok(_) => Ok(Some(InboxObject { name, bytes })),
             Err(source) => Err(StorageError::Damaged { path, source }),
         }
     };
-    stream::iter(paths).map(read_object).buffered(CONCURRENT_INBOX_COPIES).filter_map(async |result| result.transpose())
+    stream::iter(names).map(read_object).buffered(CONCURRENT_INBOX_COPIES).filter_map(async |result| result.transpose())
 }
 
 /// Returns the reservations in the order of `objects`.
@@ -60,7 +65,8 @@ pub(super) async fn reserve_names(
 ) -> Result<Vec<Reservation>, StorageError> {
     let reserve_name = async |object: InboxObject| {
         let placeholder = encode_object(ObjectKind::Inbox, &Vec::<Submission>::new());
-        Ok(Reservation { current: create_object(destination, &object.path, placeholder).await?, object })
+        let path = ObjectName::Inbox(object.name).to_string();
+        Ok(Reservation { current: create_object(destination, &path, placeholder).await?, object })
     };
     stream::iter(objects).map(reserve_name).buffered(CONCURRENT_INBOX_COPIES).try_collect().await
 }
@@ -68,7 +74,8 @@ pub(super) async fn reserve_names(
 impl Reservation {
     /// Writes the object and reads it back. The caller has owned `destination` at some time after the reservation.
     pub async fn write_object(self, destination: &ObjectClient) -> Result<(), StorageError> {
-        let Self { object: InboxObject { path, bytes }, current } = self;
+        let Self { object: InboxObject { name, bytes }, current } = self;
+        let path = ObjectName::Inbox(name).to_string();
         if current.bytes == bytes {
             return Ok(());
         }

@@ -20,7 +20,7 @@ use slotdb_lsm::table::{TableInfo, TableName};
 
 use super::backup::copy_log;
 use super::copy::{CopySummary, DatabaseCopy};
-use super::destination::{is_backup, require_finished_copy};
+use super::destination::{is_backup, read_copy_id, require_finished_copy};
 use super::inbox::{InboxObject, list_inbox, read_inbox};
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
@@ -44,14 +44,16 @@ pub async fn extend_backup(
     let previous_end = previous.history.archive.get_end().unwrap_or(previous.cursor.head);
     retry_if_collected(source, |newest| check_source(source, newest, previous, previous_end)).await?;
 
-    let copy = &DatabaseCopy::resume(source, destination, floor_condition, on_progress).await?;
+    let copy_id = read_copy_id(destination).await?;
+    let copy = &DatabaseCopy::resume(source, destination, floor_condition, copy_id, on_progress).await?;
     let old_tables = &RetainedTables::default().list_tables(destination, previous).await?;
     old_tables.keys().for_each(|name| copy.record_object(name.to_string(), 0));
     // An object that has left the source's inbox since this listing is in the log that this run copies.
-    let mut obsolete_paths = list_inbox(destination).await?;
+    let old_names = list_inbox(destination).await?;
     let inbox: Vec<InboxObject> = read_inbox(source, list_inbox(source).await?).try_collect().await?;
-    let inbox_paths: HashSet<&String> = inbox.iter().map(|object| &object.path).collect();
-    obsolete_paths.retain(|path| !inbox_paths.contains(path));
+    let new_names: HashSet<_> = inbox.iter().map(|object| object.name.to_copied_name(copy_id)).collect();
+    let obsolete_names = old_names.into_iter().filter(|name| !new_names.contains(name));
+    let mut obsolete_paths: Vec<_> = obsolete_names.map(|name| ObjectName::Inbox(name).to_string()).collect();
 
     let (mut record, replaced_names, unconfirmed_after) =
         retry_with_older_checkpoints(source, |newest, choice| async move {

@@ -20,7 +20,7 @@ use slotdb_store::{ObjectClient, StorageError, recover_state};
 
 use crate::database::{RETENTION, TestDatabase, create_checkpointer, list_paths, recover_rows};
 use crate::interrupting_store::InterruptingStore;
-use crate::interruptions::write_insert;
+use crate::interruptions::{parse_inbox_number, write_insert};
 use crate::proxy::{Failure, Proxy, open_bucket};
 
 fn create_destination() -> (Arc<dyn ObjectStore>, ObjectClient) {
@@ -100,7 +100,8 @@ async fn a_cut_over_ignores_probe_objects_and_foreign_objects() {
     let seal_source = async || slotdb_store::seal_database(&database.client, &seal).await.map(drop);
     cut_over_database(&database.client, &destination, seal_source, &drop).await.unwrap();
     assert_eq!(Some(&recover_rows(&store).await.1), database.history.last());
-    assert_eq!(list_paths(&store, "inbox").await, [inbox_path]);
+    let [copied_path] = list_paths(&store, "inbox").await.try_into().unwrap();
+    assert_eq!(parse_inbox_number(&copied_path), parse_inbox_number(&inbox_path));
     database.assert_recoverable().await;
 }
 

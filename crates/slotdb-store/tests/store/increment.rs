@@ -13,6 +13,7 @@ use slotdb_store::ObjectClient;
 use slotdb_store::maintenance::{LogPoint, back_up_database, extend_backup, restore_database, verify_database};
 
 use crate::database::*;
+use crate::interruptions::parse_inbox_number;
 use crate::proxy::{Failure, Proxy, Request, open_bucket};
 use crate::retries::create_client;
 use crate::statuses::fail_first_put;
@@ -43,7 +44,8 @@ async fn increments_keep_every_position_restorable_after_the_source_has_given_it
         let summary = extend_backup(&database.client, &backup, &drop).await.unwrap();
         assert_eq!((summary.first_position, summary.last_position), (first_position, database.cursor.head.position));
         assert!(index % 6 != 0 || summary.copied_bytes == inbox_object.len() as u64, "{summary:?} without a write");
-        assert_eq!(list_paths(&store, "inbox").await, std::slice::from_ref(&inbox_path));
+        let [copied_path] = list_paths(&store, "inbox").await.try_into().unwrap();
+        assert_eq!(parse_inbox_number(&copied_path), parse_inbox_number(&inbox_path));
         database.store.delete(&inbox_path.into()).await.unwrap();
     }
     assert!(read_newest(&database.client).await.unwrap().record.get_oldest_head().position > first_position);

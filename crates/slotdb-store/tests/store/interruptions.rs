@@ -8,11 +8,11 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use slotdb_checkpoint::{CheckpointBucket, get_checkpoint_path, read_newest};
 use slotdb_format::codec::{ObjectKind, encode_object};
-use slotdb_format::ids::{IntentId, NodeId, Position, Sequence, WriterId};
+use slotdb_format::ids::{IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::model::{Insert, Intent, Operation, Submission};
 use slotdb_format::store::{InboxName, ObjectName};
-use slotdb_format::stored::inbox::decode_inbox_object;
+use slotdb_format::stored::inbox::{decode_inbox_object, get_fold_order};
 use slotdb_store::maintenance::{
     LogPoint, PrefixKind, back_up_database, classify_prefix, cut_over_database, extend_backup, restore_database,
     verify_database,
@@ -72,24 +72,44 @@ impl<'a> InterruptedRun<'a> {
 
 /// Writes an inbox object with one insert. The node ids descend, so the fold order is not the order of the names.
 pub async fn write_insert(store: &Store, number: u64) -> String {
-    let id = IntentId { writer_id: WriterId(1), sequence: Sequence(number) };
+    write_named_insert(store, InboxName { node_id: NodeId(u128::from(100 - number)), number }).await
+}
+
+async fn write_named_insert(store: &Store, name: InboxName) -> String {
+    let id = IntentId { writer_id: WriterId(1), sequence: Sequence(name.number) };
     let insert = Insert { table: "orders".into(), table_id: None, key: 1.into(), value: vec![1].into() };
     let intent = Intent { id, settled_below: Sequence(0), operation: Operation::Insert(insert) };
     let bytes = encode_object(ObjectKind::Inbox, &vec![Submission { unfolded: Vec::new(), intent }]);
-    let path = ObjectName::Inbox(InboxName { node_id: NodeId(u128::from(100 - number)), number }).to_string();
+    let path = ObjectName::Inbox(name).to_string();
     store.put(&path.as_str().into(), bytes.into()).await.unwrap();
     path
 }
 
-/// The rows, and the inbox objects that have an insert, in fold order.
-async fn read_contents(store: &Store) -> (Rows, Vec<String>) {
-    let (client, mut insert_paths) = (ObjectClient::new(store.clone()), Vec::new());
-    for path in list_paths(store, "inbox").await.into_iter().rev() {
+/// The part of an inbox object's path that every copy keeps.
+pub fn parse_inbox_number(path: &str) -> u64 {
+    parse_inbox_name(path).number
+}
+
+fn parse_inbox_name(path: &str) -> InboxName {
+    InboxName::parse(path.strip_prefix("inbox/").unwrap()).unwrap()
+}
+
+/// The rows, and the numbers of the inbox objects that have an insert, in fold order.
+async fn read_contents(store: &Store) -> (Rows, Vec<u64>) {
+    let (client, mut insert_numbers) = (ObjectClient::new(store.clone()), Vec::new());
+    let mut paths = list_paths(store, "inbox").await;
+    paths.sort_by_key(|path| get_fold_order(parse_inbox_name(path)));
+    for path in paths {
         let bytes = client.get_object(&path).await.unwrap().unwrap().bytes;
-        insert_paths.extend(decode_inbox_object(&bytes).unwrap().iter().next().map(|_| path));
+        insert_numbers.extend(decode_inbox_object(&bytes).unwrap().iter().next().map(|_| parse_inbox_number(&path)));
     }
     assert_eq!(verify_database(&client).await.unwrap().problems, []);
-    (recover_rows(store).await.1, insert_paths)
+    (recover_rows(store).await.1, insert_numbers)
+}
+
+async fn delete_only_inbox_object(store: &Store) {
+    let [path] = list_paths(store, "inbox").await.try_into().unwrap();
+    store.delete(&path.into()).await.unwrap();
 }
 
 async fn create_source() -> TestDatabase {
@@ -107,7 +127,7 @@ async fn create_source() -> TestDatabase {
 async fn interrupt_each_write<T>(
     first_run: impl AsyncFn(&ObjectClient) -> Result<T, StorageError>,
     rerun: impl AsyncFn(&ObjectClient) -> Result<T, StorageError>,
-    expected: (Rows, Vec<String>),
+    expected: (Rows, Vec<u64>),
 ) {
     for interruption in INTERRUPTIONS {
         'first_run: for write_index in 0.. {
@@ -218,20 +238,24 @@ async fn an_interrupted_increment_leaves_a_state_that_the_source_had() {
             let previous = read_contents(&store).await;
             database.write_batches(30).await;
             database.publish_through(&source).await.unwrap();
-            database.store.delete(&previous.1[0].as_str().into()).await.unwrap();
-            let inserts = [write_insert(&database.store, 2).await, write_insert(&database.store, 3).await];
+            delete_only_inbox_object(&database.store).await;
+            write_insert(&database.store, 2).await;
+            write_insert(&database.store, 3).await;
+            write_named_insert(&database.store, InboxName::new_reserved(SlotNumber(1), 1, 5)).await;
+            write_named_insert(&database.store, InboxName::new_reserved(SlotNumber(1), 2, 6)).await;
+            let inserts = [6, 5, 2, 3];
 
             let extend = async |backup: &ObjectClient| extend_backup(&source, backup, &drop).await;
             let Some(first) = InterruptedRun::start(&store, write_index, interruption, extend).await else {
                 assert!(write_index >= 9, "{case}");
                 break;
             };
-            let (rows, mut insert_paths) = read_contents(&store).await;
-            if (&rows, &insert_paths) != (&previous.0, &previous.1) {
+            let (rows, mut insert_numbers) = read_contents(&store).await;
+            if (&rows, &insert_numbers) != (&previous.0, &previous.1) {
                 assert_eq!(Some(&rows), database.history.last(), "{case}");
                 // The log has this insert by now.
-                insert_paths.retain(|path| *path != previous.1[0]);
-                assert!(inserts.starts_with(&insert_paths), "{case}: {insert_paths:?}");
+                insert_numbers.retain(|path| *path != previous.1[0]);
+                assert!(inserts.starts_with(&insert_numbers), "{case}: {insert_numbers:?}");
             }
 
             database.write_batches(1).await;
@@ -239,6 +263,36 @@ async fn an_interrupted_increment_leaves_a_state_that_the_source_had() {
             extend(&backup).await.expect(&case);
             first.resume_run().await;
             assert_eq!(read_contents(&store).await, read_contents(&database.store).await, "{case}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_interrupted_increment_changes_nothing_for_an_older_copy_in_its_prefix() {
+    let (mut database, older_store) = (create_source().await, Arc::new(InMemory::new()) as Store);
+    let (source, older) = (database.client.clone(), ObjectClient::new(older_store.clone()));
+    back_up_database(&source, &older, None, &drop).await.unwrap();
+    database.write_batches(2).await;
+    delete_only_inbox_object(&database.store).await;
+    write_insert(&database.store, 2).await;
+    let expected = read_contents(&older_store).await;
+    for interruption in [Interruption::Pause, Interruption::Delay] {
+        for write_index in 0.. {
+            let case = format!("{interruption:?} at write {write_index}");
+            let store: Store = Arc::new(InMemory::new());
+            let destination = ObjectClient::new(store.clone());
+            back_up_database(&older, &destination, None, &drop).await.unwrap();
+            let extend = async |backup: &ObjectClient| extend_backup(&source, backup, &drop).await;
+            let Some(first) = InterruptedRun::start(&store, write_index, interruption, extend).await else {
+                assert!(write_index >= 8, "{case}");
+                break;
+            };
+            for path in list_paths(&store, "").await {
+                store.delete(&path.into()).await.unwrap();
+            }
+            restore_database(&older, &destination, None, &drop).await.unwrap();
+            first.resume_run().await;
+            assert_eq!(read_contents(&store).await, expected, "{case}");
         }
     }
 }

@@ -24,6 +24,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::database::{TestDatabase, WRITER_ID, list_paths, recover_restored_rows, recover_rows};
+use crate::interruptions::parse_inbox_number;
 use crate::interruptions::write_insert;
 use crate::proxy::{Failure, Proxy, open_bucket};
 
@@ -32,11 +33,11 @@ fn create_destination() -> (Arc<dyn ObjectStore>, ObjectClient) {
     (store.clone(), ObjectClient::new(store))
 }
 
-/// The path and the contents of the only inbox object.
-async fn read_inbox_object(store: &Arc<dyn ObjectStore>) -> (String, Bytes) {
+/// The number and the contents of the only inbox object.
+async fn read_inbox_object(store: &Arc<dyn ObjectStore>) -> (u64, Bytes) {
     let [path] = list_paths(store, "inbox").await.try_into().unwrap();
     let bytes = store.get(&path.as_str().into()).await.unwrap().bytes().await.unwrap();
-    (path, bytes)
+    (parse_inbox_number(&path), bytes)
 }
 
 async fn is_applied(store: &Arc<dyn ObjectStore>, sequence: u64) -> bool {
