@@ -3,6 +3,7 @@
 //! Log time advances by the monotonic clock, and departs from that only as far as the wall clock and
 //! the store's clock both do. No single wrong clock therefore expires rows early or stops expiry.
 //! A machine whose two clocks both run at a wrong rate is outvoted in [`crate::clock_votes`].
+//! A leader without followers has no third vote, and follows the slower of its machine and the store.
 //! Followers copy the leader's estimate, and the lease carries it across a restart of all nodes.
 //! A node that copies a log time also copies a lower reading of the store's clock. That log time may already lack a
 //! backward step of the store's clock, and a restart from a reading before the step would miss it again.
@@ -28,6 +29,8 @@ const SLEW_DIVISOR: i64 = 100;
 /// A monotonic clock is wrong by less than 1 ms in this many. Linux limits the adjustment of its rate to 10%.
 const MAX_DRIFT_DIVISOR: i64 = 8;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
+/// For a leader without followers. The highest drift in this time plus the width of a sample is below `MAX_CLOCK_SKEW_MS`.
+const TIE_SAMPLE_INTERVAL: Duration = Duration::from_secs(4);
 /// How often a follower asks for the leader's estimate. It discards an answer that takes longer.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -175,14 +178,24 @@ impl LogClock {
         }
     }
 
-    pub fn needs_sample(&self, now: Now) -> bool {
-        now.instant - self.sampled_at >= SAMPLE_INTERVAL || self.get_wall_step_ms(now).abs() > MAX_CLOCK_SKEW_MS / 2
+    pub fn needs_sample(&self, now: Now, has_voters: bool) -> bool {
+        let interval = if has_voters { SAMPLE_INTERVAL } else { TIE_SAMPLE_INTERVAL };
+        now.instant - self.sampled_at >= interval || self.get_wall_step_ms(now).abs() > MAX_CLOCK_SKEW_MS / 2
     }
 
     /// Other clocks have gained `drift_ms` on both clocks of this machine.
     pub fn correct_drift(&mut self, drift_ms: i64) {
         self.reading.log_time = self.reading.log_time.add_offset_ms(drift_ms);
         self.reading.store_time = self.reading.store_time.add_offset_ms(drift_ms);
+    }
+
+    /// Gives up the lead of log time on the latest sample of the store's clock. A larger one than the skew is a step
+    /// of that clock, and stays.
+    pub fn limit_to_store_time(&mut self) {
+        let latest_time = self.reading.store_time + self.store_uncertainty;
+        if (1..=MAX_CLOCK_SKEW_MS).contains(&self.reading.log_time.get_offset_ms(latest_time)) {
+            self.reading.log_time = latest_time;
+        }
     }
 
     /// `modified_at` belongs to an object whose PUT was sent at `sent_at`.
@@ -499,7 +512,7 @@ mod tests {
     fn a_sample_taken_across_a_pause_is_discarded() {
         let (mut clock, now) = (start_clock(0, 0, Timestamp(0)), create_now(MINUTE_MS, MINUTE_MS));
         clock.record_sample(now, Instant(1_000_000), ORIGIN.add_offset_ms(1000));
-        assert!(clock.needs_sample(now));
+        assert!(clock.needs_sample(now, true));
         assert_eq!(clock.get_time(now.instant), now.wall_clock);
     }
 }

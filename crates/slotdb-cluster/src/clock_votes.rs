@@ -74,9 +74,13 @@ impl ClockVotes {
         }
     }
 
+    pub fn has_voters(&self) -> bool {
+        !self.followers.is_empty()
+    }
+
     pub fn needs_sample(&mut self, now: Instant) -> bool {
         self.followers.retain(|_, voter| now - voter.read_at <= MAX_CLOCK_SAMPLE_DURATION);
-        self.store.is_none() && !self.followers.is_empty()
+        self.store.is_none() && self.has_voters()
             || self.get_medians_ms().iter().any(|median_ms| median_ms.abs() > MAX_UNCHECKED_DRIFT_MS)
     }
 

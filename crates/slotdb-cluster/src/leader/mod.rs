@@ -363,7 +363,10 @@ impl Leader {
                 self.is_lease_idle &= is_renewed;
                 self.renew_lease_at =
                     now + if is_renewed { RENEWAL_INTERVAL } else { context.timeouts.get_store_timeout() };
-                if is_renewed && (self.clock_votes.needs_sample(now) || context.clock.needs_sample(context.now)) {
+                if is_renewed
+                    && (self.clock_votes.needs_sample(now)
+                        || context.clock.needs_sample(context.now, self.clock_votes.has_voters()))
+                {
                     context.effects.start_store_request(
                         Operation::Lead(LeaderTag::SampleClock { sent_at }),
                         StoreRequest::Get(ObjectName::Lease),
@@ -378,6 +381,9 @@ impl Leader {
                         object.modified_at,
                     ));
                     context.clock.record_sample(context.now, sent_at, object.modified_at);
+                    if !self.clock_votes.has_voters() {
+                        context.clock.limit_to_store_time();
+                    }
                 }
             }
             LeaderTag::ProbeStore => {}

@@ -99,11 +99,18 @@ fn machine_with_a_wrong_clock_rate_moves_no_expiry_by_more_than_the_skew() {
     }
 }
 
-/// No follower breaks the tie between the machine and the store.
+#[test]
+fn single_node_with_a_fast_clock_expires_no_row_early() {
+    for error_percent in [10, 8, 2] {
+        check_wrong_clock_rate(1, NodeRole::Leader, error_percent);
+    }
+}
+
+/// No follower breaks the tie. A store with a fast clock gives the same readings.
 #[test]
 #[should_panic(expected = "log time drifts")]
-fn known_issue_single_node_follows_the_clock_rate_of_its_machine() {
-    check_wrong_clock_rate(1, NodeRole::Leader, 8);
+fn known_issue_single_node_with_a_slow_clock_expires_rows_late() {
+    check_wrong_clock_rate(1, NodeRole::Leader, -8);
 }
 
 #[test]
