@@ -10,8 +10,10 @@ first two alike, so one machine had two votes of three.
 **Fix.** The leader reads each follower's monotonic clock once a second, and corrects log time by the machines' median drift if the store's
 clock admits it (`clock_votes.rs`). It asks with the existing `RequestLogTime`, which a released follower ignores, and only the answer is a
 new message. Not built: using the times in the followers' own messages, which have no bound on their delay, so that a queue looks like a
-slow clock; and a vote of the followers alone, in which two followers on one wrong machine would win. A single node has no third vote, and
-still follows its machine's rate (`known_issue_single_node_follows_the_clock_rate_of_its_machine`).
+slow clock; and a vote of the followers alone, in which two followers on one wrong machine would win. A single node has no third vote. It reads the
+store's clock every 4 s and follows the slower of the two, so that no hold ends early (`single_node_with_a_fast_clock_expires_no_row_early`).
+A slow machine beside a right store gives the same readings as a right machine beside a fast store, so no rule is right in both cases, and rows then
+expire late (`known_issue_single_node_with_a_slow_clock_expires_rows_late`). The price is a GET every 4 s, and that a slow store clock now delays a single node.
 
 **Test.** `machine_with_a_wrong_clock_rate_moves_no_expiry_by_more_than_the_skew`. With an error of 8%, log time stayed within a range of
 0.7 s on three or four simulated nodes, and of 1.4 s on two.

@@ -27,7 +27,7 @@ use crate::wire::PeerMessage;
 /// It closes the rest by 1 ms in this many, which bounds the error of a TTL meanwhile.
 const SLEW_DIVISOR: i64 = 100;
 /// A monotonic clock is wrong by less than 1 ms in this many. Linux limits the adjustment of its rate to 10%.
-const MAX_DRIFT_DIVISOR: i64 = 8;
+pub(super) const MAX_DRIFT_DIVISOR: i64 = 8;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 /// For a leader without followers. The highest drift in this time plus the width of a sample is below `MAX_CLOCK_SKEW_MS`.
 const TIE_SAMPLE_INTERVAL: Duration = Duration::from_secs(4);
@@ -168,8 +168,12 @@ impl LogClock {
         let round_trip = now.instant - requested_at;
         if round_trip <= REQUEST_INTERVAL {
             (self.is_provisional, self.is_awaiting_lease, self.is_unanchored) = (false, false, false);
-            self.set_time(now, self.get_time(now.instant).clamp(time, time + round_trip));
+            let own_time = self.get_time(now.instant);
+            self.set_time(now, own_time.clamp(time, time + round_trip));
             let (earliest_time, latest_time) = store_time.into_inner();
+            // A slow machine has lost as much of the store's time as of log time. A restart would count that as downtime.
+            let corrected_time = self.reading.store_time.add_offset_ms(self.reading.log_time.get_offset_ms(own_time));
+            self.reading.store_time = self.reading.store_time.max(corrected_time.min(earliest_time));
             if self.reading.store_time > earliest_time + round_trip {
                 self.reading.store_time = earliest_time;
                 self.store_uncertainty =
@@ -475,6 +479,19 @@ mod tests {
         followers[1].record_lease(now, Some(leader.reading), None);
         let times = followers.map(|follower| restart(2 * MINUTE_MS, follower.reading).get_time(Instant(0)));
         assert_eq!(times, [ORIGIN.add_offset_ms(2 * MINUTE_MS - STEP_MS); 2]);
+    }
+
+    #[test]
+    fn drift_of_a_slow_follower_does_not_count_as_downtime() {
+        const DRIFT_MS: i64 = 5000;
+        let (leader, mut follower) = (start_clock(0, 0, Timestamp(0)), start_clock(0, 0, Timestamp(0)));
+        let now = create_now(MINUTE_MS - DRIFT_MS, MINUTE_MS - DRIFT_MS);
+        let answer = leader.answer_request(create_now(MINUTE_MS, MINUTE_MS).instant, now.instant);
+        let PeerMessage::LogTime { time, store_time, .. } = answer else { unreachable!() };
+        follower.record_leader_time(now, now.instant, time, store_time);
+        let mut restarted = start_clock(2 * MINUTE_MS, 2 * MINUTE_MS, ORIGIN);
+        restarted.record_lease(create_now(0, 2 * MINUTE_MS), Some(follower.reading), None);
+        assert_eq!(restarted.get_time(Instant(0)), ORIGIN.add_offset_ms(2 * MINUTE_MS));
     }
 
     /// The machine and the store disagree about a downtime of 60 s or 56 s, or of 60 s or 1 s.

@@ -3,6 +3,7 @@
 //! A frequency error or a slewing time daemon changes the wall clock and the monotonic clock alike, so a machine has
 //! one vote. Each follower and the store report how far their clocks have drifted from the leader's machine. The
 //! median of the machines corrects log time if the store's clock admits it, and the store breaks a tie.
+//! While the store's clock cannot be read, the machines alone can slow log time, and the slower clock wins a tie.
 //!
 //! Every drift is a range that covers the round trips of its readings, so delays cause no correction.
 
@@ -13,7 +14,7 @@ use std::time::Duration;
 use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, Now, STORE_RESOLUTION, Timestamp};
 
 use crate::PeerLink;
-use crate::clock::get_common_offset_ms;
+use crate::clock::{MAX_DRIFT_DIVISOR, get_common_offset_ms};
 
 /// A drift of this size makes the leader read the store's clock, which is when it corrects log time.
 const MAX_UNCHECKED_DRIFT_MS: i64 = MAX_CLOCK_SKEW_MS / 4;
@@ -29,6 +30,12 @@ struct Offsets {
     uncertainty_ms: i64,
 }
 
+impl Offsets {
+    fn subtract_ms(self, offset_ms: i64) -> Self {
+        Self { monotonic_ms: self.monotonic_ms - offset_ms, wall_ms: self.wall_ms - offset_ms, ..self }
+    }
+}
+
 struct Voter {
     baseline: Offsets,
     latest: Offsets,
@@ -36,8 +43,9 @@ struct Voter {
 }
 
 impl Voter {
-    fn new(now: Instant, offsets: Offsets) -> Self {
-        Self { baseline: offsets, latest: offsets, read_at: now }
+    /// A new voter agrees with the present log time, which includes `correction_ms`.
+    fn new(now: Instant, offsets: Offsets, correction_ms: i64) -> Self {
+        Self { baseline: offsets.subtract_ms(correction_ms), latest: offsets, read_at: now }
     }
 
     /// How far the voter has gained on the leader since `baseline`. If only one of the leader's clocks departs from
@@ -59,19 +67,32 @@ impl Voter {
 pub(super) struct ClockVotes {
     followers: BTreeMap<PeerLink, Voter>,
     store: Option<Voter>,
-    /// The sum of all corrections.
+    /// The sum of all corrections up to the latest sample of the store's clock.
     correction_ms: i64,
+    /// The sum of the corrections since that sample, which is never positive. The votes do not include it.
+    unconfirmed_correction_ms: i64,
+    /// The lower median after that sample, which the store's clock has overruled.
+    overruled_median_ms: i64,
 }
 
 impl ClockVotes {
-    /// The follower's monotonic clock read `instant` at some moment since `requested_at`.
-    pub fn record_follower(&mut self, now: Now, link: PeerLink, requested_at: Instant, instant: Instant) {
+    /// The follower's monotonic clock read `instant` at some moment since `requested_at`. Returns the correction of log time.
+    pub fn record_follower(&mut self, now: Now, link: PeerLink, requested_at: Instant, instant: Instant) -> i64 {
         let round_trip = now.instant - requested_at;
-        if round_trip <= MAX_CLOCK_SAMPLE_DURATION {
-            let offsets = self.compute_offsets(now, convert_to_ms(instant), round_trip);
-            let voter = self.followers.entry(link).or_insert(Voter::new(now.instant, offsets));
-            (voter.latest, voter.read_at) = (offsets, now.instant);
+        if round_trip > MAX_CLOCK_SAMPLE_DURATION {
+            return 0;
         }
+        self.remove_stale_voters(now.instant);
+        let offsets = self.compute_offsets(now, convert_to_ms(instant), round_trip);
+        let voter =
+            self.followers.entry(link).or_insert(Voter::new(now.instant, offsets, self.unconfirmed_correction_ms));
+        // A suspended follower loses more time than any wrong rate explains.
+        let max_drift_ms = (now.instant - voter.read_at).as_millis() as i64 / MAX_DRIFT_DIVISOR;
+        (voter.latest, voter.read_at) = (offsets, now.instant);
+        let drift_ms = self.get_medians_ms()[0] - self.overruled_median_ms - self.unconfirmed_correction_ms;
+        let correction_ms = (drift_ms + MAX_UNCHECKED_DRIFT_MS).clamp(-max_drift_ms, 0);
+        self.unconfirmed_correction_ms += correction_ms;
+        correction_ms
     }
 
     pub fn has_voters(&self) -> bool {
@@ -79,7 +100,7 @@ impl ClockVotes {
     }
 
     pub fn needs_sample(&mut self, now: Instant) -> bool {
-        self.followers.retain(|_, voter| now - voter.read_at <= MAX_CLOCK_SAMPLE_DURATION);
+        self.remove_stale_voters(now);
         self.store.is_none() && self.has_voters()
             || self.get_medians_ms().iter().any(|median_ms| median_ms.abs() > MAX_UNCHECKED_DRIFT_MS)
     }
@@ -92,7 +113,7 @@ impl ClockVotes {
         }
         let offsets = self.compute_offsets(now, modified_at.0 as i64, STORE_RESOLUTION + sample_duration);
         let [lower_ms, upper_ms] = self.get_medians_ms();
-        let store = self.store.get_or_insert(Voter::new(now.instant, offsets));
+        let store = self.store.get_or_insert(Voter::new(now.instant, offsets, self.unconfirmed_correction_ms));
         store.latest = offsets;
         let (store_drift_ms, store_vote_ms) = (store.get_drift_ms(), store.get_vote_ms());
         let correction_ms = [0.clamp(lower_ms, upper_ms), lower_ms, upper_ms]
@@ -101,8 +122,7 @@ impl ClockVotes {
             .unwrap_or(get_common_offset_ms(store_vote_ms.clamp(lower_ms, upper_ms), store_vote_ms));
         self.correction_ms += correction_ms;
         for voter in self.followers.values_mut().chain(&mut self.store) {
-            voter.latest.monotonic_ms -= correction_ms;
-            voter.latest.wall_ms -= correction_ms;
+            voter.latest = voter.latest.subtract_ms(correction_ms);
             // The error of an outvoted clock must not combine with a later one of another clock. A step of one of the
             // leader's clocks must not widen the range for ever.
             let drift_ms = voter.get_drift_ms();
@@ -111,7 +131,14 @@ impl ClockVotes {
                 voter.baseline = voter.latest;
             }
         }
-        correction_ms
+        self.overruled_median_ms = self.get_medians_ms()[0];
+        // A step forward shortens the TTL of live rows, so `LogClock` closes the rest of a large refuted correction slowly.
+        (correction_ms - std::mem::take(&mut self.unconfirmed_correction_ms))
+            .min(correction_ms.max(MAX_CLOCK_SKEW_MS / 2))
+    }
+
+    fn remove_stale_voters(&mut self, now: Instant) {
+        self.followers.retain(|_, voter| now - voter.read_at <= MAX_CLOCK_SAMPLE_DURATION);
     }
 
     /// The two middle votes of the machines, which are the same vote if their count is odd. The leader votes 0.

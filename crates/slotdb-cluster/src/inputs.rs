@@ -55,7 +55,7 @@ impl Node {
             }
             Input::Peer { link, message: PeerMessage::ClockVote { requested_at, instant } } => {
                 if let Role::Leader(leader) = &mut self.role {
-                    leader.clock_votes.record_follower(now, link, requested_at, instant);
+                    self.clock.correct_drift(leader.clock_votes.record_follower(now, link, requested_at, instant));
                 }
             }
             Input::Peer { message: PeerMessage::LogTime { requested_at, time, store_time }, .. } => {

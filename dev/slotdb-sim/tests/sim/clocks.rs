@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use slotdb_client::Request;
 use slotdb_format::model::{Consistency, MutationKind, Query};
-use slotdb_format::time::Timestamp;
+use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::NodeRole;
 use slotdb_sim::environment::get_true_timestamp;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
@@ -66,26 +66,72 @@ fn measure_lag_ms(simulation: &mut Simulation) -> i64 {
     started_at.get_offset_ms(simulation.get_oracle().get_log_time())
 }
 
-/// Both clocks of one machine with `role` run `error_percent` fast.
-fn check_wrong_clock_rate(node_count: usize, role: NodeRole, error_percent: i64) {
-    const STEP: Duration = Duration::from_millis(200);
-    let mut simulation = Simulation::new(Scenario::new_healthy(0, node_count));
-    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
-    simulation.run_for(3 * SECOND).unwrap();
-    let (target, started_at) = (Target::Node(simulation.list_nodes(role)[0]), simulation.get_time());
-    let rate_ppm = 1_000_000_u64.strict_add_signed(error_percent * 10_000);
-    simulation.inject_fault(Fault::Node(target, NodeFault::SetClockRate { rate_ppm }));
-    let mut lags_ms = Vec::new();
-    while simulation.get_time() - started_at < 130 * SECOND {
-        for _ in 0..5 {
-            simulation.run_for(STEP).unwrap();
-            let offset_ms = (simulation.get_time() - started_at).as_millis() as i64 * error_percent / 100;
-            simulation.inject_fault(Fault::Node(target, NodeFault::SetWallClockOffset { offset_ms }));
+/// Both clocks of one machine run `error_percent` fast.
+struct WrongRate {
+    target: Target,
+    started_at: Instant,
+    error_percent: i64,
+}
+
+impl WrongRate {
+    fn start(node_count: usize, role: NodeRole, error_percent: i64) -> (Simulation, Self) {
+        let mut simulation = Simulation::new(Scenario::new_healthy(0, node_count));
+        simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+        simulation.run_for(3 * SECOND).unwrap();
+        let (target, started_at) = (Target::Node(simulation.list_nodes(role)[0]), simulation.get_time());
+        let rate_ppm = 1_000_000_u64.strict_add_signed(error_percent * 10_000);
+        simulation.inject_fault(Fault::Node(target, NodeFault::SetClockRate { rate_ppm }));
+        (simulation, Self { target, started_at, error_percent })
+    }
+
+    fn run_seconds(&self, simulation: &mut Simulation, second_count: u32) {
+        for _ in 0..5 * second_count {
+            simulation.run_for(SECOND / 5).unwrap();
+            let offset_ms = (simulation.get_time() - self.started_at).as_millis() as i64 * self.error_percent / 100;
+            simulation.inject_fault(Fault::Node(self.target, NodeFault::SetWallClockOffset { offset_ms }));
         }
+    }
+}
+
+fn check_wrong_clock_rate(node_count: usize, role: NodeRole, error_percent: i64) {
+    let (mut simulation, rate) = WrongRate::start(node_count, role, error_percent);
+    let mut lags_ms = Vec::new();
+    while simulation.get_time() - rate.started_at < 130 * SECOND {
+        rate.run_seconds(&mut simulation, 1);
         lags_ms.push(measure_lag_ms(&mut simulation));
     }
     let error_ms = lags_ms.iter().max().unwrap() - lags_ms.iter().min().unwrap();
     assert!(error_ms <= 2000, "log time drifts with {node_count} nodes, {role:?}, {error_percent}%: {lags_ms:?}");
+}
+
+#[test]
+fn fast_leader_is_outvoted_while_it_cannot_read_the_store_clock() {
+    for node_count in [2, 3] {
+        for fault in [NodeFault::LosePuts, NodeFault::FailRequests("GET lease")] {
+            let (mut simulation, rate) = WrongRate::start(node_count, NodeRole::Leader, 8);
+            simulation.inject_fault(Fault::Node(Target::AllNodes, fault));
+            rate.run_seconds(&mut simulation, 90);
+            simulation.inject_fault(Fault::ReconnectStore);
+            rate.run_seconds(&mut simulation, 5);
+            let lag_ms = measure_lag_ms(&mut simulation);
+            assert!(lag_ms.abs() <= 2000, "{node_count} nodes, {fault:?}: lag_ms is {lag_ms}");
+        }
+    }
+}
+
+#[test]
+fn slow_follower_does_not_move_log_time_forward_after_an_outage() {
+    for node_count in [2, 3] {
+        let (mut simulation, rate) = WrongRate::start(node_count, NodeRole::Follower, -8);
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("GET lease")));
+        rate.run_seconds(&mut simulation, 90);
+        let earlier_lag_ms = measure_lag_ms(&mut simulation);
+        simulation.inject_fault(Fault::ReconnectStore);
+        rate.run_seconds(&mut simulation, 5);
+        let lag_ms = measure_lag_ms(&mut simulation);
+        assert!(earlier_lag_ms - lag_ms <= 2000, "{node_count} nodes: lag_ms went from {earlier_lag_ms} to {lag_ms}");
+        assert!(node_count == 2 || lag_ms.abs() <= 100, "lag_ms is {lag_ms}");
+    }
 }
 
 #[test]
