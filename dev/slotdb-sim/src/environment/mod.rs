@@ -20,7 +20,7 @@ pub use queue::EventQueue;
 pub use random::Random;
 pub use request_faults::{RequestFailure, RequestFault, RequestFaults};
 use slotdb_format::time::Instant;
-pub use store::{Store, StoreCall, StoreCallId, StoreFaults};
+pub use store::{RetryPolicy, Store, StoreCall, StoreCallId, StoreFaults};
 pub use zones::{Outage, ZONAL_BUCKET_IDS, ZONES_DIRECTORY, Zones, join_zone_path, split_zone_path};
 
 #[derive(Debug)]
@@ -76,8 +76,14 @@ impl Environment {
         }
     }
 
-    pub fn send_command(&mut self, call_id: StoreCallId, command: Command) {
-        self.request_faults.send_command(call_id, command, &self.store, &mut self.queue, &mut self.random);
+    pub fn send_command(&mut self, call_id: StoreCallId, command: Command, retry_policy: RetryPolicy) {
+        self.request_faults.send_command(
+            call_id,
+            (command, retry_policy),
+            &self.store,
+            &mut self.queue,
+            &mut self.random,
+        );
     }
 
     /// Offers a result again to a sender that was paused when it arrived.

@@ -8,7 +8,7 @@ use slotdb_format::log::{FENCE_OBJECT, Slot};
 use slotdb_format::store::LOG_DIRECTORY;
 use slotdb_format::time::Instant;
 
-use super::{Command, CommandResult, Event, EventQueue, Random, Store, StoreCallId};
+use super::{Command, CommandResult, Event, EventQueue, Random, RetryPolicy, Store, StoreCallId};
 
 /// What the product can observe of a failed request. The tests of the store's client map every HTTP status to one of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,17 +86,17 @@ impl RequestFaults {
     pub(super) fn send_command(
         &mut self,
         call_id: StoreCallId,
-        mut command: Command,
+        (mut command, retry_policy): (Command, RetryPolicy),
         store: &Store,
         queue: &mut EventQueue<Event>,
         random: &mut Random,
     ) {
         let now = queue.get_time();
         for (_, call_id, command) in self.late_commands.extract_if(.., |(time, ..)| *time <= now) {
-            store.send_command(call_id, command, queue, random);
+            store.send_command(call_id, (command, RetryPolicy::SingleAttempt), queue, random);
         }
         let Some(failure) = self.draw_failure(call_id.node_index, &command, random) else {
-            return store.send_command(call_id, command, queue, random);
+            return store.send_command(call_id, (command, retry_policy), queue, random);
         };
         let result = match failure {
             RequestFailure::Rejection | RequestFailure::RejectedRetry => CommandResult::ConditionFailed,
@@ -111,7 +111,7 @@ impl RequestFaults {
         };
         if is_applied {
             self.replaced_results.push((call_id, result));
-            return store.send_command(call_id, command, queue, random);
+            return store.send_command(call_id, (command, retry_policy), queue, random);
         }
         let delay = Duration::from_millis(store.put_latency_ms / 2);
         queue.schedule_after(delay, Event::CompleteCommand { call_id, result });

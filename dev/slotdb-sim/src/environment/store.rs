@@ -10,6 +10,9 @@ use super::zones::Zones;
 use super::{Bucket, BucketChange, Command, CommandResult, Event, EventQueue, Random, get_true_timestamp};
 
 const ZONAL_LATENCY_DIVISOR: u32 = 8;
+/// The longest delays of the store client before its first retry and before any.
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Identifies a command within its node. Numbers are not reused across restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +28,15 @@ pub struct StoreCall {
     command: Command,
 }
 
+/// What the product's store client does after a transient error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RetryPolicy {
+    /// The node's state machines see each failure.
+    SingleAttempt,
+    /// Loads, checkpoints and collections see none, unless it lasts for 20 s.
+    Backoff,
+}
+
 /// Probabilities for each command.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StoreFaults {
@@ -32,6 +44,8 @@ pub struct StoreFaults {
     pub slow_probability: f64,
     /// It fails without effect.
     pub error_probability: f64,
+    /// An attempt fails without effect and with a transient status, so a [`RetryPolicy::Backoff`] request is sent again.
+    pub transient_error_probability: f64,
     /// It takes effect, and the sender sees a failure.
     pub lost_response_probability: f64,
     /// The sender sees a failure, and it takes effect up to 5 s later.
@@ -83,13 +97,21 @@ impl Store {
     pub fn send_command(
         &self,
         call_id: StoreCallId,
-        command: Command,
+        (command, retry_policy): (Command, RetryPolicy),
         queue: &mut EventQueue<Event>,
         random: &mut Random,
     ) {
         let failure = Event::CompleteCommand { call_id, result: CommandResult::Failed };
         let link_delay = self.link_delays.get(&call_id.node_index).copied().unwrap_or_default();
-        let delay = link_delay + self.draw_one_way_latency(&command, random);
+        let mut delay = link_delay + self.draw_one_way_latency(&command, random);
+        let (probability, mut retry_delay) = (self.faults.transient_error_probability, FIRST_RETRY_DELAY);
+        while probability > 0.0 && random.draw_bool(probability) {
+            if retry_policy == RetryPolicy::SingleAttempt {
+                return queue.schedule_after(delay, failure);
+            }
+            delay += retry_delay + self.draw_one_way_latency(&command, random) * 2;
+            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+        }
         let is_reachable = self.zones.is_reachable(command.get_zonal_bucket_id(), call_id.node_index);
         if self.disconnected_nodes.contains(&call_id.node_index) || !is_reachable {
             let is_timeout = random.draw_bool(0.5);

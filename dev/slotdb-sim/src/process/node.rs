@@ -15,7 +15,9 @@ use slotdb_log::ZonalPolicy;
 use super::scheduler::SchedulerThread;
 use super::tasks::{TaskResult, Tasks};
 use super::{CommandKind, Context, EngineSettings, Interruption};
-use crate::environment::{Clock, Command, CommandResult, Host, Packet, Random, SocketId, StoreCallId, Timer};
+use crate::environment::{
+    Clock, Command, CommandResult, Host, Packet, Random, RetryPolicy, SocketId, StoreCallId, Timer,
+};
 use crate::oracle::{CheckResult, fail};
 
 #[derive(Clone, Debug)]
@@ -317,8 +319,11 @@ impl Machine {
                 return self.pause_process(trigger.duration, context);
             }
             self.call_count += 1;
+            let is_retried = matches!(waiter, Waiter::Task(_)) && command.get_zonal_bucket_id().is_none();
+            let retry_policy = if is_retried { RetryPolicy::Backoff } else { RetryPolicy::SingleAttempt };
             process.waiters.insert(self.call_count, waiter);
-            context.environment.send_command(StoreCallId { node_index: self.index, number: self.call_count }, command);
+            let call_id = StoreCallId { node_index: self.index, number: self.call_count };
+            context.environment.send_command(call_id, command, retry_policy);
             match trigger {
                 Some(trigger) if trigger.interruption == Interruption::Kill => {
                     return self.kill_process(trigger.duration, true, context);

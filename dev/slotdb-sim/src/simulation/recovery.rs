@@ -14,7 +14,9 @@ use super::{Fault, NodeFault, Simulation, Target};
 use crate::environment::{NetworkFaults, StoreFaults};
 use crate::oracle::{CheckResult, fail, require};
 use crate::process::{ClientProcess, ClientSettings};
-use crate::workload::{Workload, create_live_indexes, create_order, create_schema, list_full_scans};
+use crate::workload::{
+    Workload, create_live_indexes, create_order, create_padded_seat, create_schema, list_full_scans,
+};
 
 /// How long a healthy cluster may take for one phase of the checks.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
@@ -27,6 +29,9 @@ pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const FOLD_TIMEOUT: Duration = Duration::from_secs(1);
 /// While faults last, each node may take over, change to its zonal buckets and fall back.
 const MAX_EPOCHS_PER_NODE: u64 = 3;
+/// One such row is above the smallest memory limit of a scenario.
+const FILLING_ROW_BYTES: usize = 30_000;
+const FILLING_INTERVAL: Duration = Duration::from_secs(1);
 /// Above the order ids of the random workload.
 const FIRST_PROBE_ORDER_ID: i64 = 1000;
 
@@ -76,8 +81,8 @@ impl Simulation {
     /// client that has the address of such a node be served.
     fn check_degraded_progress(&mut self) -> CheckResult {
         let mut node_indexes: Vec<usize> = (0..self.machines.len()).collect();
-        self.context.environment.store.faults.error_probability = self.scenario.lasting_error_probability;
-        let epoch_count = self.get_statistics().epoch_count;
+        self.context.environment.store.faults.transient_error_probability = self.scenario.lasting_error_probability;
+        let (started_at, epoch_count) = (self.get_time(), self.get_statistics().epoch_count);
         for (node_index, fault) in self.scenario.lasting_faults.clone() {
             self.inject_fault(Fault::Node(Target::Node(node_index), fault));
             if matches!(
@@ -92,9 +97,37 @@ impl Simulation {
         self.wait_for_clients(|_, client| {
             client.settings.node_indexes.iter().any(|index| node_indexes.contains(index))
         })?;
+        if let Some(&node_index) = node_indexes.first() {
+            self.check_memory_under_writes(node_index, started_at + self.scenario.min_lasting_duration)?;
+        }
         let takeover_count = self.get_statistics().epoch_count - epoch_count;
         let max_count = MAX_EPOCHS_PER_NODE * self.machines.len() as u64;
         require!(takeover_count <= max_count, Progress, "{takeover_count} epochs began beside the lasting faults");
+        Ok(())
+    }
+
+    /// Writes rows that fill a small memory limit through `node_index`, at least until `min_end`. The memory of each
+    /// node must fall to its limit or stop growing.
+    fn check_memory_under_writes(&mut self, node_index: usize, min_end: Instant) -> CheckResult {
+        let get_memory_bytes = |simulation: &Self, index| {
+            simulation.get_node_status(index).map_or(0, |status| status.memory_state_bytes as usize)
+        };
+        let limits_bytes: Vec<_> = self.scenario.nodes.iter().map(|node| node.tuning.max_memory_state_bytes).collect();
+        let mut growing_indexes: Vec<_> =
+            (0..limits_bytes.len()).filter(|index| limits_bytes[*index] < FILLING_ROW_BYTES).collect();
+        let deadline = self.get_time() + self.get_progress_timeout();
+        while !growing_indexes.is_empty() || self.get_time() < min_end {
+            require!(
+                growing_indexes.is_empty() || self.get_time() < deadline,
+                Progress,
+                "the memory of nodes {growing_indexes:?} keeps growing past max_memory_state_bytes"
+            );
+            let previous_bytes: Vec<_> = (0..limits_bytes.len()).map(|index| get_memory_bytes(self, index)).collect();
+            self.run_scripts([node_index], |_| vec![create_padded_seat(FILLING_ROW_BYTES)])?;
+            self.run_for(FILLING_INTERVAL)?;
+            growing_indexes
+                .retain(|index| get_memory_bytes(self, *index) > limits_bytes[*index].max(previous_bytes[*index]));
+        }
         Ok(())
     }
 

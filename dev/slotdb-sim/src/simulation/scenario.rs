@@ -33,8 +33,10 @@ pub struct Scenario {
     pub duration: Duration,
     /// Faults of the numbered nodes that then start, and last until the remaining nodes have made progress.
     pub lasting_faults: Vec<(usize, NodeFault)>,
-    /// The share of all requests that fail beside those faults.
+    /// The share of all attempts that get a transient error beside those faults.
     pub lasting_error_probability: f64,
+    /// The least time for which writes go on beside those faults.
+    pub min_lasting_duration: Duration,
     /// Whether the run ends with minutes of idleness, in which deleted values must leave the bucket.
     pub is_erasure_checked: bool,
 }
@@ -65,6 +67,10 @@ impl Scenario {
         }
         if scenario.lasting_faults.is_empty() && scenario.nodes.len() > 1 {
             scenario.add_lasting_request_fault(random);
+        }
+        if seed % 13 == 6 {
+            // Nodes that replace each other in turn then pass the limit of takeovers.
+            scenario.min_lasting_duration = Duration::from_secs(20);
         }
         scenario.is_erasure_checked = seed % 45 == 20;
         if seed % 50 == 49 {
@@ -140,6 +146,7 @@ impl Scenario {
         let store_faults = StoreFaults {
             slow_probability: draw_probability(),
             error_probability: draw_probability(),
+            transient_error_probability: 0.0,
             lost_response_probability: draw_probability(),
             late_probability: draw_probability(),
             conflict_probability: draw_probability(),
@@ -170,6 +177,7 @@ impl Scenario {
             faults,
             duration,
             lasting_error_probability: 0.0,
+            min_lasting_duration: Duration::ZERO,
             lasting_faults: (0..random.choose(&[0, 0, 1, 1, 2, 3]))
                 .map(|_| draw_lasting_fault(node_count, random))
                 .collect(),
@@ -212,6 +220,7 @@ impl Scenario {
             duration: Duration::ZERO,
             lasting_faults: Vec::new(),
             lasting_error_probability: 0.0,
+            min_lasting_duration: Duration::ZERO,
         }
     }
 }

@@ -27,6 +27,13 @@ pub fn draw_large_write(random: &mut Random) -> Request {
     create_transaction(Vec::new(), vec![create_mutation(table, key, MutationKind::Put { value, ttl_ms })])
 }
 
+/// Puts a seat of about `padding_bytes`, which no other operation uses.
+pub fn create_padded_seat(padding_bytes: usize) -> Request {
+    let padding = PADDING_MARKER.repeat(padding_bytes / PADDING_MARKER.len());
+    let value = create_value([("cart", 0.0), ("paid", 0.0), (&padding, 0.0)]);
+    create_transaction(Vec::new(), vec![create_mutation(SEATS, (8, 0), MutationKind::Put { value, ttl_ms: None })])
+}
+
 /// Whether `bytes` include a part of a large row.
 pub fn has_padding(bytes: &[u8]) -> bool {
     bytes.windows(PADDING_MARKER.len()).any(|window| window == PADDING_MARKER.as_bytes())

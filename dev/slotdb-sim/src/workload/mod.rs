@@ -12,7 +12,7 @@ mod schema;
 use std::collections::VecDeque;
 
 pub use drops::BASKETS;
-pub use large_values::has_padding;
+pub use large_values::{create_padded_seat, has_padding};
 use operations::{create_booking, create_transfer, draw_operation};
 pub use operations::{
     create_mutation, create_order, create_read, create_scan, create_transaction, create_value, create_write,
