@@ -10,9 +10,7 @@ The README lists them for users. Each was found by the tester, a model, that its
 | `operator/export_fails_on_slow_link`, `connectors/watch_never_advances_on_slow_link` | A page has up to 4 MiB, and a timeout discards what has arrived | Ask for smaller pages after a timeout |
 | `limits/damaged_inbox_object_stops_resolves`, with a direct table | The damaged object may hold the id | A command that quarantines the object |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
-| `core_fixes/blocked_leader_stays_while_deletes_fail` | The standby must pass a probe of every kind, also of deletes, which no write needs | Report which kinds fail for the leader |
 | `erasure_fixes/downtime_extends_history` | `has_gap` ignores checkpoints with consecutive numbers that are far apart in time | Compare their times |
 | `erasure_fixes/narrow_history_read_is_refused` | `KeyFilter` takes the whole table for an index scan, and the whole range for a watch | Filter by the keys that the read returns |
 | `client_fixes/tls_client_abandons_slow_link` | At 256 kbit/s the node's pongs during an upload come too late with TLS | Not analysed further |
 | `client_fixes/signal_skips_page`, with the built-in `next()` | Python runs handlers between that call's return and the assignment | Tried and failed; see `python-signal-skips-page.md` |
-| Simulation seeds 9204053, 9237877, 9268600 and 13 more of 9200000 to 9299999 | Not analysed. Eight similar seeds of an earlier commit showed a candidate without GETs of the log that stays the candidate, and full memory while the duty holder cannot read tables or the leader the inbox | Replay each, and hand over the role in each case |

@@ -52,16 +52,20 @@ impl Effects {
         self.push(Output::Store { operation_id, request });
     }
 
+    /// Returns the number of requests.
     pub fn start_probe(
         &mut self,
         kind: ProbeKind,
         node_id: NodeId,
         cursor: &LogCursor,
         create_operation: impl Fn() -> Operation,
-    ) {
-        for request in kind.create_requests(node_id, self.allocate_operation_id().0, cursor) {
+    ) -> usize {
+        let requests = kind.create_requests(node_id, self.allocate_operation_id().0, cursor);
+        let request_count = requests.len();
+        for request in requests {
             self.start_store_request(create_operation(), request);
         }
+        request_count
     }
 
     pub fn start_load(&mut self, operation: Operation, request: LoadRequest) {

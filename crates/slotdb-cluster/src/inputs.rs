@@ -205,8 +205,11 @@ impl Node {
             (Operation::Resolve(tag), _) => {
                 self.ingress.resolver.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }
-            (Operation::CheckAccess { kind, sent_at }, _) => {
-                self.access_watch.handle_response(instant, kind, sent_at, &response)
+            (Operation::CheckAccess { kind, sent_at }, role) => {
+                self.access_watch.handle_response(instant, kind, sent_at, &response);
+                if let Role::Leader(leader) = role {
+                    leader.record_access_probe(instant, kind, &response);
+                }
             }
             (Operation::CheckStore(tag), Role::Follower(follower)) => {
                 follower.handle_probe_response(instant, tag, &response)

@@ -63,8 +63,8 @@ impl Node {
         let is_full = self.replica.is_memory_above(limit_bytes);
         let is_log_stalled = matches!(&self.role, Role::Leader(leader)
             if leader.get_log_stall(now) >= get_max_log_stall(&self.timeouts));
-        let is_lost =
-            self.access_watch.is_store_lost() || is_log_stalled || (is_full && self.task_failures.is_open_failing(now));
+        let is_memory_blocked = is_full && self.task_failures.is_open_failing(now);
+        let is_lost = self.access_watch.is_store_lost() || is_log_stalled || is_memory_blocked;
         match (std::mem::replace(&mut self.is_store_lost, is_lost), is_lost) {
             (false, true) => tracing::warn!("not ready: this node cannot use the store, and sends its clients away"),
             (true, false) => {
@@ -73,11 +73,13 @@ impl Node {
             }
             _ => {}
         }
-        // A leader's own limit refuses writes instead. A follower behind a slow checkpoint must keep applying.
+        // A leader is replaced instead. A follower behind a slow checkpoint must keep applying.
         self.replica.is_suspended = is_lost && is_full && matches!(self.role, Role::Follower(_));
         let is_impaired = self.is_access_impaired();
-        if let Role::Follower(follower) = &mut self.role {
-            follower.report_store_loss(is_impaired, &mut self.effects);
+        match &mut self.role {
+            Role::Follower(follower) => follower.report_store_loss(is_impaired, &mut self.effects),
+            Role::Leader(leader) => leader.set_memory_blocked(is_memory_blocked),
+            Role::Stopped => {}
         }
     }
 }

@@ -10,6 +10,10 @@ use slotdb_format::time::Instant;
 
 use crate::timeouts::Timeouts;
 
+/// Limits the store timeout, which may be that of an earlier slow period: a candidate that waits for reads has no PUT
+/// that could lower its estimate.
+const MAX_KIND_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+
 /// What a leader reports of its access to the store. It can have several of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum LeaderFault {
@@ -17,8 +21,11 @@ pub(crate) enum LeaderFault {
     Silent,
     /// Nothing has committed, and no step of its takeover has ended, within the commit timeout.
     Stalled,
-    /// One kind of request for the inbox or the tables has failed for the commit timeout. Other writes may commit.
+    /// One kind of read or listing has failed for the failure timeout, or the leader's memory is full and it cannot open
+    /// a checkpoint. Some writes may commit.
     Blocked,
+    /// Its deletes of inbox objects have failed for the failure timeout. No write waits for them until the inbox is full.
+    DeletesFailing,
 }
 
 /// Whether a leader is neither silent nor stalled. `stall` and `store_silence` are as in a heartbeat.
@@ -35,6 +42,16 @@ pub(crate) fn get_probe_delay(timeouts: &Timeouts) -> Duration {
 pub(crate) fn get_probe_interval(silence: Duration, timeouts: &Timeouts) -> Duration {
     let store_timeout = timeouts.get_store_timeout();
     (silence / 16).clamp(store_timeout / 5, store_timeout)
+}
+
+/// The time between a leader's probes of a kind of request that has failed.
+pub(crate) fn get_kind_probe_interval(timeouts: &Timeouts) -> Duration {
+    timeouts.get_store_timeout().min(MAX_KIND_PROBE_INTERVAL)
+}
+
+/// Within this time, a leader has the answers to three such probes.
+pub(crate) fn get_failure_timeout(timeouts: &Timeouts) -> Duration {
+    get_kind_probe_interval(timeouts) * 3 + timeouts.get_store_timeout() + timeouts.get_detection_delay()
 }
 
 /// Measures how long the store has answered none of a series of requests.

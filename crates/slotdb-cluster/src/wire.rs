@@ -26,6 +26,8 @@ pub(crate) const MIN_CLUSTER_COST: usize = 2 << 20;
 /// Set in a heartbeat's [`CreditGrant::resend_token`] for [`crate::store_access::LeaderFault::Blocked`]. An earlier
 /// release, which could not decode a new field, only forwards its submissions again.
 pub(crate) const BLOCKED_FLAG: u64 = 1 << 62;
+/// The same for [`crate::store_access::LeaderFault::DeletesFailing`].
+pub(crate) const DELETES_FAILING_FLAG: u64 = 1 << 61;
 /// Set in [`CreditGrant::resend_token`] by a leader that can decode [`PeerMessage::ReserveKeys`] and the messages after
 /// it. A follower of an earlier release only compares tokens.
 pub(crate) const RESERVATIONS_FLAG: u64 = 1 << 63;

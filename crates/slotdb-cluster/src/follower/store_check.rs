@@ -14,9 +14,11 @@ use slotdb_format::time::Instant;
 use crate::effects::Effects;
 use crate::operation::{CheckTag, Operation};
 use crate::probes::ProbeKind;
-use crate::store_access::{LeaderFault, get_probe_delay, get_probe_interval};
+use crate::store_access::{
+    LeaderFault, get_failure_timeout, get_kind_probe_interval, get_probe_delay, get_probe_interval,
+};
 use crate::timeouts::Timeouts;
-use crate::wire::{BLOCKED_FLAG, Heartbeat};
+use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, Heartbeat};
 
 /// A round of empty PUTs waits for the slowest of this many, while the leader needs only one answer. As many failures
 /// in a row are an outage, after which the test starts again.
@@ -25,6 +27,9 @@ const ROUND_PROBE_COUNT: usize = 8;
 const HISTORY_LENGTH: usize = 4 * ROUND_PROBE_COUNT;
 /// The highest chance that a leader with the follower's share of failures has failed for the whole test.
 const MAX_FALSE_ALARM_PROBABILITY: f64 = 1e-6;
+/// The interval after a round with an error doubles for each failed round before it, up to this many times. A sporadic
+/// error then delays the test little, and a failing store gets few requests.
+const MAX_INTERVAL_DOUBLINGS: u32 = 4;
 /// A candidate needs this many zonal buckets for its scan.
 const REQUIRED_ZONAL_COUNT: usize = 2;
 
@@ -44,6 +49,14 @@ impl CheckPlan {
     fn new(fault: LeaderFault, heartbeat: &Heartbeat, cursor: &LogCursor, timeouts: &Timeouts) -> Option<Self> {
         use ProbeKind::*;
         let (store_timeout, commit_timeout) = (timeouts.get_store_timeout(), timeouts.get_commit_timeout());
+        let has_flag = |flag: u64| heartbeat.grant.resend_token & flag != 0;
+        // With every kind that writes need, two nodes that each lack another one do not replace each other in turn.
+        let create_kind_plan = |other_kinds: &[ProbeKind]| Self {
+            kinds: [&[SlotPut, SlotGet, FloorGet, InboxList, InboxGet, TableGet], other_kinds].concat(),
+            round_timeout: commit_timeout * 4,
+            min_duration: get_failure_timeout(timeouts),
+            retry_interval: get_kind_probe_interval(timeouts),
+        };
         let mut plan = match fault {
             LeaderFault::Silent if heartbeat.store_silence >= get_probe_delay(timeouts) => Self {
                 kinds: vec![EmptyPut; ROUND_PROBE_COUNT],
@@ -60,13 +73,8 @@ impl CheckPlan {
                 min_duration: commit_timeout,
                 retry_interval: commit_timeout,
             },
-            // With every kind, two nodes that each lack another one do not replace each other in turn.
-            LeaderFault::Blocked if heartbeat.grant.resend_token & BLOCKED_FLAG != 0 => Self {
-                kinds: vec![SlotPut, SlotGet, FloorGet, InboxList, InboxGet, InboxDelete, TableGet],
-                round_timeout: commit_timeout * 4,
-                min_duration: commit_timeout,
-                retry_interval: store_timeout,
-            },
+            LeaderFault::Blocked if has_flag(BLOCKED_FLAG) => create_kind_plan(&[]),
+            LeaderFault::DeletesFailing if has_flag(DELETES_FAILING_FLAG) => create_kind_plan(&[InboxDelete]),
             _ => return None,
         };
         if cursor.epoch.is_some_and(|epoch| epoch.zonal.is_some()) {
@@ -80,12 +88,15 @@ struct Round {
     started_at: Instant,
     /// Each probe, and how many more successful responses it needs.
     probes: Vec<(ProbeKind, usize)>,
+    unanswered_count: usize,
 }
 
 #[derive(Default)]
 struct StoreCheck {
     round: Option<Round>,
     next_round_at: Instant,
+    /// Since the last round in which every probe succeeded.
+    failed_round_count: u32,
     /// Whether each of the latest probes of a kind has failed, newest first.
     failures: BTreeMap<ProbeKind, VecDeque<bool>>,
     /// From the end of the round in which the last kind has had its first success since an outage.
@@ -140,26 +151,33 @@ pub(super) struct StoreChecks(BTreeMap<LeaderFault, StoreCheck>);
 
 impl StoreChecks {
     /// Returns a fault of the leader that this node does not have. Each `rank` starts later and probes less often.
+    /// `is_impaired` says that this node's own check of its access has failed.
     pub fn run_due_work(
         &mut self,
         now: Instant,
-        (node_id, rank): (NodeId, u32),
+        (node_id, rank, is_impaired): (NodeId, u32, bool),
         (heartbeat, cursor): (&Heartbeat, &LogCursor),
         timeouts: &Timeouts,
         effects: &mut Effects,
     ) -> Option<LeaderFault> {
-        for fault in [LeaderFault::Silent, LeaderFault::Stalled, LeaderFault::Blocked] {
-            let Some(plan) = CheckPlan::new(fault, heartbeat, cursor, timeouts) else {
+        for fault in [LeaderFault::Silent, LeaderFault::Stalled, LeaderFault::Blocked, LeaderFault::DeletesFailing] {
+            // No probe shows that this node fails to open checkpoints too.
+            let is_eligible = !is_impaired || fault < LeaderFault::Blocked;
+            let Some(plan) = CheckPlan::new(fault, heartbeat, cursor, timeouts).filter(|_| is_eligible) else {
                 self.0.remove(&fault);
                 continue;
             };
             let next_round_at = now + timeouts.get_takeover_timeout() * rank;
             let check = self.0.entry(fault).or_insert(StoreCheck { next_round_at, ..StoreCheck::default() });
-            if let Some(Round { started_at, .. }) = check.round
-                && effects.poll_deadline(now, started_at + plan.round_timeout)
-            {
-                check.finish_round(now);
-                check.next_round_at = started_at + plan.round_timeout * (rank + 1);
+            if let Some(Round { started_at, unanswered_count, .. }) = check.round {
+                let error_interval = get_kind_probe_interval(timeouts) * (1 << check.failed_round_count);
+                let timeout =
+                    plan.round_timeout.min(if unanswered_count == 0 { error_interval } else { Duration::MAX });
+                if effects.poll_deadline(now, started_at + timeout) {
+                    check.finish_round(now);
+                    check.next_round_at = started_at + timeout * (rank + 1);
+                    check.failed_round_count = (check.failed_round_count + 1).min(MAX_INTERVAL_DOUBLINGS);
+                }
             }
             // A leader that is only late has had no time to process an answer since its heartbeat.
             if check.record_leader_failure(heartbeat.ping_sent_at, &plan) {
@@ -167,27 +185,28 @@ impl StoreChecks {
             }
             if check.round.is_none() && effects.poll_deadline(now, check.next_round_at) {
                 check.next_round_at = now + plan.min_duration / ROUND_PROBE_COUNT as u32;
-                let mut probes = Vec::new();
+                let (mut probes, mut unanswered_count) = (Vec::new(), 0);
                 for (probe_index, kind) in plan.kinds.into_iter().enumerate() {
                     let tag = CheckTag { fault, round_started_at: now, probe_index };
-                    effects.start_probe(kind, node_id, cursor, || Operation::CheckStore(tag));
+                    unanswered_count += effects.start_probe(kind, node_id, cursor, || Operation::CheckStore(tag));
                     let is_zonal = matches!(kind, ProbeKind::ZonalPut | ProbeKind::ZonalGet);
                     probes.push((kind, if is_zonal { REQUIRED_ZONAL_COUNT } else { 1 }));
                 }
-                check.round = Some(Round { started_at: now, probes });
+                check.round = Some(Round { started_at: now, probes, unanswered_count });
             }
         }
         None
     }
 
-    /// A round with a failure lasts until its timeout, which limits the requests to a failing store.
     pub fn handle_response(&mut self, now: Instant, tag: CheckTag, response: &StoreResponse) {
         let Some(check) = self.0.get_mut(&tag.fault) else { return };
         let Some(round) = check.round.as_mut().filter(|round| round.started_at == tag.round_started_at) else { return };
         let (kind, missing_count) = &mut round.probes[tag.probe_index];
         *missing_count = missing_count.saturating_sub(usize::from(kind.is_success(response)));
+        round.unanswered_count = round.unanswered_count.saturating_sub(1);
         if round.probes.iter().all(|(_, missing_count)| *missing_count == 0) {
             check.finish_round(now);
+            check.failed_round_count = 0;
         }
     }
 }

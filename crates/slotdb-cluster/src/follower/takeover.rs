@@ -24,11 +24,12 @@ impl Follower {
         let is_resuming = self.search.as_ref().is_some_and(|search| search.is_resuming);
         let reason = match &self.search {
             None => {
-                let follower = (self.node_id, self.get_rank().unwrap_or(1));
+                let follower = (self.node_id, self.get_rank().unwrap_or(1), self.store_loss_link.is_some());
                 let leader = (&self.session.as_ref()?.heartbeat, &replica.get_cursor());
                 match self.store_checks.run_due_work(now, follower, leader, timeouts, effects)? {
                     LeaderFault::Silent | LeaderFault::Stalled => "the leader has lost the store",
-                    LeaderFault::Blocked => "the leader cannot use the inbox or the tables",
+                    LeaderFault::Blocked => "the leader cannot read the log, the inbox or the checkpoint",
+                    LeaderFault::DeletesFailing => "the leader cannot delete inbox objects",
                 }
             }
             Some(_) if is_lease_won => "this node won the lease",

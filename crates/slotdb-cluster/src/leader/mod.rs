@@ -34,7 +34,7 @@ use self::followers::{Followers, WriterProgress};
 use self::isolation::Isolation;
 use self::resume_record::ResumeRecord;
 use self::scheduler_link::SchedulerLink;
-use self::store_watch::StoreWatch;
+use self::store_watch::{StoreWatch, find_read_kind};
 use super::clock::LogClock;
 use super::clock_votes::ClockVotes;
 use super::effects::Effects;
@@ -46,9 +46,7 @@ use super::timeouts::Timeouts;
 use super::{NodeConfig, OperationId, Output, PeerLink};
 use crate::operation::{FoldTag, LeaderTag, Operation, SearchTag};
 use crate::probes::ProbeKind;
-use crate::wire::{
-    AccessReport, BLOCKED_FLAG, Barrier, BarrierKeys, CreditGrant, PeerMessage, RESERVATIONS_FLAG, ReservationReply,
-};
+use crate::wire::{AccessReport, Barrier, BarrierKeys, CreditGrant, PeerMessage, RESERVATIONS_FLAG, ReservationReply};
 
 /// No slot starts while this much is written and not committed.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
@@ -137,6 +135,17 @@ impl Leader {
         self.followers.record_access(None, AccessReport::DutyFailed);
     }
 
+    /// Takes the result of one of the node's own probes. A leader that cannot open checkpoints releases no memory.
+    pub fn record_access_probe(&mut self, now: Instant, kind: ProbeKind, response: &StoreResponse) {
+        if matches!(kind, ProbeKind::FloorGet | ProbeKind::TableGet) {
+            self.store_watch.record_result(now, kind, kind.is_success(response));
+        }
+    }
+
+    pub fn set_memory_blocked(&mut self, is_blocked: bool) {
+        self.store_watch.is_memory_blocked = is_blocked;
+    }
+
     /// How long the store has answered no PUT, or kept the log from advancing.
     pub fn get_log_stall(&self, now: Instant) -> Duration {
         self.get_store_wait(now).max(self.store_watch.get_silence(now))
@@ -201,9 +210,7 @@ impl Leader {
             return self.handle_request(now, Some(link), message);
         };
         let mut progress = self.get_progress(now);
-        if self.store_watch.is_blocked(now, timeouts) {
-            progress.grant.resend_token |= BLOCKED_FLAG;
-        }
+        progress.grant.resend_token |= self.store_watch.get_fault_flags(now, timeouts);
         self.followers.record_ping(now, link, (address, interval), position, replica.state.get_position());
         self.followers.stream_batches(replica, progress, effects);
         self.followers.send_heartbeat(now, link, sent_at, progress, timeouts, effects);
@@ -335,6 +342,9 @@ impl Leader {
         }
         match tag {
             LeaderTag::Epoch(tag) => {
+                if let Some(kind) = find_read_kind(tag) {
+                    self.store_watch.record_result(now, kind, kind.is_success(&response));
+                }
                 let event = self.epoch.handle_response(now, (tag, response), context.replica)?;
                 context.effects.counters.epoch_count += u64::from(event == Some(EpochEvent::Active));
                 if event == Some(EpochEvent::ClaimVoid) {

@@ -4,18 +4,34 @@
 //! it sends probes beside either. Its followers compare the result with their own access; see [`crate::store_access`].
 
 use std::collections::BTreeMap;
+use std::ops::BitOr;
 use std::time::Duration;
 
 use slotdb_format::ids::NodeId;
 use slotdb_format::log::LogCursor;
 use slotdb_format::store::{StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
+use slotdb_log::{EpochTag, StreamTag, TakeoverTag};
 
 use crate::effects::Effects;
 use crate::operation::{LeaderTag, Operation};
 use crate::probes::ProbeKind;
-use crate::store_access::{StoreSilence, get_probe_delay, get_probe_interval};
+use crate::store_access::{
+    StoreSilence, get_failure_timeout, get_kind_probe_interval, get_probe_delay, get_probe_interval,
+};
 use crate::timeouts::Timeouts;
+use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG};
+
+/// The kind of probe that stands for an epoch's request, if that reads the regional bucket.
+pub(super) fn find_read_kind(tag: EpochTag) -> Option<ProbeKind> {
+    match tag {
+        EpochTag::Takeover(TakeoverTag::Floor(_) | TakeoverTag::PassFloor { .. }) => Some(ProbeKind::FloorGet),
+        EpochTag::Takeover(TakeoverTag::Fence(_)) | EpochTag::Writer(StreamTag::Put { .. }) | EpochTag::Zonal(_) => {
+            None
+        }
+        EpochTag::Takeover(_) | EpochTag::Writer(_) => Some(ProbeKind::SlotGet),
+    }
+}
 
 struct FailingKind {
     failed_at: Instant,
@@ -27,9 +43,11 @@ pub(super) struct StoreWatch {
     silence: StoreSilence,
     next_probe_at: Instant,
     pub is_taking_over: bool,
+    /// The node's memory is full, and it fails to open the checkpoint that would release it.
+    pub is_memory_blocked: bool,
     /// The last time at which a PUT was unanswered.
     writing_at: Instant,
-    /// The kinds of request outside the log of which none has succeeded since one failed.
+    /// The kinds of read, listing and delete of which none has succeeded since one failed.
     failing_kinds: BTreeMap<ProbeKind, FailingKind>,
 }
 
@@ -38,9 +56,13 @@ impl StoreWatch {
         self.silence.get_duration(now)
     }
 
-    /// Whether one kind of request has failed for the commit timeout.
-    pub fn is_blocked(&self, now: Instant, timeouts: &Timeouts) -> bool {
-        self.failing_kinds.values().any(|failing| now - failing.failed_at >= timeouts.get_commit_timeout())
+    /// The bits of a heartbeat's resend token for the kinds of request that have failed for the failure timeout.
+    pub fn get_fault_flags(&self, now: Instant, timeouts: &Timeouts) -> u64 {
+        let kinds = self.failing_kinds.iter();
+        let lost_kinds = kinds.filter(|(_, failing)| now - failing.failed_at >= get_failure_timeout(timeouts));
+        lost_kinds
+            .map(|(kind, _)| if *kind == ProbeKind::InboxDelete { DELETES_FAILING_FLAG } else { BLOCKED_FLAG })
+            .fold(if self.is_memory_blocked { BLOCKED_FLAG } else { 0 }, BitOr::bitor)
     }
 
     pub fn record_request(&mut self, now: Instant, request: &StoreRequest) {
@@ -73,7 +95,7 @@ impl StoreWatch {
         effects: &mut Effects,
     ) {
         for (&kind, failing) in &mut self.failing_kinds {
-            if effects.poll_deadline(now, failing.probed_at + timeouts.get_store_timeout()) {
+            if effects.poll_deadline(now, failing.probed_at + get_kind_probe_interval(timeouts)) {
                 failing.probed_at = now;
                 effects.start_probe(kind, node_id, cursor, || Operation::Lead(LeaderTag::ProbeKind(kind)));
             }

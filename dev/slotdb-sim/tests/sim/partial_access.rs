@@ -8,7 +8,7 @@ use slotdb_sim::environment::{RequestFailure, RequestFault, StoreFaults};
 use slotdb_sim::process::ClientSettings;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 use slotdb_sim::workload::{
-    SEATS, Workload, create_mutation, create_order, create_schema, create_transaction, create_value,
+    SEATS, Workload, create_mutation, create_order, create_padded_seat, create_schema, create_transaction, create_value,
 };
 
 use crate::failover::{SECOND, start_cluster, wait_for_successor};
@@ -56,6 +56,60 @@ fn leader_for_which_one_kind_of_request_fails_is_replaced_once() {
         let result = (simulation.list_nodes(NodeRole::Leader), simulation.get_statistics().epoch_count);
         assert_eq!(result, (vec![healthy_index], 2), "{kind}, seed {seed}");
         simulation.run_scripts([healthy_index], |_| vec![create_order(1, 0, Route::Log)]).unwrap();
+    }
+}
+
+#[test]
+fn leader_for_which_one_kind_of_request_fails_is_replaced_while_deletes_fail_for_every_node() {
+    for (seed, kind) in (0..).zip(["LIST inbox", "GET inbox", "GET tables"]) {
+        let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("DELETE inbox")));
+        simulation.run_scripts([leader_index], |_| vec![create_order(1, 0, Route::Direct)]).unwrap();
+        simulation.run_for(3 * SECOND).unwrap();
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::FailRequests(kind)));
+        use_request_kind(&mut simulation, leader_index, kind);
+        simulation.run_for(12 * SECOND).unwrap();
+        let result = (simulation.list_nodes(NodeRole::Leader), simulation.get_statistics().epoch_count);
+        assert_eq!(result, (vec![(leader_index + 1) % 3], 2), "{kind}");
+    }
+}
+
+/// No write needs a stored row, but only a new checkpoint releases the leader's memory.
+#[test]
+fn leader_that_cannot_open_checkpoints_is_replaced_and_bounds_its_memory() {
+    const LIMIT_BYTES: u64 = 1 << 20;
+    for kind in ["GET floor", "GET checkpoints"] {
+        let mut scenario = Scenario::new_healthy(1, 2);
+        for node in &mut scenario.nodes {
+            (node.tuning.layer_age, node.tuning.max_memory_state_bytes) = (SECOND / 5, LIMIT_BYTES as usize);
+        }
+        let (mut simulation, leader_index) = start_cluster(scenario);
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::FailRequests(kind)));
+        for _ in 0..60 {
+            simulation.run_scripts([1 - leader_index], |_| vec![create_padded_seat(20_000)]).unwrap();
+            simulation.run_for(SECOND).unwrap();
+        }
+        let status = simulation.get_node_status(leader_index).unwrap();
+        assert_eq!((status.role, simulation.get_statistics().epoch_count), (NodeRole::Follower, 2), "{kind}");
+        assert!((LIMIT_BYTES..LIMIT_BYTES * 5 / 4).contains(&status.memory_state_bytes), "{kind}: {status:?}");
+    }
+}
+
+/// The candidate's last PUTs were slow, and it stores nothing that could lower its estimate.
+#[test]
+fn candidate_whose_reads_fail_after_a_slow_period_is_replaced_among_sporadic_errors() {
+    for seed in 0..10 {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        simulation.set_put_latency(1000);
+        simulation.inject_fault(Fault::Node(Target::Leaders, KILL));
+        simulation.run_for(Duration::from_millis(10)).unwrap();
+        let candidate_index = simulation.list_nodes(NodeRole::Candidate)[0];
+        simulation.inject_fault(Fault::Node(Target::Node(candidate_index), NodeFault::FailRequests("GET")));
+        simulation.run_for(SECOND).unwrap();
+        simulation.set_put_latency(80);
+        simulation.set_store_faults(StoreFaults { transient_error_probability: 0.1, ..StoreFaults::default() });
+        simulation.run_for(9 * SECOND).unwrap();
+        assert_eq!(simulation.list_nodes(NodeRole::Leader), [3 - leader_index - candidate_index], "seed {seed}");
     }
 }
 

@@ -20,13 +20,6 @@ fn fixed_seeds_keep_every_promise() {
 }
 
 #[test]
-#[should_panic(expected = "without new faults or a success")]
-fn known_issue_lasting_request_faults_of_one_node_stop_writes() {
-    let report = run_seeds(9_268_600..9_268_601, Scenario::from_seed, 1, 1, || ());
-    assert_eq!(report.failures, []);
-}
-
-#[test]
 fn a_seed_replays_identically() {
     let run_seed = |seed| run_scenario(Scenario::from_seed(seed)).unwrap();
     for seed in 0..20 {
