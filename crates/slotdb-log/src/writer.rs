@@ -49,7 +49,7 @@ pub(crate) struct EarlySlot {
 pub struct LogWriter {
     /// As of the claim.
     epoch: LiveEpoch,
-    may_write_early: bool,
+    predecessor: Option<EpochId>,
     /// Every slot from the claim on. It is empty if and only if the writer is active.
     early_slots: Vec<EarlySlot>,
     inherited: VecDeque<SealedBatch>,
@@ -79,7 +79,7 @@ impl LogWriter {
         stream.start_unpaced_slot(now, claim.encode());
         Self {
             epoch: LiveEpoch::from_claim(&claim).expect("the claim has the current format"),
-            may_write_early: predecessor.is_some(),
+            predecessor,
             early_slots: vec![EarlySlot { slot: Arc::new(claim), put_response: None }],
             inherited,
             stream,
@@ -124,6 +124,10 @@ impl LogWriter {
 
     fn get_commit_tracker(&self) -> &CommitTracker {
         self.zonal.as_ref().map_or(&self.tracker, |zonal| &zonal.tracker)
+    }
+
+    pub fn get_predecessor(&self) -> Option<EpochId> {
+        self.predecessor
     }
 
     pub fn get_epoch_id(&self) -> EpochId {
@@ -178,7 +182,7 @@ impl LogWriter {
     /// When `start_slot` may next be called; `Instant::NEVER` until another slot lands.
     pub fn get_next_slot_time(&self) -> Instant {
         let is_copy_full = self.zonal.as_ref().is_some_and(|zonal| zonal.copy.is_full());
-        match (self.is_active() || self.may_write_early) && !is_copy_full {
+        match (self.is_active() || self.predecessor.is_some()) && !is_copy_full {
             true => self.get_commit_stream().get_next_slot_time(self.get_commit_tracker().is_idle()),
             false => Instant::NEVER,
         }
@@ -192,7 +196,7 @@ impl LogWriter {
     /// Starts a slot with a new batch, and with the unconfirmed batches that the policy repeats.
     pub fn start_slot(&mut self, now: Instant, time: Timestamp, entries: CompressedEntries) {
         assert!(
-            self.is_active() || self.may_write_early,
+            self.is_active() || self.predecessor.is_some(),
             "the claim of epoch {:?} has not taken effect",
             self.epoch.id
         );

@@ -1,8 +1,40 @@
-//! A direct table does not stop other work when the inbox cannot be read.
+//! A direct table does not stop other work when the inbox cannot be read, unless that work must follow an insert.
 
-use slotdb_emulator::{Fault, FaultKind, Operation};
+use serde_json::json;
+use slotdb_emulator::{Fault, FaultId, FaultKind, Operation};
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::stored::direct_path::DirectPathRecord;
 
 use crate::store::*;
+
+fn fail_inbox_listings(store: &Store) -> FaultId {
+    let fault = Fault::new(FaultKind::SlowDown).with_operation(Operation::List).with_key_substring("inbox");
+    store.emulator.add_fault(fault).unwrap()
+}
+
+/// `fixtures/write_format_3_direct.py` describes the contents of `path`.
+fn upload_fixture(path: &str) -> Store {
+    let (store, directory) = (Store::start(), get_fixture_directory(3).with_file_name(path));
+    store.upload_directory(&directory, &directory);
+    store.run_command(LIVE, &["verify"]).expect_exit_code(0);
+    store
+}
+
+fn assert_commit_without_listings(store: &Store) {
+    fail_inbox_listings(store);
+    let output = store.start_node(LIVE, "100").run_client(&["put", "seats", "1", "1", "--timeout-ms", "60000"]);
+    assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
+}
+
+fn assert_writes_follow_stored_insert(store: &Store, url: &str) {
+    let (fault_id, node) = (fail_inbox_listings(store), store.start_node(url, "100"));
+    wait_until("the node leads", || node.run_client(&["status"]).exit_code == Some(0));
+    let output = node.run_client(&["put", "seats", "1", "1", "--timeout-ms", "1500"]);
+    assert_ne!(output.exit_code, Some(0), "a write was committed before the stored insert");
+    store.emulator.remove_fault(fault_id).unwrap();
+    let position = put_row(&node, &["seats", "2", "2", "--timeout-ms", "60000"]).to_string();
+    assert_eq!(scan_values(&node, &["orders", "--at-position", &position]), json!(["stored"]));
+}
 
 #[test]
 fn takeover_without_listings_commits_writes_of_ordinary_tables() {
@@ -10,9 +42,33 @@ fn takeover_without_listings_commits_writes_of_ordinary_tables() {
     let node = store.start_node(LIVE, "100");
     run_client(&node, &["create-table", "orders", "--direct"]);
     run_client(&node, &["create-table", "seats"]);
+    wait_until("the leader has closed the path", || store.list_paths("").contains(&"direct-path".to_owned()));
     drop(node);
-    let fault = Fault::new(FaultKind::SlowDown).with_operation(Operation::List).with_key_substring("inbox");
-    store.emulator.add_fault(fault).unwrap();
-    let output = store.start_node(LIVE, "100").run_client(&["put", "seats", "1", "1", "--timeout-ms", "60000"]);
-    assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
+    assert_commit_without_listings(&store);
+}
+
+#[test]
+fn stored_closed_record_spares_a_takeover_the_listing() {
+    assert_commit_without_listings(&upload_fixture("format-3-closed/live"));
+}
+
+#[test]
+fn successor_of_a_leader_without_the_record_logs_its_stored_insert_first() {
+    assert_writes_follow_stored_insert(&upload_fixture("format-3-reserved/live"), LIVE);
+}
+
+/// In a rolling upgrade, a leader that writes no record can follow one that has closed it.
+#[test]
+fn record_of_another_leader_than_the_predecessor_releases_no_write() {
+    let store = upload_fixture("format-3-reserved/live");
+    let record = DirectPathRecord { is_open: false, claim_slot: SlotNumber(1000), write_number: 1 };
+    store.write_object("direct-path", record.encode().into());
+    assert_writes_follow_stored_insert(&store, LIVE);
+}
+
+#[test]
+fn restore_of_a_backup_without_the_record_logs_its_stored_insert_first() {
+    let (store, url) = (upload_fixture("format-3-reserved/backup"), format!("{LIVE}-restored"));
+    store.run_command(LIVE, &["restore", "--to", &url]).expect_exit_code(0);
+    assert_writes_follow_stored_insert(&store, &url);
 }

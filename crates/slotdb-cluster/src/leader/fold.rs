@@ -44,6 +44,8 @@ const MAX_UNDELETED_OBJECTS: usize = 4096;
 #[derive(Clone, Copy, Default)]
 pub(super) struct ActiveEpoch {
     claim_slot: SlotNumber,
+    /// The claim slot of the epoch before it, unless that has format 1 or 2.
+    predecessor_slot: Option<SlotNumber>,
     committed_position: Position,
     current_at: Option<Instant>,
 }
@@ -53,6 +55,7 @@ impl ActiveEpoch {
         let committed_position = writer.get_cursor().filter(|_| writer.is_active())?.head.position;
         Some(Self {
             claim_slot: writer.get_epoch_id().claim_slot,
+            predecessor_slot: writer.get_predecessor().map(|epoch_id| epoch_id.claim_slot),
             committed_position,
             current_at: writer.get_current_at(),
         })
@@ -213,12 +216,12 @@ impl FoldTask {
     }
 
     fn advance_reservations(&mut self, now: Instant, epoch: ActiveEpoch, effects: &mut Effects) {
-        let ActiveEpoch { claim_slot, committed_position, current_at } = epoch;
+        let ActiveEpoch { claim_slot, predecessor_slot, committed_position, current_at } = epoch;
         if self.is_recovered {
-            self.reservations.start_term(now, claim_slot, committed_position);
+            self.reservations.start_term(claim_slot, committed_position);
         }
         let should_be_open = self.reservations.should_open_path(now, committed_position);
-        self.reservations.path_record.run_due_work(now, (claim_slot, current_at), should_be_open, effects);
+        self.reservations.path_record.run_due_work(now, (claim_slot, predecessor_slot), should_be_open, effects);
         let opened_at = self.reservations.path_record.get_opened_at();
         current_at.into_iter().for_each(|current_at| self.reservations.confirm_objects(current_at, opened_at));
     }

@@ -1,11 +1,11 @@
-//! Keeps the object `direct-path` open while this leader may have confirmed an insert that is not committed.
+//! Closes the object `direct-path` while every confirmed insert is committed, and opens it before the next confirmation.
 //!
-//! A successor that finds it closed after its claim holds no write of an ordinary table, even if it cannot list the inbox.
+//! A successor that finds it closed by its predecessor holds no write of an ordinary table, even if it cannot list the
+//! inbox. Any other record, and an absent one, shows nothing: leaders of earlier versions confirm inserts without it.
 //!
 //! Invariants:
-//! - A leader confirms an insert only with a proof that it led after its own PUT had opened the record.
+//! - A leader that has sent a closing confirms an insert only with a proof that it led after its next opening.
 //! - Every PUT is conditional and has new contents, so no late one follows a PUT that has succeeded.
-//! - A leader closes only a version that it read while it provably led, so it never closes a successor's.
 
 use std::time::Duration;
 
@@ -18,26 +18,36 @@ use slotdb_log::Backoff;
 use crate::effects::Effects;
 use crate::operation::{FoldTag, LeaderTag, Operation};
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum RecordState {
-    #[default]
-    Unread,
-    /// An earlier leader has opened it, or this one's last PUT has not succeeded.
-    Unknown,
-    Closed,
-    /// This leader's PUT had landed at this time.
+    /// No closing of this leader has been stored, or could still land, since this time.
     Open(Instant),
+    /// This leader's last PUT has not succeeded.
+    Unknown,
+    /// By the epoch of this claim slot.
+    Closed(SlotNumber),
+}
+
+impl Default for RecordState {
+    fn default() -> Self {
+        Self::Open(Instant(0))
+    }
 }
 
 #[derive(Default)]
 pub(super) struct PathRecord {
     state: RecordState,
-    /// The condition of the next PUT, and when it was read.
-    condition: Option<(PutCondition, Instant)>,
+    /// Every insert that an earlier leader has confirmed is committed.
+    pub is_closed_by_predecessor: bool,
+    /// The condition of the next PUT.
+    condition: Option<PutCondition>,
+    claim_slot: SlotNumber,
+    /// The claim slot of the epoch that precedes this leader's.
+    predecessor_slot: Option<SlotNumber>,
     /// That of the latest request. A response to any other is ignored.
     request_number: u64,
-    /// The latest request is a PUT with this `is_open`.
-    written_is_open: Option<bool>,
+    /// The latest request is a PUT of this record.
+    written_record: Option<DirectPathRecord>,
     is_request_in_flight: bool,
     retry: Backoff,
 }
@@ -52,19 +62,20 @@ impl PathRecord {
         if let RecordState::Open(opened_at) = self.state { Some(opened_at) } else { None }
     }
 
-    /// Call it while the epoch of `claim_slot` is active. No successor was active at `current_at`. `should_be_open` is
+    /// Call it while the epoch of `claim_slot` is active. `should_be_open` is
     /// `Some(false)` only if every insert that any leader may have confirmed is committed.
     pub fn run_due_work(
         &mut self,
         now: Instant,
-        (claim_slot, current_at): (SlotNumber, Option<Instant>),
+        (claim_slot, predecessor_slot): (SlotNumber, Option<SlotNumber>),
         should_be_open: Option<bool>,
         effects: &mut Effects,
     ) {
+        (self.claim_slot, self.predecessor_slot) = (claim_slot, predecessor_slot);
         let is_due = match (&self.condition, should_be_open) {
             (None, _) => true,
             (Some(_), Some(true)) => self.get_opened_at().is_none(),
-            (Some((_, read_at)), Some(false)) => self.state != RecordState::Closed && Some(*read_at) < current_at,
+            (Some(_), Some(false)) => self.state != RecordState::Closed(claim_slot),
             (Some(_), None) => false,
         };
         if !is_due || self.is_request_in_flight || !effects.poll_deadline(now, self.retry.due_at) {
@@ -72,12 +83,12 @@ impl PathRecord {
         }
         (self.request_number, self.is_request_in_flight) = (self.request_number + 1, true);
         self.retry.start_hedged_attempt(now, Duration::ZERO);
-        self.written_is_open = should_be_open.filter(|_| self.condition.is_some());
-        let request = match self.condition.take().zip(should_be_open) {
-            Some(((condition, _), is_open)) => {
+        let create_record = |is_open| DirectPathRecord { is_open, claim_slot, write_number: self.request_number };
+        self.written_record = should_be_open.filter(|_| self.condition.is_some()).map(create_record);
+        let request = match self.condition.take().zip(self.written_record) {
+            Some((condition, record)) => {
                 self.state = RecordState::Unknown;
-                let chunks = vec![DirectPathRecord { is_open, claim_slot, write_number: self.request_number }.encode()];
-                StoreRequest::Put { name: ObjectName::DirectPath, chunks, condition }
+                StoreRequest::Put { name: ObjectName::DirectPath, chunks: vec![record.encode()], condition }
             }
             None => StoreRequest::Get(ObjectName::DirectPath),
         };
@@ -91,15 +102,22 @@ impl PathRecord {
             return false;
         }
         self.is_request_in_flight = false;
-        let (condition, is_closed) = match (self.written_is_open, response) {
-            (Some(is_open), StoreResponse::Done) => {
-                self.state = if is_open { RecordState::Open(now) } else { RecordState::Closed };
+        let (condition, is_closed) = match (self.written_record, response) {
+            (Some(DirectPathRecord { is_open, claim_slot, .. }), StoreResponse::Done) => {
+                self.state = if is_open { RecordState::Open(now) } else { RecordState::Closed(claim_slot) };
                 self.retry = Backoff::default();
                 return false;
             }
-            (None, StoreResponse::NotFound) => (PutCondition::CreateOnly, true),
+            (None, StoreResponse::NotFound) => (PutCondition::CreateOnly, false),
             (None, StoreResponse::Found(object)) => {
-                let is_closed = DirectPathRecord::decode(&object.bytes).is_ok_and(|record| !record.is_open);
+                let record = DirectPathRecord::decode(&object.bytes).ok();
+                // This leader has been deposed. Its PUT would undo a closing that its successor does not repeat.
+                if record.is_some_and(|record| record.claim_slot > self.claim_slot) {
+                    self.retry.record_failure(now);
+                    return false;
+                }
+                let is_closed =
+                    record.is_some_and(|record| !record.is_open && Some(record.claim_slot) == self.predecessor_slot);
                 (PutCondition::IfMatch(object.version), is_closed)
             }
             _ => {
@@ -107,12 +125,9 @@ impl PathRecord {
                 return false;
             }
         };
-        self.condition = Some((condition, now));
-        let is_first_read = self.state == RecordState::Unread;
-        if is_first_read {
-            self.state = if is_closed { RecordState::Closed } else { RecordState::Unknown };
-        }
-        is_first_read && is_closed
+        self.condition = Some(condition);
+        self.is_closed_by_predecessor |= is_closed;
+        is_closed
     }
 }
 
@@ -126,9 +141,9 @@ mod tests {
 
     const NOW: Instant = Instant(1_000_000);
 
-    fn poll_request(record: &mut PathRecord, current_at: Instant, should_be_open: bool) -> Option<StoreRequest> {
+    fn poll_request(record: &mut PathRecord, should_be_open: bool) -> Option<StoreRequest> {
         let mut effects = Effects::default();
-        record.run_due_work(Instant::NEVER, (SlotNumber(7), Some(current_at)), Some(should_be_open), &mut effects);
+        record.run_due_work(Instant::NEVER, (SlotNumber(7), Some(SlotNumber(3))), Some(should_be_open), &mut effects);
         let Some(Output::Store { request, .. }) = effects.outputs.pop_front() else { return None };
         Some(request)
     }
@@ -139,40 +154,53 @@ mod tests {
 
     /// Answers the GET that is due with `bytes`.
     fn read_record(record: &mut PathRecord, bytes: bytes::Bytes) -> bool {
-        assert_eq!(poll_request(record, NOW, true), Some(StoreRequest::Get(ObjectName::DirectPath)));
+        assert_eq!(poll_request(record, true), Some(StoreRequest::Get(ObjectName::DirectPath)));
         let object = StoredObject { bytes, version: ObjectVersion::default(), modified_at: Timestamp(0) };
         answer_request(record, StoreResponse::Found(object))
     }
 
-    fn encode_record(is_open: bool) -> bytes::Bytes {
-        DirectPathRecord { is_open, ..DirectPathRecord::default() }.encode()
+    fn encode_record(is_open: bool, claim_slot: u64) -> bytes::Bytes {
+        DirectPathRecord { is_open, claim_slot: SlotNumber(claim_slot), write_number: 0 }.encode()
     }
 
     #[test]
-    fn only_a_closed_record_releases_writes_and_none_counts_as_opened_by_this_leader() {
-        for (bytes, expected) in [(encode_record(false), true), (encode_record(true), false), ("damaged".into(), false)]
-        {
+    fn only_a_closing_of_the_predecessor_releases_writes() {
+        assert!(read_record(&mut PathRecord::default(), encode_record(false, 3)));
+        for bytes in [encode_record(true, 3), encode_record(false, 2), encode_record(false, 7), "damaged".into()] {
+            assert!(!read_record(&mut PathRecord::default(), bytes));
+        }
+        let mut record = PathRecord::default();
+        poll_request(&mut record, true);
+        assert!(!answer_request(&mut record, StoreResponse::NotFound));
+    }
+
+    #[test]
+    fn closing_replaces_the_record_of_a_predecessor_but_not_of_a_successor() {
+        for (claim_slot, expected) in [(3, true), (8, false)] {
             let mut record = PathRecord::default();
-            assert_eq!(read_record(&mut record, bytes), expected);
-            assert_eq!(record.get_opened_at(), None);
+            read_record(&mut record, encode_record(false, claim_slot));
+            assert_eq!(matches!(poll_request(&mut record, false), Some(StoreRequest::Put { .. })), expected);
         }
     }
 
     #[test]
-    fn closing_needs_a_proof_from_after_the_read_and_a_failed_one_needs_another_opening() {
+    fn opening_is_needed_once_a_closing_was_sent_even_if_that_failed() {
         let mut record = PathRecord::default();
-        read_record(&mut record, encode_record(true));
-        let first_opening = poll_request(&mut record, NOW, true);
-        answer_request(&mut record, StoreResponse::Done);
-        read_record(&mut record, encode_record(true));
-        assert_eq!((poll_request(&mut record, NOW, false), record.get_opened_at()), (None, Some(NOW)));
+        read_record(&mut record, encode_record(false, 3));
+        assert_eq!((poll_request(&mut record, true), record.get_opened_at()), (None, Some(Instant(0))));
 
-        let closing = poll_request(&mut record, Instant(NOW.0 + 1), false);
-        assert!(matches!(closing, Some(StoreRequest::Put { condition: PutCondition::IfMatch(_), .. })));
-        answer_request(&mut record, StoreResponse::Failed);
-        read_record(&mut record, encode_record(true));
-        assert_eq!(record.get_opened_at(), None);
-        let second_opening = poll_request(&mut record, NOW, true);
-        assert!(matches!(second_opening, Some(StoreRequest::Put { .. })) && second_opening != first_opening);
+        let mut openings = Vec::new();
+        for closing_response in [StoreResponse::Failed, StoreResponse::Done] {
+            let closing = poll_request(&mut record, false);
+            assert!(matches!(closing, Some(StoreRequest::Put { condition: PutCondition::IfMatch(_), .. })));
+            answer_request(&mut record, closing_response);
+            read_record(&mut record, encode_record(true, 7));
+            openings.push(poll_request(&mut record, true));
+            assert_eq!(record.get_opened_at(), None);
+            answer_request(&mut record, StoreResponse::Done);
+            assert_eq!(record.get_opened_at(), Some(NOW));
+            read_record(&mut record, encode_record(true, 7));
+        }
+        assert_ne!(openings[0], openings[1]);
     }
 }

@@ -58,7 +58,6 @@ pub(super) struct Reservations {
     /// Each with its link and request number, as are `replies`.
     requests: Vec<(Option<PeerLink>, u64, Vec<u64>)>,
     replies: VecDeque<(Option<PeerLink>, u64, ReservationReply)>,
-    has_granted: bool,
     /// `path_record` is closed from this time on, once the reserved objects are committed.
     idle_at: Instant,
     pub path_record: PathRecord,
@@ -79,7 +78,7 @@ impl Reservations {
         for (link, request_number, key_hashes) in std::mem::take(&mut self.requests) {
             let reply = self.reserve_keys(log_time, (link, request_number), &key_hashes, has_capacity);
             if reply != ReservationReply::Refused {
-                (self.has_granted, self.idle_at) = (true, now + MAX_SEARCH_AGE);
+                self.idle_at = now + MAX_SEARCH_AGE;
             }
             self.replies.push_back((link, request_number, reply));
         }
@@ -111,9 +110,10 @@ impl Reservations {
 
     /// What `path_record` should become. `None` if it should stay as it is.
     pub fn should_open_path(&self, now: Instant, committed_position: Position) -> Option<bool> {
+        let has_earlier_inserts = self.term_count > 0 || self.path_record.is_closed_by_predecessor;
         match now < self.idle_at {
-            true => self.has_granted.then_some(true),
-            false => (self.term_count > 0 && committed_position >= self.required_position).then_some(false),
+            true => Some(true),
+            false => (has_earlier_inserts && committed_position >= self.required_position).then_some(false),
         }
     }
 
@@ -139,9 +139,9 @@ impl Reservations {
     }
 
     /// Call it only after the takeover's search has been sequenced. `claim_slot` is that of the active epoch.
-    pub fn start_term(&mut self, now: Instant, claim_slot: SlotNumber, committed_position: Position) {
+    pub fn start_term(&mut self, claim_slot: SlotNumber, committed_position: Position) {
         if self.term.is_none() && committed_position >= self.required_position {
-            (self.term_count, self.idle_at) = (self.term_count + 1, now + MAX_SEARCH_AGE);
+            self.term_count += 1;
             self.term = Some(Term { claim_slot, ..Term::default() });
         }
     }
@@ -201,7 +201,7 @@ mod tests {
 
     fn start_reservations() -> Reservations {
         let mut reservations = Reservations::default();
-        reservations.start_term(Instant(0), SlotNumber(7), Position(0));
+        reservations.start_term(SlotNumber(7), Position(0));
         reservations
     }
 
@@ -228,7 +228,7 @@ mod tests {
         let idle_at = Instant(0) + MAX_SEARCH_AGE;
         assert_eq!(Reservations::default().should_open_path(idle_at, Position(5)), None);
         let mut reservations = start_reservations();
-        assert_eq!(reservations.should_open_path(Instant(1), Position(0)), None);
+        assert_eq!(reservations.should_open_path(Instant(1), Position(0)), Some(false));
         let (name, _) = reserve_keys(&mut reservations, &[1]).unwrap();
         reservations.record_sequenced(&[name], Vec::new(), Position(5));
         assert_eq!(reservations.should_open_path(Instant(1), Position(5)), Some(true));
@@ -245,9 +245,9 @@ mod tests {
         reservations.record_sequenced(&[first_name], Vec::new(), Position(5));
         reserve_keys(&mut reservations, &Vec::from_iter(0..MAX_TERM_KEYS as u64));
         assert_eq!(reserve_keys(&mut reservations, &[1]), None);
-        reservations.start_term(Instant(0), SlotNumber(7), Position(4));
+        reservations.start_term(SlotNumber(7), Position(4));
         assert_eq!(reserve_keys(&mut reservations, &[1]), None);
-        reservations.start_term(Instant(0), SlotNumber(7), Position(5));
+        reservations.start_term(SlotNumber(7), Position(5));
         let (third_name, are_reserved) = reserve_keys(&mut reservations, &[1]).unwrap();
         assert_eq!(are_reserved, [true]);
         assert!([third_name, first_name, second_name].map(get_fold_order).is_sorted());

@@ -1,4 +1,4 @@
-//! The object `direct-path`. While it is closed or absent, every direct insert that a leader has confirmed is committed.
+//! The object `direct-path`. While it is closed, every direct insert that an epoch up to `claim_slot` has confirmed is committed.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

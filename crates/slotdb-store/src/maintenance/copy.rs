@@ -26,7 +26,6 @@ use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{DatabaseId, Position, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor};
 use slotdb_format::store::{ObjectName, PutCondition};
-use slotdb_format::stored::direct_path::DirectPathRecord;
 use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_history::read_recorded_slot;
 
@@ -160,9 +159,6 @@ impl<'a> DatabaseCopy<'a> {
         while let Some(objects) = chunks.next().await {
             let reservations = self.reserve_inbox(objects.into_iter().collect::<Result<_, _>>()?).await?;
             self.require_ownership().await?;
-            // The copy's first leader must log these inserts before any other write.
-            let record = DirectPathRecord { is_open: true, ..DirectPathRecord::default() };
-            create_object(self.destination, &ObjectName::DirectPath.to_string(), record.encode()).await?;
             try_join_all(reservations.into_iter().map(|reservation| reservation.write_object(self.destination)))
                 .await?;
         }

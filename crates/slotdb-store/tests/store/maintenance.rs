@@ -14,7 +14,6 @@ use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind};
 use slotdb_format::ids::{CheckpointNumber, IntentId, Position, Sequence};
 use slotdb_format::log::{DatabaseSeal, Slot};
 use slotdb_format::store::ObjectName;
-use slotdb_format::stored::direct_path::DirectPathRecord;
 use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_format::time::Timestamp;
 use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database, scan_log, verify_database};
@@ -112,8 +111,6 @@ async fn a_restore_of_the_end_has_the_inbox_and_shares_no_later_position() {
             (source_position, database.history.last().unwrap().clone())
         );
         assert_eq!(read_inbox_object(&store).await, read_inbox_object(&database.store).await);
-        let record = store.get(&"direct-path".into()).await.unwrap().bytes().await.unwrap();
-        assert!(DirectPathRecord::decode(&record).unwrap().is_open);
         assert!((source_position.0 + (1 << 39)..1 << 53).contains(&summary.first_position.0), "{summary:?}");
         let sibling = restore_database(&source, &create_destination().1, None, &drop).await.unwrap();
         assert_ne!(sibling.first_position, summary.first_position);

@@ -38,10 +38,10 @@ pub enum DirectBug {
     TrustListingBeforeArrival,
     TrustListingForDirectTable,
     ProveBeforeOpening,
-    TrustEarlierOpening,
+    TrustAbsentRecord,
+    TrustEarlierClosing,
     CloseBeforeSearch,
     CloseBeforeCommit,
-    CloseWithoutProof,
     CloseAnyVersion,
     ReadRecordBesideFences,
 }
@@ -53,7 +53,7 @@ pub struct DirectBounds {
     pub leader_count: usize,
     /// The terms that the first leader may start. Each other leader may start one.
     pub first_leader_term_count: u32,
-    /// How many PUTs of `direct-path` each leader may send. With 0 the object is always open.
+    /// How many PUTs of `direct-path` each leader may send. A leader of an earlier version sends none.
     pub record_write_count: u32,
     pub bug: Option<DirectBug>,
 }
@@ -63,8 +63,8 @@ pub fn check_direct_model(bounds: &DirectBounds) -> Result<(usize, bool), Counte
     let mut leaders = vec![Leader::default(); bounds.leader_count];
     (leaders[0].has_claimed, leaders[0].search) = (true, Some(Vec::new()));
     let writes = vec![Write::default(); bounds.writes.len()];
-    let is_record_open = bounds.record_write_count == 0;
-    let initial = System { bounds, leaders, writes, log: Vec::new(), live_index: 0, is_record_open, record_version: 0 };
+    let initial =
+        System { bounds, leaders, writes, log: Vec::new(), live_index: 0, closing_index: None, has_record: false };
     let mut has_inherited_insert = false;
     let state_count = search_states(initial, &(), |system| {
         let is_inherited =
@@ -90,10 +90,13 @@ struct Leader {
     /// The keys of the term, in the order of their reservations.
     reserved_keys: Vec<u8>,
     record_write_count: u32,
-    has_opened_record: bool,
-    /// The version that a PUT in flight would close.
-    closing_version: Option<u32>,
-    /// It has read a closed record, which releases every write of an ordinary table.
+    /// It has sent a closing, and no opening has landed since.
+    needs_opening: bool,
+    /// The leader before it, once its claim is valid.
+    predecessor_index: Option<usize>,
+    /// A closing is in flight, and its condition holds.
+    is_closing: bool,
+    /// It has read its predecessor's closing, which releases every write of an ordinary table.
     has_found_closed_record: bool,
 }
 
@@ -124,8 +127,9 @@ struct System<'a> {
     log: Vec<usize>,
     /// The leader with the last valid claim.
     live_index: usize,
-    is_record_open: bool,
-    record_version: u32,
+    /// The leader whose closing is the stored record.
+    closing_index: Option<usize>,
+    has_record: bool,
 }
 
 /// The fields are the index of a leader, of a write, or of both in this order.
@@ -183,9 +187,7 @@ impl System<'_> {
     }
 
     fn has_open_record(&self, leader_index: usize) -> bool {
-        self.leaders[leader_index].has_opened_record
-            || self.bounds.record_write_count == 0
-            || (self.is_record_open && self.has_bug(DirectBug::TrustEarlierOpening))
+        !self.leaders[leader_index].needs_opening
     }
 
     fn list_inbox(&self) -> Vec<usize> {
@@ -277,7 +279,12 @@ impl System<'_> {
             Step::ReadRecord(leader_index) => {
                 let leader = &self.leaders[leader_index];
                 let is_fenced = leader.claim_start.0 == leader_index;
-                !self.is_record_open
+                let predecessor_index = leader.predecessor_index.unwrap_or(leader.claim_start.0);
+                let is_closed = match self.closing_index {
+                    Some(index) => index == predecessor_index || self.has_bug(DirectBug::TrustEarlierClosing),
+                    None => !self.has_record && self.has_bug(DirectBug::TrustAbsentRecord),
+                };
+                is_closed
                     && !self.is_recovered(leader_index)
                     && (is_fenced || (leader.has_claimed && self.has_bug(DirectBug::ReadRecordBesideFences)))
             }
@@ -285,19 +292,20 @@ impl System<'_> {
                 let leader = &self.leaders[leader_index];
                 leader.record_write_count < self.bounds.record_write_count
                     && !leader.reserved_keys.is_empty()
-                    && !leader.has_opened_record
+                    && leader.needs_opening
             }
             Step::SendClosing(leader_index) => {
                 let leader = &self.leaders[leader_index];
                 leader.record_write_count < self.bounds.record_write_count
-                    && self.is_record_open
-                    && leader.closing_version.is_none()
-                    && leader.has_claimed
-                    && (leader_index == self.live_index || self.has_bug(DirectBug::CloseWithoutProof))
-                    && (self.is_recovered(leader_index) || self.has_bug(DirectBug::CloseBeforeSearch))
+                    && self.closing_index != Some(leader_index)
+                    && !leader.is_closing
+                    && leader.claim_start.0 == leader_index
+                    && (self.is_recovered(leader_index)
+                        || leader.has_found_closed_record
+                        || self.has_bug(DirectBug::CloseBeforeSearch))
                     && (self.has_committed_objects(leader_index) || self.has_bug(DirectBug::CloseBeforeCommit))
             }
-            Step::LandClosing(leader_index) => self.leaders[leader_index].closing_version.is_some(),
+            Step::LandClosing(leader_index) => self.leaders[leader_index].is_closing,
         }
     }
 
@@ -309,6 +317,12 @@ impl System<'_> {
         let claim_start = (self.live_index, self.log.len());
         self.leaders[leader_index] =
             Leader { has_claimed: true, sequence: self.log.clone(), claim_start, ..Leader::default() };
+    }
+
+    fn write_record(&mut self, closing_index: Option<usize>) {
+        (self.closing_index, self.has_record) = (closing_index, true);
+        let is_unconditional = self.has_bug(DirectBug::CloseAnyVersion);
+        self.leaders.iter_mut().for_each(|leader| leader.is_closing &= is_unconditional);
     }
 
     fn check_acknowledged_inserts(&self) -> CheckResult {
@@ -383,6 +397,7 @@ impl Model for System<'_> {
                 if self.leaders[leader_index].claim_start != (self.live_index, self.log.len()) {
                     self.send_claim(leader_index);
                 }
+                self.leaders[leader_index].predecessor_index = Some(self.live_index);
                 (self.live_index, self.leaders[leader_index].claim_start) = (leader_index, (leader_index, 0));
             }
             Step::List(leader_index) => {
@@ -412,25 +427,26 @@ impl Model for System<'_> {
             Step::ReadRecord(leader_index) => self.leaders[leader_index].has_found_closed_record = true,
             Step::OpenRecord(leader_index) => {
                 let leader = &mut self.leaders[leader_index];
-                (leader.has_opened_record, leader.record_write_count) = (true, leader.record_write_count + 1);
-                (self.is_record_open, self.record_version) = (true, self.record_version + 1);
+                (leader.needs_opening, leader.record_write_count) = (false, leader.record_write_count + 1);
+                self.write_record(None);
             }
             Step::SendClosing(leader_index) => {
                 let leader = &mut self.leaders[leader_index];
-                (leader.has_opened_record, leader.record_write_count) = (false, leader.record_write_count + 1);
-                leader.closing_version = Some(self.record_version);
+                (leader.needs_opening, leader.record_write_count) = (true, leader.record_write_count + 1);
+                leader.is_closing = true;
                 // A confirmation needs a proof from after the next opening.
                 for write in &mut self.writes {
                     write.is_proven &= write.reservation.is_some_and(|(index, ..)| index != leader_index);
                 }
             }
             Step::LandClosing(leader_index) => {
-                if self.leaders[leader_index].closing_version.take() == Some(self.record_version)
-                    || self.has_bug(DirectBug::CloseAnyVersion)
-                {
-                    (self.is_record_open, self.record_version) = (false, self.record_version + 1);
-                }
+                self.leaders[leader_index].is_closing = false;
+                self.write_record(Some(leader_index));
             }
+        }
+        // These have no effect after the first search, so states that differ only in them are equal.
+        for leader in self.leaders.iter_mut().filter(|leader| leader.search.as_ref().is_some_and(Vec::is_empty)) {
+            (leader.released, leader.has_found_closed_record, leader.predecessor_index) = Default::default();
         }
         self.check_acknowledged_inserts()
     }

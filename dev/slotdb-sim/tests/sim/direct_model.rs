@@ -96,10 +96,10 @@ fn every_rule_of_the_record_is_needed() {
     use DirectBug::*;
     for bug in [
         ProveBeforeOpening,
-        TrustEarlierOpening,
+        TrustAbsentRecord,
+        TrustEarlierClosing,
         CloseBeforeSearch,
         CloseBeforeCommit,
-        CloseWithoutProof,
         CloseAnyVersion,
         ReadRecordBesideFences,
     ] {
