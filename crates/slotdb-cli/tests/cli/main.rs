@@ -17,6 +17,7 @@ mod export_destination;
 mod history;
 mod identity;
 mod import_dialects;
+mod import_progress;
 mod indexes;
 mod known_issues;
 mod maintenance;

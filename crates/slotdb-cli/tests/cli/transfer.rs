@@ -37,6 +37,12 @@ impl Fixture {
         Output::collect(&mut self.create_command(command_line), input)
     }
 
+    /// One for each file in the state directory.
+    pub fn list_state_extensions(&self) -> Vec<std::ffi::OsString> {
+        let entries = std::fs::read_dir(self.directory.path().join("state")).unwrap();
+        entries.map(|entry| entry.unwrap().path().extension().unwrap_or_default().to_owned()).collect()
+    }
+
     pub fn export_table(&self, table: &str) -> Output {
         self.run_command(&format!("export {table}")).expect_exit_code(0)
     }
@@ -65,6 +71,7 @@ fn export_round_trips_in_both_formats() {
     assert_eq!((&summary[0]["imported_count"], &summary[0]["expired_count"]), (&json!(1), &json!(1)));
     let expires_at_ms = fixture.export_table("expiring").parse_lines()[0]["expires_at_ms"].as_u64().unwrap();
     assert!(expires_at_ms.abs_diff(4_000_000_000_000) < 60_000);
+    assert!(fixture.list_state_extensions().is_empty());
 }
 
 #[test]
@@ -280,7 +287,7 @@ fn killed_import_resumes_and_writes_each_row_once() {
     let rows = serde_json::Deserializer::from_slice(&text).into_iter::<Value>().map(Result::unwrap);
     let create_row = |id| json!({ "key": [id], "value": if id == 1 { json!("edited") } else { json!({ "id": id }) } });
     assert!(rows.eq((1..ROW_COUNT).map(create_row)));
-    assert_eq!(std::fs::read_dir(fixture.directory.path().join("state")).unwrap().count(), 0);
+    assert_eq!(fixture.list_state_extensions(), ["archive"]);
 }
 
 impl Fixture {

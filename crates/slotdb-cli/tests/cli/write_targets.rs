@@ -116,7 +116,7 @@ fn import_into_another_database_keeps_the_progress_of_an_interrupted_one() {
     }
     assert_eq!(run_replace(""), 2000);
     assert_eq!(live.run_command("get t 7 --json").parse_lines()[0]["value"], "sold");
-    assert_eq!(std::fs::read_dir(live.directory.path().join("state")).unwrap().count(), 0);
+    assert_eq!(live.list_state_extensions(), ["archive"]);
 }
 
 #[test]

@@ -8,16 +8,16 @@
 //!
 //! A batch counts only if it committed after the table's creation; an earlier one went into a dropped table.
 //!
-//! Databases share the file, because a cut-over changes the database's id but keeps its idempotency keys. An import
-//! that finishes or restarts ends only the attempts of its own database in the file. It ends the others with a key in
-//! that database, which every later copy of it has too.
+//! Databases share the file, because a copy has another id but keeps the idempotency keys. An import that finishes or
+//! restarts ends the attempts so far with a key in its database, which only later copies have too. An earlier copy
+//! may resume them at any time, so an attempt that was interrupted is never deleted.
 //!
 //! Invariant: an attempt sends its batches in order, and only the first [`WINDOW_BATCHES`] of those
 //! that it has not seen commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -29,15 +29,19 @@ use crate::data::retries::commit_with_retries;
 
 pub const WINDOW_BATCHES: usize = 128;
 
-/// Starts the line `end:DATABASE_ID`.
+/// Starts the line `end:DATABASE_ID:END_ID`. It ends the attempts above it in that database, and in each that has the
+/// key of `END_ID`.
 const END_PREFIX: &str = "end:";
+/// Of the file that a finished import moves the lines to. Release 0.3.0 would resume them if they stayed.
+const ARCHIVE_EXTENSION: &str = "archive";
 
 /// The attempts at one import, each on a line of `ID:TABLE_POSITION:DATABASE_ID`. It is only appended to, and is locked
 /// while this exists.
 pub struct StateFile {
     path: PathBuf,
     file: File,
-    text: String,
+    /// Those of the archive, then those of `file`.
+    lines: Vec<String>,
     database_id: String,
 }
 
@@ -97,10 +101,6 @@ impl AttemptId {
         }
         Ok(progress)
     }
-
-    fn create_end_key(&self) -> String {
-        format!("import:{}:end", self.0)
-    }
 }
 
 impl StateFile {
@@ -114,25 +114,69 @@ impl StateFile {
         let open_file = || {
             std::fs::create_dir_all(&directory)?;
             let file = File::options().read(true).append(true).create(true).open(&path)?;
-            File::open(&directory)?.sync_all().map(|()| file)
+            sync_parent_directory(&path).map(|()| file)
         };
         let mut file =
             open_file().with_context(|| format!("cannot create {}; pass --state-directory", path.display()))?;
         file.try_lock()
             .map_err(|error| anyhow!("cannot lock {}: {error}; is the same import running?", path.display()))?;
         ensure!(file.metadata()?.nlink() > 0, "another run of the same import has just finished");
-        let mut text = String::new();
+        let archive_path = path.with_extension(ARCHIVE_EXTENSION);
+        let mut text = match std::fs::read_to_string(&archive_path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+            result => result.with_context(|| format!("cannot read {}", archive_path.display()))?,
+        };
         file.read_to_string(&mut text).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self { path, file, text, database_id })
+        // A crash in `finish_import` can leave a line in both files.
+        let mut seen_lines = HashSet::new();
+        let lines = text.split_whitespace().filter(|line| seen_lines.insert(*line)).map(str::to_owned).collect();
+        Ok(Self { path, file, lines, database_id })
     }
 
-    /// Later runs in this database ignore every attempt so far, and those in other databases ignore its own.
+    /// Later runs in this database, and in its later copies, ignore every attempt so far.
     pub async fn end_attempts(&mut self, database: &Database) -> anyhow::Result<()> {
-        for attempt in list_open_attempts(&self.text).iter().filter(|attempt| attempt.database_id != self.database_id) {
-            let key = attempt.id.create_end_key();
-            _ = commit_with_retries(|| database.transaction().idempotency_key(&key).commit()).await?;
+        if self.lines.is_empty() {
+            return Ok(());
         }
-        self.append_line(&format!("{END_PREFIX}{}", self.database_id))
+        let line = self.commit_end_key(database).await?;
+        self.append_line(line)
+    }
+
+    /// Returns the line for the key. Until that is stored the key has no effect, so a run that fails here can be resumed.
+    async fn commit_end_key(&self, database: &Database) -> anyhow::Result<String> {
+        let end_id = generate_id();
+        let key = create_end_key(&end_id);
+        let verdict = commit_with_retries(|| database.transaction().idempotency_key(&key).commit()).await?;
+        ensure!(verdict.is_committed(), "idempotency key {key:?} was aborted");
+        Ok(format!("{END_PREFIX}{}:{end_id}", self.database_id))
+    }
+
+    /// The attempts that have not ended in this database, oldest first.
+    async fn list_open_attempts(&self, database: &Database) -> anyhow::Result<Vec<Attempt<'_>>> {
+        let (mut attempts, mut ended_database_ids) = (Vec::new(), Vec::new());
+        for line in self.lines.iter().rev() {
+            if let Some(fields) = line.strip_prefix(END_PREFIX) {
+                match split_fields(fields) {
+                    [database_id, _] if database_id == self.database_id => break,
+                    // Earlier builds ended a database's own attempts without a key.
+                    [database_id, ""] => ended_database_ids.push(database_id),
+                    [_, end_id] if database.lookup_key(&create_end_key(end_id)).await?.is_some() => break,
+                    _ => {}
+                }
+                continue;
+            }
+            // An attempt whose line is incomplete sent nothing.
+            let [id, position_text, database_id] = split_fields(line);
+            // Those builds ended each attempt of another database with a key for its id.
+            let has_ended = ended_database_ids.contains(&database_id)
+                || !ended_database_ids.is_empty() && database.lookup_key(&create_end_key(id)).await?.is_some();
+            if !has_ended {
+                let table_position = Position(position_text.parse().unwrap_or(0));
+                attempts.push(Attempt { id: AttemptId(id.to_owned()), table_position, database_id });
+            }
+        }
+        attempts.reverse();
+        Ok(attempts)
     }
 
     /// The indexes of the batches that no recorded attempt has committed, or can still commit, into the table
@@ -147,11 +191,7 @@ impl StateFile {
         let list_remaining = |batches: &[BatchProgress], table_position: Position| -> Vec<(usize, usize)> {
             (0..batch_count).filter_map(|index| Some((index, batches[index].count_parts(table_position)?))).collect()
         };
-        let own_end = format!("{END_PREFIX}{}", self.database_id);
-        for attempt in list_open_attempts(self.text.rsplit(&own_end).next().unwrap_or_default()) {
-            if database.lookup_key(&attempt.id.create_end_key()).await?.is_some() {
-                continue;
-            }
+        for attempt in self.list_open_attempts(database).await? {
             for window in list_remaining(&batches, attempt.table_position).chunks(WINDOW_BATCHES) {
                 let resolves = window.iter().map(|batch| attempt.id.resolve_batch(database, *batch, batches[batch.0]));
                 for ((index, _), progress) in window.iter().zip(try_join_all(resolves).await?) {
@@ -167,42 +207,61 @@ impl StateFile {
     }
 
     pub fn begin_attempt(&mut self, table_position: Position) -> anyhow::Result<AttemptId> {
-        let id = format!("{:032x}", rand::random::<u128>());
-        self.append_line(&format!("{id}:{table_position}:{}", self.database_id))?;
+        let id = generate_id();
+        self.append_line(format!("{id}:{table_position}:{}", self.database_id))?;
         Ok(AttemptId(id))
     }
 
-    /// Removes the file unless another database has an unfinished import in it.
-    pub async fn finish_import(mut self, database: &Database) -> anyhow::Result<()> {
-        self.end_attempts(database).await?;
-        if list_open_attempts(&self.text).is_empty() {
-            std::fs::remove_file(&self.path).with_context(|| format!("cannot remove {}", self.path.display()))?;
+    /// Moves the lines to the archive. `is_resumed` says whether an earlier attempt had committed rows of this import.
+    pub async fn finish_import(mut self, database: &Database, is_resumed: bool) -> anyhow::Result<()> {
+        let attempts = self.list_open_attempts(database).await?;
+        if is_resumed || attempts.iter().filter(|attempt| attempt.database_id == self.database_id).count() > 1 {
+            let line = self.commit_end_key(database).await?;
+            self.lines.push(line);
+        } else {
+            // This run was the whole import, so nothing is left to resume or to end.
+            self.lines.pop();
         }
-        Ok(())
+        if !self.lines.is_empty() {
+            let path = self.path.with_extension(ARCHIVE_EXTENSION);
+            replace_file(&path, &self.lines.join("\n")).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let result = std::fs::remove_file(&self.path).and_then(|()| sync_parent_directory(&self.path));
+        result.with_context(|| format!("cannot remove {}", self.path.display()))
     }
 
-    fn append_line(&mut self, line: &str) -> anyhow::Result<()> {
+    fn append_line(&mut self, line: String) -> anyhow::Result<()> {
         // The leading line break ends a line that a crash left incomplete.
-        let text = format!("\n{line}");
-        self.text += &text;
-        let result = self.file.write_all(text.as_bytes()).and_then(|()| self.file.sync_all());
+        let result = self.file.write_all(format!("\n{line}").as_bytes()).and_then(|()| self.file.sync_all());
+        self.lines.push(line);
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }
 }
 
-/// The attempts in `text` that their own database has not ended.
-fn list_open_attempts(text: &str) -> Vec<Attempt<'_>> {
-    let mut attempts: Vec<Attempt<'_>> = Vec::new();
-    for line in text.split_whitespace() {
-        if let Some(database_id) = line.strip_prefix(END_PREFIX) {
-            attempts.retain(|attempt| attempt.database_id != database_id);
-            continue;
-        }
-        // An attempt whose line is incomplete sent nothing.
-        let mut fields = line.split(':');
-        let [id, position_text, database_id] = std::array::from_fn(|_| fields.next().unwrap_or_default());
-        let table_position = Position(position_text.parse().unwrap_or(0));
-        attempts.push(Attempt { id: AttemptId(id.to_owned()), table_position, database_id });
-    }
-    attempts
+fn generate_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+fn create_end_key(end_id: &str) -> String {
+    format!("import:{end_id}:end")
+}
+
+/// A field that `line` lacks is empty.
+fn split_fields<const COUNT: usize>(line: &str) -> [&str; COUNT] {
+    let mut fields = line.split(':');
+    std::array::from_fn(|_| fields.next().unwrap_or_default())
+}
+
+/// Atomic and durable.
+fn replace_file(path: &Path, text: &str) -> std::io::Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    std::fs::rename(temporary_path, path)?;
+    sync_parent_directory(path)
+}
+
+fn sync_parent_directory(path: &Path) -> std::io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
 }

@@ -122,7 +122,7 @@ pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Pr
     let result = async {
         writer.commit_batches(source, digests, remaining, &mut summary).await?;
         table.verify_identity().await?;
-        state_file.finish_import(database).await
+        state_file.finish_import(database, summary.resumed_count > 0).await
     };
     (result.await).map_err(|error| {
         Incomplete::new(&error, "the import is incomplete; run it again to continue where it stopped")
