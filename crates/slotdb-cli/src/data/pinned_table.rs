@@ -89,7 +89,8 @@ impl<'a> PinnedTable<'a> {
         }
     }
 
-    /// Resolves an unknown outcome, so the verdict is that of this one intent.
+    /// Resolves an unknown outcome, so the verdict is that of this one intent. After any error but
+    /// [`Error::OutcomeUnknown`], `transaction` was not applied.
     async fn send_transaction(&self, mut transaction: Transaction) -> Result<KeyVerdict, Error> {
         let (range, position) = (KeyRange::between(0, 0), self.verified_position.get());
         transaction.checks.push(Check::RangeUnchanged { table: self.name.into(), index: None, range, position });
@@ -102,8 +103,15 @@ impl<'a> PinnedTable<'a> {
                 Ok(KeyVerdict { position, outcome, results, are_results_lost })
             }
             Ok(Acknowledgement::Stored) => unreachable!("only an insert takes the direct path"),
-            Err(Error::OutcomeUnknown { intent_id, .. }) => {
-                commit_with_retries(|| self.database.resolve_intent(intent_id.intent_id)).await.map(KeyVerdict::from)
+            Err(Error::OutcomeUnknown { intent_id, cause }) => {
+                match commit_with_retries(|| self.database.resolve_intent(intent_id.intent_id)).await {
+                    Ok(verdict) => Ok(verdict.into()),
+                    Err(error @ Error::OutcomeUnknown { .. }) => Err(error),
+                    Err(error) => Err(Error::OutcomeUnknown {
+                        intent_id,
+                        cause: format!("{cause}; resolving it failed: {error}"),
+                    }),
+                }
             }
             Err(error) => Err(error),
         }

@@ -91,3 +91,32 @@ fn import_that_is_killed_while_it_ends_its_attempts_is_resumed() {
     let output = fixture.run_command(&format!("{IMPORT} --replace")).expect_exit_code(0);
     assert_eq!(output.parse_lines()[0]["resumed_count"], 1001);
 }
+
+#[test]
+fn batch_whose_outcome_cannot_be_resolved_is_not_sent_in_parts() {
+    const IMPORT: &str = "import t rows.jsonl --key id --replace --json";
+    let (store, listener) = (Store::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut fixture = Fixture { server: store.start_node(store::LIVE, "100"), directory: tempfile::tempdir().unwrap() };
+    fixture.run_command("create-table t").expect_exit_code(0);
+    fixture.write_numbered_rows(100);
+    let command_line = format!("{IMPORT} --nodes {}", listener.local_addr().unwrap());
+    let command = fixture.create_command(&command_line).spawn().unwrap();
+    let client = forward_connection(&listener, &fixture.server.addresses, Some("import:"));
+    wait_until("the batch has committed", || fixture.run_command("get t 7").exit_code == Some(0));
+    fixture.run_command("retire-writers --age-days 0").expect_exit_code(0);
+    // A node that starts from this checkpoint has no verdict of the import's writer.
+    store.wait_for_checkpoint(&put_row(&fixture.server, &["t", "7", "\"sold\""]));
+    drop(fixture.server);
+    fixture.server = store.start_node(store::LIVE, "100");
+    _ = client.shutdown(Shutdown::Both);
+    let addresses = fixture.server.addresses.clone();
+    std::thread::spawn(move || {
+        loop {
+            forward_connection(&listener, &addresses, None);
+        }
+    });
+    let output = Output::from(command.wait_with_output().unwrap());
+    assert_eq!(fixture.run_command("get t 7 --json").parse_lines()[0]["value"], "sold");
+    output.expect_exit_code(4).expect_error("is retired");
+    assert_eq!(fixture.run_command(IMPORT).expect_exit_code(0).parse_lines()[0]["resumed_count"], 100);
+}
