@@ -75,10 +75,10 @@ impl<'a> PinnedTable<'a> {
         let create_index = async |index: IndexDefinition| {
             commit_with_retries(|| self.database.create_index(self.name, index.clone())).await
         };
-        let quoted_name = format!("{:?}", create_pinned_name(self.name, self.creation_position));
+        let pinned_name = create_pinned_name(self.name, self.creation_position);
         let mut result = create_index(index.clone().pin_table(self.creation_position)).await;
         // Only a node of release 0.3.0 takes the pinned name for a name. It has no such check.
-        if matches!(&result, Err(Error::InvalidInput(error)) if error.0.contains(&quoted_name)) {
+        if matches!(&result, Err(Error::InvalidInput(error)) if is_name_error(error, &pinned_name)) {
             self.verify_identity().await?;
             result = create_index(index).await;
         }
@@ -119,5 +119,29 @@ impl<'a> PinnedTable<'a> {
 
     fn record_verified_position(&self, position: Position) {
         self.verified_position.set(position.max(self.verified_position.get()));
+    }
+}
+
+/// Whether `error` is one of the two with which release 0.3.0 refuses `pinned_name` as the name of a table.
+fn is_name_error(error: &InvalidInput, pinned_name: &str) -> bool {
+    error.0.contains(&format!("{pinned_name:?}"))
+        || error.0.contains(&format!("the size of a table name in bytes is {};", pinned_name.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_name_errors_of_release_0_3_0_are_recognized() {
+        let long_name = "x".repeat(128);
+        for (table, message, expected) in [
+            ("t", format!("name {:?} contains a control character", create_pinned_name("t", Position(7))), true),
+            (&long_name, "the size of a table name in bytes is 130; the limit is 128".to_owned(), true),
+            (&long_name, format!("table {long_name:?} does not exist"), false),
+        ] {
+            let error = InvalidInput(message);
+            assert_eq!(is_name_error(&error, &create_pinned_name(table, Position(7))), expected, "{error}");
+        }
     }
 }
