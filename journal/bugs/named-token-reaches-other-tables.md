@@ -14,8 +14,7 @@ and releases the results of a key only after it has read which tables the log en
 **Designs that were rejected.** Rewriting ids on the node would make an operator's resolve report a committed write as aborted, and would apply a resend twice
 during a rolling upgrade. A table of owners on each node is empty after the failover that makes a resolve necessary. An owner in the writer's record changes the log's format.
 
-**Still open.** Clients of earlier releases have untagged ids, so a node accepts writes under any id. A program that forges protocol messages, and knows another
-client's id, can write under it or read its results. So can one that resends its own resolve of a key as a transaction. Idempotency keys remain one namespace.
+**Still open.** Idempotency keys remain one namespace. `named-token-writes-under-foreign-id.md` has the routes that this fix left.
 
 **Tests.** `token_rights::every_kind_of_token_is_permitted_exactly_its_operations` and `named_token_settles_its_own_writes_from_any_client_and_no_others` in `slotdb-cli`.
 

@@ -9,6 +9,7 @@ The README lists them for users. Each was found by the tester, a model, that its
 | `user/upgrade_status_never_succeeds` | A new node under a leader of an older format is `Detached`, and names no leader | Report that leader. The procedure now names all addresses, with which `status` succeeds |
 | `operator/export_fails_on_slow_link`, `connectors/watch_never_advances_on_slow_link` | A page has up to 4 MiB, and a timeout discards what has arrived | Ask for smaller pages after a timeout |
 | `limits/damaged_inbox_object_stops_resolves`, with a direct table | The damaged object may hold the id | A command that quarantines the object |
+| `limits/token_reaches_other_tables`, with the id of a 0.3.0 client | Such an id names no token | None is possible while those clients must keep working; see `named-token-writes-under-foreign-id.md` |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 | `erasure_fixes/downtime_extends_history` | `has_gap` ignores checkpoints with consecutive numbers that are far apart in time | Compare their times |
 | `erasure_fixes/narrow_history_read_is_refused` | `KeyFilter` takes the whole table for an index scan, and the whole range for a watch | Filter by the keys that the read returns |

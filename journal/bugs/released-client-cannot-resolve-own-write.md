@@ -13,7 +13,7 @@ same filter as that of a key. A node also refuses an unmarked id while that id's
 48 random bits, and a collision of writer ids loses writes. Requiring `--allow-resolve` would still break released clients, which needed no right to resolve an id.
 
 **Still open.** A named token that knows an untagged id can abort that writer's next write through another node, and learns whether its writes committed.
-One in 4,096 untagged writer ids has the marker by chance, and then needs a read-write token after a reconnection.
+One in 4,096 untagged writer ids had the marker by chance, until `named-token-writes-under-foreign-id.md` replaced the marker.
 
 **Tests.** `token_rights::named_token_resolves_untagged_ids_within_its_tables` in `slotdb-cli`, and `tag_marks_the_id_and_keeps_its_other_bits` in `slotdb-format`.
 

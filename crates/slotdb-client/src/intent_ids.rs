@@ -2,7 +2,7 @@
 
 use slotdb_format::ids::{IntentId, Sequence, WriterId};
 use slotdb_format::time::{Instant, Timestamp};
-use slotdb_format::writer_day::{WriterDay, WriterOwner};
+use slotdb_format::writer_day::{FIRST_TAGGED_SEQUENCE, WriterDay, WriterOwner};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub(super) struct IntentIds {
@@ -34,7 +34,11 @@ impl IntentIds {
         self.seed = xxh3_128(&self.seed.to_le_bytes());
         let writer_id = WriterId::new_dated(self.day, self.seed);
         let writer_id = self.owner.map_or(writer_id, |owner| owner.tag_writer(writer_id));
-        self.next_id = IntentId { writer_id, sequence: Sequence(0) };
+        self.next_id = IntentId { writer_id, sequence: self.get_first_sequence() };
+    }
+
+    pub fn get_first_sequence(&self) -> Sequence {
+        self.owner.map_or(Sequence(0), |_| FIRST_TAGGED_SEQUENCE)
     }
 
     pub fn set_owner(&mut self, owner: WriterOwner) {

@@ -98,7 +98,7 @@ impl Client {
         }
     }
 
-    /// Tags the writer ids for the client's token, which a named token needs to resolve them.
+    /// Tags the writer ids for the client's token, which a named token needs to use them.
     #[must_use]
     pub fn with_owner(mut self, owner: Option<WriterOwner>) -> Self {
         owner.into_iter().for_each(|owner| self.intent_ids.set_owner(owner));
@@ -242,13 +242,14 @@ impl Client {
     /// It needs no response. `None` if the writer has at most one unconfirmed verdict, which the
     /// message would only replace, or was retired with an unknown outcome, which must stay resolvable.
     pub fn create_settlement(&self) -> Option<ClientRequest> {
-        (self.unconfirmed_count > 1 && self.intent_ids.get_next_id().sequence > Sequence(0)).then(|| {
-            let intent = self.create_intent(Operation::Transaction(Transaction::default()));
-            ClientRequest::Submit {
-                submission: Arc::new(Submission { unfolded: Vec::new(), intent }),
-                route: Route::Log,
-            }
-        })
+        (self.unconfirmed_count > 1 && self.intent_ids.get_next_id().sequence > self.intent_ids.get_first_sequence())
+            .then(|| {
+                let intent = self.create_intent(Operation::Transaction(Transaction::default()));
+                ClientRequest::Submit {
+                    submission: Arc::new(Submission { unfolded: Vec::new(), intent }),
+                    route: Route::Log,
+                }
+            })
     }
 
     pub fn poll_output(&mut self) -> Option<ClientOutput> {

@@ -3,20 +3,20 @@
 //! A dated id is a 32-bit marker, a 16-bit day and 80 random bits. Any other id is undated and is never retired.
 //! The day only selects ids: no guarantee depends on the clock that it came from.
 //!
-//! A client with a token replaces 24 of the random bits with a 12-bit marker and a 12-bit hash of the token and the
-//! rest of the id. Clients of earlier releases do not, so one in 4,096 of their ids has that marker by chance.
+//! A client with a token replaces 24 of the random bits with a hash of the token and the rest of the id, and numbers its
+//! intents from [`FIRST_TAGGED_SEQUENCE`]. Other clients, such as those of earlier releases, never count that far.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::ids::WriterId;
+use crate::ids::{IntentId, Sequence, WriterId};
 use crate::time::Timestamp;
 
 const MARKER: u128 = 0xDA7E_D1D5;
 const RANDOM_BITS: u32 = 80;
-const TAG_MARKER: u128 = 0x7A6;
-const TAG_MARKER_BITS: u32 = 12;
-const TAG_HASH_BITS: u32 = 12;
+const TAG_BITS: u32 = 24;
+/// A writer id lasts a day, which would take 12 million intents a second to reach this.
+pub const FIRST_TAGGED_SEQUENCE: Sequence = Sequence(1 << 40);
 const DAY_MS: u64 = 86_400_000;
 
 /// Days since the Unix epoch.
@@ -33,7 +33,7 @@ impl WriterDay {
     }
 }
 
-/// The token of a client. Tokens are issued and not chosen, so one owns another's id with a probability of 2^-12.
+/// The token of a client. Tokens are issued and not chosen, so one owns another's id with a probability of 2^-24.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct WriterOwner(u64);
 
@@ -44,9 +44,9 @@ impl WriterOwner {
 
     /// Replaces the low 24 bits of `writer_id`.
     pub fn tag_writer(self, writer_id: WriterId) -> WriterId {
-        let prefix = (writer_id.0 >> (TAG_MARKER_BITS + TAG_HASH_BITS)) << TAG_MARKER_BITS | TAG_MARKER;
-        let hash = xxh3_64_with_seed(&prefix.to_le_bytes(), self.0) >> (u64::BITS - TAG_HASH_BITS);
-        WriterId(prefix << TAG_HASH_BITS | u128::from(hash))
+        let prefix = writer_id.0 >> TAG_BITS;
+        let hash = xxh3_64_with_seed(&prefix.to_le_bytes(), self.0) >> (u64::BITS - TAG_BITS);
+        WriterId(prefix << TAG_BITS | u128::from(hash))
     }
 
     pub fn owns(self, writer_id: WriterId) -> bool {
@@ -61,6 +61,13 @@ impl std::fmt::Debug for WriterOwner {
     }
 }
 
+impl IntentId {
+    /// Whether its writer id must have the tag of a token.
+    pub fn is_tagged(self) -> bool {
+        self.sequence >= FIRST_TAGGED_SEQUENCE
+    }
+}
+
 impl WriterId {
     /// Takes the low 80 bits of `random`.
     pub fn new_dated(day: WriterDay, random: u128) -> Self {
@@ -70,11 +77,6 @@ impl WriterId {
     #[inline]
     pub fn is_dated(self) -> bool {
         self.0 >> (RANDOM_BITS + 16) == MARKER
-    }
-
-    /// Whether the id has the marker that [`WriterOwner::tag_writer`] sets.
-    pub fn is_tagged(self) -> bool {
-        (self.0 >> TAG_HASH_BITS) & ((1 << TAG_MARKER_BITS) - 1) == TAG_MARKER
     }
 
     /// Whether the id is dated, and its day is before `day`.
@@ -94,7 +96,7 @@ mod tests {
         for random in [0, u128::MAX] {
             let untagged_id = WriterId::new_dated(WriterDay(5), random);
             let tagged_id = owner.tag_writer(untagged_id);
-            assert_eq!([untagged_id, tagged_id].map(WriterId::is_tagged), [false, true]);
+            assert!(!owner.owns(untagged_id));
             assert_eq!([owner, other_owner].map(|owner| owner.owns(tagged_id)), [true, false]);
             assert_eq!(tagged_id.0 >> 24, untagged_id.0 >> 24);
         }

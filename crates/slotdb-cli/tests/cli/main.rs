@@ -33,6 +33,7 @@ mod servers;
 mod slow_store;
 mod standard_output;
 mod store;
+mod token_ids;
 mod token_rights;
 mod transfer;
 mod upgrade;

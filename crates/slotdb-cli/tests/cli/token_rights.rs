@@ -13,7 +13,7 @@ use slotdb_emulator::{Emulator, EmulatorConfig};
 use slotdb_format::ids::{Sequence, WriterId};
 use slotdb_format::model::{Intent, Route, Submission};
 use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, ClientRequest, ClientResponse, Hello};
-use slotdb_format::writer_day::{WriterDay, WriterOwner};
+use slotdb_format::writer_day::WriterDay;
 use slotdb_net::{ClientTls, Connection};
 
 use crate::access::{add_token, create_http_client, run_security, try_connect};
@@ -26,7 +26,7 @@ pub struct SecureNode {
     pub server: Server,
     pub http: reqwest::Client,
     directory: tempfile::TempDir,
-    _emulator: Emulator,
+    pub emulator: Emulator,
 }
 
 impl SecureNode {
@@ -37,7 +37,7 @@ impl SecureNode {
         named_tokens.iter().for_each(|text| _ = add_token(directory.path(), &Vec::from_iter(text.split(' '))));
         let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
         let http = create_http_client(&std::fs::read_to_string(directory.path().join("ca.pem")).unwrap());
-        let node = Self { server: start_node(&emulator, directory.path()), http, directory, _emulator: emulator };
+        let node = Self { server: start_node(&emulator, directory.path()), http, directory, emulator };
         let admin = node.connect("admin").await;
         for table in ["own", "other"] {
             admin.create_table(table, TableOptions::default()).await.unwrap();
@@ -58,29 +58,33 @@ impl SecureNode {
         self.try_connect(&read_token(self.get_directory(), token_name)).await.unwrap()
     }
 
-    /// A client of `token_name` whose tag, by chance, is not that of one of `other_names` too.
-    async fn connect_with_distinct_tag(&self, token_name: &str, other_names: &[&str]) -> Database {
-        let get_owner = |name: &str| WriterOwner::from_token(&read_token(self.get_directory(), name));
-        loop {
-            let database = self.connect(token_name).await;
-            let verdict = database.transaction().put("own", 100, json!({})).commit().await.unwrap();
-            if !other_names.iter().any(|name| get_owner(name).owns(verdict.intent_id.writer_id)) {
-                return database;
-            }
-        }
-    }
-
-    /// Submits `operation` as a client of an earlier release does, which stays connected while the result lives.
-    async fn submit_untagged(&self, token_name: &str, id: IntentId, operation: Operation) -> Connection {
+    pub async fn connect_raw(&self, token_name: &str) -> Connection {
         let tls = ClientTls::from_pem(&std::fs::read(self.get_directory().join("ca.pem")).unwrap()).unwrap();
         let mut connection = Connection::connect(&self.server.addresses, Some(&tls)).await.unwrap();
         let token = Some(read_token(self.get_directory(), token_name));
         let hello = Hello { protocol_version: CLIENT_PROTOCOL_VERSION, is_peer: false, database_id: None, token };
         connection.send_hello(&hello).await.unwrap();
-        let intent = Intent { id, settled_below: Sequence(0), operation };
-        let submission = Arc::new(Submission { unfolded: Vec::new(), intent });
-        connection.writer.send_message(&ClientRequest::Submit { submission, route: Route::Log }).await.unwrap();
-        let response: ClientResponse = connection.reader.read_message().await.unwrap();
+        connection
+    }
+
+    /// Submits `operation` under any id, after `unfolded`. The client stays connected while the connection lives.
+    pub async fn submit_raw(
+        &self,
+        token_name: &str,
+        unfolded: Vec<Intent>,
+        id: IntentId,
+        operation: Operation,
+    ) -> (Connection, ClientResponse) {
+        let mut connection = self.connect_raw(token_name).await;
+        let request = create_submit(unfolded, Intent { id, settled_below: id.sequence, operation });
+        connection.writer.send_message(&request).await.unwrap();
+        let response = connection.reader.read_message().await.unwrap();
+        (connection, response)
+    }
+
+    /// Submits `operation` as a client of an earlier release does, which stays connected while the result lives.
+    pub async fn submit_untagged(&self, token_name: &str, id: IntentId, operation: Operation) -> Connection {
+        let (connection, response) = self.submit_raw(token_name, Vec::new(), id, operation).await;
         assert!(
             matches!(response, ClientResponse::Decided { .. } | ClientResponse::DecidedWithResults { .. }),
             "{response:?}"
@@ -93,7 +97,11 @@ impl SecureNode {
     }
 }
 
-fn is_denied<T>(result: &slotdb::Result<T>) -> bool {
+pub fn create_submit(unfolded: Vec<Intent>, intent: Intent) -> ClientRequest {
+    ClientRequest::Submit { submission: Arc::new(Submission { unfolded, intent }), route: Route::WITH_RESULTS }
+}
+
+pub fn is_denied<T>(result: &slotdb::Result<T>) -> bool {
     matches!(result, Err(Error::Refused(RefusalReason::PermissionDenied(_))))
 }
 
@@ -130,6 +138,8 @@ fn list_table_requests(table: &str, position: Position) -> Vec<(Request, &'stati
     let deletion = slotdb::model::RangeDeletion { range: KeyRange::between(5, 6), limit: None };
     let ranges = vec![(table.into(), range.clone())];
     let watch = WatchQuery { ranges, after: position, skipped_count: 0, include_previous: true };
+    let mutations = vec![slotdb::model::Mutation { table: table.into(), key: 1.into(), kind: MutationKind::Delete }];
+    let attempt = Transaction { checks: Vec::new(), mutations, idempotency_key: Some(format!("attempt {table}")) };
     let (inserters, updaters, deleters) = ("insert write resolve", "update write resolve", "delete write resolve");
     let (putters, writers) = ("write resolve", "insert update delete write resolve");
     vec![
@@ -146,6 +156,7 @@ fn list_table_requests(table: &str, position: Position) -> Vec<(Request, &'stati
         (mutate(Default::default(), MutationKind::DeleteRange(deletion.into())), deleters),
         (check(Check::Row { table: table.into(), key: 1.into(), condition: Condition::Absent }), writers),
         (check(Check::RangeUnchanged { table: table.into(), index: None, range: range.clone(), position }), writers),
+        (Request::Write(Operation::Attempt(attempt)), deleters),
         (Request::Read(Query::Get { keys: vec![(table.into(), 1.into())] }), READERS),
         (
             Request::Read(Query::Scan {
@@ -172,8 +183,7 @@ async fn every_kind_of_token_is_permitted_exactly_its_operations() {
         async |key, transaction: slotdb::TransactionBuilder| transaction.idempotency_key(key).commit().await.unwrap();
     let increment = |table| admin.transaction().increment(table, 2, "n", 1);
     let names = NAMED_TOKENS.map(|text| text.split(' ').next().unwrap());
-    let foreign_write =
-        node.connect_with_distinct_tag("read-write", &names).await.transaction().put("other", 3, json!({}));
+    let foreign_write = node.connect("read-write").await.transaction().put("other", 3, json!({}));
     let foreign_id = foreign_write.commit().await.unwrap().intent_id;
     let _ = commit("own results", increment("own")).await;
     let _ = commit("other results", increment("other")).await;
@@ -254,7 +264,7 @@ async fn every_kind_of_token_is_permitted_exactly_its_operations() {
 async fn named_token_settles_its_own_writes_from_any_client_and_no_others() {
     let node = SecureNode::start(&["shop --allow own=write", "scanner --allow own=write"]).await;
     let [shop_token, scanner_token] = ["shop", "scanner"].map(|name| read_token(node.get_directory(), name));
-    let shop = node.connect_with_distinct_tag("shop", &["scanner"]).await;
+    let shop = node.connect("shop").await;
     let put = || shop.transaction().put("own", 1, json!({}));
     let verdict = put().idempotency_key("payment").commit().await.unwrap();
     let next_id = IntentId { sequence: verdict.intent_id.sequence + 1, ..verdict.intent_id };

@@ -196,6 +196,11 @@ pub enum Refusal {
     WriterRetired { first_day: WriterDay, position: Position },
 }
 
+impl Refusal {
+    /// The cause in `PermissionDenied` for a token that may resolve no idempotency key. Clients compare it.
+    pub const KEY_RESOLUTION_CAUSE: &str = "resolving idempotency keys";
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeRole {
     /// Has no connection to a leader; reads the log from the bucket and writes through the inbox.

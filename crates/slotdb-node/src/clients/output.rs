@@ -187,7 +187,7 @@ impl ClientOutput {
         false
     }
 
-    /// For a response that the filter has deferred.
+    /// For a response that the filter has deferred, or that does not come from the node's state.
     pub fn queue_unfiltered_response(&mut self, response: &ClientResponse) {
         if let ClientResponse::Read { request_id, .. } | ClientResponse::Status { request_id, .. } = response {
             self.release_read(*request_id);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use slotdb_cluster::{Input, ReadJob};
 use slotdb_format::ids::ConnectionId;
-use slotdb_format::model::ReadRequest;
+use slotdb_format::model::{Consistency, ReadRequest};
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame};
 use slotdb_net::{Connection, FrameReader, NetError};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
@@ -56,7 +56,7 @@ enum CloseReason {
 }
 
 pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant: Grant, label: Arc<ClientLabel>) {
-    let Grant { access, owner, revocation } = grant;
+    let Grant { access, owner, granted_at, revocation } = grant;
     let (meter, response_meter) = context.statistics.create_meters(label);
     let connection_id = context.allocate_connection_id();
     let filter = NamedFilter::for_access(context, connection_id, &access);
@@ -73,6 +73,7 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant:
             context.clients.untagged_writers.clone(),
             context.runtimes.client.clone(),
         ),
+        unconfirmed_grant_at: matches!(access, Access::Named { .. }).then_some(granted_at),
         access,
         filter,
         meter,
@@ -99,6 +100,8 @@ struct ClientConnection<'a> {
     context: &'a Arc<Context>,
     connection_id: ConnectionId,
     access: Access,
+    /// When a named token was granted, until the node's state is known to be as recent.
+    unconfirmed_grant_at: Option<std::time::Instant>,
     filter: Option<Arc<NamedFilter>>,
     meter: RequestMeter,
     checker: SubmissionChecker,
@@ -198,14 +201,16 @@ impl ClientConnection<'_> {
                 }
             }
         }
-        let CheckedSubmissions { valid, failed, filtered_resolve_ids } =
+        let CheckedSubmissions { valid, failed, untagged_writer_ids } =
             self.checker.poll_checked(task).map_err(NetError::from)?;
-        if let Some(filter) = &self.filter {
-            filtered_resolve_ids.into_iter().for_each(|intent_id| filter.record_key_resolve(intent_id));
+        if let Some(filter) = &self.filter
+            && !untagged_writer_ids.into_iter().all(|writer_id| filter.record_writer(writer_id))
+        {
+            return Err(CloseReason::Overloaded);
         }
         for (intent_id, error) in failed {
             self.count_refusal(&error);
-            self.output.lock().queue_response(&ClientResponse::SubmitFailed { intent_id, error });
+            self.output.lock().queue_unfiltered_response(&ClientResponse::SubmitFailed { intent_id, error });
         }
         if !valid.is_empty() {
             let size_bytes = valid.iter().map(|submission| submission.get_byte_count()).sum();
@@ -270,9 +275,18 @@ impl ClientConnection<'_> {
         Ok(())
     }
 
-    fn check_read(&self, request: &ReadRequest) -> Result<(), RequestError> {
+    fn check_read(&mut self, request: &ReadRequest) -> Result<(), RequestError> {
         self.access.check_query(&request.query).map_err(Refusal::PermissionDenied)?;
-        Ok(request.validate()?)
+        request.validate()?;
+        // In an older state, a name in the token's rights may belong to a table that was dropped before the grant.
+        self.unconfirmed_grant_at.take_if(|granted_at| self.context.reads.was_fresh_at(*granted_at));
+        let accepts_stale_state = request.query.get_watch_position().is_some()
+            || matches!(request.consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
+        if accepts_stale_state && self.unconfirmed_grant_at.is_some() {
+            let cause = "it has not caught up with the log since it loaded the token";
+            return Err(Refusal::Unavailable(cause.to_owned()).into());
+        }
+        Ok(())
     }
 
     fn dispatch_request(&mut self, request: ClientRequest, frame_bytes: usize) -> Result<(), CloseReason> {

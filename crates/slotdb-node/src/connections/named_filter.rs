@@ -2,13 +2,14 @@
 //!
 //! The verdict of an idempotency key or of an untagged id may concern any table, and a table's name may have belonged
 //! to a dropped table at an earlier position. Both are known only from the response.
+//!
+//! A refusal tells a client that nothing was applied, so the commit of the token's own write is never checked.
 
-use std::collections::hash_map::Entry;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use slotdb_format::collections::HashMap;
-use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
+use slotdb_format::collections::{HashMap, HashSet};
+use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, WriterId};
 use slotdb_format::model::{
     Consistency, InvalidInput, Name, Outcome, Query, QueryResult, ReadRequest, ReadResponse, Verdict,
 };
@@ -16,12 +17,13 @@ use slotdb_format::wire::{ClientResponse, EncodedResponse, Refusal, RequestError
 use slotdb_txn::Catalog;
 use tokio::sync::Semaphore;
 
+use super::key_aliases::{is_alias, toggle_alias};
 use crate::Access;
 use crate::clients::{FilterResult, ResponseFilter};
 use crate::context::Context;
 
-/// Past this many unanswered resolves, every verdict of the connection is checked as that of a resolve.
-const MAX_KEY_RESOLVES: usize = 1024;
+/// Past this many, the connection is closed. A client takes a new writer id each day, and after an unknown outcome.
+const MAX_UNTAGGED_WRITERS: usize = 4096;
 /// Responses that wait for their log entry. Further ones are refused.
 const MAX_DEFERRED_RESPONSES: usize = 1024;
 const FOREIGN_VERDICT: &str = "reading this verdict, which concerns a dropped table or one outside its rights";
@@ -39,8 +41,8 @@ pub(super) struct NamedFilter {
     connection_id: ConnectionId,
     access: Access,
     reads: Mutex<HashMap<RequestId, CheckedRead>>,
-    /// The number of unanswered sends of each resolve of a key. `None` once `MAX_KEY_RESOLVES` was exceeded.
-    key_resolves: Mutex<Option<HashMap<IntentId, u64>>>,
+    /// The untagged ids under which this connection has written.
+    writer_ids: Mutex<HashSet<WriterId>>,
     deferral_permits: Arc<Semaphore>,
 }
 
@@ -53,7 +55,7 @@ impl NamedFilter {
                 connection_id,
                 access: access.clone(),
                 reads: Mutex::default(),
-                key_resolves: Mutex::new(Some(HashMap::default())),
+                writer_ids: Mutex::default(),
                 deferral_permits: Arc::new(Semaphore::new(MAX_DEFERRED_RESPONSES)),
             })
         })
@@ -76,22 +78,16 @@ impl NamedFilter {
         self.reads.lock().insert(request_id, read);
     }
 
-    /// Called before a resolve of an idempotency key is dispatched. A resolve of an untagged id is checked as one.
-    pub fn record_key_resolve(&self, intent_id: IntentId) {
-        let mut key_resolves = self.key_resolves.lock();
-        key_resolves.take_if(|counts| counts.len() >= MAX_KEY_RESOLVES);
-        key_resolves.iter_mut().for_each(|counts| *counts.entry(intent_id).or_default() += 1);
+    /// Called before a write under an untagged id is dispatched. Returns `false` if the connection must be closed.
+    pub fn record_writer(&self, writer_id: WriterId) -> bool {
+        let mut writer_ids = self.writer_ids.lock();
+        writer_ids.insert(writer_id);
+        writer_ids.len() <= MAX_UNTAGGED_WRITERS
     }
 
-    /// Whether a response for `intent_id` may answer a resolve of a key.
-    fn take_key_resolve(&self, intent_id: IntentId) -> bool {
-        match self.key_resolves.lock().as_mut().map(|counts| counts.entry(intent_id)) {
-            Some(Entry::Vacant(_)) => return false,
-            Some(Entry::Occupied(entry)) if *entry.get() == 1 => _ = entry.remove(),
-            Some(Entry::Occupied(entry)) => *entry.into_mut() -= 1,
-            None => {}
-        }
-        true
+    /// A tagged id of another token is refused before it is dispatched.
+    fn may_be_foreign(&self, intent_id: IntentId) -> bool {
+        !intent_id.is_tagged() && !self.writer_ids.lock().contains(&intent_id.writer_id)
     }
 
     fn check_rejection(&self, verdict: &Verdict, is_key_verdict: bool) -> Result<(), RequestError> {
@@ -143,6 +139,25 @@ impl NamedFilter {
         }
     }
 
+    /// `response` answers a resolve of a key, and has its alias.
+    fn check_key_response(&self, response: &ClientResponse) -> FilterResult {
+        let mut response = Box::new(response.clone());
+        if let ClientResponse::Decided { intent_id, .. }
+        | ClientResponse::DecidedWithResults { intent_id, .. }
+        | ClientResponse::SubmitFailed { intent_id, .. } = &mut *response
+        {
+            *intent_id = toggle_alias(*intent_id);
+        }
+        let result = match &*response {
+            ClientResponse::Decided { verdict, .. } => self.check_verdict(&response, verdict, true),
+            ClientResponse::DecidedWithResults { position, results, .. } if !results.is_empty() => {
+                self.defer_results(&response, *position)
+            }
+            _ => FilterResult::Send,
+        };
+        if matches!(result, FilterResult::Send) { FilterResult::Replace(response) } else { result }
+    }
+
     /// Results name no table, so `response` waits until the entry at `position` has been read.
     fn defer_results(&self, response: &ClientResponse, position: Position) -> FilterResult {
         let Ok(permit) = self.deferral_permits.clone().try_acquire_owned() else {
@@ -178,11 +193,18 @@ impl NamedFilter {
 impl ResponseFilter for NamedFilter {
     fn check_response(&self, response: &ClientResponse) -> FilterResult {
         match response {
+            ClientResponse::Decided { intent_id, .. }
+            | ClientResponse::DecidedWithResults { intent_id, .. }
+            | ClientResponse::SubmitFailed { intent_id, .. }
+                if is_alias(*intent_id) =>
+            {
+                self.check_key_response(response)
+            }
             ClientResponse::Decided { intent_id, verdict } => {
-                self.check_verdict(response, verdict, self.take_key_resolve(*intent_id))
+                self.check_verdict(response, verdict, self.may_be_foreign(*intent_id))
             }
             ClientResponse::DecidedWithResults { intent_id, position, results }
-                if self.take_key_resolve(*intent_id) && !results.is_empty() =>
+                if self.may_be_foreign(*intent_id) && !results.is_empty() =>
             {
                 self.defer_results(response, *position)
             }

@@ -10,18 +10,20 @@ use slotdb_cluster::ReceivedSubmission;
 use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::{IntentId, WriterId};
 use slotdb_format::limits::MAX_FRAME_BYTES;
-use slotdb_format::model::{Route, Submission};
+use slotdb_format::model::{Intent, Route, Submission};
 use slotdb_format::wire::{EncodedSubmission, Refusal, RequestError};
 use slotdb_format::writer_day::WriterOwner;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
+use super::key_aliases::{apply_alias, is_alias};
 use crate::Access;
 use crate::clients::{UntaggedWriters, WriterRegistration};
 use crate::statistics::Sample;
 
 /// JSON of this size takes about 0.3 ms.
 const MAX_INLINE_BYTES: usize = 128 << 10;
+const FOREIGN_ID: &str = "using an id that its clients did not create; use that id's token or a read-write token";
 
 /// The outer error is a malformed encoding, which closes the connection.
 type CheckResult = Result<Result<(), RequestError>, DecodeError>;
@@ -30,16 +32,21 @@ type CheckResult = Result<Result<(), RequestError>, DecodeError>;
 pub(super) struct CheckedSubmissions {
     pub valid: Vec<ReceivedSubmission>,
     pub failed: Vec<(IntentId, RequestError)>,
-    /// Those of `valid` that resolve an idempotency key, or an id whose token is unknown.
-    pub filtered_resolve_ids: Vec<IntentId>,
+    /// Each untagged id under which `valid` starts or resumes writing.
+    pub untagged_writer_ids: Vec<WriterId>,
+}
+
+#[derive(Clone)]
+struct Caller {
+    access: Access,
+    owner: Option<WriterOwner>,
 }
 
 pub(super) struct SubmissionChecker {
-    access: Access,
-    owner: Option<WriterOwner>,
-    /// Of the last permitted write. A client of an earlier release has no other proof that the id is its own.
+    caller: Caller,
+    /// Of the last permitted write without a tag. A client of an earlier release has no other proof that the id is its own.
     last_writer_id: Option<WriterId>,
-    /// Of `last_writer_id`, unless that has the tag of `owner`.
+    /// Of `last_writer_id`.
     registration: Option<WriterRegistration>,
     untagged_writers: Arc<UntaggedWriters>,
     runtime: Handle,
@@ -60,8 +67,7 @@ impl SubmissionChecker {
     ) -> Self {
         let (checked, unchecked) = Default::default();
         Self {
-            access,
-            owner,
+            caller: Caller { access, owner },
             last_writer_id: None,
             registration: None,
             untagged_writers,
@@ -88,7 +94,7 @@ impl SubmissionChecker {
             self.unchecked_bytes += submission.get_byte_count();
             self.unchecked.push_back((submission, route, sample));
         } else {
-            let result = check_encoded(&submission, &self.access, sample);
+            let result = check_encoded(&submission, &self.caller, sample);
             self.record_result(submission, route, result);
         }
     }
@@ -97,8 +103,8 @@ impl SubmissionChecker {
     pub fn poll_checked(&mut self, task: &mut task::Context<'_>) -> Result<CheckedSubmissions, DecodeError> {
         while let Some((submission, _, sample)) = self.unchecked.front_mut() {
             let job = self.job.get_or_insert_with(|| {
-                let (submission, access, sample) = (submission.clone(), self.access.clone(), sample.take());
-                self.runtime.spawn_blocking(move || check_encoded(&submission, &access, sample))
+                let (submission, caller, sample) = (submission.clone(), self.caller.clone(), sample.take());
+                self.runtime.spawn_blocking(move || check_encoded(&submission, &caller, sample))
             });
             let Poll::Ready(result) = job.poll_unpin(task) else { break };
             self.job = None;
@@ -111,10 +117,10 @@ impl SubmissionChecker {
     }
 
     fn record_result(&mut self, submission: EncodedSubmission, route: Route, result: CheckResult) {
-        match result.map(|result| result.and_then(|()| self.check_writer(&submission))) {
-            Ok(Ok(is_owner_unknown)) => {
-                let is_filtered = is_owner_unknown || submission.is_key_resolve();
-                self.checked.filtered_resolve_ids.extend(is_filtered.then(|| submission.get_id()));
+        match result.map(|result| result.and_then(|()| self.check_untagged_writer(&submission))) {
+            Ok(Ok(())) => {
+                let needs_alias = submission.is_key_resolve() && self.caller.is_named();
+                let submission = if needs_alias { apply_alias(&submission) } else { submission };
                 self.checked.valid.push(ReceivedSubmission::new(submission, route));
             }
             Ok(Err(error)) => self.checked.failed.push((submission.get_id(), error)),
@@ -122,43 +128,49 @@ impl SubmissionChecker {
         }
     }
 
-    /// A named token may not resolve the ids of another token's clients. Returns `true` if it resolves an id without a
-    /// tag, which may be any token's.
-    fn check_writer(&mut self, submission: &EncodedSubmission) -> Result<bool, RequestError> {
+    /// An id without a tag may be any token's, unless its client is connected here.
+    fn check_untagged_writer(&mut self, submission: &EncodedSubmission) -> Result<(), RequestError> {
         let writer_id = submission.get_id().writer_id;
-        if self.last_writer_id == Some(writer_id) {
-            return Ok(false);
+        if submission.get_id().is_tagged() || self.last_writer_id == Some(writer_id) {
+            return Ok(());
         }
-        let is_own = self.owner.is_some_and(|owner| owner.owns(writer_id));
+        let Some(owner) = self.caller.owner else { return Ok(()) };
+        if self.caller.is_named() && self.untagged_writers.is_foreign(writer_id, owner) {
+            return Err(Refusal::PermissionDenied(FOREIGN_ID.to_owned()).into());
+        }
         if !submission.is_abort() {
             self.last_writer_id = Some(writer_id);
-            let owner = self.owner.filter(|_| !is_own);
-            self.registration = owner.map(|owner| self.untagged_writers.register_writer(writer_id, owner));
-            return Ok(false);
+            self.registration = Some(self.untagged_writers.register_writer(writer_id, owner));
+            self.checked.untagged_writer_ids.push(writer_id);
         }
-        if is_own || !matches!(self.access, Access::Named { .. }) {
-            return Ok(false);
-        }
-        if writer_id.is_tagged() || self.owner.is_none_or(|owner| self.untagged_writers.is_foreign(writer_id, owner)) {
-            let cause = "resolving an id that its clients did not create; use that id's token or a read-write token";
-            return Err(Refusal::PermissionDenied(cause.to_owned()).into());
-        }
-        Ok(true)
+        Ok(())
     }
 }
 
-fn check_encoded(submission: &EncodedSubmission, access: &Access, sample: Option<Sample>) -> CheckResult {
+impl Caller {
+    fn is_named(&self) -> bool {
+        matches!(self.access, Access::Named { .. })
+    }
+
+    fn check_intent(&self, intent: &Intent) -> Result<(), String> {
+        self.access.check_operation(&intent.operation)?;
+        let is_own = || !is_alias(intent.id) && self.owner.is_some_and(|owner| owner.owns(intent.id.writer_id));
+        if self.is_named() && intent.id.is_tagged() && !is_own() { Err(FOREIGN_ID.to_owned()) } else { Ok(()) }
+    }
+}
+
+fn check_encoded(submission: &EncodedSubmission, caller: &Caller, sample: Option<Sample>) -> CheckResult {
     let decoded = submission.decode()?;
-    let result = check_submission(&decoded, access);
+    let result = check_submission(&decoded, caller);
     if let (Ok(()), Some(sample)) = (&result, sample) {
         sample.record_operation(&decoded.intent.operation);
     }
     Ok(result)
 }
 
-fn check_submission(submission: &Submission, access: &Access) -> Result<(), RequestError> {
+fn check_submission(submission: &Submission, caller: &Caller) -> Result<(), RequestError> {
     for intent in submission.unfolded.iter().chain([&submission.intent]) {
-        access.check_operation(&intent.operation).map_err(Refusal::PermissionDenied)?;
+        caller.check_intent(intent).map_err(Refusal::PermissionDenied)?;
     }
     Ok(submission.validate()?)
 }

@@ -60,6 +60,11 @@ impl ReadExecutor {
         Some(snapshot)
     }
 
+    /// Whether the state is recent enough for a `local` read that arrived at `instant`.
+    pub fn was_fresh_at(&self, instant: Instant) -> bool {
+        self.view.read().as_ref().is_some_and(|(clock, view)| view.is_fresh_at(clock.convert_from_std(instant)))
+    }
+
     /// As of every response that the node has produced, or later. `None` without a view.
     pub fn get_catalog(&self) -> Option<Arc<Catalog>> {
         self.view.read().as_ref().map(|(_, view)| view.get_catalog().clone())

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use slotdb_format::model::{Check, MutationKind, Operation, Query, Transaction};
+use slotdb_format::wire::Refusal;
 
 /// The levels of the tokens that apply to all tables. Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -199,7 +200,7 @@ impl Access {
 
     fn check_key_resolution(&self) -> Result<(), String> {
         match self {
-            Self::Named { rights, .. } if !rights.may_resolve_keys => Err("resolving idempotency keys".to_owned()),
+            Self::Named { rights, .. } if !rights.may_resolve_keys => Err(Refusal::KEY_RESOLUTION_CAUSE.to_owned()),
             _ => Ok(()),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Instant;
 
 use slotdb_format::writer_day::WriterOwner;
 use tokio_util::sync::CancellationToken;
@@ -18,13 +19,15 @@ pub struct Grant {
     pub access: Access,
     /// Identifies the writer ids of the token's clients. `None` if no token was presented.
     pub owner: Option<WriterOwner>,
+    /// When this node started to accept the token with `access`.
+    pub granted_at: Instant,
     /// Cancelled when the token is removed or `access` changes.
     pub revocation: CancellationToken,
 }
 
 impl From<Access> for Grant {
     fn from(access: Access) -> Self {
-        Self { access, owner: None, revocation: CancellationToken::new() }
+        Self { access, owner: None, granted_at: Instant::now(), revocation: CancellationToken::new() }
     }
 }
 

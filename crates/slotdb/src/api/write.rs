@@ -132,7 +132,11 @@ impl Database {
             // The rejection of a closure's attempt leaves its key open. A token that may not resolve keys runs no such closure.
             (Ok(verdict @ Verdict { outcome: Outcome::Rejected(_), .. }), Some(key)) => {
                 match self.resolve_key(key).await {
-                    Err(Error::Refused(crate::RefusalReason::PermissionDenied(_))) => Ok(verdict),
+                    Err(Error::Refused(RefusalReason::PermissionDenied(cause)))
+                        if cause.ends_with(slotdb_format::wire::Refusal::KEY_RESOLUTION_CAUSE) =>
+                    {
+                        Ok(verdict)
+                    }
                     result => result,
                 }
             }
