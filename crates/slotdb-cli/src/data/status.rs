@@ -151,9 +151,9 @@ fn create_report(
         peers.map(|status| status.position.0).max().unwrap_or(0) - own.position.0
     };
     let leader = statuses().filter(|status| status.role == NodeRole::Leader).max_by_key(|status| status.position);
-    let leader_address = leader.map(|status| status.address.clone()).or_else(|| {
-        statuses().filter(|status| status.role == NodeRole::Follower).find_map(|status| status.leader_address.clone())
-    });
+    let leader_address = leader
+        .map(|status| status.address.clone())
+        .or_else(|| statuses().find_map(|status| status.leader_address.clone()));
     let nodes = addresses.iter().zip(&samples).map(|(address, samples)| NodeReport {
         address: address.clone(),
         lag_entry_count: samples.as_ref().ok().map(|[_, last]| get_lag(last)),
@@ -200,6 +200,10 @@ fn list_omissions(report: &Report) -> Vec<String> {
         |address: &str| report.activity.iter().flat_map(|activity| &activity.nodes).any(|node| node.address == address);
     let nodes = report.nodes.iter().filter_map(|node| match &node.status {
         None => Some(format!("The node {} does not answer.", node.address)),
+        Some(NodeStatus { role: NodeRole::Detached, leader_address: Some(leader), .. }) => Some(format!(
+            "The node {} serves once the leader {leader}, which has an older format, is replaced.",
+            node.address
+        )),
         Some(status) if status.role == NodeRole::Detached => {
             Some(format!("The node {} cannot reach a leader, so its requests go through the bucket.", node.address))
         }

@@ -151,6 +151,11 @@ impl Follower {
         self.get_responsive_session().and(self.succession.as_ref()).map(|succession| succession.leader_address.as_str())
     }
 
+    /// See [`Search::find_older_leader`].
+    pub fn find_older_leader(&self, now: Instant, timeouts: &Timeouts) -> Option<&str> {
+        self.search.as_ref()?.find_older_leader(now, timeouts)
+    }
+
     pub fn get_view(&self, now: Instant, timeouts: &Timeouts) -> LeaderView {
         let health = match self.get_responsive_session() {
             Some(session) if session.heartbeat.cursor.is_some() && session.is_log_writable => LeaderHealth::Responsive,

@@ -96,6 +96,12 @@ impl Search {
         }
     }
 
+    /// The address of the leader of an older format, unless it refuses connections or is due to be replaced.
+    pub fn find_older_leader(&self, now: Instant, timeouts: &Timeouts) -> Option<&str> {
+        let is_active = !self.activity.is_absent && now < get_upgrade_time(&self.activity, &self.lease, timeouts);
+        self.iter_addresses().next().filter(|_| is_active).map(String::as_str)
+    }
+
     /// The earliest start of a round after which this node may write the lease. `None` until it has read the lease.
     pub fn get_acquisition_time(&self, rank_delay: Duration, tail: &LogTail, timeouts: &Timeouts) -> Option<Instant> {
         let is_absent = self.lease.get_condition()? == PutCondition::CreateOnly;

@@ -64,6 +64,18 @@ fn node_beside_a_live_old_leader_refuses_writes_and_stores_nothing() {
 }
 
 #[test]
+fn status_names_an_old_leader_only_while_it_is_active() {
+    let get_leader_address = |script: &Script| script.node.get_status(script.get_now()).leader_address;
+    let mut script = start_beside_old_leader(Peer::OtherRelease);
+    script.run_for(5000);
+    assert_eq!(get_leader_address(&script).as_deref(), Some(LEADER));
+    script.fail_leader(Peer::Stopped);
+    script.is_store_failing = true;
+    script.run_for(15_000);
+    assert_eq!(get_leader_address(&script), None);
+}
+
+#[test]
 fn old_leader_that_answers_is_kept_although_it_does_not_renew_its_lease() {
     let mut script = start_beside_old_leader(Peer::OtherRelease);
     script.run_for(1000);
