@@ -234,7 +234,7 @@ pub async fn list_conflicts(
 ) -> anyhow::Result<ExitCode> {
     let mut after = Position(args.after);
     loop {
-        let conflicts = database.list_conflicts(after, CONFLICT_PAGE_ROWS).await?.conflicts;
+        let conflicts = database.read_conflict_page(after, CONFLICT_PAGE_ROWS).await?.conflicts;
         let Some(last_conflict) = conflicts.last() else { return Ok(ExitCode::SUCCESS) };
         after = last_conflict.position;
         for conflict in conflicts {

@@ -32,6 +32,8 @@ struct RowAddress {
 #[derive(Serialize)]
 struct ConflictsResult {
     conflicts: Vec<JsonConflict>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_more: bool,
     position: Position,
 }
 
@@ -80,9 +82,14 @@ pub async fn scan_rows(call: Call) -> CallResult {
 
 pub async fn list_conflicts(call: Call) -> CallResult {
     let after = Position(call.parse_parameter("after")?.unwrap_or(0));
-    let page = call.get_database()?.list_conflicts(after, parse_limit(&call)?).await?;
+    let database = call.get_database()?;
+    let page = database.read_conflict_page(after, parse_limit(&call)?).await?;
+    let has_more = match page.conflicts.last() {
+        Some(last_conflict) => !database.read_conflict_page(last_conflict.position, 1).await?.conflicts.is_empty(),
+        None => false,
+    };
     let conflicts = page.conflicts.into_iter().map(JsonConflict::from).collect();
-    call.create_read_response(&ConflictsResult { conflicts, position: page.position })
+    call.create_read_response(&ConflictsResult { conflicts, has_more, position: page.position })
 }
 
 pub fn parse_range(call: &Call) -> Result<KeyRange, ApiError> {

@@ -85,6 +85,12 @@ async fn direct_insert_is_readable_on_every_node_at_once() {
     expect_status(cluster.create_request(1, "POST /v1/tables/t/rows").json(&json!({ "key": 2, "value": 9 })), 409)
         .await;
     assert_eq!(expect_status(cluster.create_request(1, "GET /v1/conflicts"), 200).await["conflicts"][0]["value"], 9);
+    expect_status(cluster.create_request(1, "POST /v1/tables/t/rows").json(&json!({ "key": 2, "value": 8 })), 409)
+        .await;
+    for (limit, has_more) in [(1, Some(true)), (2, None)] {
+        let page = expect_status(cluster.create_request(1, &format!("GET /v1/conflicts?limit={limit}")), 200).await;
+        assert_eq!(page["has_more"].as_bool(), has_more);
+    }
 }
 
 #[tokio::test]

@@ -46,8 +46,23 @@ impl Database {
         self.get_rows(keys.into_iter().map(|(table, key)| (table.into(), key.into())).collect()).await
     }
 
-    /// Up to `limit` conflicts after a position, in log order.
-    pub async fn list_conflicts(&self, after: Position, limit: u32) -> Result<Conflicts> {
+    /// Up to `limit` conflicts after a position, in log order. Fewer than `limit` means that no more exist.
+    pub async fn list_conflicts(&self, mut after: Position, limit: u32) -> Result<Conflicts> {
+        let mut conflicts = Vec::new();
+        loop {
+            let page = self.read_conflict_page(after, limit - conflicts.len() as u32).await?;
+            let last_position = page.conflicts.last().map(|conflict| conflict.position);
+            conflicts.extend(page.conflicts);
+            match last_position {
+                Some(position) if conflicts.len() < limit as usize => after = position,
+                _ => return Ok(Conflicts { conflicts, position: page.position }),
+            }
+        }
+    }
+
+    /// As [`Self::list_conflicts`], but the page also ends after 4 MiB. It is empty only if no more exist.
+    #[doc(hidden)]
+    pub async fn read_conflict_page(&self, after: Position, limit: u32) -> Result<Conflicts> {
         match self.query(Query::Conflicts { after, limit }).await? {
             ReadResponse { result: QueryResult::Conflicts(conflicts), position, .. } => {
                 Ok(Conflicts { conflicts, position })

@@ -119,3 +119,16 @@ async fn insert_of_an_acknowledged_key_is_rejected_and_listed() {
     assert!(conflicts.len() == 1 && conflicts[0].insert.value != winner.value, "{conflicts:?}");
     assert!(first.insert("orders", 1, parse_json(&winner)).await.unwrap().is_accepted());
 }
+
+#[tokio::test]
+async fn list_of_conflicts_continues_past_a_full_page() {
+    let cluster = start_cluster().await;
+    let database = cluster.connect().await.with_route(Route::Log);
+    for index in 0..10 {
+        let receipt = database.insert("orders", 1, json!([index, "x".repeat(900_000)])).await.unwrap();
+        assert_eq!(receipt.is_accepted(), index == 0);
+    }
+    for (limit, expected_count) in [(1000, 9), (7, 7)] {
+        assert_eq!(database.list_conflicts(Position(0), limit).await.unwrap().conflicts.len(), expected_count);
+    }
+}
