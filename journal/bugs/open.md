@@ -6,7 +6,6 @@ The README lists them for users. Each was found by the tester, a model, that its
 |---|---|---|
 | `limits/purge_keeps_deleted_keys`; the text of idempotency keys has no script | A tombstone of a direct table and a key's record are stored under the key itself | Store a keyed hash once a purge has passed them, which changes the format |
 | `limits/zonal_collection_falls_behind` | A layer's age counts from the process's own start of it, and checkpoint duty moves with each restart | Seal by the log time of the oldest unsaved batch |
-| `user/upgrade_status_never_succeeds` | A new node under a leader of an older format is `Detached`, and names no leader | Report that leader. The procedure now names all addresses, with which `status` succeeds |
 | `operator/export_fails_on_slow_link`, `connectors/watch_never_advances_on_slow_link` | A page has up to 4 MiB, and a timeout discards what has arrived | Ask for smaller pages after a timeout |
 | `limits/damaged_inbox_object_stops_resolves`, with a direct table | The damaged object may hold the id | A command that quarantines the object |
 | `limits/token_reaches_other_tables`, with the id of a 0.3.0 client | Such an id names no token | None is possible while those clients must keep working; see `named-token-writes-under-foreign-id.md` |
