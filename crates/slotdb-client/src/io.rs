@@ -52,6 +52,8 @@ pub enum Request {
     },
     /// Logs an abort under the id unless it is applied. Completes with the id's final verdict.
     Resolve(IntentId),
+    /// As `Resolve`, for the id of a write with an idempotency key, which no insert has.
+    ResolveKeyed(IntentId),
     Read {
         query: Query,
         consistency: Consistency,

@@ -20,6 +20,7 @@ mod intent_ids;
 mod io;
 mod link;
 mod liveness;
+mod log_only_ids;
 mod pending;
 mod placement;
 mod responses;
@@ -42,6 +43,7 @@ pub use io::{
     StartedRequest,
 };
 use link::Link;
+use log_only_ids::LogOnlyIds;
 use pending::{Body, PendingRequest, PendingRequests, PendingWrite, Phase};
 use placement::Relocation;
 pub use sequential_map::SequentialMap;
@@ -72,6 +74,7 @@ pub struct Client {
     /// Writes that are not queued until their attachment is small enough, oldest first.
     held_writes: VecDeque<RequestId>,
     intent_ids: IntentIds,
+    log_only_ids: LogOnlyIds,
     /// The verdicts that the writer's record keeps once the newest intent is logged.
     unconfirmed_count: u64,
     next_request_id: RequestId,
@@ -91,6 +94,7 @@ impl Client {
             fold_waiters: VecDeque::new(),
             held_writes: VecDeque::new(),
             intent_ids: IntentIds::new(config.seed, config.origin_time),
+            log_only_ids: LogOnlyIds::default(),
             unconfirmed_count: 0,
             next_request_id: RequestId(0),
             last_position: Position(0),
@@ -118,6 +122,9 @@ impl Client {
             let versions = inserts.iter().map(|insert| self.unfolded.get_fold_version(insert)).collect();
             self.outputs.push_back(ClientOutput::Complete { request_id, result: Ok(Reply::FoldVersions(versions)) });
             return Ok(StartedRequest { request_id, intent_id: None });
+        }
+        if let Request::ResolveKeyed(intent_id) = request {
+            self.log_only_ids.add_id(intent_id);
         }
         let is_new_intent = matches!(request, Request::Write { .. });
         if !is_new_intent {
@@ -341,7 +348,7 @@ impl Client {
                 let route = if matches!(operation, Operation::Insert(_)) { route } else { Route::Log };
                 create_write(self.create_intent(operation), route)
             }
-            Request::Resolve(id) => {
+            Request::Resolve(id) | Request::ResolveKeyed(id) => {
                 create_write(Intent { id, settled_below: Sequence(0), operation: Operation::Abort }, Route::Log)
             }
             Request::Read { query, consistency, min_position, unfolded } => {
@@ -381,8 +388,14 @@ impl Client {
                     write.has_reservation = self.unfolded.try_reserve(size_bytes);
                 }
                 let route = if write.has_reservation && unfolded.is_empty() { write.route } else { Route::Log };
-                let route =
-                    if write.submission.intent.operation.may_have_results() { Route::WITH_RESULTS } else { route };
+                let Intent { id, operation, .. } = &write.submission.intent;
+                let route = match (operation, self.link.get_connection_id()) {
+                    (Operation::Abort, Some(connection_id)) if self.log_only_ids.was_refused_on(*id, connection_id) => {
+                        Route::NEVER_STORED
+                    }
+                    _ if operation.may_have_results() => Route::WITH_RESULTS,
+                    _ => route,
+                };
                 let attached_bytes = get_encoded_size(&unfolded);
                 // The attachment is not kept with the request, whose size the limits have counted without it.
                 let submission = match unfolded.is_empty() {

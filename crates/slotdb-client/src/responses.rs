@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, IntentId, KeyspaceId, RequestId};
-use slotdb_format::model::{Intent, Operation, Outcome, ReadResponse, Verdict};
+use slotdb_format::model::{Intent, Operation, Outcome, ReadResponse, Route, Verdict};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
@@ -116,6 +116,7 @@ impl Client {
         request.refusal_count += 1;
         request.last_refusal = Some(error.clone().into());
         let (refusal_count, is_stored, is_abort) = (request.refusal_count, request.is_stored(), request.is_abort());
+        let refused_abort = request.get_intent_id().filter(|_| is_abort).zip(self.link.get_connection_id());
         let is_ambiguous = matches!(&request.body, Body::Write(write) if write.is_ambiguous);
         self.pending.set_phase(request_id, Phase::Delayed(now + RETRY_DELAY));
         if let RequestError::Refused(Refusal::WriterRetired { first_day, position }) = error {
@@ -127,6 +128,14 @@ impl Client {
                 if !is_stored && !is_abort && (!is_ambiguous || is_planted(PlantedBug::ReissueAmbiguousWrite)) =>
             {
                 self.reissue_write(request_id);
+            }
+            // The next attempt has `Route::NEVER_STORED`, so this refusal does not count against the node.
+            RequestError::Refused(Refusal::Unavailable(_))
+                if refused_abort
+                    .is_some_and(|(id, connection_id)| self.log_only_ids.record_refusal(id, connection_id)) =>
+            {
+                self.pending.get_mut(request_id).into_iter().for_each(|request| request.refusal_count -= 1);
+                self.pending.set_phase(request_id, Phase::Queued);
             }
             RequestError::Refused(Refusal::Unavailable(_)) => {
                 let has_untried_node = refusal_count < self.link.get_node_count();
@@ -208,6 +217,9 @@ impl Client {
         if let Some(intent_id) = request.get_ambiguous_id() {
             if intent_id.writer_id == self.intent_ids.get_next_id().writer_id {
                 self.intent_ids.replace_writer();
+            }
+            if matches!(&request.body, Body::Write(write) if write.route != Route::Direct) && !request.is_abort() {
+                self.log_only_ids.add_id(intent_id);
             }
             let idempotency_key = request.get_idempotency_key().map(Arc::from);
             error = error.into_outcome_unknown(WriteId { intent_id, idempotency_key });

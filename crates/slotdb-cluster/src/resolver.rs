@@ -156,13 +156,9 @@ impl Resolver {
     }
 
     fn start_search(&mut self, now: Instant, intent_ids: BTreeSet<IntentId>) {
-        let create_abort = |id| {
-            let intent = Intent { id, settled_below: Sequence(0), operation: model::Operation::Abort };
-            (id, EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent }))
-        };
         self.search_number += 1;
         self.search = Some(Search {
-            submissions: intent_ids.into_iter().map(create_abort).collect(),
+            submissions: intent_ids.into_iter().map(|intent_id| (intent_id, create_abort(intent_id))).collect(),
             inbox: InboxSearch::new(now, self.search_number),
         });
     }
@@ -186,6 +182,11 @@ impl Resolver {
             (ResolverTag::Search(_), None) => {}
         }
     }
+}
+
+pub(super) fn create_abort(id: IntentId) -> EncodedSubmission {
+    let intent = Intent { id, settled_below: Sequence(0), operation: model::Operation::Abort };
+    EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent })
 }
 
 impl Search {

@@ -2,7 +2,8 @@
 
 use serde_json::json;
 use slotdb_emulator::{Fault, FaultId, FaultKind, Operation};
-use slotdb_format::ids::SlotNumber;
+use slotdb_format::ids::{NodeId, SlotNumber};
+use slotdb_format::store::{InboxName, ObjectName};
 use slotdb_format::stored::direct_path::DirectPathRecord;
 
 use crate::store::*;
@@ -71,4 +72,17 @@ fn restore_of_a_backup_without_the_record_logs_its_stored_insert_first() {
     let (store, url) = (upload_fixture("format-3-reserved/backup"), format!("{LIVE}-restored"));
     store.run_command(LIVE, &["restore", "--to", &url]).expect_exit_code(0);
     assert_writes_follow_stored_insert(&store, &url);
+}
+
+#[test]
+fn damaged_inbox_object_stops_only_the_resolve_of_a_possible_direct_insert() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "orders", "--direct"]);
+    let path = ObjectName::Inbox(InboxName { node_id: NodeId(1), number: 1 }).to_string();
+    store.write_object(&path, vec![0; 64]);
+    // The id has the idempotency key "k".
+    let output = node.run_client(&["resolve", "--intent-id", &format!("{:032x}-0:6b", 7), "--json"]);
+    assert_eq!(output.expect_exit_code(3).parse_lines()[0]["outcome"], "aborted");
+    node.run_client(&["resolve", "--intent-id", &format!("{:032x}-0", 8), "--timeout-ms", "5000"]).expect_error(&path);
 }

@@ -144,3 +144,33 @@ fn stuck_request_retires_its_writer_id_before_the_record_reaches_the_limit() {
     assert_eq!(Intent { settled_below: Sequence(1), ..intent.clone() }.validate(), Ok(()));
     assert_eq!(Intent { operation: Operation::Abort, ..intent }.validate(), Ok(()));
 }
+
+#[test]
+fn refused_resolve_says_never_stored_only_for_a_write_that_never_took_route_direct() {
+    let create_insert =
+        |route| Request::Write { operation: Operation::Insert(Insert::new("orders", 1, vec![1])), route };
+    let foreign_id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
+    for (request, expected) in [
+        (create_transaction(1), Route::NEVER_STORED),
+        (create_insert(Route::Auto), Route::NEVER_STORED),
+        (Request::ResolveKeyed(foreign_id), Route::NEVER_STORED),
+        (create_insert(Route::Direct), Route::WITH_RESULTS),
+        (Request::Resolve(foreign_id), Route::WITH_RESULTS),
+    ] {
+        let mut scenario = Scenario::with_config(7, 1, ClientLimits::default());
+        let intent_id = scenario.start_request(request).intent_id.unwrap();
+        scenario.take_submissions();
+        scenario.client.fail_waiting_requests(&RefusalReason::Closed);
+        let resolve = scenario.start_request(Request::Resolve(intent_id));
+        for _ in 0..2 {
+            assert_eq!(scenario.take_submissions()[0].1, Route::WITH_RESULTS);
+            scenario.refuse_intent(resolve, Refusal::Unavailable("an inbox object is damaged".to_owned()));
+            scenario.advance_ms(50);
+            assert_eq!(scenario.take_submissions()[0].1, expected);
+            scenario.reset_connection();
+            while scenario.client.link.get_connection_id().is_none() {
+                scenario.advance_ms(1);
+            }
+        }
+    }
+}

@@ -13,6 +13,7 @@ use crate::Output;
 use crate::effects::Effects;
 use crate::operation::InboxTag;
 use crate::replica::Replica;
+use crate::resolver::create_abort;
 use crate::wire::{PeerMessage, ReservationReply};
 
 impl Ingress {
@@ -115,6 +116,7 @@ impl Ingress {
             };
             let submission = match result {
                 Ok(submission) => submission,
+                Err(_) if pending.is_never_stored => create_abort(intent_id),
                 Err(error) => {
                     let error = Refusal::Unavailable(format!("it cannot search the whole inbox: {error}")).into();
                     self.fail_pending(intent_id, error, effects);

@@ -69,6 +69,8 @@ pub(super) struct Pending {
     pub forwarding: Forwarding,
     /// The PUT of a reserved object with this insert has started.
     pub has_direct_put: bool,
+    /// For an abort: it came with [`Route::NEVER_STORED`].
+    pub is_never_stored: bool,
     pub accounted: AccountedUsage,
     pub connection_id: ConnectionId,
     /// Further connections that sent the same id: a resend, or a process that resolves it.
@@ -100,6 +102,7 @@ impl Pending {
             lookup: Lookup::Needed,
             forwarding: Forwarding::NotSent,
             has_direct_put: false,
+            is_never_stored: route == Route::NEVER_STORED,
             accounted,
             connection_id,
             other_connections: Vec::new(),

@@ -107,6 +107,9 @@ impl Route {
     /// With any operation but an insert, this route asks for the results of mutations on its connection. Earlier
     /// clients send those operations with `Log`, and earlier nodes ignore their route.
     pub const WITH_RESULTS: Self = Self::Auto;
+    /// With an abort, this route says that the id's write never took route `Direct`, so a failed search of the inbox
+    /// does not stop it. Earlier clients never send an abort with it, and earlier nodes ignore it.
+    pub const NEVER_STORED: Self = Self::Direct;
 }
 
 /// An intent with the inserts that must be logged before it.

@@ -124,7 +124,8 @@ impl Database {
     /// If the write had an idempotency key and this send of it was not applied, the result is that of [`Self::resolve_key`].
     pub async fn resolve_intent(&self, intent_id: impl Into<WriteId>) -> Result<Verdict> {
         let write_id: WriteId = intent_id.into();
-        let result = self.execute_write(Request::Resolve(write_id.intent_id)).await.into_verdict();
+        let create_request = if write_id.idempotency_key.is_some() { Request::ResolveKeyed } else { Request::Resolve };
+        let result = self.execute_write(create_request(write_id.intent_id)).await.into_verdict();
         let result = match (result, &write_id.idempotency_key) {
             (Ok(Verdict { outcome: Outcome::Aborted, .. }), Some(key)) => {
                 self.resolve_key(key).await.map_err(advise_repeat)
