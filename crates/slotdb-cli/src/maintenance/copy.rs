@@ -8,8 +8,8 @@ use serde::Serialize;
 use slotdb::Position;
 use slotdb_format::time::Timestamp;
 use slotdb_store::maintenance::{
-    CopySummary, LogPoint, back_up_database, cut_over_database, extend_backup, is_backup, restore_database,
-    validate_destination,
+    CopySummary, LogPoint, back_up_database, check_history_start, cut_over_database, extend_backup, is_backup,
+    restore_database, validate_destination,
 };
 use slotdb_store::{Bucket, ObjectClient, check_sealable};
 
@@ -80,7 +80,12 @@ pub async fn run_backup(args: BackupArgs, source: &Source, printer: &mut Printer
     let bucket = open_destination(args.destination, source)?;
     let summary = run_copy(&bucket, async |destination, on_progress| {
         Ok(match args.incremental && is_backup(destination).await? {
-            true => extend_backup(&source.client, destination, on_progress).await?,
+            true => {
+                if let Some(point) = history_start {
+                    check_history_start(&source.client, destination, point).await?;
+                }
+                extend_backup(&source.client, destination, on_progress).await?
+            }
             false => back_up_database(&source.client, destination, history_start, on_progress).await?,
         })
     });

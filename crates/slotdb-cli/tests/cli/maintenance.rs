@@ -80,6 +80,22 @@ fn a_database_restored_from_an_incremental_backup_takes_writes() {
 }
 
 #[test]
+fn an_incremental_backup_fails_unless_it_has_the_history_from_its_position() {
+    let (store, backup) = (Store::start(), "s3://backups/week");
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "seats"]);
+    let position = put_row(&node, &["seats", "1", "1"]);
+    store.wait_for_checkpoint(&position);
+    let summary = store.run_command(LIVE, &["backup", "--to", backup, "--json"]).expect_exit_code(0).parse_lines();
+    let extend = |position: &str| {
+        store.run_command(LIVE, &["backup", "--to", backup, "--incremental", "--from-position", position])
+    };
+    extend("1").expect_error("no longer retained");
+    extend("1000000").expect_error("past the end of the log");
+    extend(&summary[0]["first_position"].to_string()).expect_exit_code(0);
+}
+
+#[test]
 fn a_copy_continues_a_log_time_that_is_behind() {
     let store = Store::start();
     let mut node = store.start_node_with_lagging_log_time(86_400_000);

@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use slotdb_checkpoint::{
-    Archive, ArchiveConfig, ArchiveName, ArchiveWriter, CheckpointBucket, REPLAY_STEP_BYTES, RetainedHistory,
-    StorageError, read_newest, require_floor,
+    Archive, ArchiveConfig, ArchiveName, ArchiveWriter, BatchFilter, CheckpointBucket, REPLAY_STEP_BYTES,
+    RetainedHistory, StorageError, read_newest, require_floor,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogPoint;
 use slotdb_format::store::PutCondition;
-use slotdb_history::UncopiedBatches;
+use slotdb_history::{UncopiedBatches, retry_if_collected};
 
 use super::copy::{CopySummary, DatabaseCopy};
 use super::destination::BACKUP_MARKER_PATH;
@@ -33,7 +33,9 @@ pub async fn back_up_database(
     // Bad arguments are refused before anything is written.
     require_floor(source).await?;
     let newest = read_newest(source).await?.record;
-    history_start.map(|point| newest.find_checkpoint(point)).transpose()?;
+    if let Some(point) = history_start {
+        check_history_start(source, source, point).await?;
+    }
     let copy = &DatabaseCopy::start(source, destination, on_progress).await?;
     destination.put_object(BACKUP_MARKER_PATH, Bytes::new(), PutCondition::Overwrite).await?;
     copy.copy_inbox().await?;
@@ -54,6 +56,27 @@ pub async fn back_up_database(
     })
     .await?;
     Ok(CopySummary { unconfirmed_after, ..copy.finish(record).await? })
+}
+
+/// Fails if `point` is before the retained history of `oldest_source`, or past the end of the log of `source`.
+/// `oldest_source` has the start of a backup's history: it is `source` itself, or the backup that a run extends.
+pub async fn check_history_start(
+    source: &ObjectClient,
+    oldest_source: &ObjectClient,
+    point: LogPoint,
+) -> Result<(), StorageError> {
+    futures::try_join!(require_floor(source), require_floor(oldest_source))?;
+    read_newest(oldest_source).await?.record.find_checkpoint(point)?;
+    retry_if_collected(source, |newest| async move {
+        let (head, filter) = (newest.cursor.head, BatchFilter { end: Some(point), ..BatchFilter::default() });
+        if !point.is_at_or_after(&head) {
+            return Ok(());
+        }
+        let mut scanner = create_scanner(source, newest, head, UncopiedBatches::Include).with_filter(filter);
+        while scanner.read_batch().await?.is_some() {}
+        scanner.require_end()
+    })
+    .await
 }
 
 /// Appends the rest of the log to `archive`, in the destination of `copy`. Returns the objects that merges have replaced.

@@ -40,11 +40,14 @@ pub async fn extend_backup(
         return Err(StorageError::InvalidArgument("the destination is not a backup".to_owned()));
     }
     futures::try_join!(require_floor(source), require_floor(destination), require_finished_copy(destination))?;
+    let copy_id = read_copy_id(destination).await?;
+    if is_backup(source).await? && read_copy_id(source).await? == copy_id {
+        return Err(StorageError::InvalidArgument("the source and the destination are the same backup".to_owned()));
+    }
     let Newest { record: ref previous, floor_condition } = read_newest(destination).await?;
     let previous_end = previous.history.archive.get_end().unwrap_or(previous.cursor.head);
     retry_if_collected(source, |newest| check_source(source, newest, previous, previous_end)).await?;
 
-    let copy_id = read_copy_id(destination).await?;
     let copy = &DatabaseCopy::resume(source, destination, floor_condition, copy_id, on_progress).await?;
     let old_tables = &RetainedTables::default().list_tables(destination, previous).await?;
     old_tables.keys().for_each(|name| copy.record_object(name.to_string(), 0));

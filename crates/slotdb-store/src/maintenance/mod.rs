@@ -11,7 +11,7 @@ mod retry;
 mod scan;
 mod verify;
 
-pub use backup::back_up_database;
+pub use backup::{back_up_database, check_history_start};
 pub use copy::CopySummary;
 pub use destination::{PrefixKind, classify_prefix, is_backup, validate_destination};
 pub use increment::extend_backup;

@@ -248,6 +248,25 @@ async fn a_database_that_crashed_before_its_first_floor_opens() {
 }
 
 #[tokio::test]
+async fn a_history_start_past_the_end_of_the_log_is_refused_before_any_write() {
+    let ((database, _), (store, destination)) = (create_source().await, create_destination());
+    let back_up =
+        |position| back_up_database(&database.client, &destination, Some(LogPoint::Position(position)), &drop);
+    let error = back_up(database.cursor.head.position.next()).await.unwrap_err();
+    assert!(error.to_string().contains("is past the end of the log"), "{error}");
+    assert!(list_paths(&store, "").await.is_empty());
+    back_up(database.cursor.head.position).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_backup_is_not_extended_from_itself() {
+    let ((database, _), (_, backup)) = (create_source().await, create_destination());
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    let error = extend_backup(&backup, &backup, &drop).await.unwrap_err();
+    assert!(error.to_string().contains("are the same backup"), "{error}");
+}
+
+#[tokio::test]
 async fn a_time_before_the_first_entry_is_refused_before_any_write() {
     let (database, (store, destination)) = (TestDatabase::create().await, create_destination());
     let point = Some(LogPoint::Time(Timestamp(database.cursor.head.time.0 - 1)));
