@@ -10,8 +10,7 @@ lag, which closes at 1%.
 
 **Fix.** A node refuses to create a database while the two clocks differ by more than 2 s. Reads as of a time, and `restore --time`, are
 refused while either clock is more than 2 s ahead of log time. Starting at the later of the two clocks was not built: a node whose clock is
-a day ahead would put log time ahead for 100 days. The log does not record a past lag, so once a lag has closed, a real time from within it
-is still read as a log time (`known_issue_time_within_a_closed_lag_selects_a_later_write`).
+a day ahead would put log time ahead for 100 days. A lag that has closed is in `closed-lag-selects-later-writes.md`.
 
 **Test.** `database_is_not_created_while_the_clocks_disagree` and `time_argument_is_refused_while_log_time_lags`. The script's setup now
 stops at the refusal. Its replacement accepts that, and also creates the database with the previous release.

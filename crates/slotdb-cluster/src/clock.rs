@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use slotdb_format::store::StoreResponse;
 use slotdb_format::stored::lease::{ClockReading, decode_clock_reading, decode_renewed_at};
+use slotdb_format::stored::time_lags::LAG_MARGIN;
 use slotdb_format::time::{
     Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, Now, STORE_RESOLUTION, StoreClockSample, Timestamp,
 };
@@ -49,6 +50,10 @@ pub(super) struct LogClock {
     is_awaiting_lease: bool,
     /// No checkpoint, lease, leader or batch has shown a log time, so the estimate rests on the store's clock alone.
     is_unanchored: bool,
+    /// The log time of the latest reading that showed no lag.
+    accurate_until: Timestamp,
+    /// The real times of a lag that both other clocks have confirmed, until `take_lag`.
+    lag: Option<(Timestamp, Timestamp)>,
 }
 
 impl LogClock {
@@ -64,6 +69,8 @@ impl LogClock {
             is_provisional: true,
             is_awaiting_lease: false,
             is_unanchored: true,
+            accurate_until: Timestamp(0),
+            lag: None,
         };
         match checkpoint_time {
             Timestamp(0) => clock.reading.log_time = clock.estimate_store_time(),
@@ -106,6 +113,7 @@ impl LogClock {
     fn record_lease(&mut self, now: Now, previous: Option<ClockReading>, renewed_at: Option<Instant>) {
         let is_first = std::mem::take(&mut self.is_provisional) | std::mem::take(&mut self.is_awaiting_lease);
         if let (true, Some(previous)) = (is_first, previous) {
+            self.record_accuracy(previous);
             self.set_time(now, previous.log_time);
             self.resume_from(
                 previous,
@@ -179,6 +187,7 @@ impl LogClock {
                 self.store_uncertainty =
                     Duration::from_millis(latest_time.0.saturating_sub(earliest_time.0)) + round_trip;
             }
+            self.record_accuracy(self.reading);
         }
     }
 
@@ -221,7 +230,25 @@ impl LogClock {
         self.reading = ClockReading { log_time, wall_clock: now.wall_clock, store_time: modified_at };
         (self.read_at, self.sampled_at) = (now.instant, now.instant);
         self.store_uncertainty = STORE_RESOLUTION + sample_duration;
+        let real_time = now.wall_clock.min(self.estimate_store_time());
+        if real_time.get_offset_ms(log_time) > MAX_CLOCK_SKEW_MS {
+            self.lag = Some((self.accurate_until, real_time + LAG_MARGIN));
+        } else if step_ms > MAX_CLOCK_SKEW_MS {
+            self.lag = Some((self.accurate_until, log_time));
+        }
         self.correct_offset(interval, previous_wall_offset_ms);
+        self.record_accuracy(self.reading);
+    }
+
+    /// The real times of the lag that the latest sample has shown.
+    pub fn take_lag(&mut self) -> Option<RangeInclusive<Timestamp>> {
+        self.lag.take().map(|(start, end)| start..=end)
+    }
+
+    fn record_accuracy(&mut self, reading: ClockReading) {
+        if !reading.may_lag() {
+            self.accurate_until = reading.log_time;
+        }
     }
 
     fn resume_from_batch(&mut self, time: Timestamp) {
@@ -418,6 +445,20 @@ mod tests {
         assert_eq!(clock.get_time(Instant(0)), ORIGIN.add_offset_ms(MINUTE_MS - 990));
         assert_eq!(sample_clocks(&mut clock, [MINUTE_MS, 2 * MINUTE_MS, 2 * MINUTE_MS]), 2 * MINUTE_MS - 390);
         assert_eq!(sample_clocks(&mut clock, [2 * MINUTE_MS, 3 * MINUTE_MS, 3 * MINUTE_MS]), 3 * MINUTE_MS);
+    }
+
+    #[test]
+    fn only_a_lag_that_both_other_clocks_confirm_is_recorded() {
+        for (readings, expected_lag) in [
+            ([MINUTE_MS, DAY_MS, MINUTE_MS], None),
+            ([MINUTE_MS, MINUTE_MS, DAY_MS], None),
+            ([MINUTE_MS, DAY_MS, DAY_MS], Some(ORIGIN.add_offset_ms(1000)..=ORIGIN.add_offset_ms(DAY_MS))),
+        ] {
+            let mut clock = start_clock(0, 0, Timestamp(0));
+            sample_clocks(&mut clock, [1000; 3]);
+            sample_clocks(&mut clock, readings);
+            assert_eq!(clock.take_lag(), expected_lag);
+        }
     }
 
     #[test]

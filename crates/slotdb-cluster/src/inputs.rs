@@ -199,6 +199,8 @@ impl Node {
             (Operation::WriteReserved { request_number }, _) => {
                 self.ingress.handle_reserved_put(request_number, &response)
             }
+            (Operation::ReadTimeLags, _) => self.reads.handle_lag_response(instant, response, &mut self.effects),
+            (Operation::WriteTimeLags, _) => self.reads.lag_record.handle_put_response(),
             (Operation::Retire(tag), _) => {
                 self.ingress.retirements.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }
@@ -227,6 +229,9 @@ impl Node {
                 };
                 if let Some(event) = leader.handle_store_response(tag, response, context)? {
                     self.step_down(instant, event, None);
+                }
+                if let Some(range) = self.clock.take_lag() {
+                    self.reads.lag_record.add_lag(range);
                 }
             }
             _ => {}

@@ -20,6 +20,7 @@ mod inbox_search;
 mod ingress;
 mod inputs;
 mod io;
+mod lag_record;
 mod leader;
 mod leader_view;
 mod older_format;
@@ -245,6 +246,7 @@ impl Node {
         }
         self.run_role(now)?;
         self.reads.run_due_work((instant, &self.clock), &self.replica, &mut self.effects);
+        self.reads.lag_record.run_due_work(instant, &mut self.effects);
         let is_checkpointer = match &self.role {
             Role::Leader(leader) => leader.is_checkpointer(),
             Role::Follower(follower) => follower.is_checkpointer(),

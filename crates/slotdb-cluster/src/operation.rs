@@ -20,6 +20,8 @@ pub(crate) enum Operation {
     },
     LoadForIngress(IntentId),
     LoadWriterRecords,
+    ReadTimeLags,
+    WriteTimeLags,
     /// A probe of this node's own access to the store.
     CheckAccess {
         kind: ProbeKind,

@@ -17,12 +17,14 @@ use slotdb_format::ids::{ConnectionId, KeyspaceId, Position, RequestId};
 use slotdb_format::log::LogHead;
 use slotdb_format::model::{Consistency, InvalidInput, Query, QueryResult, ReadRequest, ReadResponse};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::store::StoreResponse;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::Refusal;
 use slotdb_txn::{Snapshot, State};
 
 use super::clock::LogClock;
 use super::effects::Effects;
+use super::lag_record::LagRecord;
 use super::pacing::scale_to_commit_latency;
 use super::read_view::is_index_rebuilding;
 use super::replica::Replica;
@@ -65,6 +67,7 @@ pub(super) struct Reads {
     /// The latest log time that is due and that a read waits for, until the leader is told.
     awaited_time: Option<Timestamp>,
     advance_requested_at: Instant,
+    pub lag_record: LagRecord,
 }
 
 impl Reads {
@@ -109,7 +112,15 @@ impl Reads {
         // The estimate may have been corrected since the read arrived.
         read.received_log_time = log_time.add_offset_ms(-(wait.as_millis() as i64));
         let may_wait = wait < get_max_wait(&read);
-        match plan_read((now, clock), &read, may_wait, replica) {
+        let mut plan = plan_read((now, clock), &read, may_wait, replica);
+        if let (Consistency::AtTime(time), Plan::Execute(_) | Plan::ReadHistory) = (read.request.consistency, &plan) {
+            plan = match self.lag_record.get_lags(now).map(|lags| lags.check_time(time)) {
+                Some(Ok(())) => plan,
+                Some(Err(message)) => Plan::Reject(InvalidInput(message)),
+                None => Plan::Wait("it has not read the object time-lags"),
+            };
+        }
+        match plan {
             Plan::Reject(error) => effects.respond(read.connection_id, read.to_response(Err(error.into()))),
             Plan::Wait(_) if self.waiting.len() >= MAX_WAITING_READS => {
                 effects.counters.refusal_count += 1;
@@ -148,6 +159,11 @@ impl Reads {
                 });
             }
         }
+    }
+
+    pub fn handle_lag_response(&mut self, now: Instant, response: StoreResponse, effects: &mut Effects) {
+        self.lag_record.handle_get_response(now, response, effects);
+        self.last_scan = None;
     }
 
     /// How long the oldest read has waited for a barrier.

@@ -32,6 +32,7 @@ pub enum ObjectKind {
     AbortList = 7,
     Archive = 8,
     DirectPath = 9,
+    TimeLags = 10,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]

@@ -72,6 +72,7 @@ pub enum ObjectName {
     ResumeSlot,
     Floor,
     DirectPath,
+    TimeLags,
     /// One version of the abort list.
     AbortList(u64),
     /// The name of a PUT whose condition cannot hold. No such object exists.
@@ -114,6 +115,7 @@ impl fmt::Display for ObjectName {
             Self::Lease => formatter.write_str("lease"),
             Self::ResumeSlot => formatter.write_str("resume-slot"),
             Self::DirectPath => formatter.write_str("direct-path"),
+            Self::TimeLags => formatter.write_str("time-lags"),
             Self::Floor => formatter.write_str("floor"),
         }
     }

@@ -7,3 +7,4 @@ pub mod direct_path;
 pub mod inbox;
 pub mod lease;
 pub mod state;
+pub mod time_lags;

@@ -9,6 +9,7 @@ mod log;
 mod restore;
 mod retry;
 mod scan;
+mod time_lags;
 mod verify;
 
 pub use backup::{back_up_database, check_history_start};

@@ -8,14 +8,11 @@ use std::future::ready;
 
 use futures::TryStreamExt;
 use slotdb_checkpoint::{
-    BatchFilter, CheckpointBucket, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError,
-    read_newest, require_floor,
+    BatchFilter, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError, read_newest,
+    require_floor,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogPoint;
-use slotdb_format::store::ObjectName;
-use slotdb_format::stored::lease::decode_clock_reading;
-use slotdb_format::time::MAX_CLOCK_SKEW_MS;
 use slotdb_history::UncopiedBatches;
 use slotdb_lsm::compaction::TreeConfig;
 use tokio::sync::OnceCell;
@@ -24,6 +21,7 @@ use super::copy::{CopySummary, DatabaseCopy};
 use super::inbox::{list_inbox, read_inbox};
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
+use super::time_lags::check_time;
 use crate::{ObjectClient, StorageConfig, create_table_cache, start_engine};
 
 /// Positions stay below this, so that JavaScript and JSON tools read them exactly.
@@ -38,15 +36,8 @@ pub async fn restore_database(
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<CopySummary, StorageError> {
     require_floor(source).await?;
-    if let Some(LogPoint::Time(time)) = point
-        && let Some(lease) = source.get_object(&ObjectName::Lease.to_string()).await?
-        && decode_clock_reading(&lease.bytes).is_some_and(|reading| reading.may_lag())
-    {
-        return Err(StorageError::InvalidArgument(format!(
-            "time {} ms could select a later write, because the last leader's clock or the store's was more than \
-             {MAX_CLOCK_SKEW_MS} ms ahead of log time; restore to a position instead",
-            time.0
-        )));
+    if let Some(LogPoint::Time(time)) = point {
+        check_time(source, time).await?;
     }
     let copy = OnceCell::new();
     let start_copy = || copy.get_or_try_init(|| DatabaseCopy::start(source, destination, on_progress));

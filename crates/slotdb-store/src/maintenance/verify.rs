@@ -23,6 +23,7 @@ use tokio::sync::Mutex;
 use super::inbox::{list_inbox, read_inbox};
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
+use super::time_lags::verify_lags;
 use crate::seal::count_abort_lists;
 use crate::zonal::parse_url_path;
 use crate::{ObjectClient, UncopiedBatches};
@@ -63,6 +64,7 @@ pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, Stor
     for name in [ObjectName::Lease, ObjectName::ResumeSlot] {
         report.record_result(read_recorded_slot(client, name).await)?;
     }
+    report.record_result(verify_lags(client).await)?;
     verify_inbox(client, &mut report).await?;
     verify_abort_lists(client, &mut report).await?;
     verify_zonal_urls(client, &mut report).await?;

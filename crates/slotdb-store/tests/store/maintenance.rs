@@ -15,8 +15,11 @@ use slotdb_format::ids::{CheckpointNumber, IntentId, Position, Sequence};
 use slotdb_format::log::{DatabaseSeal, Slot};
 use slotdb_format::store::ObjectName;
 use slotdb_format::stored::lease::encode_lease_without_holder;
+use slotdb_format::stored::time_lags::TimeLags;
 use slotdb_format::time::Timestamp;
-use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database, scan_log, verify_database};
+use slotdb_store::maintenance::{
+    LogPoint, back_up_database, extend_backup, restore_database, scan_log, verify_database,
+};
 use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageError, recover_state};
 use slotdb_txn::{IntentStatus, LoadedRecords};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -86,6 +89,31 @@ async fn a_backup_restores_to_every_position_that_it_covers() {
         let restored = restore_database(&backup, &destination, Some(time), &drop).await.unwrap();
         assert_eq!(recover_restored_rows(&store, restored).await.0.0, summary.last_position.0 - 3);
     }
+}
+
+#[tokio::test]
+async fn restore_refuses_a_time_within_a_recorded_lag_also_from_a_backup() {
+    let mut database = TestDatabase::create().await;
+    database.write_batches(2).await;
+    let [incremental_backup, full_backup] = [create_destination().1, create_destination().1];
+    back_up_database(&database.client, &incremental_backup, None, &drop).await.unwrap();
+    let time = database.cursor.head.time;
+    database.write_batches(3).await;
+    let lags = TimeLags::default().with_ranges([time..=time]);
+    database.store.put(&"time-lags".into(), lags.encode().into()).await.unwrap();
+    extend_backup(&database.client, &incremental_backup, &drop).await.unwrap();
+    back_up_database(&database.client, &full_backup, None, &drop).await.unwrap();
+    let restore_time =
+        async |source, time| restore_database(source, &create_destination().1, Some(LogPoint::Time(time)), &drop).await;
+    for source in [&database.client, &incremental_backup, &full_backup] {
+        assert!(restore_time(source, time).await.unwrap_err().to_string().contains("could select a later write"));
+        restore_time(source, time.add_offset_ms(1)).await.unwrap();
+    }
+
+    database.store.put(&"time-lags".into(), "damaged".into()).await.unwrap();
+    assert!(restore_time(&database.client, time).await.unwrap_err().to_string().contains("could select a later write"));
+    let problems = verify_database(&database.client).await.unwrap().problems;
+    assert!(matches!(&problems[..], [StorageError::Damaged { path, .. }] if path == "time-lags"), "{problems:?}");
 }
 
 #[tokio::test]

@@ -280,6 +280,10 @@ impl ClientProcess {
         {
             return Ok(());
         }
+        // No retry can read a time within a recorded lag.
+        if matches!(&result, Err(ClientError::InvalidInput(error)) if error.0.contains("log time was behind")) {
+            return Ok(());
+        }
         let delay = if result.is_err() { RETRY_DELAY } else { context.environment.random.draw_duration(0..=5) };
         if let Err(ClientError::OutcomeUnknown { intent_id, .. }) = &result
             && !matches!(step.request, Request::Resolve(_))

@@ -187,30 +187,34 @@ fn known_issue_reboot_of_all_machines_misses_a_backward_step_of_the_store_clock(
     assert!(lag_ms <= 2000, "log time lags by {lag_ms} ms");
 }
 
-/// The log does not record a past lag, so a node refuses a time argument only while the lag lasts.
 #[test]
-#[should_panic(expected = "selects a write that started")]
-fn known_issue_time_within_a_closed_lag_selects_a_later_write() {
-    const WRITE_DELAY: Duration = Duration::from_secs(3);
-    let mut scenario = Scenario::new_healthy(0, 1);
-    scenario.nodes[0].retention.default_ms = 3_600_000;
-    let mut simulation = Simulation::new(scenario);
-    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
-    simulation.run_for(30 * SECOND).unwrap();
-    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -6000 });
-    reboot_all_machines(&mut simulation, 20 * SECOND);
-    simulation.run_for(6 * SECOND).unwrap();
-    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: 0 });
-    let time = get_true_timestamp(simulation.get_time());
-    simulation.run_for(WRITE_DELAY).unwrap();
-    simulation.run_scripts(0..1, |_| vec![create_hold(3_600_000)]).unwrap();
-    let write_time = simulation.get_oracle().get_log_time();
-    // The lag closes at 1%.
-    simulation.run_for(700 * SECOND).unwrap();
-    // The oracle checks that an answer has every write up to that log time.
-    simulation.run_scripts(0..1, |_| vec![read_hold(Consistency::AtTime(time))]).unwrap();
-    let is_answered = simulation.get_statistics().read_count == 1;
-    assert!(!is_answered || write_time > time, "{time:?} selects a write that started {WRITE_DELAY:?} later");
+fn time_within_a_closed_lag_is_refused_and_other_times_are_not() {
+    for node_count in [1, 3] {
+        let mut scenario = Scenario::new_healthy(0, node_count);
+        scenario.nodes.iter_mut().for_each(|node| node.retention.default_ms = 3_600_000);
+        let mut simulation = Simulation::new(scenario);
+        simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+        let earlier_time = get_true_timestamp(simulation.get_time());
+        simulation.run_for(30 * SECOND).unwrap();
+        simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -6000 });
+        reboot_all_machines(&mut simulation, 20 * SECOND);
+        simulation.run_for(6 * SECOND).unwrap();
+        simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: 0 });
+        let lagging_time = get_true_timestamp(simulation.get_time());
+        simulation.run_for(3 * SECOND).unwrap();
+        simulation.run_scripts(0..1, |_| vec![create_hold(3_600_000)]).unwrap();
+        assert!(simulation.get_oracle().get_log_time() < lagging_time);
+        // The lag closes at 1%, and its recorded range ends `LAG_MARGIN` after the last sample that showed it.
+        simulation.run_for(900 * SECOND).unwrap();
+        let later_time = get_true_timestamp(simulation.get_time());
+        kill_all_nodes(&mut simulation, SECOND);
+        simulation.run_for(6 * SECOND).unwrap();
+        let read_counts = [lagging_time, earlier_time, later_time].map(|time| {
+            simulation.run_scripts(0..1, |_| vec![read_hold(Consistency::AtTime(time))]).unwrap();
+            simulation.get_statistics().read_count
+        });
+        assert_eq!(read_counts, [0, 1, 2], "{node_count} nodes");
+    }
 }
 
 #[test]

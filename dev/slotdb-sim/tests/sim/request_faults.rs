@@ -14,8 +14,8 @@ use crate::failover::SECOND;
 use crate::planted_bugs::assert_caught;
 use crate::zonal::create_policy;
 
-/// Every request that a node sends. Tables are written with one PUT, so there is no multipart upload.
-const REQUEST_KINDS: [&str; 31] = [
+/// Every request that a node with right clocks sends. Tables are written with one PUT, so there is no multipart upload.
+const REQUEST_KINDS: [&str; 32] = [
     "PUT log",
     "PUT fence",
     "PUT claim",
@@ -32,6 +32,7 @@ const REQUEST_KINDS: [&str; 31] = [
     "GET floor",
     "GET lease",
     "GET direct-path",
+    "GET time-lags",
     "GET inbox",
     "GET aborts",
     "GET tables",

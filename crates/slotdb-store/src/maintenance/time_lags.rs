@@ -1,0 +1,50 @@
+//! The times that a restore must refuse, and their transfer to a copy.
+
+use slotdb_checkpoint::{CheckpointBucket, StorageError};
+use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::stored::lease::decode_clock_reading;
+use slotdb_format::stored::time_lags::TimeLags;
+use slotdb_format::time::{MAX_CLOCK_SKEW_MS, Timestamp};
+
+use crate::ObjectClient;
+
+/// Fails if `time` could select a write of `source` that started after it.
+pub(super) async fn check_time(source: &ObjectClient, time: Timestamp) -> Result<(), StorageError> {
+    let lease = source.get_object(&ObjectName::Lease.to_string()).await?;
+    if lease.and_then(|lease| decode_clock_reading(&lease.bytes)).is_some_and(|reading| reading.may_lag()) {
+        return Err(StorageError::InvalidArgument(format!(
+            "time {} ms could select a later write, because the last leader's clock or the store's was more than \
+             {MAX_CLOCK_SKEW_MS} ms ahead of log time; restore to a position instead",
+            time.0
+        )));
+    }
+    read_lags(source).await?.check_time(time).map_err(StorageError::InvalidArgument)
+}
+
+/// Adds the lags of `source` to those of `destination`. Call it after reading the source's lease, which shows a lag
+/// until it is recorded.
+pub(super) async fn copy_lags(source: &ObjectClient, destination: &ObjectClient) -> Result<(), StorageError> {
+    let (ranges, path) = (read_lags(source).await?.into_ranges(), ObjectName::TimeLags.to_string());
+    if ranges.is_empty() {
+        return Ok(());
+    }
+    loop {
+        let object = destination.get_object(&path).await?;
+        let lags = TimeLags::from_object(object.as_ref()).with_ranges(ranges.clone());
+        let condition = object.map_or(PutCondition::CreateOnly, |object| PutCondition::IfMatch(object.version));
+        match destination.put_object(&path, lags.encode(), condition).await {
+            Err(StorageError::ConditionFailed { .. }) => {}
+            result => return result,
+        }
+    }
+}
+
+pub(super) async fn verify_lags(client: &ObjectClient) -> Result<(), StorageError> {
+    let path = ObjectName::TimeLags.to_string();
+    let Some(object) = client.get_object(&path).await? else { return Ok(()) };
+    TimeLags::decode(&object.bytes).map(drop).map_err(|source| StorageError::Damaged { path, source })
+}
+
+async fn read_lags(client: &ObjectClient) -> Result<TimeLags, StorageError> {
+    Ok(TimeLags::from_object(client.get_object(&ObjectName::TimeLags.to_string()).await?.as_ref()))
+}
