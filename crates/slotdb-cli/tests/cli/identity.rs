@@ -173,6 +173,20 @@ async fn an_idle_follower_notices_the_loss_of_the_store_before_its_poll_fails() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_is_ready_once_it_has_measured_slow_gets_of_the_floor() {
+    let store = Store::start();
+    let node = store.start_ready_node(OLD);
+    store.0.add_fault(Fault::new(FaultKind::Delay { delay_ms: 4000 }).with_key_substring("/floor")).unwrap();
+    // The first check ends before its first answer.
+    wait_until("the first check has ended", async || {
+        node.run_client(&["create-table", "seats"]);
+        send_get(&node, "/readyz", None).await.1.contains("cannot use the store")
+    })
+    .await;
+    wait_until("the node is ready", async || send_get(&node, "/readyz", None).await.0 == 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the successor refuses clients")]
 async fn known_issue_two_linked_nodes_without_the_store_hold_back_the_successor() {
     let store = Store::start();

@@ -151,11 +151,17 @@ impl Bucket {
             StoreRequest::Get(ObjectName::Slot(slot_number)) => {
                 Ok(self.get_slot(slot_number).await?.map_or(StoreResponse::NotFound, StoreResponse::Found))
             }
-            // It stands for the reads of tables, which have only the transport's longer timeout.
-            StoreRequest::Get(name @ ObjectName::TableProbe) => match self.log_store.get(&to_path(name)).await {
-                Ok(_) | Err(Error::NotFound { .. }) => Ok(StoreResponse::NotFound),
-                Err(error) => Err(error.into()),
-            },
+            // A node judges its access to checkpoints by these, so they have only the transport's longer timeout, like
+            // the reads of checkpoints. Each caller repeats them without waiting for a failure.
+            StoreRequest::Get(name @ (ObjectName::TableProbe | ObjectName::Floor)) => {
+                match self.log_store.get(&to_path(name)).await {
+                    Ok(response) => {
+                        Ok(StoreResponse::Found(to_stored_object(response.meta.clone(), response.bytes().await?)))
+                    }
+                    Err(Error::NotFound { .. }) => Ok(StoreResponse::NotFound),
+                    Err(error) => Err(error.into()),
+                }
+            }
             StoreRequest::Get(name) => {
                 Ok(self.get_object(&to_path(name)).await?.map_or(StoreResponse::NotFound, StoreResponse::Found))
             }
