@@ -6,11 +6,9 @@ The README lists them for users. Each was found by the tester, a model, that its
 |---|---|---|
 | `limits/purge_keeps_deleted_keys`; the text of idempotency keys has no script | A tombstone of a direct table and a key's record are stored under the key itself | Store a keyed hash once a purge has passed them, which changes the format |
 | `limits/zonal_collection_falls_behind` | A layer's age counts from the process's own start of it, and checkpoint duty moves with each restart | Seal by the log time of the oldest unsaved batch |
-| `operator/export_fails_on_slow_link`, `connectors/watch_never_advances_on_slow_link` | A page has up to 4 MiB, and a timeout discards what has arrived | Ask for smaller pages after a timeout |
 | `limits/damaged_inbox_object_stops_resolves`, with a direct table, for an id without a key on another handle | The damaged object may hold the id, and the id does not say what its write was | None is possible for a direct insert or an id of a released client; see `damaged-inbox-object-stops-resolves.md` |
 | `limits/token_reaches_other_tables`, with the id of a 0.3.0 client | Such an id names no token | None is possible while those clients must keep working; see `named-token-writes-under-foreign-id.md` |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 | `erasure_fixes/downtime_extends_history` | `has_gap` ignores checkpoints with consecutive numbers that are far apart in time | Compare their times |
 | `erasure_fixes/narrow_history_read_is_refused` | `KeyFilter` takes the whole table for an index scan, and the whole range for a watch | Filter by the keys that the read returns |
-| `client_fixes/tls_client_abandons_slow_link` | At 256 kbit/s the node's pongs during an upload come too late with TLS | Not analysed further |
 | `client_fixes/signal_skips_page`, with the built-in `next()` | Python runs handlers between that call's return and the assignment | Tried and failed; see `python-signal-skips-page.md` |

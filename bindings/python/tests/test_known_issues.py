@@ -8,15 +8,13 @@ import http.client
 import json
 import os
 import secrets
-import socket
 import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
-from typing import Any
 
 import pytest
 import slotdb
@@ -65,30 +63,6 @@ def start_node(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Iterator[Star
         yield lambda *arguments, **options: run_server("serve", *store, *arguments, **options)
 
 
-@contextmanager
-def open_slow_link(address: str, bytes_per_second: int) -> Iterator[str]:
-    """Yields the address of a relay that limits each direction."""
-
-    def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
-        with suppress(OSError), destination:
-            while data := source.recv(1400):
-                destination.sendall(data)
-                time.sleep(len(data) / bytes_per_second)
-
-    def accept_connections(listener: socket.socket) -> None:
-        with suppress(OSError):
-            while True:
-                client, node = listener.accept()[0], socket.create_connection(("127.0.0.1", int(address.split(":")[1])))
-                for arguments in ((client, node), (node, client)):
-                    arguments[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                    threading.Thread(target=copy_bytes, args=arguments, daemon=True).start()
-
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768)
-        threading.Thread(target=accept_connections, args=(listener,), daemon=True).start()
-        yield f"127.0.0.1:{listener.getsockname()[1]}"
-
-
 @known_issue
 @pytest.mark.parametrize("kind", ["direct_row", "idempotency_key"])
 def test_purge_erases_keys(start_node: StartNode, tmp_path: Path, kind: str) -> None:
@@ -117,19 +91,6 @@ def test_import_replaces_large_indexed_rows(start_node: StartNode) -> None:
     require_promise(results[1].returncode == 0, results[1].stderr)
 
 
-@known_issue
-@pytest.mark.parametrize("command", [("export", "rows"), ("watch", "rows", "--after", "0", "--limit", "1")], ids=str)
-def test_full_page_crosses_a_slow_link(start_node: StartNode, command: tuple[str, ...]) -> None:
-    with start_node() as (_, address), slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database:
-        database.create_table("rows")
-        with ThreadPoolExecutor(16) as executor:
-            assert all(executor.map(lambda key: database.insert("rows", key, os.urandom(50_000)), range(100)))
-        # The link needs 8 s for a page of 4 MiB, and 0.1 s for a row.
-        with open_slow_link(address, 500_000) as slow_address:
-            result = run_command(slow_address, *command, "--timeout-ms", "3000")
-    require_promise(result.returncode == 0, result.stderr)
-
-
 @timing_dependent_issue
 def test_checkpoint_is_published_under_repeated_restarts(start_node: StartNode) -> None:
     for _ in range(6):
@@ -151,22 +112,6 @@ def test_status_of_a_replaced_follower_sees_a_leader_of_format_2(start_node: Sta
         _, address = stack.enter_context(start_node())
         results = [run_command(address, "status") for _ in range(3)]
     require_promise(results[-1].returncode == 0, results[-1].stdout)
-
-
-@timing_dependent_issue
-def test_write_with_tls_crosses_a_slow_link(start_node: StartNode, tmp_path: Path) -> None:
-    directory = tmp_path / "security"
-    subprocess.run([BINARY, "security", "init", directory], capture_output=True, check=True)
-    token = (directory / "admin.token").read_text().split()[-1]
-    with start_node("--security-directory", directory) as (_, address), ExitStack() as stack:
-        addresses = [stack.enter_context(open_slow_link(address, 32_000)) for _ in range(3)]
-        options: dict[str, Any] = {"token": token, "ca_certificate": directory / "ca.pem"}
-        stack.enter_context(slotdb.Database(address, timeout=TIMEOUT_SECONDS, **options)).create_table("rows")
-        database = stack.enter_context(slotdb.Database(addresses, timeout=10, **options))
-        database.list_tables()
-        time.sleep(1)
-        # The link needs 7 s.
-        require_verdict(database.transaction().put("rows", 1, "x" * 224_000))
 
 
 @large_test

@@ -79,6 +79,8 @@ pub struct Client {
     unconfirmed_count: u64,
     next_request_id: RequestId,
     last_position: Position,
+    /// When a part of a response last arrived.
+    download_time: Instant,
     outputs: VecDeque<ClientOutput>,
 }
 
@@ -98,6 +100,7 @@ impl Client {
             unconfirmed_count: 0,
             next_request_id: RequestId(0),
             last_position: Position(0),
+            download_time: Instant::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -109,7 +112,7 @@ impl Client {
         self
     }
 
-    /// Accepts a request, which [`ClientOutput::Complete`] ends within `timeout`.
+    /// Accepts a request, which [`ClientOutput::Complete`] ends within `timeout`, but for [`Self::allow_slow_download`].
     pub fn start_request(
         &mut self,
         now: Instant,
@@ -176,6 +179,19 @@ impl Client {
         Ok(started)
     }
 
+    /// Lets a read outlast its timeout while its response, or one before it, is arriving. For a caller that cannot
+    /// choose the size of a page, and would otherwise discard the same page at every attempt.
+    pub fn allow_slow_download(&mut self, request_id: RequestId) {
+        if let Some(request @ PendingRequest { body: Body::Read { .. }, .. }) = self.pending.get_mut(request_id) {
+            request.download_timeout = Some(request.get_deadline() - request.start);
+        }
+    }
+
+    /// Bytes have arrived that do not complete a response.
+    pub fn handle_partial_response(&mut self, now: Instant) {
+        self.download_time = now;
+    }
+
     pub fn handle_connected(&mut self, now: Instant, connection_id: ConnectionId) {
         if self.is_current(connection_id) {
             self.link.handle_connected(now);
@@ -216,7 +232,9 @@ impl Client {
     /// Does the work that is due: timeouts, retries, pings, failover and connecting.
     pub fn handle_timeout(&mut self, now: Instant) {
         while let Some(request_id) = self.pending.find_expired(now) {
-            self.expire_request(now, request_id);
+            if !self.pending.restart_timeout(now, request_id, self.download_time) {
+                self.expire_request(now, request_id);
+            }
         }
         while let Some((_, request_id)) = self.pending.find_credit_deadline().filter(|(time, _)| *time <= now) {
             self.fail_request(request_id, RefusalReason::LimitReached(WriteLimit::Credit).into());
@@ -371,6 +389,8 @@ impl Client {
     /// Builds the next attempt of a request and returns it with its approximate size.
     fn create_message(&mut self, now: Instant, request_id: RequestId) -> (ClientRequest, usize) {
         let pending = self.pending.get_mut(request_id).expect("a queued request is in the table");
+        // Otherwise a read would never end on a link that fails during each download.
+        pending.download_timeout.take_if(|timeout| pending.start + *timeout <= now);
         let timeout_ms = get_timeout_ms(now, pending.get_deadline());
         let create_submit = |submission, route| match self.link.is_subscription_omitted() {
             true => ClientRequest::Submit { submission, route },

@@ -25,6 +25,8 @@ pub(super) struct PendingRequest {
     phase: Phase,
     pub refusal_count: usize,
     pub last_refusal: Option<super::ClientError>,
+    /// The request's timeout, for as long as a download restarts it.
+    pub download_timeout: Option<Duration>,
 }
 
 pub(super) enum Body {
@@ -64,7 +66,7 @@ impl PendingRequest {
     pub fn new(body: Body, size_bytes: usize, start: Instant, deadline: Instant) -> Self {
         let phase = if matches!(body, Body::WaitUntilFolded(_)) { Phase::Delayed(deadline) } else { Phase::Queued };
         let deadline = Some(deadline);
-        Self { body, size_bytes, start, deadline, phase, refusal_count: 0, last_refusal: None }
+        Self { body, size_bytes, start, deadline, phase, refusal_count: 0, last_refusal: None, download_timeout: None }
     }
 
     /// `Instant::NEVER` once the caller has its reply.
@@ -190,6 +192,20 @@ impl PendingRequests {
         let cost = request.get_cost();
         self.leave_phase(request_id, old_phase, is_stored, cost);
         self.enter_phase(request_id, phase, is_stored, cost);
+    }
+
+    /// Restarts the timeout of a request in flight at `download_time`, if it allows that. Returns whether its deadline
+    /// is then after `now`.
+    pub fn restart_timeout(&mut self, now: Instant, request_id: RequestId, download_time: Instant) -> bool {
+        if let Some(request) = self.requests.get_mut(request_id.0).filter(|request| request.is_in_flight())
+            && let (Some(deadline), Some(timeout)) = (&mut request.deadline, request.download_timeout)
+            && download_time + timeout > now
+        {
+            self.deadlines.remove(&(std::mem::replace(deadline, download_time + timeout), request_id));
+            self.deadlines.insert((*deadline, request_id));
+            return true;
+        }
+        false
     }
 
     pub fn mark_stored(&mut self, request_id: RequestId) {

@@ -1,10 +1,14 @@
 //! Opening a connection and exchanging the hello.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::wire::{Hello, HelloResponse, get_protocol_version};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio_util::io::InspectReader;
 
 use crate::{ClientTls, FrameReader, FrameWriter, NetError, ServerTls, connect_to_any};
 
@@ -39,7 +43,11 @@ impl Connection {
         tls: Option<&ClientTls>,
     ) -> Result<Self, NetError> {
         match tls {
-            Some(tls) => Ok(Self::from_stream(tls.connect(address, stream).await?)),
+            Some(tls) => {
+                let has_new_ciphertext = Arc::<AtomicBool>::default();
+                let stream = observe_input(stream, has_new_ciphertext.clone());
+                Ok(Self::from_tls(tls.connect(address, stream).await?, has_new_ciphertext))
+            }
             None => Ok(Self::from_stream(stream)),
         }
     }
@@ -48,7 +56,11 @@ impl Connection {
     pub async fn accept(stream: TcpStream, tls: Option<&ServerTls>) -> Result<Self, NetError> {
         stream.set_nodelay(true)?;
         match tls {
-            Some(tls) => Ok(Self::from_stream(tls.accept(stream).await?)),
+            Some(tls) => {
+                let has_new_ciphertext = Arc::<AtomicBool>::default();
+                let stream = observe_input(stream, has_new_ciphertext.clone());
+                Ok(Self::from_tls(tls.accept(stream).await?, has_new_ciphertext))
+            }
             None => Ok(Self::from_tcp(stream)),
         }
     }
@@ -57,6 +69,14 @@ impl Connection {
     pub fn from_stream(stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static) -> Self {
         let (source, sink) = tokio::io::split(stream);
         Self { reader: FrameReader::new(source), writer: FrameWriter::new(sink) }
+    }
+
+    fn from_tls(
+        stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static,
+        has_new_ciphertext: Arc<AtomicBool>,
+    ) -> Self {
+        let Self { reader, writer } = Self::from_stream(stream);
+        Self { reader: reader.with_ciphertext_flag(has_new_ciphertext), writer }
     }
 
     fn from_tcp(stream: TcpStream) -> Self {
@@ -119,4 +139,9 @@ impl Connection {
         self.reader.set_frame_limit(MAX_FRAME_BYTES);
         Ok(message)
     }
+}
+
+/// Each read of the result's bytes sets `flag`.
+fn observe_input<S: AsyncRead>(stream: S, flag: Arc<AtomicBool>) -> InspectReader<S, impl FnMut(&[u8])> {
+    InspectReader::new(stream, move |_| flag.store(true, Ordering::Relaxed))
 }

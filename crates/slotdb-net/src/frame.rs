@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
@@ -30,11 +32,26 @@ pub struct FrameReader {
     /// The start of the first frame in `buffer` that is not decoded yet.
     offset: usize,
     limit_bytes: usize,
+    /// With TLS, set by each read of the socket under `source`.
+    has_new_ciphertext: Option<Arc<AtomicBool>>,
+    /// The last bytes that arrived did not complete a TLS record.
+    has_partial_record: bool,
 }
 
 impl FrameReader {
     pub(crate) fn new(source: impl AsyncRead + Send + Sync + Unpin + 'static) -> Self {
-        Self { source: Box::new(source), buffer: Vec::new(), offset: 0, limit_bytes: MAX_FRAME_BYTES }
+        Self {
+            source: Box::new(source),
+            buffer: Vec::new(),
+            offset: 0,
+            limit_bytes: MAX_FRAME_BYTES,
+            has_new_ciphertext: None,
+            has_partial_record: false,
+        }
+    }
+
+    pub(crate) fn with_ciphertext_flag(self, has_new_ciphertext: Arc<AtomicBool>) -> Self {
+        Self { has_new_ciphertext: Some(has_new_ciphertext), ..self }
     }
 
     /// Sets the largest frame that is accepted. The default is [`MAX_FRAME_BYTES`].
@@ -78,7 +95,13 @@ impl FrameReader {
         self.buffer.len() - self.offset
     }
 
+    /// Whether a frame has begun to arrive. Call it only after [`Self::decode_buffered`] returned `None`.
+    pub fn has_partial_frame(&self) -> bool {
+        self.get_buffered_bytes() > 0 || self.has_partial_record
+    }
+
     /// Waits for more bytes. Call it only after [`Self::decode_buffered`] returned `None`.
+    /// A part of a TLS record counts, although it buffers nothing: a slow link needs a long time for a whole record.
     pub async fn fill_buffer(&mut self) -> Result<(), NetError> {
         std::future::poll_fn(|context| self.poll_fill_buffer(context)).await
     }
@@ -87,7 +110,14 @@ impl FrameReader {
         self.buffer.drain(..std::mem::take(&mut self.offset));
         release_if_oversized(&mut self.buffer);
         self.buffer.reserve(MIN_READ_BYTES);
-        let result = ready!(pin!(self.source.read_buf(&mut self.buffer)).poll(context));
+        let poll = pin!(self.source.read_buf(&mut self.buffer)).poll(context);
+        if self.has_new_ciphertext.as_ref().is_some_and(|flag| flag.swap(false, Ordering::Relaxed)) && poll.is_pending()
+        {
+            self.has_partial_record = true;
+            return Poll::Ready(Ok(()));
+        }
+        let result = ready!(poll);
+        self.has_partial_record = false;
         if self.buffer.len() == self.buffer.capacity() && self.buffer.len() < RETAINED_CAPACITY_BYTES / 4 {
             // The read was limited by the buffer, so the next one gets a larger buffer.
             self.buffer.reserve(self.buffer.len());

@@ -8,7 +8,6 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::NetError;
@@ -86,7 +85,7 @@ impl ServerTls {
     }
 
     /// Performs the server's TLS handshake, for this protocol or for HTTP.
-    pub async fn accept(&self, stream: TcpStream) -> Result<server::TlsStream<TcpStream>, NetError> {
+    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<server::TlsStream<S>, NetError> {
         TlsAcceptor::from(self.config.clone()).accept(stream).await.map_err(classify_handshake_error)
     }
 }

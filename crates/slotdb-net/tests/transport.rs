@@ -1,12 +1,14 @@
 //! Framing, the handshake and TLS, over in-memory streams and loopback sockets.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, Hello};
 use slotdb_net::{ClientTls, Connection, NetError, ServerTls};
-use tokio::io::{AsyncWriteExt, duplex};
-use tokio::net::TcpListener;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional, duplex};
+use tokio::net::{TcpListener, TcpStream};
 
 const DATABASE_ID: DatabaseId = DatabaseId(5);
 
@@ -133,5 +135,44 @@ async fn tls_on_one_side_only_is_a_permanent_error() {
     for (client, server) in [(Some(client), None), (None, Some(server))] {
         let error = run_handshake(create_hello(), client, server).await.unwrap_err();
         assert!(error.is_permanent() && error.to_string().contains("TLS"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn each_part_of_a_tls_record_counts_as_input() {
+    let (client_tls, server_tls) = create_tls_pair("127.0.0.1");
+    for is_upload in [true, false] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut server_relay = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (client_stream, mut client_relay) = duplex(1 << 16);
+        let connect = async {
+            let mut client = Connection::connect_over(client_stream, "127.0.0.1:1", Some(&client_tls)).await.unwrap();
+            client.send_hello(&create_hello()).await.map(|_| client).unwrap()
+        };
+        let accept = async {
+            let mut server = Connection::accept(listener.accept().await.unwrap().0, Some(&server_tls)).await.unwrap();
+            server.receive_hello(DATABASE_ID, |_| Ok(())).await.map(|()| server).unwrap()
+        };
+        let (client, server) = tokio::select! {
+            connections = async { tokio::join!(connect, accept) } => connections,
+            result = copy_bidirectional(&mut client_relay, &mut server_relay) => panic!("the relay ended: {result:?}"),
+        };
+        let (mut sender, mut receiver) = if is_upload { (client, server) } else { (server, client) };
+        let (message, mut part) = ("x".repeat(10_000), [0; 1000]);
+        sender.writer.send_message(&message).await.unwrap();
+        for _ in 0..3 {
+            if is_upload {
+                client_relay.read_exact(&mut part).await.and(server_relay.write_all(&part).await).unwrap();
+            } else {
+                server_relay.read_exact(&mut part).await.and(client_relay.write_all(&part).await).unwrap();
+            }
+            tokio::time::timeout(Duration::from_secs(60), receiver.reader.fill_buffer()).await.unwrap().unwrap();
+            assert!(receiver.reader.has_partial_frame() && receiver.reader.get_buffered_bytes() == 0);
+        }
+        tokio::select! {
+            received = receiver.reader.read_message::<String>() => assert!(received.unwrap() == message),
+            result = copy_bidirectional(&mut client_relay, &mut server_relay) => panic!("the relay ended: {result:?}"),
+        }
+        assert!(!receiver.reader.has_partial_frame());
     }
 }

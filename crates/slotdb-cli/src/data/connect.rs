@@ -30,14 +30,14 @@ pub struct ConnectArgs {
     // A flag for the token itself would show it in the process list.
     #[arg(long, env = "SLOTDB_TOKEN_FILE", value_name = "PATH")]
     token_file: Option<PathBuf>,
-    /// Limit for each request, including its resends [default: 10000, and 3000 for `status`].
+    /// Limit for each request, including its resends. A page that is arriving is awaited [default: 10000, and 3000 for `status`].
     #[arg(long, env = "SLOTDB_TIMEOUT_MS", value_name = "MS")]
     pub timeout_ms: Option<u32>,
 }
 
 impl ConnectArgs {
     pub async fn connect(&self) -> anyhow::Result<Database> {
-        Ok(Database::connect_with_options(&self.nodes, self.load_options()?).await?)
+        Ok(Database::connect_with_options(&self.nodes, self.load_options()?).await?.with_slow_pages())
     }
 
     pub fn load_options(&self) -> anyhow::Result<ConnectOptions> {

@@ -1,6 +1,7 @@
 //! Scripted scenarios in which the test plays the driver and the nodes.
 
 mod credits;
+mod downloads;
 mod failover;
 mod outcomes;
 mod placement;

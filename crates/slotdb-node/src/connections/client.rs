@@ -150,24 +150,20 @@ impl ClientConnection<'_> {
                 // Unlike a plain wake-up, this also lets the runtime poll the other sockets first.
                 ready!(pin!(tokio::task::yield_now()).poll(task));
             }
-            let is_frame_incomplete = self.reader.get_buffered_bytes() > 0;
+            let is_uploading = self.is_subscribed && self.reader.has_partial_frame();
+            self.next_pong_at =
+                is_uploading.then(|| self.next_pong_at.unwrap_or_else(|| Instant::now() + UPLOAD_PONG_INTERVAL));
             ready!(self.reader.poll_fill_buffer(task))?;
-            self.report_upload(is_frame_incomplete);
+            self.report_upload();
         }
     }
 
     /// Called when bytes have arrived. On a slow link, the client's ping waits behind its requests for longer than
     /// its timeout, and it would send them all again to another node.
-    fn report_upload(&mut self, continues_frame: bool) {
-        if !continues_frame || !self.is_subscribed {
-            self.next_pong_at = None;
-            return;
-        }
-        let now = Instant::now();
-        if self.next_pong_at.take_if(|time| *time <= now).is_some() {
+    fn report_upload(&mut self) {
+        if self.next_pong_at.take_if(|time| *time <= Instant::now()).is_some() {
             self.output.lock().queue_response(&ClientResponse::Pong);
         }
-        self.next_pong_at.get_or_insert(now + UPLOAD_PONG_INTERVAL);
     }
 
     fn check_progress(&mut self) -> Result<(), CloseReason> {

@@ -5,9 +5,10 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use slotdb_client::{Reply, Request};
+use slotdb_format::model::Query;
 
 use super::create_mismatch_error;
-use crate::runtime::{Completion, Connector, Sessions};
+use crate::runtime::{Completion, Connector, Sessions, Timeout};
 use crate::{ConnectOptions, Consistency, NodeStatistics, NodeStatus, Position, Result, Route, ZonalNodeStatus};
 
 /// A client with any number of requests in flight. Clones, and the handles that the `with_*`
@@ -18,12 +19,14 @@ use crate::{ConnectOptions, Consistency, NodeStatistics, NodeStatus, Position, R
 pub struct Database {
     pub(super) sessions: Arc<Sessions>,
     pub(super) timeout: Duration,
+    /// See [`Self::with_slow_pages`].
+    pub(super) allows_slow_pages: bool,
     pub(super) route: Route,
     pub(super) consistency: Consistency,
     pub(super) min_position: Position,
     /// Whether reads include the client's acknowledged inserts that are not in the log yet.
     pub(super) merges_unfolded: bool,
-    /// A node has answered [`slotdb_format::model::Query::FEATURE_PROBE`]. An upgrade cannot be undone, so it stays set.
+    /// A node has answered [`Query::FEATURE_PROBE`]. An upgrade cannot be undone, so it stays set.
     pub(super) has_current_nodes: Arc<AtomicBool>,
 }
 
@@ -56,6 +59,7 @@ impl Database {
         Self {
             sessions: Arc::new(Sessions::new(connector, options.limits)),
             timeout: options.timeout,
+            allows_slow_pages: false,
             route: options.route,
             consistency: Consistency::Strong,
             min_position: Position(0),
@@ -79,6 +83,14 @@ impl Database {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// A handle whose timeout for a page of rows, conflicts or changes restarts whenever a part of a response arrives.
+    /// For a caller that reads pages of the largest size for an unlimited time, as a watch and the commands do.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_slow_pages(&self) -> Self {
+        Self { allows_slow_pages: true, ..self.clone() }
     }
 
     /// The route of this handle's inserts.
@@ -144,7 +156,15 @@ impl Database {
     }
 
     pub(super) fn execute_request(&self, request: Request) -> impl Future<Output = Completion> {
-        self.sessions.execute_request(request, self.timeout)
+        let is_page = matches!(
+            request,
+            Request::Read {
+                query: Query::Scan { .. } | Query::Conflicts { .. } | Query::Changes { .. } | Query::Watch(_),
+                ..
+            }
+        );
+        let timeout = Timeout { duration: self.timeout, allows_slow_download: self.allows_slow_pages && is_page };
+        self.sessions.execute_request(request, timeout)
     }
 }
 

@@ -8,7 +8,7 @@ use slotdb_format::model::{Insert, Name, Query, QueryResult};
 use tokio::time::Instant;
 
 use super::{Database, create_mismatch_error};
-use crate::runtime::StartedRequest;
+use crate::runtime::{StartedRequest, Timeout};
 use crate::{Check, Consistency, InvalidInput, Key, KeyRange, Position, Result, Row};
 
 pub(super) const DEFAULT_PAGE_ROWS: usize = 1000;
@@ -162,8 +162,9 @@ impl Pages {
         let is_first_page = self.unfolded.replace(unfolded).is_none();
         self.database.consistency = Consistency::AtPosition(response.position);
         if let Some(rest) = self.scan.as_ref().filter(|_| !is_first_page || self.whole_range.is_some()) {
-            self.read_ahead =
-                self.database.sessions.try_start_request(self.create_request(rest), self.database.timeout);
+            let timeout =
+                Timeout { duration: self.database.timeout, allows_slow_download: self.database.allows_slow_pages };
+            self.read_ahead = self.database.sessions.try_start_request(self.create_request(rest), timeout);
         }
         Ok(Some(Page { rows, position: response.position, table: scan.table, index: scan.index, covered_range }))
     }
@@ -196,7 +197,7 @@ impl Pages {
                 None => {}
             }
         }
-        self.database.sessions.execute_request(self.create_request(scan), timeout).await.result
+        self.database.with_timeout(timeout).execute_request(self.create_request(scan)).await.result
     }
 
     fn create_request(&self, scan: &Scan) -> Request {

@@ -123,7 +123,7 @@ impl Database {
 
     fn create_watch<T>(&self, query: Query) -> Watch<T> {
         let timeout = self.timeout.saturating_add(LONG_POLL_DURATION);
-        let database = Self { timeout, consistency: Consistency::Local, ..self.clone() };
+        let database = Self { timeout, consistency: Consistency::Local, ..self.with_slow_pages() };
         Watch {
             database,
             query,

@@ -11,9 +11,17 @@ use crate::Result;
 
 /// The channel has no bound, because a caller that is not polled would keep its permit from all others.
 /// The state machine refuses what exceeds the client's limits.
+#[allow(clippy::large_enum_variant, reason = "`Close` is sent once, and a box would add an allocation to each request")]
 pub(super) enum Command {
-    Start { request: Request, start: Instant, timeout: Duration, responder: oneshot::Sender<Completion> },
+    Start { request: Request, start: Instant, timeout: Timeout, responder: oneshot::Sender<Completion> },
     Close,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Timeout {
+    pub duration: Duration,
+    /// See [`slotdb_client::Client::allow_slow_download`].
+    pub allows_slow_download: bool,
 }
 
 #[derive(Debug)]

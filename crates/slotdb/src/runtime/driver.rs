@@ -172,6 +172,9 @@ impl Driver {
                 while let Some(response) = connection.reader.decode_buffered_with(decode_client_response)? {
                     self.client.handle_response(now, *connection_id, response);
                 }
+                if connection.reader.has_partial_frame() {
+                    self.client.handle_partial_response(now);
+                }
             }
         }
         Ok(true)
@@ -252,8 +255,13 @@ impl Driver {
         for command in commands.drain(..) {
             match command {
                 Command::Start { request, start, timeout, responder } if !self.is_closed => {
-                    match self.client.start_request(self.convert_instant(start), request, timeout) {
-                        Ok(started) => self.responders.push(started.request_id.0, (started.intent_id, responder)),
+                    match self.client.start_request(self.convert_instant(start), request, timeout.duration) {
+                        Ok(started) => {
+                            if timeout.allows_slow_download {
+                                self.client.allow_slow_download(started.request_id);
+                            }
+                            self.responders.push(started.request_id.0, (started.intent_id, responder));
+                        }
                         Err(error) => _ = responder.send(Completion { intent_id: None, result: Err(error) }),
                     }
                 }

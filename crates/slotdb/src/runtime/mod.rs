@@ -12,7 +12,7 @@ mod session;
 mod survey;
 mod timer;
 
-pub(crate) use command::Completion;
+pub(crate) use command::{Completion, Timeout};
 pub(crate) use connector::Connector;
 pub(crate) use mutex::Mutex;
 pub use options::ConnectOptions;

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use once_cell::race::OnceBox;
 use slotdb_client::{Client, ClientConfig, ClientLimits, RefusalReason, Reply, Request};
@@ -15,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::coop;
 use tokio::time::Instant;
 
-use super::command::{Command, Completion};
+use super::command::{Command, Completion, Timeout};
 use super::connector::Reactor;
 use super::driver::Driver;
 use super::{Connector, ProcessIdentity, generate_random};
@@ -59,7 +58,7 @@ impl Sessions {
     }
 
     /// If the future is dropped, a request that has reached the driver continues and its result is discarded.
-    pub async fn execute_request(&self, request: Request, timeout: Duration) -> Completion {
+    pub async fn execute_request(&self, request: Request, timeout: Timeout) -> Completion {
         let (start, (responder, receiver)) = (Instant::now(), oneshot::channel());
         if let Some(commands) = &self.get_session().commands
             && commands.send(Command::Start { request, start, timeout, responder }).is_ok()
@@ -76,7 +75,7 @@ impl Sessions {
     }
 
     /// Starts a request without waiting. Returns `None` if the client is closed.
-    pub fn try_start_request(&self, request: Request, timeout: Duration) -> Option<StartedRequest> {
+    pub fn try_start_request(&self, request: Request, timeout: Timeout) -> Option<StartedRequest> {
         let (session, (responder, receiver)) = (self.get_session(), oneshot::channel());
         let command = Command::Start { request, start: Instant::now(), timeout, responder };
         session.commands.as_ref()?.send(command).ok()?;

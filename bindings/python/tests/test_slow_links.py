@@ -1,0 +1,56 @@
+"""A page that needs longer than the timeout to cross a healthy link still arrives."""
+
+import os
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+import slotdb
+from conftest import BINARY, TIMEOUT_SECONDS, run_server
+
+
+@contextmanager
+def open_slow_link(address: str, bytes_per_second: int) -> Iterator[str]:
+    """Yields the address of a relay that limits each direction."""
+
+    def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
+        with suppress(OSError), destination:
+            while data := source.recv(1400):
+                destination.sendall(data)
+                time.sleep(len(data) / bytes_per_second)
+
+    def accept_connections(listener: socket.socket) -> None:
+        with suppress(OSError):
+            while True:
+                client, node = listener.accept()[0], socket.create_connection(("127.0.0.1", int(address.split(":")[1])))
+                for arguments in ((client, node), (node, client)):
+                    arguments[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    threading.Thread(target=copy_bytes, args=arguments, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768)
+        threading.Thread(target=accept_connections, args=(listener,), daemon=True).start()
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def test_full_page_crosses_a_slow_link() -> None:
+    commands = [("export", "rows"), ("scan", "rows"), ("watch", "rows", "--after", "0", "--limit", "100")]
+    with (
+        run_server("serve", "--bucket", "memory", "--listen", "127.0.0.1:0", "--no-http") as (_, address),
+        slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database,
+        # Each connection needs 8 s for a page of 4 MiB, and 0.1 s for a row.
+        open_slow_link(address, 500_000) as slow_address,
+        ThreadPoolExecutor(16) as executor,
+    ):
+        database.create_table("rows")
+        assert all(executor.map(lambda key: database.insert("rows", key, os.urandom(50_000)), range(100)))
+
+        def count_rows(command: tuple[str, ...]) -> int:
+            arguments = [BINARY, *command, "--json", "--nodes", slow_address, "--timeout-ms", "3000"]
+            return subprocess.check_output(arguments, timeout=10 * TIMEOUT_SECONDS).count(b'"value_base64"')
+
+        assert list(executor.map(count_rows, commands)) == [100] * len(commands)

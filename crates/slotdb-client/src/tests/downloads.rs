@@ -1,0 +1,67 @@
+//! Which reads outlast their timeout while a response arrives.
+
+use slotdb_format::model::{QueryResult, ReadResponse};
+
+use super::*;
+
+impl Scenario {
+    fn start_read(&mut self, allows_slow_download: bool) -> StartedRequest {
+        let (query, consistency) = (Query::Tables, Consistency::Local);
+        let started =
+            self.start_request(Request::Read { query, consistency, min_position: Position(0), unfolded: None });
+        if allows_slow_download {
+            self.client.allow_slow_download(started.request_id);
+        }
+        self.take_messages();
+        started
+    }
+
+    /// The node sends parts of a response if `is_downloading`, and otherwise only pongs.
+    fn receive_for_seconds(&mut self, seconds: u64, is_downloading: bool) {
+        for _ in 0..seconds * 25 {
+            self.advance_ms(40);
+            self.take_messages();
+            self.client.handle_progress(self.now, self.connection_id);
+            if is_downloading {
+                self.client.handle_partial_response(self.now);
+            }
+        }
+    }
+}
+
+#[test]
+fn only_a_read_that_allows_it_waits_for_a_slow_download() {
+    let mut scenario = Scenario::new();
+    let (bounded, waiting) = (scenario.start_read(false), scenario.start_read(true));
+    scenario.receive_for_seconds(10, true);
+    assert!(matches!(scenario.get_result(bounded), Some(Err(_))));
+    scenario.receive_for_seconds(50, true);
+    let response =
+        ReadResponse { position: Position(1), time: Default::default(), result: QueryResult::Tables(vec![]) };
+    scenario.respond(ClientResponse::Read { request_id: waiting.request_id, result: Ok(response) });
+    assert!(matches!(scenario.get_result(waiting), Some(Ok(Reply::Read { .. }))));
+}
+
+#[test]
+fn a_waiting_read_ends_one_timeout_after_the_last_download() {
+    for download_seconds in [0, 25] {
+        let mut scenario = Scenario::new();
+        let started = scenario.start_read(true);
+        scenario.receive_for_seconds(download_seconds, true);
+        scenario.receive_for_seconds(9, false);
+        assert_eq!(scenario.get_result(started), None);
+        scenario.receive_for_seconds(1, false);
+        assert!(matches!(scenario.get_result(started), Some(Err(_))));
+    }
+}
+
+#[test]
+fn a_waiting_read_ends_on_a_link_that_fails_during_each_download() {
+    let mut scenario = Scenario::new();
+    let started = scenario.start_read(true);
+    for _ in 0..7 {
+        scenario.receive_for_seconds(3, true);
+        scenario.reset_connection();
+    }
+    assert!(matches!(scenario.get_result(started), Some(Err(_))));
+}
