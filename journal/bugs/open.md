@@ -11,4 +11,3 @@ The README lists them for users. Each was found by the tester, a model, that its
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 | `erasure_fixes/downtime_extends_history` | `has_gap` ignores checkpoints with consecutive numbers that are far apart in time | Compare their times |
 | `erasure_fixes/narrow_history_read_is_refused` | `KeyFilter` takes the whole table for an index scan, and the whole range for a watch | Filter by the keys that the read returns |
-| `client_fixes/signal_skips_page`, with the built-in `next()` | Python runs handlers between that call's return and the assignment | Tried and failed; see `python-signal-skips-page.md` |

@@ -44,9 +44,10 @@ pub struct Imports {
     pub add_dispatcher: Py<PyAny>,
     pub schedule_wakeup: Py<PyAny>,
     pub run_name: Py<PyString>,
+    pub opcode_names: Vec<String>,
 }
 
-pub fn get_imports(py: Python<'_>) -> PyResult<&Imports> {
+pub fn get_imports(py: Python<'_>) -> PyResult<&'static Imports> {
     static IMPORTS: PyOnceLock<Imports> = PyOnceLock::new();
     let import = |module: &str, name: &str| py.import(module)?.getattr(name);
     IMPORTS.get_or_try_init(py, || {
@@ -61,6 +62,7 @@ pub fn get_imports(py: Python<'_>) -> PyResult<&Imports> {
             add_dispatcher: import("slotdb._event_loop", "add_dispatcher")?.unbind(),
             schedule_wakeup: import("slotdb._event_loop", "schedule_wakeup")?.unbind(),
             run_name: PyString::intern(py, "run").unbind(),
+            opcode_names: import("dis", "opname")?.extract()?,
         })
     })
 }

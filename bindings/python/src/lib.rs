@@ -6,6 +6,7 @@
 mod arguments;
 mod calls;
 mod database;
+mod discarded_items;
 mod encoder;
 mod event_loop;
 mod imports;
@@ -20,6 +21,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         database::Database,
+        discarded_items::ItemGuard,
         event_loop::Dispatcher,
         imports::load_imports,
         operation::Operation,

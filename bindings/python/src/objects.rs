@@ -32,12 +32,28 @@ impl Dataclass {
         let instance =
             unsafe { Bound::from_owned_ptr_or_err(py, ffi::PyType_GenericAlloc(self.class.as_ptr().cast(), 0)) }?;
         for (name, value) in self.field_names.iter().zip(values.iter_borrowed()) {
-            // SAFETY: the three objects are live. This is `object.__setattr__`.
-            if unsafe { ffi::PyObject_GenericSetAttr(instance.as_ptr(), name.as_ptr(), value.as_ptr()) } != 0 {
-                return Err(PyErr::fetch(py));
-            }
+            set_frozen_attribute(&instance, name.bind(py), &value)?;
         }
         Ok(instance)
+    }
+
+    /// A shallow copy of the fields.
+    pub fn copy_instance<'py>(&self, instance: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        let values = self.field_names.iter().map(|name| instance.getattr(name)).collect::<PyResult<Vec<_>>>()?;
+        self.create_instance(&PyTuple::new(instance.py(), values)?)
+    }
+}
+
+/// `object.__setattr__`.
+pub fn set_frozen_attribute(
+    instance: &Bound<'_, PyAny>,
+    name: &Bound<'_, PyString>,
+    value: &Bound<'_, PyAny>,
+) -> PyResult<()> {
+    // SAFETY: the three objects are live.
+    match unsafe { ffi::PyObject_GenericSetAttr(instance.as_ptr(), name.as_ptr(), value.as_ptr()) } {
+        0 => Ok(()),
+        _ => Err(PyErr::fetch(instance.py())),
     }
 }
 

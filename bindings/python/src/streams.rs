@@ -13,7 +13,9 @@ use slotdb::host::ProcessIdentity;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::arguments::parse_optional_duration;
-use crate::objects::FractionType;
+use crate::discarded_items::DiscardedItems;
+use crate::imports::get_imports;
+use crate::objects::{Dataclass, FractionType};
 use crate::operation::{Operation, lock_mutex};
 use crate::results::{ToPython, create_page};
 
@@ -76,10 +78,14 @@ impl<S, T> SharedReader<S, T> {
 
 /// Waits for one read for each item, and stops at a result of `None`.
 ///
-/// The interpreter runs signal handlers after a call, where their exception discards its result, but not between
-/// a native `__next__` and the assignment to the target of a `for` statement.
+/// The interpreter runs no signal handler between a native `__next__` and the assignment to the target of a `for`
+/// statement. It does after a call of the built-in `next`, which [`DiscardedItems`] covers.
 #[pyclass(frozen, generic, module = "slotdb._native")]
-pub struct BlockingIterator(Box<dyn Fn() -> PyResult<Operation> + Send + Sync>);
+pub struct BlockingIterator {
+    start_read: Box<dyn Fn() -> PyResult<Operation> + Send + Sync>,
+    item_class: &'static Dataclass,
+    discarded_items: DiscardedItems,
+}
 
 #[pymethods]
 impl BlockingIterator {
@@ -88,7 +94,8 @@ impl BlockingIterator {
     }
 
     fn __next__<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
-        Ok(Some(self.0()?.wait(py)?).filter(|item| !item.is_none()))
+        let read = || Ok(Some((self.start_read)()?.wait(py)?).filter(|item| !item.is_none()));
+        self.discarded_items.read_item(py, self.item_class, read)
     }
 }
 
@@ -115,8 +122,12 @@ impl Pages {
         Ok(Operation::new(read).with_fraction_type(self.1))
     }
 
-    fn create_iterator(pages: Py<Self>) -> BlockingIterator {
-        BlockingIterator(Box::new(move || pages.get().read_page()))
+    fn create_iterator(pages: Py<Self>, py: Python<'_>) -> PyResult<BlockingIterator> {
+        Ok(BlockingIterator {
+            start_read: Box::new(move || pages.get().read_page()),
+            item_class: &get_imports(py)?.dataclasses.Page,
+            discarded_items: DiscardedItems::default(),
+        })
     }
 }
 
@@ -165,13 +176,19 @@ pub struct Watch {
     reader: SharedReader<slotdb::Watch<TableChangeSet>, TableChangeSet>,
     /// A copy that can be read while `reader` is locked. It covers no change set that was not returned.
     resume_position: Arc<AtomicU64>,
+    discarded_items: DiscardedItems,
     fraction_type: FractionType,
 }
 
 impl Watch {
     pub fn new(watch: slotdb::Watch<TableChangeSet>, fraction_type: FractionType) -> Self {
         let resume_position = Arc::new(watch.get_resume_position().0.into());
-        Self { reader: SharedReader::new(watch), resume_position, fraction_type }
+        Self {
+            reader: SharedReader::new(watch),
+            resume_position,
+            discarded_items: DiscardedItems::default(),
+            fraction_type,
+        }
     }
 }
 
@@ -213,12 +230,21 @@ impl Watch {
     }
 
     /// The iterator stops when a read exceeds `timeout`.
-    fn create_iterator(watch: Py<Self>, timeout: Option<&Bound<'_, PyAny>>) -> PyResult<BlockingIterator> {
+    fn create_iterator(
+        watch: Py<Self>,
+        py: Python<'_>,
+        timeout: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<BlockingIterator> {
         let timeout = parse_optional_duration("timeout", timeout)?;
-        Ok(BlockingIterator(Box::new(move || watch.get().create_read_operation(timeout))))
+        Ok(BlockingIterator {
+            item_class: &get_imports(py)?.dataclasses.ChangeSet,
+            discarded_items: watch.get().discarded_items.clone(),
+            start_read: Box::new(move || watch.get().create_read_operation(timeout)),
+        })
     }
 
-    fn get_resume_position(&self) -> u64 {
-        self.resume_position.load(Ordering::Relaxed)
+    fn get_resume_position(&self, py: Python<'_>) -> u64 {
+        let discarded_position = self.discarded_items.get_min_position(py);
+        discarded_position.map_or(self.resume_position.load(Ordering::Relaxed), |position| position - 1)
     }
 }

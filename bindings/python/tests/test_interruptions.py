@@ -138,10 +138,6 @@ def test_a_signal_in_any_client_frame_skips_no_item(database: slotdb.Database, t
             break
 
 
-@pytest.mark.xfail(
-    reason="the interpreter runs signal handlers between the return of `next` and the assignment of its result",
-    strict=False,
-)
 def test_a_signal_during_the_builtin_next_skips_no_change_set(database: slotdb.Database, table: str) -> None:
     def raise_error(*_: object) -> None:
         raise InterruptedError
@@ -166,6 +162,50 @@ def test_a_signal_during_the_builtin_next_skips_no_change_set(database: slotdb.D
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, handler)
+
+
+@pytest.mark.parametrize("method", ["scan_pages", "watch"])
+def test_an_item_that_a_signal_discards_is_returned_again(database: slotdb.Database, table: str, method: str) -> None:
+    watch = database.watch(table, after=database.last_position)
+    # The interpreter specializes a call after its first executions.
+    positions = [database.transaction().put(table, key, key).commit().position for key in range(30)]
+    items: Iterator[Any] = iter(watch) if method == "watch" else database.scan_pages(table, page_rows=1)
+    # The signal arrives after the read, and no Python code runs before `next` returns.
+    interrupted_items = itertools.compress(items, map(operator.not_, iter(_thread.interrupt_main, True)))
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        for key, position in enumerate(positions):
+            for _ in range(2):
+                with pytest.raises(KeyboardInterrupt):
+                    next(interrupted_items)
+                assert watch.resume_position < position
+            item = next(items)
+            assert (item.changes if method == "watch" else item.rows)[0].key == (key,)
+            assert method != "watch" or watch.resume_position >= position
+    finally:
+        signal.signal(signal.SIGINT, handler)
+
+
+def test_an_exception_repeats_no_delivered_item(database: slotdb.Database, table: str) -> None:
+    for key in range(3):
+        assert database.transaction().put(table, key, key).commit()
+
+    def fail_in_expression(pages: Iterator[Any]) -> object:
+        return [next(pages), int("x")]
+
+    def fail_in_consumer(pages: Iterator[Any]) -> object:
+        return next(map(int, pages))
+
+    def fail_in_for_statement(pages: Iterator[Any]) -> None:
+        for _, page in zip(map(int, "1x"), pages, strict=False):
+            del page
+
+    for read_page in (fail_in_expression, fail_in_consumer, fail_in_for_statement):
+        pages = database.scan_pages(table, page_rows=1)
+        with pytest.raises((TypeError, ValueError)):
+            read_page(pages)
+        next(pages)
+        assert [page.rows[0].key for page in pages] == [(2,)], read_page
 
 
 def test_scans_and_watches_continue_after_an_outage() -> None:

@@ -79,8 +79,14 @@ class Row:
     _unfolded_value: bytes | None = field(default=None, repr=False, compare=False)
 
 
+class _IteratorItem:
+    """`_guard` gives the item back to its iterator if a signal handler's exception discards it."""
+
+    __slots__ = ("_guard",)
+
+
 @dataclass(frozen=True, slots=True)
-class Page:
+class Page(_IteratorItem):
     """Consecutive rows of the snapshot at `position`."""
 
     rows: list[Row]
@@ -204,7 +210,7 @@ class Change:
 
 
 @dataclass(frozen=True, slots=True)
-class ChangeSet:
+class ChangeSet(_IteratorItem):
     """The rows within the watched ranges that one transaction wrote."""
 
     position: int

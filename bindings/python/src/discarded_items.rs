@@ -1,0 +1,115 @@
+//! Recovers an item that the interpreter discards between the return of `next()` and the use of its result.
+//!
+//! A signal handler runs there, and its exception frees the caller's operand stack. The interpreter adds the caller's
+//! frame to the traceback after it has freed a call's arguments and temporaries, and before it frees that stack. So an
+//! item was never delivered if it is freed while the newest traceback entry is the call instruction that read it.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::ptr::null_mut;
+use std::sync::{Arc, Mutex, Weak};
+
+use pyo3::prelude::*;
+use pyo3::types::PyString;
+use pyo3::{PyTraverseError, PyVisit, ffi};
+
+use crate::imports::get_imports;
+use crate::objects::{Dataclass, set_frozen_attribute};
+use crate::operation::lock_mutex;
+
+thread_local! {
+    /// How many blocking reads this thread has started.
+    static READ_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+type Queue = Mutex<VecDeque<Py<PyAny>>>;
+
+/// The items that a scan or watch must return again. The lock is held only under the GIL.
+#[derive(Clone, Default)]
+pub struct DiscardedItems(Arc<Queue>);
+
+impl DiscardedItems {
+    /// Returns a discarded item, or else the result of `read`, which is an instance of `class`.
+    pub fn read_item<'py>(
+        &self,
+        py: Python<'py>,
+        class: &Dataclass,
+        read: impl FnOnce() -> PyResult<Option<Bound<'py, PyAny>>>,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        READ_COUNT.set(READ_COUNT.get() + 1);
+        let discarded_item = lock_mutex(&self.0).pop_front();
+        let item = discarded_item.map_or_else(read, |item| Ok(Some(item.into_bound(py))))?;
+        // Raising an error of `attach_guard` would lose the item.
+        Ok(item.inspect(|item| _ = self.attach_guard(class, item)))
+    }
+
+    pub fn get_min_position(&self, py: Python<'_>) -> Option<u64> {
+        let get_position = |item: &Py<PyAny>| item.getattr(py, "position").ok()?.extract(py).ok();
+        lock_mutex(&self.0).iter().filter_map(get_position).min()
+    }
+
+    fn attach_guard(&self, class: &Dataclass, item: &Bound<'_, PyAny>) -> PyResult<()> {
+        let py = item.py();
+        // SAFETY: this thread is attached, and the result is a borrowed reference or null.
+        let Some(frame) = (unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) }) else {
+            return Ok(());
+        };
+        let guard = ItemGuard {
+            item_copy: Some(class.copy_instance(item)?.unbind()),
+            queue: Arc::downgrade(&self.0),
+            read_count: READ_COUNT.get(),
+            frame_address: frame.as_ptr().addr(),
+            instruction_offset: frame.getattr("f_lasti")?.extract()?,
+        };
+        set_frozen_attribute(item, &PyString::new(py, "_guard"), Bound::new(py, guard)?.as_any())
+    }
+}
+
+/// Only its item refers to it, so it is dropped when the item is freed.
+#[pyclass(frozen, module = "slotdb._native")]
+pub struct ItemGuard {
+    /// Shares the item's fields.
+    item_copy: Option<Py<PyAny>>,
+    queue: Weak<Queue>,
+    read_count: u64,
+    frame_address: usize,
+    instruction_offset: usize,
+}
+
+#[pymethods]
+impl ItemGuard {
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        visit.call(&self.item_copy)
+    }
+}
+
+impl ItemGuard {
+    /// An exception at a `for` statement also frees its iterator, which may hold a delivered item, as `zip` does.
+    fn is_reading_call(&self, traceback: &Bound<'_, PyAny>) -> PyResult<bool> {
+        let frame = traceback.getattr("tb_frame")?;
+        let offset: usize = traceback.getattr("tb_lasti")?.extract()?;
+        if (frame.as_ptr().addr(), offset) != (self.frame_address, self.instruction_offset) {
+            return Ok(false);
+        }
+        let opcode: usize = frame.getattr("f_code")?.getattr("co_code")?.get_item(offset)?.extract()?;
+        Ok(get_imports(frame.py())?.opcode_names.get(opcode).is_some_and(|name| name.contains("CALL")))
+    }
+}
+
+impl Drop for ItemGuard {
+    fn drop(&mut self) {
+        let Some(queue) = self.queue.upgrade().filter(|_| self.read_count == READ_COUNT.get()) else { return };
+        let (mut class, mut error, mut traceback) = (null_mut(), null_mut(), null_mut());
+        // SAFETY: the interpreter frees objects on an attached thread. The exception is restored unchanged.
+        let is_discarded = unsafe {
+            ffi::PyErr_Fetch(&raw mut class, &raw mut error, &raw mut traceback);
+            let is_discarded = Bound::from_borrowed_ptr_or_opt(Python::assume_attached(), traceback)
+                .is_some_and(|traceback| self.is_reading_call(&traceback).unwrap_or(false));
+            ffi::PyErr_Restore(class, error, traceback);
+            is_discarded
+        };
+        if is_discarded {
+            lock_mutex(&queue).extend(self.item_copy.take());
+        }
+    }
+}
