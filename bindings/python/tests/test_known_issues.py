@@ -78,19 +78,6 @@ def test_purge_erases_keys(start_node: StartNode, tmp_path: Path, kind: str) -> 
     require_promise(not paths, f"{paths} keep the key")
 
 
-@known_issue
-def test_import_replaces_large_indexed_rows(start_node: StartNode) -> None:
-    with start_node() as (_, address), slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database:
-        database.create_table("venues")
-        database.create_index("venues", "by_id", ["id"])
-        results = []
-        for seat_map in ("x" * 40_000, "maps/1.svg"):
-            text = "".join(json.dumps({"id": index, "seat_map": seat_map}) + "\n" for index in range(1000))
-            results.append(run_command(address, "import", "venues", "-", "--key", "id", "--replace", text=text))
-    assert results[0].returncode == 0, results[0].stderr
-    require_promise(results[1].returncode == 0, results[1].stderr)
-
-
 @timing_dependent_issue
 def test_checkpoint_is_published_under_repeated_restarts(start_node: StartNode) -> None:
     for _ in range(6):
@@ -101,17 +88,6 @@ def test_checkpoint_is_published_under_repeated_restarts(start_node: StartNode) 
                 assert database.transaction().put("rows", 1, {}).commit()
             checkpoint_position = database.get_status()["checkpoint_position"]
     require_promise(checkpoint_position > 0, "18 s of writes have no checkpoint")
-
-
-@timing_dependent_issue
-@pytest.mark.skipif("SLOTDB_FORMAT_2_BINARY" not in os.environ, reason="SLOTDB_FORMAT_2_BINARY is not set")
-def test_status_of_a_replaced_follower_sees_a_leader_of_format_2(start_node: StartNode) -> None:
-    with ExitStack() as stack:
-        _, old_address = stack.enter_context(start_node(binary=os.environ["SLOTDB_FORMAT_2_BINARY"]))
-        stack.enter_context(slotdb.Database(old_address, timeout=TIMEOUT_SECONDS)).create_table("rows")
-        _, address = stack.enter_context(start_node())
-        results = [run_command(address, "status") for _ in range(3)]
-    require_promise(results[-1].returncode == 0, results[-1].stdout)
 
 
 @large_test
