@@ -98,28 +98,32 @@ impl Engine {
         let tree_head = create_tree_head(parent.number.next(), head, &catalog, erased_time);
         let mut written = self.write_tree(parent, changes.sources, tree_head).await?;
         written.state.next_due_at = changes.is_sweep_pending.then_some(head.time).or(written.state.next_due_at);
+        written.state.has_hashed_keys |= changes.has_hashed_keys;
         Ok(WrittenState { swept_position: changes.swept_position, ..written })
     }
 
     /// The unpublished state of `record` after a whole sweep, in one run without garbage. Its number stays.
+    /// The keys up to `hashed_position` are hashed, also if the request for that is in a later entry.
     pub(crate) async fn erase_garbage(
         mut self,
         mut record: CheckpointRecord,
+        hashed_position: Position,
     ) -> Result<CheckpointRecord, StorageError> {
         let (head, catalog) = (record.cursor.head, record.catalog.clone());
         loop {
-            let changes = collect_sweep_changes(&self.open_checkpoint(&record)?).await?;
+            let changes = collect_sweep_changes(&self.open_checkpoint(&record)?, hashed_position).await?;
             record.engine = self.write_changes(&record, changes.sources, head, &catalog).await?;
+            record.engine.has_hashed_keys |= changes.has_hashed_keys;
             if !changes.is_sweep_pending {
                 break;
             }
         }
         let head = create_tree_head(record.number, head, &catalog, None);
         let manifest = self.writer.merge_all_runs(record.decode_manifest()?, head).await?;
-        Ok(CheckpointRecord { engine: create_state(&manifest, record.engine.settled_below, None), ..record })
+        Ok(CheckpointRecord { engine: create_state(&record, &manifest, record.engine.settled_below, None), ..record })
     }
 
-    fn open_checkpoint(&self, record: &CheckpointRecord) -> Result<Checkpoint, StorageError> {
+    pub(crate) fn open_checkpoint(&self, record: &CheckpointRecord) -> Result<Checkpoint, StorageError> {
         Ok(record.to_checkpoint(record.open_reader(self.writer.get_cache())?))
     }
 
@@ -131,14 +135,25 @@ impl Engine {
     ) -> Result<WrittenState, StorageError> {
         let WrittenTree { manifest, settled_below, compaction_due_at, has_due_garbage } =
             self.writer.write_tree(parent.decode_manifest()?, parent.engine.settled_below, changes, head).await?;
-        let state = create_state(&manifest, settled_below, compaction_due_at);
+        let state = create_state(parent, &manifest, settled_below, compaction_due_at);
         Ok(WrittenState { state, swept_position: None, has_due_garbage })
     }
 }
 
-fn create_state(manifest: &Manifest, settled_below: CheckpointNumber, next_due_at: Option<Timestamp>) -> EngineState {
+fn create_state(
+    parent: &CheckpointRecord,
+    manifest: &Manifest,
+    settled_below: CheckpointNumber,
+    next_due_at: Option<Timestamp>,
+) -> EngineState {
     let tables = manifest.runs.iter().flatten().map(|(name, _)| *name).collect();
-    EngineState { tables, settled_below, metadata: manifest.encode(), next_due_at }
+    EngineState {
+        tables,
+        settled_below,
+        metadata: manifest.encode(),
+        next_due_at,
+        has_hashed_keys: parent.engine.has_hashed_keys,
+    }
 }
 
 fn create_tree_head(

@@ -96,11 +96,15 @@ impl BaseJob {
             Some(time) if purge.stage == PurgeStage::Finished => (BaseCause::Expiry(start), LogPoint::Time(time)),
             _ => return Ok(None),
         };
+        let hashed_position = match cause {
+            BaseCause::Purge(position) => engine.open_checkpoint(parent)?.read_hashing_request().await?.min(position),
+            BaseCause::Expiry(_) => Position(0),
+        };
         let source = parent.find_checkpoint(point)?;
         let mut record = read_retained(bucket, &source).await?;
         (record.number, record.history) = (parent.number, RetainedHistory::default());
         record.history.log_bytes = source.log_bytes;
-        let task = write_base(engine.fork(), writer.clone(), record, archive.clone(), point, cause);
+        let task = write_base(engine.fork(), writer.clone(), record, archive.clone(), point, cause, hashed_position);
         let task = engine.get_spawners()[1].spawn_with_handle(task).expect("a spawner accepts tasks while it exists");
         Ok(Some(Self { cause, generation: parent.number.next(), task: maybe_done(task) }))
     }
@@ -185,6 +189,7 @@ async fn write_base(
     archive: Archive,
     point: LogPoint,
     cause: BaseCause,
+    hashed_position: Position,
 ) -> Result<Option<Base>, StorageError> {
     let parent_number = record.number;
     let filter = BatchFilter { end: Some(point), ..BatchFilter::default() };
@@ -217,7 +222,8 @@ async fn write_base(
         BaseCause::Expiry(start) if record.cursor.head.position == start => return Ok(None),
         BaseCause::Expiry(_) => {}
     }
-    let record = CheckpointRecord { number: parent_number.next(), ..engine.erase_garbage(record).await? };
+    let record =
+        CheckpointRecord { number: parent_number.next(), ..engine.erase_garbage(record, hashed_position).await? };
     let checkpoint = RetainedCheckpoint { base_id: Some(writer.allocate_id()), ..record.to_retained() };
     writer.get_store().write_object(checkpoint.to_path(), vec![record.encode()]).await?;
     let first_span = match cause {

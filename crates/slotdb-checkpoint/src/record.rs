@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use slotdb_format::codec::{DecodeError, ObjectKind, decode_object, encode_object, get_format_version};
+use slotdb_format::codec::{
+    DecodeError, FORMAT_VERSION, HASHED_KEYS_VERSION, ObjectKind, decode_object, encode_object_of_version,
+    get_format_version,
+};
 use slotdb_format::ids::{CheckpointNumber, SlotNumber};
 use slotdb_format::log::{Floor, Format2Cursor, LogCursor, LogHead, LogPoint};
 use slotdb_format::time::Timestamp;
@@ -33,11 +36,13 @@ pub struct CheckpointRecord {
 
 impl CheckpointRecord {
     pub fn encode(&self) -> Bytes {
-        encode_object(ObjectKind::Checkpoint, &(self, self.engine.next_due_at))
+        let version = if self.engine.has_hashed_keys { HASHED_KEYS_VERSION } else { FORMAT_VERSION };
+        encode_object_of_version(ObjectKind::Checkpoint, version, &(self, self.engine.next_due_at))
     }
 
     pub fn decode(number: CheckpointNumber, bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (mut record, next_due_at): (Self, _) = match get_format_version(bytes)? {
+        let version = get_format_version(bytes)?;
+        let (mut record, next_due_at): (Self, _) = match version {
             // Its tables are due to be rewritten.
             1 => {
                 let record: Format2Record<Format1Catalog> = decode_object(ObjectKind::Checkpoint, bytes)?;
@@ -51,7 +56,7 @@ impl CheckpointRecord {
             }
             _ => decode_object(ObjectKind::Checkpoint, bytes)?,
         };
-        record.engine.next_due_at = next_due_at;
+        (record.engine.next_due_at, record.engine.has_hashed_keys) = (next_due_at, version == HASHED_KEYS_VERSION);
         if record.number != number {
             return Err(DecodeError::Malformed(format!("it was written as checkpoint {}", record.number)));
         }
@@ -92,7 +97,8 @@ impl CheckpointRecord {
     pub fn to_checkpoint(&self, reader: SharedBase) -> Checkpoint {
         // The entry that causes the next checkpoint must come after this one's.
         let next_due_at = self.engine.next_due_at.map(|due_at| due_at.max(self.cursor.head.time.add_offset_ms(1)));
-        Checkpoint { cursor: self.cursor, catalog: self.catalog.clone(), reader, next_due_at }
+        let checkpoint = Checkpoint { cursor: self.cursor, catalog: self.catalog.clone(), reader, next_due_at };
+        if self.engine.has_hashed_keys { checkpoint.with_hashed_keys() } else { checkpoint }
     }
 
     pub fn open_reader(&self, cache: &Arc<TableCache>) -> Result<Arc<TableReader>, StorageError> {
@@ -150,4 +156,7 @@ pub struct EngineState {
     /// When compaction or garbage collection needs another checkpoint. It is stored after the record, which format 1 ends with.
     #[serde(skip)]
     pub next_due_at: Option<Timestamp>,
+    /// A purge has hashed a key in these tables or in earlier ones. It is stored as the version of the envelope.
+    #[serde(skip)]
+    pub has_hashed_keys: bool,
 }

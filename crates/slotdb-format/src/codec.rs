@@ -14,8 +14,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The version of every object that this release writes, except a fence. It reads all earlier ones.
+/// The version of every object that this release writes, except a fence and the following. It reads all earlier ones.
 pub const FORMAT_VERSION: u16 = 3;
+/// The version of a checkpoint whose tables may have hashed keys, which a release without it would misread.
+pub const HASHED_KEYS_VERSION: u16 = 4;
 
 const MAGIC: &[u8; 4] = b"SLDB";
 const PREFIX_BYTES: usize = 11;
@@ -106,11 +108,20 @@ pub fn encode_object<T: Serialize>(kind: ObjectKind, body: &T) -> Bytes {
     encode_object_with(kind, |buffer| append_value(body, buffer))
 }
 
+/// As [`encode_object`], with another `version` than [`FORMAT_VERSION`].
+pub fn encode_object_of_version<T: Serialize>(kind: ObjectKind, version: u16, body: &T) -> Bytes {
+    encode_envelope(kind, version, |buffer| append_value(body, buffer))
+}
+
 /// Wraps what `append_body` appends to its argument in an envelope.
 pub(crate) fn encode_object_with(kind: ObjectKind, append_body: impl FnOnce(Vec<u8>) -> Vec<u8>) -> Bytes {
+    encode_envelope(kind, FORMAT_VERSION, append_body)
+}
+
+fn encode_envelope(kind: ObjectKind, version: u16, append_body: impl FnOnce(Vec<u8>) -> Vec<u8>) -> Bytes {
     let mut buffer = Vec::with_capacity(256);
     buffer.extend_from_slice(MAGIC);
-    buffer.extend_from_slice(&FORMAT_VERSION.to_le_bytes());
+    buffer.extend_from_slice(&version.to_le_bytes());
     buffer.extend_from_slice(&[kind as u8, 0, 0, 0, 0]);
     let mut buffer = append_body(buffer);
     let body_length = u32::try_from(buffer.len() - PREFIX_BYTES).expect("object bodies are under 4 GiB");
@@ -143,7 +154,7 @@ pub fn decode_envelope<T: DeserializeOwned>(kind: ObjectKind, bytes: &[u8]) -> R
     let mut prefix = &bytes[MAGIC.len() + size_of_val(&version)..PREFIX_BYTES];
     let found_kind = prefix.get_u8();
     let body_end = PREFIX_BYTES + prefix.get_u32_le() as usize;
-    if version > FORMAT_VERSION {
+    if version > if kind == ObjectKind::Checkpoint { HASHED_KEYS_VERSION } else { FORMAT_VERSION } {
         return Err(DecodeError::NewerFormat(version));
     }
     let mut checksum = bytes.get(body_end..body_end + CHECKSUM_BYTES).ok_or(DecodeError::Truncated)?;

@@ -16,8 +16,10 @@ use slotdb_lsm::{BaseReader, Layer, LayerBatch, LoadError, ScanRequest, SharedBa
 use super::Catalog;
 use super::base_reads::load_records;
 use super::erasure::{ERASED_KEYSPACES, erase_copies};
-use super::keyspace::create_writer_key;
-use super::sweep::sweep_records;
+use super::hashed_keys::create_hashed_key;
+use super::hashing_pass::{HashingStep, hash_keys};
+use super::keyspace::{IDEMPOTENCY_KEYS, create_writer_key};
+use super::sweep::{SweepStep, sweep_records};
 use super::writer_record::WriterRecord;
 
 /// An opened checkpoint. `Checkpoint::empty()` is the state at position 0.
@@ -89,6 +91,21 @@ pub struct CheckpointChanges {
     pub is_sweep_pending: bool,
     /// If set, the sweep has finished its part of the purges up to this position.
     pub swept_position: Option<Position>,
+    /// The changes store a hashed key, so this and every later checkpoint needs [`Checkpoint::with_hashed_keys`].
+    pub has_hashed_keys: bool,
+}
+
+impl CheckpointChanges {
+    /// `hashing` has seen the purges of `base`, but none of a later entry.
+    fn from_steps(base: &Checkpoint, sweep: SweepStep, hashing: HashingStep) -> Self {
+        let hashed_position = hashing.unfinished_after.unwrap_or(base.catalog.get_purge_position());
+        Self {
+            sources: vec![Box::new(sweep.changes), Box::new(hashing.changes)],
+            is_sweep_pending: sweep.is_pending || hashing.unfinished_after.is_some(),
+            swept_position: sweep.swept_position.map(|position| position.min(hashed_position)),
+            has_hashed_keys: hashing.has_hashed_keys,
+        }
+    }
 }
 
 /// The writes that turn `base` into the state at the end of the last of `layers`.
@@ -106,37 +123,44 @@ pub async fn collect_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> 
     let sweep = sweep_records(&*base.reader, head, catalog, !writer_changes.is_empty()).await?;
     let batches: Vec<_> = layers.iter().flat_map(|sealed| sealed.layer.list_batches(base.get_position())).collect();
     let erased_changes = erase_logged_copies(&batches, catalog);
+    let added_bytes = layers.iter().map(|layer| layer.get_memory_bytes()).sum();
+    let hashing = hash_keys(base, catalog, base.read_hashing_request().await?, added_bytes).await?;
 
-    let mut sources: Vec<Box<dyn RowSource>> = vec![Box::new(sweep.changes)];
-    sources.extend(batches.into_iter().map(|batch| Box::new(batch) as _));
-    sources.extend([Box::new(erased_changes) as _, Box::new(writer_changes) as _]);
-    Ok(CheckpointChanges { sources, is_sweep_pending: sweep.is_pending, swept_position: sweep.swept_position })
+    let mut changes = CheckpointChanges::from_steps(base, sweep, hashing);
+    changes.sources.extend(batches.into_iter().map(|batch| Box::new(batch) as _));
+    changes.sources.extend([Box::new(erased_changes) as _, Box::new(writer_changes) as _]);
+    Ok(changes)
 }
 
-/// One step of the sweep over `base`, without any entry.
-pub async fn collect_sweep_changes(base: &Checkpoint) -> Result<CheckpointChanges, LoadError> {
+/// One step of the sweep over `base`, without any entry. It also hashes the keys up to `hashed_position`.
+pub async fn collect_sweep_changes(
+    base: &Checkpoint,
+    hashed_position: Position,
+) -> Result<CheckpointChanges, LoadError> {
     let sweep = sweep_records(&*base.reader, base.cursor.head, &base.catalog, true).await?;
-    Ok(CheckpointChanges {
-        sources: vec![Box::new(sweep.changes)],
-        is_sweep_pending: sweep.is_pending,
-        swept_position: sweep.swept_position,
-    })
+    let requested_position = base.read_hashing_request().await?.max(hashed_position);
+    Ok(CheckpointChanges::from_steps(base, sweep, hash_keys(base, &base.catalog, requested_position, 0).await?))
 }
 
 /// The results of [`erase_copies`] for the records that `batches` leave in the state, which the sweep does not read.
 fn erase_logged_copies(batches: &[LayerBatch], catalog: &Catalog) -> Vec<Change> {
-    let mut records = BTreeMap::new();
+    let (mut records, mut removed_hashes) = (BTreeMap::new(), Vec::new());
     for batch in batches {
         for index in (0..batch.get_row_count()).filter(|index| ERASED_KEYSPACES.contains(&batch.get_keyspace(*index))) {
             let (key, (version, effect)) = (batch.get_key(index), batch.get_effect(index));
-            match effect.to_value(None).and_then(|stored| erase_copies(catalog, key, version, &stored)) {
+            let stored = effect.to_value(None);
+            // A replay over the base of a purge may expire a key by its text after the base has hashed it.
+            if key.0 == IDEMPOTENCY_KEYS && stored.is_none() && catalog.get_purge_position() > Position(0) {
+                removed_hashes.push((create_hashed_key(key.0, key.1), None));
+            }
+            match stored.and_then(|stored| erase_copies(catalog, key, version, &stored)) {
                 Some(value) => records.insert(key, value.map(|value| Record { version, value })),
                 None => records.remove(&key),
             };
         }
     }
     let to_change = |((keyspace, key), record)| (StateKey { keyspace, key: Bytes::copy_from_slice(key) }, record);
-    records.into_iter().map(to_change).collect()
+    records.into_iter().map(to_change).chain(removed_hashes).collect()
 }
 
 async fn collect_writer_changes(

@@ -32,6 +32,7 @@ pub(super) fn erase_copies(
         CATALOG if !matches!(key, [] | DROP_KEY | PURGE_KEY | WRITER_DAY_KEY) => {
             encode_again::<Table>(stored).map(Some)
         }
+        IDEMPOTENCY_KEYS if *stored == StoredValue::Tombstone => Some(None),
         IDEMPOTENCY_KEYS if version <= catalog.get_purge_position() => {
             let mut record: KeyRecord = decode_stored_value(stored);
             record.outcome.erase_row_keys();

@@ -15,7 +15,7 @@ pub const CATALOG: KeyspaceId = KeyspaceId(0);
 /// Writer id to writer record. Derived from the entries' origins, so it has no logged effects.
 /// The empty key holds the progress of the sweep.
 pub const WRITERS: KeyspaceId = KeyspaceId(1);
-/// Idempotency key to payload hash and outcome.
+/// Idempotency key, or its hash after a purge, to payload hash and outcome.
 pub const IDEMPOTENCY_KEYS: KeyspaceId = KeyspaceId(2);
 /// Log time of first use, then idempotency key. Values are empty.
 pub const IDEMPOTENCY_KEY_TIMES: KeyspaceId = KeyspaceId(3);
@@ -26,6 +26,8 @@ pub const CONFLICTS: KeyspaceId = KeyspaceId(4);
 pub const EXPIRIES: KeyspaceId = KeyspaceId(5);
 /// The range tombstones that one entry adds to the catalog, numbered from 0.
 pub const RANGE_TOMBSTONES: KeyspaceId = KeyspaceId(6);
+/// The request of the last purge that keys be hashed, and the progress of that pass.
+pub const KEY_HASHING: KeyspaceId = KeyspaceId(7);
 /// Lower keyspaces are reserved.
 pub const FIRST_USER_KEYSPACE: KeyspaceId = KeyspaceId(16);
 

@@ -10,7 +10,7 @@ mod stored_rows;
 
 use futures::future::try_join_all;
 use slotdb_format::block::{Record, RowBlock};
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_GET_BYTES, MAX_PAGE_BYTES};
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::{Insert, InvalidInput, Key, Name, Query, QueryResult, ReadResponse, Row};
@@ -139,7 +139,12 @@ impl Snapshot {
         unfolded: &UnfoldedRecords,
         reserve_bytes: ReserveBytes<'_>,
     ) -> Result<EncodedPage, RequestError> {
-        let mut scanner = self.create_merging_scanner(request, unfolded);
+        // A tombstone whose key a purge has hashed hides nothing from a scan.
+        let unstored = match !unfolded.is_empty() && self.catalog.get_purge_position() > Position(0) {
+            true => Some(Box::pin(self.select_unstored_records(request.keyspace, unfolded)).await?),
+            false => None,
+        };
+        let mut scanner = self.create_merging_scanner(request, unstored.as_ref().unwrap_or(unfolded));
         let (mut page, mut is_reserved) = (create_page(request), true);
         let visit = |block: &RowBlock, index| {
             let (visible_until, encoded) = (block.get_visible_until(index), block.get_encoded_entry(index));
@@ -237,25 +242,31 @@ impl Snapshot {
         index: &Index,
         source: RowSource<'_>,
     ) -> Result<UnfoldedRecords, LoadError> {
-        let unfolded: Vec<_> =
-            source.unfolded.iter().filter(|(key, _)| key.keyspace == source.table.keyspace).collect();
-        let mut entries = UnfoldedRecords::new();
+        let records = self.select_unstored_records(source.table.keyspace, source.unfolded).await?;
+        let create_entry = |(key, record): (StateKey, Record)| {
+            let entry_key = index.create_entry_key(&key.key, record.value.get_live_value(self.time)?).ok()??;
+            Some((entry_key, Record { version: record.version, value: create_entry_value(&key.key, None) }))
+        };
+        Ok(records.into_iter().filter_map(create_entry).collect())
+    }
+
+    /// Those of `unfolded` in `keyspace` whose keys have neither a row nor a tombstone.
+    async fn select_unstored_records(
+        &self,
+        keyspace: KeyspaceId,
+        unfolded: &UnfoldedRecords,
+    ) -> Result<UnfoldedRecords, LoadError> {
+        let unfolded: Vec<_> = unfolded.iter().filter(|(key, _)| key.keyspace == keyspace).collect();
+        let mut records = UnfoldedRecords::new();
         for chunk in unfolded.chunks(MAX_CONCURRENT_READS) {
             let priority = select_priority(unfolded.len());
             let lookups: Vec<_> = chunk.iter().map(|(key, _)| self.has_record(key, priority)).collect();
-            for ((key, record), is_stored) in chunk.iter().zip(try_join_all(lookups).await?) {
-                if let Some(value) = record.value.get_live_value(self.time).filter(|_| !is_stored)
-                    && let Ok(Some(entry_key)) = index.create_entry_key(&key.key, value)
-                {
-                    entries.insert(
-                        entry_key,
-                        Record { version: record.version, value: create_entry_value(&key.key, None) },
-                    );
-                }
+            for (&(key, record), is_stored) in chunk.iter().zip(try_join_all(lookups).await?) {
+                records.extend((!is_stored).then(|| (key.clone(), record.clone())));
             }
             yield_once().await;
         }
-        Ok(entries)
+        Ok(records)
     }
 
     async fn has_record(&self, key: &StateKey, priority: ReadPriority) -> Result<bool, LoadError> {

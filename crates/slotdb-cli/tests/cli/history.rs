@@ -18,7 +18,8 @@ use crate::store::*;
 use crate::zonal::{BUCKET_NAMES, create_zonal_flag};
 
 const BACKUP: &str = "s3://test/backup";
-const KINDS: [&str; 7] = ["deleted", "overwritten", "indexed", "dropped", "conflict", "rejected", "retained"];
+const KINDS: [&str; 9] =
+    ["tombstone", "idempotency", "deleted", "overwritten", "indexed", "dropped", "conflict", "rejected", "retained"];
 
 /// It has no repetition, so compression leaves it readable in a disk cache.
 pub fn create_secret(kind: &str) -> String {
@@ -97,6 +98,8 @@ fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
     run_client(&leader, &["create-index", "users", "by_email", "email"]);
     let quote = |kind| json!(create_secret(kind)).to_string();
     put_row(&leader, &["orders", "first", "1"]);
+    put_row(&leader, &["orders", &create_secret("tombstone"), "1"]);
+    run_client(&leader, &["delete", "orders", &create_secret("tombstone")]);
     for kind in ["deleted", "overwritten", "retained"] {
         put_row(&leader, &["users", kind, &quote(kind)]);
     }
@@ -107,7 +110,7 @@ fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
     leader.run_client(&["create-index", "users", "by_n", "n", "--unique"]).expect_error(&duplicate_keys[0]);
     duplicate_keys.iter().for_each(|key| _ = run_client(&leader, &["delete", "users", key]));
     let check = json!({ "condition": "exists", "table": "users", "key": create_secret("rejected") });
-    let rejected = json!({ "idempotency_key": "once", "checks": [check], "mutations": [] });
+    let rejected = json!({ "idempotency_key": create_secret("idempotency"), "checks": [check], "mutations": [] });
     let verdict = commit_transaction(&leader, &rejected);
     assert_eq!(verdict["outcome"], "rejected");
     store.write_inbox_object(1, "first", json!(create_secret("conflict")));
@@ -168,6 +171,9 @@ fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
     let repeated = commit_transaction(&returned, &rejected);
     assert_eq!((&repeated["outcome"], &repeated["position"]), (&verdict["outcome"], &verdict["position"]));
     assert!(find_kinds(repeated.to_string().as_bytes()).is_empty());
+    store.write_inbox_object(9, &create_secret("tombstone"), json!(1));
+    store.wait_for_fold();
+    assert_eq!(scan_values(&returned, &["orders"]), json!([1]));
     running.run_client(&["purge", "--before-position", "1000000"]).expect_error("past the end of the log");
 }
 

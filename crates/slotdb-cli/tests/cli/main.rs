@@ -14,6 +14,7 @@ mod direct_path;
 mod doctor;
 mod exit_statuses;
 mod export_destination;
+mod hashed_keys;
 mod history;
 mod identity;
 mod import_dialects;

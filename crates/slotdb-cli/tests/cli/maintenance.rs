@@ -258,9 +258,5 @@ fn write_fixture() {
     hold_seat(&node, 9);
     node.stop(Signal::KILL);
     store.write_inbox_object(3, "b", json!("unfolded"));
-
-    for path in store.list_paths("") {
-        std::fs::create_dir_all(directory.join(&path).parent().unwrap()).unwrap();
-        std::fs::write(directory.join(&path), store.read_object(&path)).unwrap();
-    }
+    store.download_directory(&directory);
 }

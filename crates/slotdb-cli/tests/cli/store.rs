@@ -69,6 +69,13 @@ impl Store {
         self.runtime.block_on(self.client.put_object(path, bytes.into(), PutCondition::Overwrite)).unwrap();
     }
 
+    pub fn download_directory(&self, directory: &Path) {
+        for path in self.list_paths("") {
+            std::fs::create_dir_all(directory.join(&path).parent().unwrap()).unwrap();
+            std::fs::write(directory.join(&path), self.read_object(&path)).unwrap();
+        }
+    }
+
     pub fn list_paths(&self, directory: &str) -> Vec<String> {
         let paths = self.client.list_objects(directory, None).map_ok(|object| object.path);
         self.runtime.block_on(paths.try_collect()).unwrap()

@@ -9,8 +9,12 @@ use slotdb_checkpoint::{
     CheckpointBucket, CheckpointRecord, PurgeStage, Retention, UnarchivedLog, decode_block, get_checkpoint_path,
     read_newest, read_retained,
 };
+use slotdb_format::codec::get_format_version;
 use slotdb_format::ids::Position;
-use slotdb_format::model::{Consistency, KeyRange, Operation, Query, QueryResult, TableOptions, Value};
+use slotdb_format::model::{
+    Consistency, Insert, KeyRange, Mutation, MutationKind, Operation, Query, QueryResult, TableOptions, Transaction,
+    Value,
+};
 use slotdb_format::store::PutCondition;
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
@@ -145,6 +149,12 @@ async fn readers_share_each_block_and_skip_those_of_other_tables() {
 
 /// The positions whose values are in the decoded objects of `client`.
 async fn find_values(client: &ObjectClient, store: &Arc<dyn ObjectStore>) -> BTreeSet<u64> {
+    let text = decode_objects(client, store).await;
+    text.split(r#"{"position":"#).skip(1).map(|rest| rest.split('}').next().unwrap().parse().unwrap()).collect()
+}
+
+/// The entries of all tables, archive objects and slots.
+async fn decode_objects(client: &ObjectClient, store: &Arc<dyn ObjectStore>) -> String {
     let (newest, mut contents, mut tables) = (read_newest(client).await.unwrap().record, Vec::new(), BTreeSet::new());
     for checkpoint in newest.iter_retained() {
         for run in read_retained(client, &checkpoint).await.unwrap().decode_manifest().unwrap().runs {
@@ -178,8 +188,7 @@ async fn find_values(client: &ObjectClient, store: &Arc<dyn ObjectStore>) -> BTr
             contents.extend(batches.map(|batch| batch.entries.as_encoded().to_vec()));
         }
     }
-    let text = String::from_utf8_lossy(&contents.concat()).into_owned();
-    text.split(r#"{"position":"#).skip(1).map(|rest| rest.split('}').next().unwrap().parse().unwrap()).collect()
+    String::from_utf8_lossy(&contents.concat()).into_owned()
 }
 
 /// The positions whose values are in the table at `position` or later.
@@ -224,6 +233,37 @@ async fn a_purge_erases_exactly_the_values_that_were_gone_at_its_position() {
         let (backup, start) = (ObjectClient::new(store.clone()), Some(LogPoint::Position(oldest_position)));
         back_up_database(&database.client, &backup, start, &drop).await.unwrap();
         assert_eq!(find_values(&backup, &store).await, list_live_values(&database, oldest_position));
+    }
+}
+
+#[tokio::test]
+async fn a_purge_at_an_earlier_position_hashes_the_keys_of_its_base_and_only_that_raises_the_version() {
+    let read_version = async |database: &TestDatabase| get_format_version(&read_record(database).await.encode());
+    let mut database = create_database(4).await;
+    run_purge(&mut database, Position(20), usize::MAX).await;
+    assert_eq!(read_version(&database).await, Ok(3));
+
+    let options = TableOptions { direct: true };
+    database.commit_operation(Operation::CreateTable { name: "direct".into(), options }).await;
+    let insert = Insert::new("direct", "erased-row", serde_json::json!(1));
+    database.commit_operation(Operation::Insert(insert.clone())).await;
+    let mutations = vec![Mutation { table: insert.table, key: insert.key, kind: MutationKind::Delete }];
+    let idempotency_key = Some("erased-key".into());
+    database.commit_operation(Operation::Transaction(Transaction { checks: vec![], mutations, idempotency_key })).await;
+    let position = database.cursor.head.position;
+    database.run_rounds(2).await;
+    assert!(decode_objects(&database.client, &database.store).await.contains("erased-"));
+    run_purge(&mut database, position, 2).await;
+    assert!(!decode_objects(&database.client, &database.store).await.contains("erased-"));
+    assert_eq!(read_version(&database).await, Ok(4));
+
+    for read_position in [position, database.cursor.head.position] {
+        let query = Query::KeyVerdict { idempotency_key: "erased-key".into() };
+        let request = create_request(query, Consistency::AtPosition(read_position));
+        let result = open_history(&database.client).execute_read(&request).await.unwrap().result;
+        assert!(
+            matches!(result, QueryResult::KeyVerdict { verdict: Some(verdict), .. } if verdict.position == position)
+        );
     }
 }
 

@@ -8,6 +8,7 @@ use slotdb_format::log::{Batch, StateKey, StoredVerdict};
 use slotdb_format::model::{MutationResult, Name, QueryResult};
 use slotdb_lsm::{LoadError, RangeTombstone};
 
+use crate::hashed_keys::filter_expired_key;
 use crate::keyspace::{
     FIRST_USER_KEYSPACE, IDEMPOTENCY_KEYS, KeyRecord, RANGE_TOMBSTONES, decode_stored_value, get_creation_position,
 };
@@ -16,7 +17,8 @@ use crate::{Catalog, Snapshot};
 impl Snapshot {
     pub(super) async fn find_key_verdict(&self, idempotency_key: &str) -> Result<QueryResult, LoadError> {
         let key = StateKey { keyspace: IDEMPOTENCY_KEYS, key: Bytes::copy_from_slice(idempotency_key.as_bytes()) };
-        let Some(record) = self.get_record(&key).await? else {
+        let get_logged = |key: &StateKey| self.get_from_memory(key).flatten();
+        let Some(record) = filter_expired_key(&self.catalog, &key.key, self.get_record(&key).await?, get_logged) else {
             return Ok(QueryResult::KeyVerdict { verdict: None, has_results: false });
         };
         let KeyRecord { outcome, .. } = decode_stored_value(&record.value);

@@ -2,6 +2,7 @@
 //! The attempts of a closure are the exception: one that does not commit leaves the key unused.
 
 use bytes::Bytes;
+use slotdb_format::block::Record;
 use slotdb_format::log::{StateKey, StoredOutcome, StoredVerdict};
 use slotdb_format::model::{FailedCheck, FailureReason, InvalidInput, Key, Outcome, Transaction};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
@@ -10,6 +11,7 @@ use super::Decision;
 use super::payload_hash::compute_payload_hash;
 use super::transaction::evaluate_transaction;
 use super::view::View;
+use crate::hashed_keys::filter_expired_key;
 use crate::keyspace::{
     IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KeyRecord, create_effect, create_ordered_key, decode_stored_value,
 };
@@ -23,7 +25,7 @@ pub(super) fn evaluate_with_key(
 ) -> Result<Decision, Deferred> {
     let state_key = create_state_key(key);
     let payload_hash = transaction.map(compute_payload_hash);
-    if let Some(record) = view.get(&state_key)? {
+    if let Some(record) = get_key_record(view, &state_key)? {
         let first: KeyRecord = decode_stored_value(&record.value);
         if first.payload_hash.zip(payload_hash).is_some_and(|(first_hash, hash)| first_hash != hash) {
             let position = record.version;
@@ -47,7 +49,7 @@ pub(super) fn evaluate_with_key(
 
 pub(super) fn evaluate_attempt(view: &mut View<'_, '_>, transaction: &Transaction) -> Result<Decision, Deferred> {
     let state_key = create_state_key(transaction.idempotency_key.as_deref().expect("a valid attempt has a key"));
-    if view.get(&state_key)?.is_some() {
+    if get_key_record(view, &state_key)?.is_some() {
         let conflict =
             FailedCheck { table: "".into(), key: Key::default(), reason: FailureReason::RangeChanged, row: None };
         return Ok(Outcome::Rejected(Box::new(conflict)).into());
@@ -57,6 +59,14 @@ pub(super) fn evaluate_attempt(view: &mut View<'_, '_>, transaction: &Transactio
         record_verdict(view, state_key, Some(compute_payload_hash(transaction)), &mut decision);
     }
     Ok(decision)
+}
+
+fn get_key_record(view: &mut View<'_, '_>, state_key: &StateKey) -> Result<Option<Record>, Deferred> {
+    let record = view.get(state_key)?;
+    Ok(filter_expired_key(view.catalog, &state_key.key, record, |key| match view.overlay.get(key.keyspace, &key.key) {
+        Some(write) => write.to_record(),
+        None => view.state.head.get_from_memory(key).flatten(),
+    }))
 }
 
 /// Adds the effects that make `decision` the verdict of the key `state_key`.

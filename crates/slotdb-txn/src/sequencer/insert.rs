@@ -3,7 +3,7 @@
 //! A node of an earlier release may have acknowledged an insert into a direct table before it is evaluated, so one that is
 //! not applied is kept in the conflicts keyspace, for as long as a table of that name exists.
 
-use slotdb_format::ids::IntentId;
+use slotdb_format::ids::{IntentId, KeyspaceId};
 use slotdb_format::log::{Effect, StateKey, StoredValue};
 use slotdb_format::model::{FailureReason, Insert, Outcome};
 use slotdb_format::stored::state::StoredConflict;
@@ -23,7 +23,11 @@ impl Catalog {
     }
 
     pub fn has_direct_table(&self) -> bool {
-        self.iter_tables().any(|table| table.options.direct)
+        self.iter_direct_keyspaces().next().is_some()
+    }
+
+    pub(crate) fn iter_direct_keyspaces(&self) -> impl Iterator<Item = KeyspaceId> {
+        self.iter_tables().filter(|table| table.options.direct).map(|table| table.keyspace)
     }
 }
 

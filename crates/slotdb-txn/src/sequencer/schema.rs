@@ -11,6 +11,7 @@ use slotdb_lsm::{RangeTombstone, get_successor};
 use super::indexed_row::{IndexedRow, create_entry_effects};
 use super::view::{Stop, View};
 use crate::catalog::{Catalog, PURGE_KEY, Retention, Table, WRITER_DAY_KEY};
+use crate::hashing_pass::create_hashing_request;
 use crate::index::{Index, IndexStatus};
 use crate::keyspace::{
     CATALOG, FIRST_USER_KEYSPACE, allocate_keyspace, create_effect, create_tombstone_effects, get_creation_position,
@@ -68,7 +69,8 @@ pub(super) fn start_purge(view: &View<'_, '_>, position: Option<Position>) -> Re
         return Err(InvalidInput(message).into());
     }
     let key = StateKey { keyspace: CATALOG, key: Bytes::from_static(PURGE_KEY) };
-    Ok(Vec::from_iter((position > view.catalog.get_purge_position()).then(|| create_effect(key, &position))))
+    let is_new = position > view.catalog.get_purge_position();
+    Ok(if is_new { vec![create_effect(key, &position), create_hashing_request(position)] } else { Vec::new() })
 }
 
 /// A retirement that an earlier one has passed changes nothing.

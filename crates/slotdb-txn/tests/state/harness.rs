@@ -221,12 +221,8 @@ impl TestDatabase {
         let tombstones = catalog.get_range_tombstones();
         self.base.records.retain(|key, record| !tombstones.is_deleted((key.keyspace, &key.key), record.version));
         let reader = Arc::new(self.base.clone());
-        self.follower.install_checkpoint(Checkpoint {
-            cursor: last_layer.get_cursor(),
-            catalog,
-            reader,
-            next_due_at: None,
-        });
+        let checkpoint = Checkpoint { cursor: last_layer.get_cursor(), catalog, reader, next_due_at: None };
+        self.follower.install_checkpoint(checkpoint.with_hashed_keys());
     }
 
     pub fn install_checkpoint(&mut self) {
@@ -255,7 +251,7 @@ impl TestDatabase {
     /// Restarts both nodes on the newest checkpoint, with the records that `base` has now.
     pub fn reopen_checkpoint(&mut self) {
         let reader = Arc::new(self.base.clone());
-        self.follower = State::new(Checkpoint { reader, ..self.follower.get_checkpoint().clone() });
+        self.follower = State::new(Checkpoint { reader, ..self.follower.get_checkpoint().clone() }.with_hashed_keys());
         self.replace_leader();
     }
 

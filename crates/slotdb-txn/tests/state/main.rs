@@ -8,6 +8,7 @@ mod exactly_once;
 mod expiry;
 mod fields;
 mod harness;
+mod hashed_keys;
 mod indexes;
 mod model;
 mod prepared;

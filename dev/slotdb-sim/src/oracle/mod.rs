@@ -29,11 +29,12 @@ pub use objects::parse_slot_number;
 pub use reads::{Session, StartedRead};
 use slotdb_client::{Acknowledgement, ClientError};
 use slotdb_format::ids::{IntentId, Position};
-use slotdb_format::log::{EncodedBatch, LogHead, Origin, StoredOutcome};
+use slotdb_format::log::{EncodedBatch, LogHead, Origin, StoredOutcome, StoredValue};
 use slotdb_format::model::{Check, Operation, Outcome, Route, Verdict};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::ClientResponse;
 use slotdb_format::writer_day::WriterDay;
+use slotdb_txn::create_hashed_key;
 use slotdb_txn::keyspace::IDEMPOTENCY_KEYS;
 pub use statistics::Statistics;
 pub use tables::{Document, encode_document, parse_document};
@@ -281,10 +282,18 @@ impl Oracle {
             self.evaluator.tables.times.push(batch.time);
             self.removals.record_entry(position, &entry);
             rejections::check_no_row_copy(position, &entry)?;
-            for effect in
-                entry.effects.iter().filter(|effect| effect.key.keyspace == IDEMPOTENCY_KEYS && effect.value.is_none())
-            {
-                let key = String::from_utf8_lossy(&effect.key.key);
+            for effect in entry.effects.iter().filter(|effect| effect.key.keyspace == IDEMPOTENCY_KEYS) {
+                let key = match effect.value {
+                    None => String::from_utf8_lossy(&effect.key.key).into_owned(),
+                    Some(StoredValue::Live { .. }) => continue,
+                    Some(StoredValue::Tombstone) => {
+                        let has_hash =
+                            |key: &&String| create_hashed_key(IDEMPOTENCY_KEYS, key.as_bytes()) == effect.key;
+                        let key = self.evaluator.tables.key_verdicts.keys().find(has_hash);
+                        let Some(key) = key else { fail!(Retention, "no key has the hash that expires at {position}") };
+                        key.clone()
+                    }
+                };
                 require!(self.evaluator.remove_key(&key), Retention, "key {key:?} is dropped early, at {position}");
             }
             entry.origin.iter().try_for_each(|origin| self.apply_origin(position, origin, entry.effects.is_empty()))?;

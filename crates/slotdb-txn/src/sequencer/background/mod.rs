@@ -83,6 +83,7 @@ impl Sequencer {
         self.retain_layers();
         self.background.expiries.set_delay(Some(0));
         self.background.key_times.set_delay(self.catalog.retention.idempotency_key_ms.map(|delay_ms| delay_ms.max(1)));
+        self.background.key_times.set_purge_position(self.catalog.get_purge_position());
         let mut step = BackgroundStep::default();
         for keyspace in [EXPIRIES, IDEMPOTENCY_KEY_TIMES] {
             self.advance_queue(keyspace, time, &mut step);

@@ -5,29 +5,40 @@
 //! One range tombstone, which each step extends, deletes the consumed keys.
 //!
 //! The queue keeps a lower bound of its earliest time, so nothing is read until a key may be due.
+//!
+//! No entry after a purge may have the text of an idempotency key from before it. So the queue waits at such a key until
+//! a checkpoint has [hashed](crate::hashed_keys) it, and its range tombstone ends at a time alone.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use slotdb_format::block::RowBlock;
 use slotdb_format::ids::{KeyspaceId, Position};
-use slotdb_format::log::{Effect, StateKey};
+use slotdb_format::log::{Effect, StateKey, StoredValue};
 use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::{LoadError, RangeTombstone, ScanRequest, break_if, get_successor};
 
 use super::expiry::ExpiredRows;
 use super::pipeline::{JobBudget, Pipeline};
+use crate::hashed_keys::is_hashed_key;
 use crate::keyspace::{EXPIRIES, IDEMPOTENCY_KEYS, create_ordered_key, get_key_time, split_ordered_key};
 use crate::{Catalog, LoadRequest, Snapshot};
 
 /// What a job's read budget is charged for each queue key, besides its size. A removed key is only skipped.
 const KEY_OVERHEAD_BYTES: usize = 128;
+const TIME_BYTES: usize = size_of::<Timestamp>();
 
 pub(in crate::sequencer) struct TimeQueue {
     keyspace: KeyspaceId,
     /// Every lower key is consumed.
     consumed_key: Bytes,
+    /// The end of the range tombstone.
+    deleted_key: Bytes,
+    /// The position of the last purge, which the jobs in `pipeline` assume.
+    purge_position: Position,
+    /// In the checkpoint at this position, the next key is waiting to be hashed.
+    blocked_position: Option<Position>,
     /// Where the next job starts.
     unscanned: Cursor,
     /// The earliest time among the keys that were written from each position on. Both ascend.
@@ -49,6 +60,8 @@ pub(super) struct QueueChunk {
     pub effects: Vec<Effect>,
     has_consumed_keys: bool,
     end: Cursor,
+    /// See [`TimeQueue::blocked_position`].
+    blocked_position: Option<Position>,
 }
 
 impl TimeQueue {
@@ -57,13 +70,23 @@ impl TimeQueue {
         let consumed_key = tombstone.map(|tombstone| tombstone.end.key.clone()).unwrap_or_default();
         let unscanned = Cursor { next_key: consumed_key.clone(), earliest: Timestamp(0) };
         let (written_times, pipeline) = Default::default();
-        Self { keyspace, consumed_key, unscanned, written_times, delay_ms: None, pipeline }
+        Self {
+            keyspace,
+            deleted_key: consumed_key.clone(),
+            consumed_key,
+            purge_position: catalog.get_purge_position(),
+            blocked_position: None,
+            unscanned,
+            written_times,
+            delay_ms: None,
+            pipeline,
+        }
     }
 
     pub(super) fn copy_cursor(&self) -> Self {
         let unscanned = Cursor { next_key: self.consumed_key.clone(), earliest: self.get_earliest_time() };
         let (consumed_key, (written_times, pipeline)) = (self.consumed_key.clone(), Default::default());
-        Self { consumed_key, unscanned, written_times, pipeline, ..*self }
+        Self { consumed_key, deleted_key: self.deleted_key.clone(), unscanned, written_times, pipeline, ..*self }
     }
 
     /// The first key that may exist.
@@ -101,6 +124,13 @@ impl TimeQueue {
         }
     }
 
+    /// No job starts until the purge at `position` is committed.
+    pub(super) fn set_purge_position(&mut self, position: Position) {
+        if std::mem::replace(&mut self.purge_position, position) != position {
+            self.discard_jobs();
+        }
+    }
+
     pub(super) fn discard_jobs(&mut self) {
         self.unscanned = Cursor { next_key: self.consumed_key.clone(), earliest: self.get_earliest_time() };
         self.pipeline = Pipeline::default();
@@ -110,13 +140,15 @@ impl TimeQueue {
     pub(super) fn advance_jobs(&mut self, snapshot: &Snapshot, time: Timestamp) -> Option<LoadRequest> {
         if let Some((position, last_chunk)) = self.pipeline.receive_chunks() {
             let later_time = self.written_times.iter().find(|(written, _)| written > position).map(|(_, time)| *time);
-            self.unscanned = last_chunk.end.clone();
+            (self.unscanned, self.blocked_position) = (last_chunk.end.clone(), last_chunk.blocked_position);
             self.unscanned.earliest = self.unscanned.earliest.min(later_time.unwrap_or(Timestamp(u64::MAX)));
         }
         let oldest_position = self.pipeline.get_oldest_position().unwrap_or(snapshot.position);
         while self.written_times.pop_front_if(|(position, _)| *position <= oldest_position).is_some() {}
         let last_time = Timestamp(snapshot.time.0.checked_sub(self.delay_ms?)?);
-        (self.unscanned.earliest <= last_time && self.pipeline.has_capacity(time)).then(|| {
+        let is_blocked = self.blocked_position == Some(snapshot.stack.checkpoint.get_position())
+            || snapshot.catalog.get_purge_position() < self.purge_position;
+        (self.unscanned.earliest <= last_time && !is_blocked && self.pipeline.has_capacity(time)).then(|| {
             let job = prepare_chunks(snapshot.clone(), self.keyspace, self.unscanned.next_key.clone(), last_time);
             self.pipeline.start_job(snapshot.position, time, job)
         })
@@ -126,14 +158,19 @@ impl TimeQueue {
     /// tombstone ends at a time alone. One that ends within a time has a copy of a row key.
     pub(super) fn consume_chunk(&mut self, chunk: &QueueChunk, position: Position) -> Option<RangeTombstone> {
         let previous_key = std::mem::replace(&mut self.consumed_key, chunk.end.next_key.clone());
-        let [start, end] =
-            [Bytes::new(), self.consumed_key.clone()].map(|key| StateKey { keyspace: self.keyspace, key });
-        (chunk.has_consumed_keys || previous_key.len() > size_of::<Timestamp>()).then_some(RangeTombstone {
-            start,
-            end,
-            position,
+        (chunk.has_consumed_keys || previous_key.len() > TIME_BYTES).then(|| {
+            let end =
+                if self.keyspace == EXPIRIES { self.consumed_key.clone() } else { get_time_prefix(&self.consumed_key) };
+            self.deleted_key = end.max(self.deleted_key.clone());
+            let [start, end] =
+                [Bytes::new(), self.deleted_key.clone()].map(|key| StateKey { keyspace: self.keyspace, key });
+            RangeTombstone { start, end, position }
         })
     }
+}
+
+fn get_time_prefix(key: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(&key[..TIME_BYTES])
 }
 
 /// Prepares the keys of `keyspace` from `start` on whose time is at most `last_time`.
@@ -146,11 +183,16 @@ async fn prepare_chunks(
     let end_key = create_ordered_key(last_time.0 + 1, &[]).max(start.clone());
     let request =
         ScanRequest { keyspace, range: KeyRange { start, ..KeyRange::all() }, is_reverse: false, limit: usize::MAX };
+    let hashed_position = match keyspace == EXPIRIES || snapshot.catalog.get_purge_position() == Position(0) {
+        true => Position(0),
+        false => snapshot.read_hashing_request().await?,
+    };
     let (mut scanner, mut budget, mut chunks) =
         (snapshot.create_scanner(&request), JobBudget::new(&snapshot), Vec::new());
     loop {
         let (mut effects, mut expired_rows) = (Vec::new(), ExpiredRows::new(&snapshot));
         let (mut has_consumed_keys, mut later_time) = (false, None);
+        let (mut consumed_times, mut unhashed_key) = (Vec::new(), None);
         let visit = |block: &RowBlock, index| {
             let key = block.get_key(index);
             budget.add_read_bytes(key.len() + KEY_OVERHEAD_BYTES);
@@ -160,28 +202,37 @@ async fn prepare_chunks(
                 budget.add_effects(1, 0);
                 return break_if(record.is_some() || budget.is_chunk_full());
             }
-            if record.is_none() {
-                return break_if(budget.is_chunk_full());
-            }
-            has_consumed_keys = true;
+            let Some(record) = record else { return break_if(budget.is_chunk_full()) };
             let key = Bytes::copy_from_slice(key);
             if keyspace == EXPIRIES {
                 expired_rows.add_row(&key, &mut budget);
             } else {
+                let idempotency_key = split_ordered_key(&key).1;
+                let value = is_hashed_key(&idempotency_key).then_some(StoredValue::Tombstone);
+                if value.is_none() && record.version <= hashed_position {
+                    unhashed_key = Some(key);
+                    return break_if(true);
+                }
                 budget.add_effects(1, key.len());
-                let key = StateKey { keyspace: IDEMPOTENCY_KEYS, key: split_ordered_key(&key).1 };
-                effects.push(Effect { key, value: None });
+                effects.push(Effect { key: StateKey { keyspace: IDEMPOTENCY_KEYS, key: idempotency_key }, value });
+                consumed_times.push(key);
             }
+            has_consumed_keys = true;
             break_if(budget.is_chunk_full())
         };
         let last_key = scanner.visit_entries(visit).await?;
         effects.append(&mut expired_rows.create_effects(&mut budget).await?);
         budget.finish_chunk();
+        let blocked_position = unhashed_key.is_some().then(|| snapshot.stack.checkpoint.get_position());
         let (end, is_last) = match last_key.filter(|_| later_time.is_none()) {
+            _ if let Some(key) = unhashed_key => (Cursor { earliest: get_key_time(&key), next_key: key }, true),
             Some(key) => (Cursor { next_key: get_successor(&key), earliest: get_key_time(&key) }, budget.is_job_full()),
             None => (Cursor { next_key: end_key.clone(), earliest: later_time.unwrap_or(Timestamp(u64::MAX)) }, true),
         };
-        chunks.push(QueueChunk { effects, has_consumed_keys, end });
+        // The range tombstone does not cover the time at which the chunk ends.
+        consumed_times.retain(|key| *key >= get_time_prefix(&end.next_key));
+        effects.extend(consumed_times.into_iter().map(|key| Effect { key: StateKey { keyspace, key }, value: None }));
+        chunks.push(QueueChunk { effects, has_consumed_keys, end, blocked_position });
         if is_last {
             return Ok(chunks);
         }

@@ -1,0 +1,213 @@
+//! A purge replaces the keys of tombstones and idempotency keys by hashes, which keep their effect.
+
+use futures::executor::block_on;
+use slotdb_format::codec::encode_value;
+use slotdb_format::ids::Position;
+use slotdb_format::log::{Entry, StateKey};
+use slotdb_format::model::*;
+use slotdb_txn::keyspace::{IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KEY_HASHING};
+use slotdb_txn::{DirectAdmission, KeyProbe, create_hashed_key};
+
+use crate::harness::*;
+
+fn put_with_key(idempotency_key: &str, seat: i64) -> Operation {
+    let (mutations, idempotency_key) = (vec![put_seat(seat, "1")], Some(idempotency_key.into()));
+    Operation::Transaction(Transaction { checks: Vec::new(), mutations, idempotency_key })
+}
+
+fn mutate_order(key: &str, kind: MutationKind) -> Operation {
+    write_rows([Mutation { table: "orders".into(), key: key.into(), kind }])
+}
+
+fn delete_new_order(database: &mut TestDatabase, key: &str) {
+    database.commit(Operation::Insert(create_insert("orders", key, "1")));
+    database.commit(mutate_order(key, MutationKind::Delete));
+}
+
+fn write_checkpoints(database: &mut TestDatabase, checkpoint_count: usize) {
+    for _ in 0..checkpoint_count {
+        database.sequencer.append_tick(database.time);
+        database.commit_all();
+        database.flush_to_checkpoint();
+    }
+}
+
+fn run_purge(database: &mut TestDatabase) {
+    database.commit(Operation::Purge { position: None });
+    write_checkpoints(database, 2);
+}
+
+fn contains_text(encoded: Vec<u8>, text: &str) -> bool {
+    String::from_utf8_lossy(&encoded).contains(text)
+}
+
+fn is_text_stored(database: &TestDatabase, text: &str) -> bool {
+    contains_text(encode_value(&(&database.base.records, &**database.state.get_catalog())), text)
+}
+
+fn is_text_logged_after(database: &TestDatabase, position: Position, text: &str) -> bool {
+    let mut batches = database.committed.iter().filter(|batch| batch.get_last_position() > position);
+    batches.any(|batch| contains_text(batch.entries.as_encoded().to_vec(), text))
+}
+
+fn look_up_key(database: &TestDatabase, key: &str) -> Option<Verdict> {
+    let result = database.execute_query(&Query::KeyVerdict { idempotency_key: key.into() });
+    let Ok(QueryResult::KeyVerdict { verdict, .. }) = result else { panic!("unexpected result {result:?}") };
+    verdict
+}
+
+#[test]
+fn a_hashed_key_has_the_stored_encoding_and_is_no_row_key() {
+    let hashed_key = create_hashed_key(IDEMPOTENCY_KEYS, b"payment").key;
+    assert_eq!(format!("{hashed_key:x}"), "ff22030b53b339bbcc9b683f94414d01da");
+    let insert = create_insert("orders", Key::from_encoded(hashed_key), "1");
+    assert!(
+        Submission { unfolded: Vec::new(), intent: create_intent(0, 1, 0, Operation::Insert(insert)) }
+            .validate()
+            .is_err()
+    );
+}
+
+#[test]
+fn a_purged_tombstone_loses_its_key_and_still_rejects_an_insert() {
+    let mut database = TestDatabase::new();
+    database.commit(create_index("orders", "n", false));
+    database.commit(Operation::Insert(create_insert("orders", "live", "1")));
+    delete_new_order(&mut database, "erased");
+    let position = database.state.get_position();
+    delete_new_order(&mut database, "later");
+    database.commit(Operation::Purge { position: Some(position) });
+    write_checkpoints(&mut database, 2);
+    assert_eq!(["erased", "later", "live"].map(|text| is_text_stored(&database, text)), [false, true, true]);
+
+    database.replace_leader();
+    let insert = create_insert("orders", "erased", r#"{"n":1}"#);
+    let admission = database.run_with_loads(|database, loaded| database.state.admit_direct_insert(&insert, loaded));
+    assert_eq!(admission, DirectAdmission::NeedsVerdict);
+    // A client that has not seen the fold still attaches its insert to reads.
+    let (snapshot, unfolded) = (database.state.get_snapshot(), [insert.clone()]);
+    for (index, row_count) in [(None, 1), (Some("n"), 0)] {
+        let rows = scan_all_pages(&snapshot, create_scan("orders", index, KeyRange::all()), &unfolded).unwrap();
+        assert_eq!(rows.len(), row_count, "index {index:?}");
+    }
+    let get = Query::Get { keys: vec![("orders".into(), "erased".into())] };
+    assert_eq!(block_on(snapshot.execute_query(&get, &unfolded)).unwrap().result, QueryResult::Rows(vec![None]));
+    assert_eq!(expect_rejection(database.execute(Operation::Insert(insert))).reason, FailureReason::RowExists);
+
+    database.commit(mutate_order("erased", MutationKind::Create { value: create_json("2"), ttl_ms: None }));
+    run_purge(&mut database);
+    assert_eq!(database.get_text("orders", "erased").as_deref(), Some("2"));
+}
+
+#[test]
+fn a_purged_idempotency_key_loses_its_text_and_keeps_its_verdict() {
+    let mut database = TestDatabase::new();
+    let first = database.execute(put_with_key("erased", 1));
+    run_purge(&mut database);
+    assert!(!is_text_stored(&database, "erased"));
+    database.replace_leader();
+    assert_eq!(look_up_key(&database, "erased"), Some(first.clone()));
+    assert_eq!(database.execute(put_with_key("erased", 1)), first);
+    assert_eq!(database.execute(Operation::ResolveKey("erased".into())), first);
+    assert_invalid(database.execute(put_with_key("erased", 2)), "a different transaction");
+    let Operation::Transaction(attempt) = put_with_key("erased", 2) else { unreachable!() };
+    expect_rejection(database.execute(Operation::Attempt(attempt)));
+}
+
+/// The keys share a log time and fill several chunks, and some of them are from after the purge.
+#[test]
+fn purged_idempotency_keys_expire_without_logging_their_text() {
+    let mut database = TestDatabase::new();
+    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+    let keys = Vec::from_iter((0..10).map(|number| format!("erased-{number}")));
+    keys.iter().for_each(|key| _ = database.commit(put_with_key(key, 1)));
+    let position = database.commit(Operation::Purge { position: None });
+    ["a-later", "z-later"].into_iter().for_each(|key| _ = database.commit(put_with_key(key, 1)));
+    database.time.0 += 100;
+    database.finish_background_work();
+    let load_count = database.load_count;
+    database.finish_background_work();
+    assert_eq!(database.load_count, load_count, "the queue is read again without a new checkpoint");
+    assert!(look_up_key(&database, &keys[0]).is_some());
+
+    write_checkpoints(&mut database, 2);
+    database.finish_background_work();
+    assert!(!is_text_logged_after(&database, position, "erased"));
+    assert!(keys.iter().all(|key| look_up_key(&database, key).is_none()));
+    let reused = database.execute(put_with_key(&keys[0], 2));
+    assert_eq!(reused.outcome, Outcome::Committed);
+    run_purge(&mut database);
+    database.replace_leader();
+    database.finish_background_work();
+    assert_eq!(look_up_key(&database, &keys[0]), Some(reused));
+    let is_of_key = |key: &&StateKey| [IDEMPOTENCY_KEYS, IDEMPOTENCY_KEY_TIMES].contains(&key.keyspace);
+    assert_eq!(database.base.records.keys().filter(is_of_key).count(), 2);
+}
+
+#[test]
+fn an_expiry_that_a_purge_interrupts_keeps_no_key_and_repeats_no_removal() {
+    let mut database = TestDatabase::new();
+    let keys = Vec::from_iter((0..10).map(|number| format!("erased-{number}")));
+    keys.iter().for_each(|key| _ = database.commit(put_with_key(key, 1)));
+    database.flush_to_checkpoint();
+    database.time.0 += 100;
+    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+    while look_up_key(&database, &keys[0]).is_some() {
+        database.run_background_step();
+        database.commit_all();
+    }
+    let reused = database.execute(put_with_key(&keys[0], 2));
+    let position = database.commit(Operation::Purge { position: None });
+    database.finish_background_work();
+    assert!(look_up_key(&database, &keys[9]).is_some());
+    write_checkpoints(&mut database, 2);
+    assert!(!is_text_stored(&database, "erased") && !is_text_logged_after(&database, position, "erased"));
+    database.replace_leader();
+    database.finish_background_work();
+    assert_eq!((look_up_key(&database, &keys[0]), look_up_key(&database, &keys[9])), (Some(reused), None));
+}
+
+/// Its nodes may still be running, and could not read a hashed key.
+#[test]
+fn a_purge_of_an_earlier_release_hashes_no_key_and_delays_no_expiry() {
+    let mut database = TestDatabase::new();
+    database.commit(put_with_key("kept", 1));
+    let position = database.state.get_position();
+    database.submit(Operation::Purge { position: Some(position) });
+    database.close_batch();
+    let (_, Entry { mut effects, .. }) = database.uncommitted[0].iter_entries().next().unwrap();
+    effects.retain(|effect| effect.key.keyspace != KEY_HASHING);
+    database.commit_entry(Entry { origin: None, effects });
+    write_checkpoints(&mut database, 3);
+    assert_eq!(database.state.get_catalog().get_purge_position(), position);
+    assert!(is_text_stored(&database, "kept"));
+    database.time.0 += 100;
+    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+    database.finish_background_work();
+    assert_eq!(look_up_key(&database, "kept"), None);
+}
+
+#[test]
+fn a_loaded_idempotency_record_is_not_used_after_its_hash_has_expired() {
+    let mut database = TestDatabase::new();
+    database.commit(put_with_key("erased", 1));
+    run_purge(&mut database);
+    database.reopen_checkpoint();
+    let intent = create_intent(1, 1, 0, put_with_key("erased", 2));
+    let (intent_id, submission) = (intent.id, Submission { unfolded: Vec::new(), intent });
+    let mut has_expired = false;
+    database.run_with_loads(|database, loaded| {
+        let result = database.sequencer.sequence_submission(&submission, KeyProbe::default(), loaded, database.time);
+        if !has_expired && result.as_ref().is_err_and(|request| format!("{request:?}").contains("erased")) {
+            database.time.0 += 100;
+            database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+            database.finish_background_work();
+            write_checkpoints(database, 1);
+            has_expired = true;
+        }
+        result
+    });
+    database.commit_all();
+    assert!(has_expired);
+    assert_eq!(database.get_verdict(intent_id).outcome, Outcome::Committed);
+}
