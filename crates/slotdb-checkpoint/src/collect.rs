@@ -3,7 +3,8 @@
 use futures::TryStreamExt;
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{CheckpointNumber, Position, SlotNumber};
-use slotdb_format::store::INBOX_DIRECTORY;
+use slotdb_format::store::{INBOX_DIRECTORY, LOG_DIRECTORY};
+use slotdb_format::time::Timestamp;
 use slotdb_lsm::table::TABLE_DIRECTORY;
 
 use crate::archive::ARCHIVE_DIRECTORY;
@@ -14,6 +15,8 @@ use crate::publish::Publication;
 use crate::record::CheckpointRecord;
 use crate::retained::{CHECKPOINT_DIRECTORY, PurgeStage};
 use crate::retained_tables::RetainedTables;
+
+const PROBE_LISTING_INTERVAL_MS: u64 = 3_600_000;
 
 /// What a collection has achieved. A checkpoint records it, so that later collections have less to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +34,7 @@ pub struct CollectionProgress {
 #[derive(Debug, Default)]
 pub struct Collector {
     tables: RetainedTables,
+    next_probe_listing_at: Timestamp,
     /// For the purge at a position, the inbox objects that have existed since its first collection.
     purged_inbox: Option<(Position, HashSet<String>)>,
 }
@@ -52,6 +56,10 @@ impl Collector {
             self.collect_tables(bucket, record),
         );
         slots.and(later_slots).and(checkpoints).and(archive).and(tables)?;
+        if record.cursor.head.time >= self.next_probe_listing_at {
+            collect_probes(bucket).await?;
+            self.next_probe_listing_at = Timestamp(record.cursor.head.time.0 + PROBE_LISTING_INTERVAL_MS);
+        }
         let purge_position = self.check_purge(bucket, record).await?;
         Ok(CollectionProgress { slot: floor_slot, number: record.number, purge_position })
     }
@@ -97,6 +105,15 @@ async fn collect_checkpoints(bucket: &impl CheckpointBucket, record: &Checkpoint
         !retained_paths.contains(&object.path) && (number < record.engine.settled_below.0 || !object.path.contains('-'))
     };
     delete_numbered_objects(bucket, CHECKPOINT_DIRECTORY, 1..record.number.0, is_dead).await
+}
+
+/// A store that ignores `If-Match` on an absent object keeps the PUTs with which nodes test their access.
+async fn collect_probes(bucket: &impl CheckpointBucket) -> Result<(), StorageError> {
+    let prefix = format!("{LOG_DIRECTORY}/probe-");
+    let objects = bucket.list_objects(LOG_DIRECTORY, Some(prefix.clone())).map_ok(|object| object.path);
+    let mut paths: Vec<String> = objects.try_collect().await?;
+    paths.retain(|path| path.strip_prefix(&prefix).is_some_and(|name| !name.contains('/')));
+    delete_paths(bucket, paths).await
 }
 
 async fn collect_archive(bucket: &impl CheckpointBucket, record: &CheckpointRecord) -> Result<(), StorageError> {

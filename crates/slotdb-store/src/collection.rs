@@ -3,13 +3,14 @@
 //! Each bucket has its own task, so a zonal bucket that does not answer delays only its own collection.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use slotdb_checkpoint::{
-    CheckpointBucket, CollectionProgress, Collector, ListedObject, Publication, StorageError, ZonalCollector,
-    is_full_listing_due,
+    CheckpointBucket, CheckpointRecord, CollectionProgress, Collector, ListedObject, Publication, StorageError,
+    ZonalCollector, is_full_listing_due,
 };
 use slotdb_format::log::ZonalBucketId;
 use slotdb_format::store::{PutCondition, StoredObject};
@@ -23,7 +24,13 @@ use crate::zonal::ZonalBuckets;
 
 const MIN_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
 
-type Publications = watch::Receiver<Option<Publication>>;
+#[derive(Clone)]
+pub(crate) struct Publications {
+    /// The last checkpoint that this node has published.
+    pub own: watch::Receiver<Option<Publication>>,
+    /// The last that any node has.
+    pub newest: watch::Receiver<Arc<CheckpointRecord>>,
+}
 
 /// Yields the newest publication at most once in `MIN_COLLECTION_INTERVAL`.
 struct Schedule {
@@ -33,7 +40,7 @@ struct Schedule {
 
 impl Schedule {
     fn new(mut publications: Publications) -> Self {
-        publications.mark_changed();
+        publications.own.mark_changed();
         Self { publications, next_start: Instant::now() }
     }
 
@@ -41,18 +48,23 @@ impl Schedule {
     async fn wait_for_publication(&mut self) -> Option<Publication> {
         sleep_until(self.next_start).await;
         loop {
-            self.publications.changed().await.ok()?;
-            if let Some(publication) = self.publications.borrow_and_update().clone() {
+            self.publications.own.changed().await.ok()?;
+            if let Some(publication) = self.publications.own.borrow_and_update().clone() {
                 self.next_start = Instant::now() + MIN_COLLECTION_INTERVAL;
                 return Some(publication);
             }
         }
     }
 
-    /// Repeats the collection, since an idle database publishes its next checkpoint only after minutes.
+    /// Repeats the collection, since an idle database publishes its next checkpoint only after minutes. The writer of
+    /// a later checkpoint collects for that one, and may have deleted what this collection reads.
     fn record_failure(&mut self, error: &StorageError) {
         tracing::warn!(%error, "cannot collect garbage");
-        self.publications.mark_changed();
+        let Publications { own, newest } = &mut self.publications;
+        let own_number = own.borrow().as_ref().map(|publication| publication.record.number);
+        if own_number >= Some(newest.borrow().number) {
+            own.mark_changed();
+        }
     }
 }
 
@@ -151,5 +163,28 @@ impl CheckpointBucket for ZoneClient {
 
     async fn delete_objects(&self, paths: Vec<String>) -> Result<(), StorageError> {
         self.0.delete_objects(paths).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotdb_checkpoint::publish_record;
+    use slotdb_format::ids::CheckpointNumber;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_failed_collection_is_repeated_until_another_node_has_published() {
+        let create_record = |number| CheckpointRecord { number: CheckpointNumber(number), ..Default::default() };
+        let client = ObjectClient::new(Arc::new(object_store::memory::InMemory::new()));
+        let publication = publish_record(&client, create_record(1), PutCondition::CreateOnly).await.unwrap();
+        for (newest_number, is_repeated) in [(1, true), (2, false)] {
+            let (_sender, own) = watch::channel(publication.clone());
+            let newest = watch::channel(Arc::new(create_record(newest_number))).1;
+            let mut schedule = Schedule::new(Publications { own, newest });
+            schedule.wait_for_publication().await.unwrap();
+            schedule.record_failure(&StorageError::Missing { path: "checkpoints/0".to_owned() });
+            assert_eq!(schedule.publications.own.has_changed().unwrap(), is_repeated);
+        }
     }
 }

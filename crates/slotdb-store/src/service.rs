@@ -27,7 +27,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::background::BackgroundRuntime;
-use crate::collection::{run_collector, run_zonal_collectors};
+use crate::collection::{Publications, run_collector, run_zonal_collectors};
 use crate::{ObjectClient, StorageConfig, create_table_cache, start_checkpointer, start_engine};
 
 /// A node holds its memory layers until it sees their checkpoint, so it polls this often in each
@@ -108,7 +108,8 @@ impl CheckpointService {
         shared.history.observe_checkpoint(shared.newest.borrow().clone());
         erase_purged_copies(&shared).await;
         warm_reader(&reader, URGENT_WARM_TIMEOUT).await;
-        let (publication_sender, publications) = watch::channel(None);
+        let (publication_sender, own) = watch::channel(None);
+        let publications = Publications { own, newest: shared.newest.subscribe() };
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_checkpoints(shared.clone(), reader, on_checkpoint));
         tasks.spawn(run_writer(shared.clone(), publication_sender));

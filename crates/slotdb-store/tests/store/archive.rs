@@ -10,12 +10,12 @@ use slotdb_checkpoint::{
     read_newest, read_retained,
 };
 use slotdb_format::codec::get_format_version;
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{NodeId, Position};
 use slotdb_format::model::{
     Consistency, Insert, KeyRange, Mutation, MutationKind, Operation, Query, QueryResult, TableOptions, Transaction,
     Value,
 };
-use slotdb_format::store::PutCondition;
+use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{History, HistorySize, read_slot_step};
@@ -301,6 +301,18 @@ async fn history_is_cut_to_a_lowered_retention() {
         assert!((100_000..=112_500).contains(&age_ms), "the history has {age_ms} ms in round {round}");
     }
     assert_history(&database, read_record(&database).await.get_oldest_head().position).await;
+}
+
+#[tokio::test]
+async fn probes_that_the_store_has_kept_are_collected() {
+    let mut database = TestDatabase::create().await;
+    let paths = [ObjectName::Probe(NodeId(1), 2).to_string(), "log/probe-1/database".to_owned()];
+    for path in &paths {
+        database.client.put_object(path, Default::default(), PutCondition::Overwrite).await.unwrap();
+    }
+    database.run_rounds(1).await;
+    let stored_paths = list_paths(&database.store, "log").await;
+    assert_eq!(paths.map(|path| stored_paths.contains(&path)), [false, true]);
 }
 
 #[tokio::test]
