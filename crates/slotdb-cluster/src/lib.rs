@@ -255,7 +255,7 @@ impl Node {
         if !is_checkpointer {
             self.task_failures.discard_duty_failures();
         }
-        self.replica.run_due_work(instant, is_checkpointer, &mut self.effects);
+        self.replica.run_due_work((instant, self.clock.get_time(instant)), is_checkpointer, &mut self.effects);
         Ok(())
     }
 

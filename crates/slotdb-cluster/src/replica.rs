@@ -9,7 +9,7 @@ use std::time::Duration;
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogCursor, LogHead, SealedBatch};
 use slotdb_format::model::MutationResult;
-use slotdb_format::time::Instant;
+use slotdb_format::time::{Instant, Timestamp};
 use slotdb_log::{LogError, LogReader};
 use slotdb_txn::{Checkpoint, LoadedRecords, State};
 
@@ -68,6 +68,8 @@ pub(super) struct Replica {
     offered_checkpoint: Option<Checkpoint>,
     current_at: Option<Instant>,
     layer_started_at: Instant,
+    /// The position at which the state first became current. The batches up to it may be older than this process.
+    inherited_position: Option<Position>,
     sealed_position: Position,
     /// The end of the last applied batch that committed in zonal buckets.
     zonal_position: Position,
@@ -98,6 +100,7 @@ impl Replica {
             offered_checkpoint: None,
             current_at: None,
             layer_started_at: now,
+            inherited_position: None,
             checkpoint_requested_at: now,
             next_reload_at: now,
             warm_at: now,
@@ -302,7 +305,12 @@ impl Replica {
         }
     }
 
-    pub fn run_due_work(&mut self, now: Instant, is_checkpointer: bool, effects: &mut Effects) {
+    pub fn run_due_work(
+        &mut self,
+        (now, log_time): (Instant, Timestamp),
+        is_checkpointer: bool,
+        effects: &mut Effects,
+    ) {
         if now >= self.warm_at {
             self.warm_writer_records(now, Some(LoadedRecords::default()), effects);
         }
@@ -318,10 +326,14 @@ impl Replica {
             effects.wake_at(now);
         }
 
+        if self.current_at.is_some() {
+            self.inherited_position.get_or_insert(self.state.get_position());
+        }
         let growth = if self.needs_checkpoint() { MAX_LAYER_GROWTH } else { 1 };
         let is_sealing = self.state.get_position() > self.sealed_position
             && (self.state.get_unsealed_bytes() >= self.tuning.layer_bytes.saturating_mul(growth)
-                || now - self.layer_started_at >= self.tuning.layer_age);
+                || now - self.layer_started_at >= self.tuning.layer_age
+                || self.is_checkpoint_overdue(log_time));
         if is_sealing {
             self.state.seal_layer(self.get_cursor());
             self.sealed_position = self.state.get_position();
@@ -334,6 +346,15 @@ impl Replica {
         if is_checkpointer && self.needs_checkpoint() && (is_unrequested || is_repeat) {
             self.request_checkpoint(now, is_repeat, effects);
         }
+    }
+
+    /// Whether an inherited batch without a checkpoint has reached the age of a layer. So nodes that each run for less
+    /// than that age still write checkpoints.
+    fn is_checkpoint_overdue(&self, log_time: Timestamp) -> bool {
+        let position = self.sealed_position.max(self.state.get_checkpoint().cursor.head.position);
+        Some(position) < self.inherited_position
+            && (self.state.iter_batches_after(position).next())
+                .is_some_and(|first| first.batch.time + self.tuning.layer_age <= log_time)
     }
 
     /// A layer waits until the regional log has its batches, so that the regional bucket alone is always a valid database.
