@@ -4,6 +4,7 @@
 //! tables that compaction has replaced, and saves only a replay. See `journal/history-archive.md`.
 
 use slotdb_format::log::LogHead;
+use slotdb_format::model::DEFAULT_HISTORY_RETENTION_MS;
 use slotdb_format::time::Timestamp;
 use slotdb_txn::Catalog;
 
@@ -14,6 +15,8 @@ use crate::retained::{RetainedCheckpoint, RetainedHistory};
 const MIN_INTERVAL_COUNT: u64 = 8;
 /// The log between two checkpoints is at most the log since then divided by this, or `Retention::replay_bytes`.
 const AGE_DIVISOR: u64 = 2;
+/// Even an idle database has consecutive checkpoints closer than this, so it never rewrites its tables for a base.
+const MIN_OUTAGE_MS: u64 = 300_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Retention {
@@ -30,7 +33,7 @@ pub struct Retention {
 
 impl Default for Retention {
     fn default() -> Self {
-        Self { default_ms: 7 * 86_400_000, min_ms: 5000, recent_ms: 60_000, replay_bytes: 64 << 20 }
+        Self { default_ms: DEFAULT_HISTORY_RETENTION_MS, min_ms: 5000, recent_ms: 60_000, replay_bytes: 64 << 20 }
     }
 }
 
@@ -38,6 +41,14 @@ impl Retention {
     /// The retention that applies to a database with `catalog`.
     pub fn get_history_ms(&self, catalog: &Catalog) -> u64 {
         catalog.get_history_retention_ms().unwrap_or(self.default_ms).max(self.min_ms)
+    }
+
+    /// At `log_time`, the states that ended up to this time are not readable, whether or not a checkpoint has given
+    /// them up. It advances in steps, so that a reported oldest position stays readable for a while.
+    pub fn get_expiry_time(&self, catalog: &Catalog, log_time: Timestamp) -> Timestamp {
+        let history_ms = self.get_history_ms(catalog);
+        let start_ms = log_time.0.saturating_sub(history_ms);
+        Timestamp(start_ms - start_ms % (history_ms / MIN_INTERVAL_COUNT).max(1))
     }
 
     /// Gives up the history that has expired at `head`, and thins the rest. Returns the first recent checkpoint.
@@ -75,14 +86,18 @@ impl Retention {
     }
 
     /// The time at which the history of `record` needs a new first checkpoint, if it does. A purge, an upgrade or a
-    /// longer retention may have dropped those at which it could start.
+    /// longer retention may have dropped those at which it could start, and an outage may have prevented them.
     pub(crate) fn find_base_time(&self, record: &CheckpointRecord) -> Option<Timestamp> {
         let history_ms = self.get_history_ms(&record.catalog);
         let (interval_ms, start_ms) =
             (history_ms / MIN_INTERVAL_COUNT, record.cursor.head.time.0.checked_sub(history_ms)?);
         let (first, second) = (record.history.checkpoints.first()?, record.iter_retained().nth(1)?);
         let (first_ms, second_ms) = (first.cursor.head.time.0, second.cursor.head.time.0);
-        let has_gap = first.base_id.is_some() || second.number > first.number.next();
+        // Checkpoint 0 has no time.
+        let has_outage = first_ms > 0
+            && second_ms - first_ms > MIN_OUTAGE_MS
+            && second.cursor.head.position > first.cursor.head.position.next();
+        let has_gap = first.base_id.is_some() || second.number > first.number.next() || has_outage;
         // Writing the checkpoint may take the other half of the interval.
         let is_due = first_ms + interval_ms / 2 <= start_ms && start_ms < second_ms;
         (has_gap && is_due && second_ms - first_ms > interval_ms).then_some(Timestamp(start_ms))

@@ -143,6 +143,9 @@ pub enum Output {
         request: slotdb_format::model::ReadRequest,
         /// The node's own. `Query::Retention` reads its settings.
         catalog: std::sync::Arc<slotdb_txn::Catalog>,
+        /// The end of the node's log, and the present log time, from which the retention counts.
+        head: slotdb_format::log::LogHead,
+        log_time: slotdb_format::time::Timestamp,
     },
     /// This node is the checkpointer, and these are all its sealed layers. Emitted on
     /// each seal, and again each second while layers remain. Several nodes may be checkpointers at once.

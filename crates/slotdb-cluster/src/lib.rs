@@ -29,6 +29,7 @@ mod own_access;
 mod pacing;
 mod placement;
 mod probes;
+mod purge_check;
 mod read_job;
 mod read_view;
 mod reads;

@@ -26,6 +26,7 @@ use super::clock::LogClock;
 use super::effects::Effects;
 use super::lag_record::LagRecord;
 use super::pacing::scale_to_commit_latency;
+use super::purge_check::PurgeCheck;
 use super::read_view::is_index_rebuilding;
 use super::replica::Replica;
 use super::watch_filter::WatchFilter;
@@ -36,8 +37,6 @@ use crate::wire::{Barrier, BarrierKeys, PeerMessage};
 const MAX_WATCH_WAIT: Duration = Duration::from_secs(1);
 /// A read as of a time further ahead of log time than this is invalid. It covers the skew of a client's clock.
 const MAX_TIME_LEAD: Duration = Duration::from_secs(5);
-/// No purge finishes this soon after its entry, even with the staleness of a fresh state added.
-const MIN_PURGE_DURATION: Duration = Duration::from_secs(4);
 const BARRIER_INTERVAL: Duration = Duration::from_millis(3);
 const BARRIER_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const SCAN_INTERVAL: Duration = Duration::from_millis(20);
@@ -151,11 +150,14 @@ impl Reads {
                 effects.respond(read.connection_id, read.to_response(Ok(ReadResponse { position, time, result })));
             }
             Plan::ReadHistory => {
+                let head = replica.get_cursor().head;
                 effects.push(Output::ReadHistory {
                     connection_id: read.connection_id,
                     request_id: read.request_id,
                     request: read.request,
                     catalog: replica.state.get_catalog().clone(),
+                    head,
+                    log_time: if clock.is_provisional() { head.time } else { log_time },
                 });
             }
         }
@@ -296,37 +298,13 @@ fn find_page_keyspace(request: &ReadRequest, state: &State) -> Option<KeyspaceId
     }
 }
 
-/// Whether a finished purge may have given up a position.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum PurgeCheck {
-    Excluded,
-    /// The state has such a purge. Only the bucket shows whether it has finished.
-    Requested,
-    /// The state is too old to tell.
-    Unknown,
-}
-
-fn check_purge(position: Position, (received_at, log_time): (Instant, Timestamp), replica: &Replica) -> PurgeCheck {
-    // The entry of such a purge is not before this batch.
-    let next_batch = replica.iter_batches_after(position).and_then(|mut batches| batches.next());
-    if next_batch.is_some_and(|batch| log_time < batch.time + MIN_PURGE_DURATION) {
-        PurgeCheck::Excluded
-    } else if replica.get_fresh_until().is_none_or(|fresh_until| fresh_until + MIN_PURGE_DURATION < received_at) {
-        PurgeCheck::Unknown
-    } else if position < replica.state.get_catalog().get_purge_position() {
-        PurgeCheck::Requested
-    } else {
-        PurgeCheck::Excluded
-    }
-}
-
 fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: bool, replica: &Replica) -> Plan {
     const BEHIND: &str = "it has not reached the requested position";
     const STALE: &str = "it cannot confirm that its state is current";
     let (state, request) = (&replica.state, &read.request);
     // On a slow store every proof is older than the staleness bound when it arrives, but a later one covers the read.
     let is_fresh = replica.get_fresh_until().is_some_and(|fresh_until| read.received_at <= fresh_until);
-    let check_purge = |position| check_purge(position, (read.received_at, clock.get_time(now)), replica);
+    let check_purge = |position| replica.check_past_read(position, read.received_at, clock.get_time(now));
     let plan_at = |position: Option<Position>| match check_purge(position.unwrap_or_default()) {
         PurgeCheck::Unknown => Plan::Wait(STALE),
         PurgeCheck::Requested => Plan::ReadHistory,

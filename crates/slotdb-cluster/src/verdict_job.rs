@@ -17,6 +17,8 @@ pub struct VerdictJob {
     pub(crate) intent_id: IntentId,
     pub(crate) verdict: StoredVerdict,
     pub(crate) snapshot: Snapshot,
+    /// The verdict is a failure from a state that may have missed a purge. It is sent only if its entry is retained.
+    pub(crate) needs_history: bool,
 }
 
 impl VerdictJob {
@@ -33,13 +35,13 @@ impl VerdictJob {
     }
 
     /// After an error the driver closes the connection, and the client sends the intent again.
-    /// `read_history` answers a read as for [`crate::Output::ReadHistory`].
+    /// `read_history` answers a read as for [`crate::Output::ReadHistory`], by the newest checkpoint in the bucket.
     pub async fn execute<F>(self, read_history: impl FnOnce(ReadRequest) -> F) -> Result<ClientResponse, LoadError>
     where
         F: Future<Output = Result<ReadResponse, RequestError>>,
     {
         let mut verdict = self.snapshot.complete_verdict(&self.verdict).await?;
-        if self.verdict.outcome.has_results() {
+        if self.verdict.outcome.has_results() || self.needs_history {
             let position = verdict.position;
             let request = ReadRequest {
                 query: Query::Results { position, idempotency_key: None },
@@ -50,7 +52,9 @@ impl VerdictJob {
             };
             match read_history(request).await.map(|response| response.result) {
                 Ok(QueryResult::Results(results)) => verdict.results = results,
-                Err(RequestError::Refused(Refusal::NotRetained { .. })) => verdict.are_results_lost = true,
+                Err(RequestError::Refused(Refusal::NotRetained { .. })) if !self.needs_history => {
+                    verdict.are_results_lost = true
+                }
                 result => return Err(LoadError(format!("reading the results at position {position} gave {result:?}"))),
             }
         }

@@ -6,6 +6,7 @@ use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedTables, StorageEr
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead, LogPoint};
 use slotdb_format::model::{Consistency, InvalidInput, KeyRange, Query, QueryResult, ReadRequest, ReadResponse};
+use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::table::TableCache;
 use slotdb_txn::{Catalog, Snapshot, find_key_results};
@@ -59,6 +60,43 @@ impl<B: HistoryBucket> History<B> {
         Ok(())
     }
 
+    /// The oldest state that is retained and lasted past `expiry_time`, in a log that has reached `head`.
+    pub async fn find_oldest_head(&self, expiry_time: Timestamp, head: LogHead) -> Result<LogHead, RequestError> {
+        let oldest = self.source.get_newest().get_oldest_head();
+        if oldest.time >= expiry_time || head.time <= expiry_time {
+            return Ok(if oldest.time < expiry_time && oldest.position < head.position { head } else { oldest });
+        }
+        let point = LogPoint::Time(expiry_time);
+        let result = match self.replays.read_point(&self.source, point).await {
+            Err(StorageError::Missing { .. } | StorageError::NotRetained { .. }) => {
+                match self.source.refresh_newest().await.map_err(to_request_error)?.get_oldest_head() {
+                    oldest if oldest.time > expiry_time => return Ok(oldest),
+                    _ => self.replays.read_point(&self.source, point).await,
+                }
+            }
+            result => result,
+        };
+        Ok(result.map_err(to_request_error)?.head)
+    }
+
+    /// Refuses `request` if it needs a state before [`Self::find_oldest_head`].
+    pub async fn require_unexpired(
+        &self,
+        request: &ReadRequest,
+        expiry_time: Timestamp,
+        head: LogHead,
+    ) -> Result<(), RequestError> {
+        let point = get_start_point(request)?;
+        if self.source.get_newest().find_checkpoint(point).is_ok_and(|start| start.cursor.head.time > expiry_time) {
+            return Ok(());
+        }
+        let oldest = self.find_oldest_head(expiry_time, head).await?;
+        match point.is_at_or_after(&oldest) {
+            true => Ok(()),
+            false => Err(Refusal::NotRetained { oldest_position: oldest.position }.into()),
+        }
+    }
+
     /// Forgets every row and entry.
     pub fn clear_caches(&self) {
         self.source.reader.clear_cache();
@@ -86,11 +124,7 @@ impl<B: HistoryBucket> History<B> {
         if let Query::Results { position, ref idempotency_key } = *query {
             return self.read_results(position, idempotency_key.as_deref()).await;
         }
-        let point = match request.consistency {
-            Consistency::AtPosition(position) => LogPoint::Position(position),
-            Consistency::AtTime(time) => LogPoint::Time(time),
-            _ => return Err(InvalidInput::new("a read of history needs a position or a time").into()),
-        };
+        let point = get_start_point(request)?;
         self.read_at(point, query, |snapshot, scan_range| execute_query(snapshot, scan_range, request)).await
     }
 
@@ -132,7 +166,8 @@ impl<B: HistoryBucket> History<B> {
 
     /// The catalog at `position`.
     pub async fn read_catalog(&self, position: Position) -> Result<Arc<Catalog>, RequestError> {
-        self.replays.read_catalog(&self.source, LogPoint::Position(position)).await.map_err(to_request_error)
+        let resolved = self.replays.read_point(&self.source, LogPoint::Position(position)).await;
+        Ok(resolved.map_err(to_request_error)?.catalog.clone())
     }
 
     /// Runs `read` on a snapshot that answers `query` at `point`. Starts over if the snapshot's checkpoint is collected.
@@ -168,6 +203,17 @@ impl<B: HistoryBucket> History<B> {
                 _ => return result,
             }
         }
+    }
+}
+
+/// The oldest state that `request` needs.
+fn get_start_point(request: &ReadRequest) -> Result<LogPoint, InvalidInput> {
+    match (&request.query, request.consistency) {
+        (query, _) if let Some(after) = query.get_watch_position() => Ok(LogPoint::Position(after)),
+        (Query::Results { position, .. }, _) => Ok(LogPoint::Position(Position(position.0.saturating_sub(1)))),
+        (_, Consistency::AtPosition(position)) => Ok(LogPoint::Position(position)),
+        (_, Consistency::AtTime(time)) => Ok(LogPoint::Time(time)),
+        _ => Err(InvalidInput::new("a read of history needs a position or a time")),
     }
 }
 

@@ -49,10 +49,10 @@ pub(crate) struct PastSnapshot {
     pub scan_range: Option<KeyRange>,
 }
 
-struct ResolvedPoint {
+pub(crate) struct ResolvedPoint {
     point: LogPoint,
-    head: LogHead,
-    catalog: Arc<Catalog>,
+    pub head: LogHead,
+    pub catalog: Arc<Catalog>,
 }
 
 struct Replay {
@@ -125,13 +125,13 @@ impl Replays {
         }
     }
 
-    pub async fn read_catalog<B: HistoryBucket>(
+    pub async fn read_point<B: HistoryBucket>(
         &self,
         source: &HistorySource<B>,
         point: LogPoint,
-    ) -> Result<Arc<Catalog>, StorageError> {
+    ) -> Result<Arc<ResolvedPoint>, StorageError> {
         let checkpoint = source.find_newest(point).await?.find_checkpoint(point)?;
-        Ok(self.load_point(source, checkpoint, point).await?.catalog.clone())
+        self.load_point(source, checkpoint, point).await
     }
 
     async fn load_point<B: HistoryBucket>(

@@ -6,8 +6,8 @@ use slotdb_cluster::Input;
 use slotdb_format::ids::{ConnectionId, RequestId};
 use slotdb_format::model::{Query, ReadRequest};
 use slotdb_format::wire::EncodedResponse;
-use slotdb_store::{CheckpointService, ObjectClient};
-use slotdb_txn::{Catalog, Checkpoint};
+use slotdb_store::{CheckpointService, LogEnd, ObjectClient};
+use slotdb_txn::Checkpoint;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::NodeError;
@@ -49,15 +49,15 @@ impl Checkpoints {
         connection_id: ConnectionId,
         request_id: RequestId,
         request: ReadRequest,
-        catalog: Arc<Catalog>,
+        end: LogEnd,
     ) {
         let (context, service) = (self.context.clone(), self.service.clone());
         self.context.spawn_task(&self.context.runtimes.background, async move {
             let timeout = request.timeouts.total;
             let read = async {
                 let result = match request.query {
-                    Query::Retention => service.read_retention(&catalog).await,
-                    _ => service.read_unpurged_history(request, &catalog).await,
+                    Query::Retention => service.read_retention(&end).await,
+                    _ => service.read_retained_history(request, &end).await,
                 };
                 EncodedResponse::new(request_id, result)
             };

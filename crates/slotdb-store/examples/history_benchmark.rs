@@ -20,7 +20,7 @@ use slotdb_format::model::*;
 use slotdb_format::store::{PutCondition, StoredObject};
 use slotdb_format::time::Timestamp;
 use slotdb_store::{
-    CheckpointService, ObjectClient, StorageConfig, create_table_cache, start_checkpointer, start_engine,
+    CheckpointService, LogEnd, ObjectClient, StorageConfig, create_table_cache, start_checkpointer, start_engine,
 };
 use slotdb_txn::{Checkpoint, KeyProbe, LoadedRecords, Sequencer, State};
 
@@ -55,7 +55,9 @@ async fn main() -> Result<()> {
     let open_service = async || CheckpointService::open(client.clone(), StorageConfig::default(), drop).await;
     let (started_at, (service, checkpoint)) = (Instant::now(), open_service().await?);
     println!("start-up: {:.0?}", started_at.elapsed());
-    let status = service.read_retention(&checkpoint.catalog).await?.result;
+    let head = checkpoint.cursor.head;
+    let end = LogEnd { catalog: checkpoint.catalog.clone(), head, log_time: head.time };
+    let status = service.read_retention(&end).await?.result;
     let QueryResult::Retention(status) = status else { return Err("expected the retention".into()) };
     println!("{status:?}");
 

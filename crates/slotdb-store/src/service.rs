@@ -14,9 +14,10 @@ use slotdb_checkpoint::{
     read_newest,
 };
 use slotdb_format::ids::Position;
-use slotdb_format::log::Batch;
+use slotdb_format::log::{Batch, LogHead};
 use slotdb_format::model::{QueryResult, ReadRequest, ReadResponse, RetentionStatus};
 use slotdb_format::store::CheckpointTask;
+use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{DEFAULT_STEP_BYTES, History, read_slot_step};
 use slotdb_lsm::compaction::TreeConfig;
@@ -48,6 +49,14 @@ const URGENT_WARM_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct CheckpointService {
     shared: Arc<Shared>,
     _tasks: Arc<JoinSet<()>>,
+}
+
+/// What a node knows of the end of the log.
+pub struct LogEnd {
+    pub catalog: Arc<Catalog>,
+    pub head: LogHead,
+    /// The present log time, which is later than that of `head` while the log is idle.
+    pub log_time: Timestamp,
 }
 
 /// Takes a task and whether its latest attempt has succeeded.
@@ -152,14 +161,27 @@ impl CheckpointService {
         self.shared.history.execute_read(&request).await
     }
 
-    /// As [`Self::read_history`], but refuses what the last purge in `catalog` has erased, even before the next poll.
-    pub async fn read_unpurged_history(
+    /// As [`Self::read_history`], but refuses what the last purge or the retention at `end` gives up, even before a
+    /// checkpoint has done so.
+    pub async fn read_retained_history(
         &self,
         request: ReadRequest,
-        catalog: &Catalog,
+        end: &LogEnd,
     ) -> Result<ReadResponse, RequestError> {
-        self.shared.history.observe_purge(catalog.get_purge_position()).await?;
+        let history = &self.shared.history;
+        history.observe_purge(end.catalog.get_purge_position()).await?;
+        history.require_unexpired(&request, self.get_expiry_time(end), end.head).await?;
         self.read_history(request).await
+    }
+
+    /// As [`Self::read_history`] at `request.min_position`, for a node that may have missed a purge.
+    pub async fn read_current_history(&self, request: ReadRequest) -> Result<ReadResponse, RequestError> {
+        self.shared.history.observe_purge(request.min_position).await?;
+        self.read_history(request).await
+    }
+
+    fn get_expiry_time(&self, end: &LogEnd) -> Timestamp {
+        self.shared.retention.get_expiry_time(&end.catalog, end.log_time)
     }
 
     /// The batch with the entry at `position`. The caller bounds the number of concurrent calls.
@@ -172,11 +194,15 @@ impl CheckpointService {
         self.shared.history.read_catalog(position).await
     }
 
-    /// Answers `Query::Retention` for a node whose state has `catalog`.
-    pub async fn read_retention(&self, catalog: &Catalog) -> Result<ReadResponse, RequestError> {
+    /// Answers `Query::Retention` for a node whose log has `end`.
+    pub async fn read_retention(&self, end: &LogEnd) -> Result<ReadResponse, RequestError> {
         let result = self.shared.history.measure_size().await;
         let (newest, size) = result.map_err(|error| Refusal::Unavailable(error.to_string()))?;
-        let (head, oldest, purge) = (newest.cursor.head, newest.get_oldest_head(), newest.history.purge);
+        let (head, purge, catalog) = (newest.cursor.head, newest.history.purge, &end.catalog);
+        self.shared.history.observe_checkpoint(Arc::new(newest.clone()));
+        // A damaged archive must not hide the progress of the purge that gives it up.
+        let oldest = self.shared.history.find_oldest_head(self.get_expiry_time(end), end.head).await;
+        let oldest = oldest.unwrap_or(newest.get_oldest_head());
         let erased_generation = self.shared.erasure_generation.load(Ordering::Relaxed);
         let status = RetentionStatus {
             history_ms: self.shared.retention.get_history_ms(catalog),

@@ -286,16 +286,25 @@ fn a_lagging_node_does_not_deny_the_table_of_a_watch() {
 }
 
 #[test]
-#[should_panic(expected = "history past the retention is readable")]
-fn known_issue_a_lower_retention_applies_only_after_a_checkpoint() {
+fn history_past_a_lowered_retention_is_refused_before_any_checkpoint() {
     let store = Store::start();
     let node = store.start_node(LIVE, "3600000");
     run_client(&node, &["create-table", "rows"]);
     let position = put_row(&node, &["rows", "1", "1"]).to_string();
-    put_row(&node, &["rows", "1", "2"]);
+    let next_position = put_row(&node, &["rows", "1", "2"]);
     run_client(&node, &["set-retention", "--history-seconds", "5"]);
     std::thread::sleep(std::time::Duration::from_secs(7));
-    put_row(&node, &["rows", "1", "3"]);
-    let output = node.run_client(&["get", "rows", "1", "--at-position", &position]);
-    assert_ne!(output.exit_code, Some(0), "history past the retention is readable");
+    for is_idle in [true, false] {
+        if !is_idle {
+            put_row(&node, &["rows", "2", "1"]);
+        }
+        node.run_client(&["get", "rows", "1", "--at-position", &position]).expect_error("no longer retained");
+        node.run_client(&["watch", "rows", "--after", &position, "--limit", "1"]).expect_error("no longer retained");
+        let oldest_position = run_client(&node, &["retention"])[0]["oldest_position"].take();
+        assert!(oldest_position.as_u64() > next_position.as_u64(), "{oldest_position}");
+        assert_eq!(
+            scan_values(&node, &["rows", "--at-position", &oldest_position.to_string(), "--limit", "1"]),
+            json!([2])
+        );
+    }
 }

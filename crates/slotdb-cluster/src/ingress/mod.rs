@@ -38,6 +38,7 @@ use super::effects::Effects;
 use super::inbox::InboxWriter;
 use super::leader_view::{LeaderHealth, LeaderView};
 use super::pacing::Pacing;
+use super::purge_check::PurgeCheck;
 use super::replica::Replica;
 use super::resolver::Resolver;
 use super::retirement::Retirements;
@@ -210,7 +211,7 @@ impl Ingress {
         &mut self,
         now: Instant,
         pending: &Pending,
-        verdict: &StoredVerdict,
+        (verdict, is_new_entry): (&StoredVerdict, bool),
         get_snapshot: impl Fn() -> Snapshot,
         replica: &Replica,
         effects: &mut Effects,
@@ -218,10 +219,22 @@ impl Ingress {
         if !pending.is_stored() {
             self.write_durations.push(now - pending.received_at);
         }
+        // A new entry has all of its verdict, except for the results of an idempotency key's first use.
+        let purge = match is_new_entry && !verdict.outcome.has_results() {
+            true => PurgeCheck::Excluded,
+            false => replica.check_purge(Position(verdict.position.0.saturating_sub(1)), now),
+        };
         for connection_id in pending.iter_connections() {
             let has_results = verdict.outcome.has_results() && self.result_connections.contains(&connection_id);
             let results_source = has_results.then_some(replica);
-            send_verdict(connection_id, pending.submission.get_id(), verdict, &get_snapshot, results_source, effects);
+            send_verdict(
+                connection_id,
+                pending.submission.get_id(),
+                (verdict, purge),
+                &get_snapshot,
+                results_source,
+                effects,
+            );
         }
     }
 
@@ -248,7 +261,7 @@ impl Ingress {
             let verdict = entry.get_origin().expect("the entry has an intent").to_stored_verdict(position);
             let get_snapshot =
                 || replica.state.get_snapshot_at(position).expect("no checkpoint passes an unanswered batch");
-            self.answer_with_verdict(now, &pending, &verdict, get_snapshot, replica, effects);
+            self.answer_with_verdict(now, &pending, (&verdict, true), get_snapshot, replica, effects);
         }
         self.send_committed_run(run_connection_id, effects);
         self.credits.release_usages(&self.answered_usages);

@@ -49,7 +49,7 @@ impl Ingress {
                     self.answer_with_verdict(
                         now,
                         &pending,
-                        &verdict,
+                        (&verdict, false),
                         || replica.state.get_snapshot(),
                         replica,
                         effects,

@@ -1,5 +1,5 @@
 //! Sends a verdict, with a rejection's row if that is small and in memory. Any other row needs a [`VerdictJob`],
-//! as do the results of a repeated verdict whose entry has left the node's memory.
+//! as do the results of a repeated verdict whose entry has left the node's memory, and whatever a purge may have erased.
 
 use slotdb_format::ids::{ConnectionId, IntentId};
 use slotdb_format::limits::MAX_KEY_BYTES;
@@ -10,6 +10,7 @@ use slotdb_txn::Snapshot;
 
 use crate::effects::Effects;
 use crate::io::Output;
+use crate::purge_check::PurgeCheck;
 use crate::replica::Replica;
 use crate::verdict_job::VerdictJob;
 
@@ -17,19 +18,26 @@ use crate::verdict_job::VerdictJob;
 const MAX_INLINE_VALUE_BYTES: usize = MAX_KEY_BYTES;
 
 /// Sends `verdict` to `connection_id`. `get_snapshot` gives the state that a rejection's row is read from.
-/// `results_source` is `None` if the connection has not asked for results.
+/// `results_source` is `None` if the connection has not asked for results. `purge` is the check of the verdict's entry.
 pub(super) fn send_verdict(
     connection_id: ConnectionId,
     intent_id: IntentId,
-    verdict: &StoredVerdict,
+    (verdict, purge): (&StoredVerdict, PurgeCheck),
     get_snapshot: impl FnOnce() -> Snapshot,
     results_source: Option<&Replica>,
     effects: &mut Effects,
 ) {
-    let create_job = |snapshot| VerdictJob { connection_id, intent_id, verdict: verdict.clone(), snapshot };
+    let needs_history = purge == PurgeCheck::Unknown
+        && matches!(verdict.outcome, StoredOutcome::Rejected(_) | StoredOutcome::Invalid(_));
+    let create_job =
+        |snapshot| VerdictJob { connection_id, intent_id, verdict: verdict.clone(), snapshot, needs_history };
+    if needs_history {
+        return effects.push(Output::CompleteVerdict(Box::new(create_job(get_snapshot()))));
+    }
     if let (StoredOutcome::CommittedWithResults(logged), Some(replica)) = (&verdict.outcome, results_source) {
         let position = verdict.position;
-        return match if logged.is_empty() { replica.find_results(position, None) } else { Some(logged.clone()) } {
+        let find_results = || replica.find_results(position, None).filter(|_| purge == PurgeCheck::Excluded);
+        return match if logged.is_empty() { find_results() } else { Some(logged.clone()) } {
             Some(results) => {
                 effects.respond(connection_id, ClientResponse::DecidedWithResults { intent_id, position, results })
             }

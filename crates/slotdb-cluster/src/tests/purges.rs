@@ -2,7 +2,7 @@
 
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence, WriterId};
 use slotdb_format::log::SealedBatch;
-use slotdb_format::model::{Consistency, Intent, KeyRange, Operation, Query, ReadRequest, Submission};
+use slotdb_format::model::*;
 use slotdb_format::wire::{ClientRequest, ClientResponse};
 use slotdb_txn::Sequencer;
 
@@ -16,11 +16,12 @@ enum Source {
     Waiting,
 }
 
-/// A follower whose log creates a table, and then has `operation`.
-fn create_follower(operation: Operation) -> Script {
+/// A follower whose log creates a table, and then has `operations`.
+fn create_follower(operations: impl IntoIterator<Item = Operation>) -> Script {
     let (mut script, cursor) = (Script::new_follower(&[OWN_ADDRESS]), create_cursor());
     let mut sequencer = Sequencer::new(&script.node.replica.state);
-    let operations = [Operation::CreateTable { name: "rows".into(), options: Default::default() }, operation];
+    let operations =
+        [Operation::CreateTable { name: "rows".into(), options: Default::default() }].into_iter().chain(operations);
     for (sequence, operation) in (0..).map(Sequence).zip(operations) {
         let intent =
             Intent { id: IntentId { writer_id: WriterId(1), sequence }, settled_below: Sequence(0), operation };
@@ -62,7 +63,7 @@ fn assert_source(script: &mut Script, expected: Source) {
 
 #[test]
 fn resumed_node_reads_the_past_only_once_it_is_current() {
-    let mut script = create_follower(Operation::Abort);
+    let mut script = create_follower([Operation::Abort]);
     script.run_for(5000);
     assert_source(&mut script, Source::Memory);
     script.stall_node(5000);
@@ -71,8 +72,63 @@ fn resumed_node_reads_the_past_only_once_it_is_current() {
 
 #[test]
 fn past_before_a_purge_is_read_from_memory_only_while_the_purge_cannot_have_finished() {
-    let mut script = create_follower(Operation::Purge { position: None });
+    let mut script = create_follower([Operation::Purge { position: None }]);
     assert_source(&mut script, Source::Memory);
     script.run_for(5000);
     assert_source(&mut script, Source::Bucket);
+}
+
+#[test]
+fn past_beyond_the_retention_is_not_read_from_memory() {
+    let mut script = create_follower([Operation::SetRetention { history_ms: Some(6000), idempotency_key_ms: None }]);
+    script.run_for(5000);
+    assert_source(&mut script, Source::Memory);
+    script.run_for(1100);
+    assert_source(&mut script, Source::Bucket);
+}
+
+/// Intent 1 creates a row, intent 2 has results, and intent 3 is rejected with the row.
+fn create_writes() -> Vec<Operation> {
+    let create = MutationKind::Create { value: Value::Json(r#"{"n":1}"#.into()), ttl_ms: None };
+    let increment = MutationKind::Increment { path: "n".into(), delta: 1, floor: None, ceiling: None };
+    let write_row = |kind| {
+        let mutations = vec![Mutation { table: "rows".into(), key: 1.into(), kind }];
+        Operation::Transaction(Transaction { mutations, ..Transaction::default() })
+    };
+    [create.clone(), increment, create].map(write_row).into()
+}
+
+/// Sends the intent with `sequence` again. Returns where the content of its verdict comes from.
+fn repeat_write(script: &mut Script, sequence: u64) -> Option<Source> {
+    let id = IntentId { writer_id: WriterId(1), sequence: Sequence(sequence) };
+    let intent = Intent { id, settled_below: Sequence(0), operation: create_writes().remove(sequence as usize - 1) };
+    let submission = Submission { unfolded: Vec::new(), intent }.into();
+    let request = ClientRequest::Submit { submission, route: Route::WITH_RESULTS };
+    script.node.handle_input(script.get_now(), Input::Client { connection_id: ConnectionId(1), request });
+    let sources = std::iter::from_fn(|| script.node.poll_output()).filter_map(|output| match output {
+        Output::Respond {
+            response: ClientResponse::Decided { .. } | ClientResponse::DecidedWithResults { .. },
+            ..
+        } => Some(Source::Memory),
+        Output::CompleteVerdict(_) => Some(Source::Bucket),
+        _ => None,
+    });
+    sources.last()
+}
+
+#[test]
+fn node_that_may_have_missed_a_purge_repeats_no_results_or_row_from_memory() {
+    let mut script = create_follower(create_writes());
+    script.run_for(5000);
+    assert_eq!([1, 2, 3].map(|sequence| repeat_write(&mut script, sequence)), [const { Some(Source::Memory) }; 3]);
+    script.stall_node(5000);
+    let expected = [Source::Memory, Source::Bucket, Source::Bucket].map(Some);
+    assert_eq!([1, 2, 3].map(|sequence| repeat_write(&mut script, sequence)), expected);
+}
+
+#[test]
+fn results_from_before_a_purge_are_not_repeated_from_memory() {
+    let mut script = create_follower(create_writes().into_iter().chain([Operation::Purge { position: None }]));
+    script.run_for(5000);
+    assert_eq!(repeat_write(&mut script, 2), Some(Source::Bucket));
 }

@@ -28,7 +28,7 @@ pub use query::{
     Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexBuildInfo, IndexInfo, Query, QueryResult, ReadRequest,
     ReadResponse, ReadTimeouts, TableInfo,
 };
-pub use retention::RetentionStatus;
+pub use retention::{DEFAULT_HISTORY_RETENTION_MS, RetentionStatus};
 pub use transaction::{
     Allocation, Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, MutationResult, RangeDeletion,
     Transaction,

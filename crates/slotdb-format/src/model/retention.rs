@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::ids::Position;
 use crate::time::Timestamp;
 
+/// Applies until an operator sets a retention.
+pub const DEFAULT_HISTORY_RETENTION_MS: u64 = 7 * 86_400_000;
+
 /// The settings are current. The other fields describe the newest checkpoint, which is a few seconds old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetentionStatus {

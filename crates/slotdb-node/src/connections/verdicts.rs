@@ -34,7 +34,7 @@ async fn run_verdict_job(context: Arc<Context>, service: CheckpointService, outp
         }
     };
     let Some((connection_permit, _node_permit)) = permits else { return };
-    let mut execution = pin!(job.execute(|request| service.read_history(request)));
+    let mut execution = pin!(job.execute(|request| service.read_current_history(request)));
     // A node that finds the store lost sends the client away, unless it has no other address.
     let result = tokio::select! {
         biased;

@@ -83,8 +83,13 @@ impl Outputs {
                 Output::CompleteVerdict(job) => {
                     connections::start_verdict_job(&self.context, &self.checkpoints.service, *job)
                 }
-                Output::ReadHistory { connection_id, request_id, request, catalog } => {
-                    self.checkpoints.start_history_read(connection_id, request_id, request, catalog);
+                Output::ReadHistory { connection_id, request_id, request, catalog, head, log_time } => {
+                    self.checkpoints.start_history_read(
+                        connection_id,
+                        request_id,
+                        request,
+                        slotdb_store::LogEnd { catalog, head, log_time },
+                    );
                 }
                 Output::WriteCheckpoint { layers } => self.checkpoints.service.write_checkpoint(layers),
                 Output::ReloadCheckpoint => self.checkpoints.service.reload_checkpoint(),

@@ -304,6 +304,19 @@ async fn history_is_cut_to_a_lowered_retention() {
 }
 
 #[tokio::test]
+async fn history_from_before_an_outage_leaves_the_bucket_with_the_retention() {
+    let mut database = create_database(2).await;
+    database.write_batches(3).await;
+    let position = database.cursor.head.position;
+    database.outage_ms = 400_000;
+    for _ in 0..4 {
+        run_round_with_base(&mut database).await;
+    }
+    assert_eq!(read_record(&database).await.get_oldest_head().position, position);
+    assert_history(&database, position).await;
+}
+
+#[tokio::test]
 async fn probes_that_the_store_has_kept_are_collected() {
     let mut database = TestDatabase::create().await;
     let paths = [ObjectName::Probe(NodeId(1), 2).to_string(), "log/probe-1/database".to_owned()];

@@ -41,6 +41,8 @@ pub struct TestDatabase {
     /// The table's rows at each position, from 0.
     pub history: Vec<Rows>,
     pub fence_paths: Vec<String>,
+    /// The next batch is this much later.
+    pub outage_ms: u64,
     pub checkpointer: Checkpointer,
     collector: Collector,
     epoch_id: Option<EpochId>,
@@ -93,6 +95,7 @@ impl TestDatabase {
             cursor: LogCursor::default(),
             history: vec![Rows::new(); 2],
             fence_paths: Vec::new(),
+            outage_ms: 0,
             epoch_id: None,
         };
         database
@@ -180,14 +183,13 @@ impl TestDatabase {
     /// An intent's sequence number is its position.
     pub async fn commit_batch(&mut self, operations: Vec<Operation>) {
         let (mut sequencer, head) = (Sequencer::new(&self.state), self.cursor.head);
+        let time = Timestamp(head.time.0 + 1000 + std::mem::take(&mut self.outage_ms));
         for (sequence, operation) in (head.position.0 + 1..).zip(operations) {
             let id = IntentId { writer_id: WRITER_ID, sequence: Sequence(sequence) };
             let submission =
                 Submission { unfolded: Vec::new(), intent: Intent { id, settled_below: Sequence(0), operation } };
             let mut loaded = LoadedRecords::default();
-            while let Err(request) =
-                sequencer.sequence_submission(&submission, KeyProbe::default(), &loaded, Timestamp(head.time.0 + 1000))
-            {
+            while let Err(request) = sequencer.sequence_submission(&submission, KeyProbe::default(), &loaded, time) {
                 loaded = request.execute().await.unwrap();
             }
         }
