@@ -21,8 +21,7 @@ impl KeyFilter {
         query.iter_watched_ranges().for_each(|(table, range)| add_range(table, None, Some(range.clone())));
         match query {
             Query::Get { keys } => keys.iter().for_each(|(table, key)| {
-                let (start, end): (Bytes, Bytes) = (key.as_bytes().clone(), get_successor(key.as_bytes()));
-                add_range(table, None, Some(KeyRange { start, end }));
+                add_range(table, None, Some(create_single_range(key.as_bytes())));
             }),
             Query::Scan { table, index, range, .. } => {
                 add_range(table, index.as_ref(), Some(range.clone()));
@@ -43,6 +42,15 @@ impl KeyFilter {
             | Query::Watch(_) => {}
         }
         Self::from_ranges(ranges)
+    }
+
+    /// `keys`, and a range of an index if there is one.
+    pub fn from_keys<'a>(
+        keys: impl Iterator<Item = (KeyspaceId, &'a Bytes)>,
+        index_range: Option<(KeyspaceId, KeyRange)>,
+    ) -> Self {
+        let ranges = keys.map(|(keyspace, key)| (keyspace, create_single_range(key))).chain(index_range);
+        Self::from_ranges(ranges.map(|(keyspace, range)| (keyspace, Some(range))).collect())
     }
 
     /// The same keyspaces, whole.
@@ -89,6 +97,10 @@ impl KeyFilter {
         let (found, range) = &self.0[self.0.partition_point(is_before).checked_sub(1)?];
         (*found == keyspace).then_some(range.as_ref())
     }
+}
+
+fn create_single_range(key: &Bytes) -> KeyRange {
+    KeyRange { start: key.clone(), end: get_successor(key) }
 }
 
 #[cfg(test)]

@@ -1,4 +1,6 @@
 //! Answers the reads and watches whose positions have left the node's memory.
+//!
+//! If too many of the rows changed that an index scan or a watch may read, only those of one page are replayed.
 
 use std::sync::Arc;
 
@@ -9,13 +11,19 @@ use slotdb_format::model::{Consistency, InvalidInput, KeyRange, Query, QueryResu
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::table::TableCache;
-use slotdb_txn::{Catalog, Snapshot, find_key_results};
+use slotdb_lsm::{ScanRequest, get_successor};
+use slotdb_txn::{Catalog, ChangePage, Snapshot, find_key_results};
 
 use crate::changes::read_changes;
+use crate::key_filter::KeyFilter;
 use crate::ports::HistoryBucket;
-use crate::replays::{PastSnapshot, Replays};
+use crate::replays::{PastSnapshot, Replays, Selection, select_keys};
 use crate::retry::{MAX_ATTEMPTS, retry_if_collected};
+use crate::scan_part::TableScan;
 use crate::source::HistorySource;
+
+/// A page whose rows pass the size limit is tried again with its row count divided by this.
+const ROW_COUNT_DIVISOR: usize = 4;
 
 pub struct History<B> {
     source: HistorySource<B>,
@@ -114,18 +122,99 @@ impl<B: HistoryBucket> History<B> {
         let query = &request.query;
         if let Some(after) = query.get_watch_position() {
             let page = read_changes(&self.source, query, after, self.step_bytes).await.map_err(to_request_error)??;
-            let Some(position) = page.get_previous_position() else { return Ok(page.into_response()) };
-            let load_previous = |snapshot: Snapshot, _| {
-                let mut page = page.clone();
-                async move { page.load_previous(&snapshot, &mut |_| true).await.map(|()| page.into_response()) }
-            };
-            return self.read_at(LogPoint::Position(position), query, load_previous).await;
+            return self.read_previous_rows(query, page).await;
         }
         if let Query::Results { position, ref idempotency_key } = *query {
             return self.read_results(position, idempotency_key.as_deref()).await;
         }
         let point = get_start_point(request)?;
-        self.read_at(point, query, |snapshot, scan_range| execute_query(snapshot, scan_range, request)).await
+        let read = |snapshot, scan_range| execute_query(snapshot, scan_range, request);
+        match self.read_at(point, |catalog| select_keys(query, catalog), read).await? {
+            Some(response) => Ok(response),
+            None => self.read_index_page(point, request).await?.ok_or_else(|| self.create_size_error()),
+        }
+    }
+
+    /// Completes the `page` of the watch `query`.
+    async fn read_previous_rows(&self, query: &Query, page: ChangePage) -> Result<ReadResponse, RequestError> {
+        let Some(position) = page.get_previous_position() else { return Ok(page.into_response()) };
+        let keys = page.get_unread_keys();
+        // The pages of a watch share a replay of its whole ranges.
+        for key_count in [None].into_iter().chain(list_row_counts(keys.len()).into_iter().map(Some)) {
+            let select = |catalog: &Catalog| match key_count {
+                Some(count) => {
+                    (KeyFilter::from_keys(keys[..count].iter().map(|key| (key.keyspace, &key.key)), None), None)
+                }
+                None => select_keys(query, catalog),
+            };
+            let load_previous = |snapshot: Snapshot, _| {
+                let mut page = page.clone();
+                page.truncate_unread_keys(key_count.unwrap_or(keys.len()));
+                async move { page.load_previous(&snapshot, &mut |_| true).await.map(|()| page.into_response()) }
+            };
+            if let Some(response) = self.read_at(LogPoint::Position(position), select, load_previous).await? {
+                return Ok(response);
+            }
+        }
+        Err(self.create_size_error())
+    }
+
+    /// Replays the entries of an index scan's next page, and then those with their rows. `None` for another `request`.
+    async fn read_index_page(
+        &self,
+        point: LogPoint,
+        request: &ReadRequest,
+    ) -> Result<Option<ReadResponse>, RequestError> {
+        let Query::Scan { ref table, index: Some(ref index), ref range, is_reverse, limit } = request.query else {
+            return Ok(None);
+        };
+        let catalog = &self.replays.read_point(&self.source, point).await.map_err(to_request_error)?.catalog;
+        let keyspaces = catalog.find_keyspace(table, None).zip(catalog.find_keyspace(table, Some(index)));
+        let Some((table_keyspace, keyspace)) = keyspaces.filter(|_| !range.is_empty()) else {
+            let select = |_: &Catalog| (KeyFilter::from_keys(std::iter::empty(), None), None);
+            return self.read_at(point, select, |snapshot, _| execute_query(snapshot, None, request)).await;
+        };
+        let select_entries = |_: &Catalog| {
+            let scan = TableScan { keyspace, range: range.clone(), is_reverse, is_index: true };
+            (KeyFilter::from_keys(std::iter::empty(), Some((keyspace, range.clone()))), Some(scan))
+        };
+        let read_entries = |snapshot: Snapshot, part: Option<KeyRange>| async move {
+            let range = intersect_ranges(range, part.expect("the entries of an index are replayed in parts"));
+            let request = ScanRequest { keyspace, range, is_reverse, limit: limit as usize };
+            Ok((snapshot.scan_index_entries(&request).await?.into_rows(), request.range))
+        };
+        let Some(((entries, remaining), scanned)) = self.read_at(point, select_entries, read_entries).await? else {
+            return Ok(None);
+        };
+        for row_count in list_row_counts(entries.len()) {
+            let (mut part, next_key) = (scanned.clone(), entries.get(row_count).map(|entry| entry.key.as_bytes()));
+            match (next_key, &remaining, is_reverse) {
+                (Some(key), _, false) => part.end = key.clone(),
+                (Some(key), _, true) => part.start = get_successor(key),
+                (None, Some(remaining), false) => part.end = remaining.start.clone(),
+                (None, Some(remaining), true) => part.start = remaining.end.clone(),
+                (None, None, _) => {}
+            }
+            let select = |_: &Catalog| {
+                let row_keys = entries[..row_count].iter().map(|entry| entry.value.as_bytes());
+                let keys = row_keys.chain(request.unfolded.iter().map(|insert| insert.key.as_bytes()));
+                (KeyFilter::from_keys(keys.map(|key| (table_keyspace, key)), Some((keyspace, part.clone()))), None)
+            };
+            let read = |snapshot, _| execute_query(snapshot, Some(part.clone()), request);
+            if let Some(response) = self.read_at(point, select, read).await? {
+                return Ok(Some(response));
+            }
+        }
+        Ok(None)
+    }
+
+    fn create_size_error(&self) -> RequestError {
+        let max_bytes = self.replays.max_replay_bytes / 2;
+        let message = format!(
+            "this read covers more than {max_bytes} bytes of rows that changed after the last retained checkpoint \
+             before it; get fewer keys, or restore the table"
+        );
+        InvalidInput(message).into()
     }
 
     /// The newest checkpoint, and the size of its history.
@@ -170,20 +259,21 @@ impl<B: HistoryBucket> History<B> {
         Ok(resolved.map_err(to_request_error)?.catalog.clone())
     }
 
-    /// Runs `read` on a snapshot that answers `query` at `point`. Starts over if the snapshot's checkpoint is collected.
-    async fn read_at<F: Future<Output = Result<ReadResponse, RequestError>>>(
+    /// Runs `read` on the result of [`Replays::create_snapshot`]. Starts over if the snapshot's checkpoint is collected.
+    async fn read_at<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         point: LogPoint,
-        query: &Query,
+        select: impl Fn(&Catalog) -> Selection,
         read: impl Fn(Snapshot, Option<KeyRange>) -> F,
-    ) -> Result<ReadResponse, RequestError> {
+    ) -> Result<Option<T>, RequestError> {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
             let known_number = self.source.get_newest().number;
-            let (result, checkpoint) = match self.replays.create_snapshot(&self.source, point, query).await {
-                Ok(PastSnapshot { snapshot, checkpoint, scan_range }) => {
-                    (read(snapshot, scan_range).await, Some(checkpoint))
+            let (result, checkpoint) = match self.replays.create_snapshot(&self.source, point, &select).await {
+                Ok(None) => return Ok(None),
+                Ok(Some(PastSnapshot { snapshot, checkpoint, scan_range })) => {
+                    (read(snapshot, scan_range).await.map(Some), Some(checkpoint))
                 }
                 // A later checkpoint may retain `point`, although the start of its replay is given up.
                 Err(error @ (StorageError::Missing { .. } | StorageError::NotRetained { .. })) => {
@@ -227,7 +317,7 @@ async fn execute_query(
     let mut query = request.query.clone();
     let Query::Scan { range, is_reverse, .. } = &mut query else { unreachable!("only a scan is answered in parts") };
     let (KeyRange { start, end }, is_reverse) = (range.clone(), *is_reverse);
-    let part = KeyRange { start: part.start.max(start.clone()), end: part.end.min(end.clone()) };
+    let part = intersect_ranges(range, part);
     *range = part.clone();
     let mut response = snapshot.execute_query(&query, &request.unfolded).await?;
     if let QueryResult::Page { remaining, .. } = &mut response.result {
@@ -238,6 +328,15 @@ async fn execute_query(
         *remaining = Some(rest).filter(|rest| !rest.is_empty());
     }
     Ok(response)
+}
+
+fn intersect_ranges(range: &KeyRange, part: KeyRange) -> KeyRange {
+    KeyRange { start: part.start.max(range.start.clone()), end: part.end.min(range.end.clone()) }
+}
+
+/// Descends from `row_count` to one row.
+fn list_row_counts(row_count: usize) -> Vec<usize> {
+    std::iter::successors(Some(row_count), |count| (*count > 1).then(|| count.div_ceil(ROW_COUNT_DIVISOR))).collect()
 }
 
 fn to_request_error(error: StorageError) -> RequestError {

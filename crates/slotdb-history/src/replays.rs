@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedCheckpoint, StorageError};
+use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead, LogPoint};
 use slotdb_format::model::{KeyRange, Query};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
@@ -37,6 +38,8 @@ pub(crate) struct Replays {
     points: RecentItems<ResolvedPoint>,
     replays: RecentItems<Replay>,
     scan_parts: RecentItems<ScanPart>,
+    /// The selections that have passed the size limit at a position. A repeated read does not try them again.
+    oversized: RecentItems<(Position, KeyFilter)>,
     large_replay_permit: Semaphore,
     pub max_replay_bytes: usize,
 }
@@ -47,6 +50,26 @@ pub(crate) struct PastSnapshot {
     pub checkpoint: RetainedCheckpoint,
     /// The snapshot answers a scan only within this range.
     pub scan_range: Option<KeyRange>,
+}
+
+/// The keys that a snapshot must have, and their scan if the snapshot may have only the first of them.
+pub(crate) type Selection = (KeyFilter, Option<TableScan>);
+
+/// All that `query` may read.
+pub(crate) fn select_keys(query: &Query, catalog: &Catalog) -> Selection {
+    let scan = match query {
+        Query::Scan { table, index: None, range, is_reverse, .. } if !range.is_empty() => {
+            let keyspace = catalog.find_keyspace(table, None);
+            keyspace.map(|keyspace| TableScan {
+                keyspace,
+                range: range.clone(),
+                is_reverse: *is_reverse,
+                is_index: false,
+            })
+        }
+        _ => None,
+    };
+    (KeyFilter::new(query, catalog), scan)
 }
 
 pub(crate) struct ResolvedPoint {
@@ -71,34 +94,37 @@ impl Replays {
             points: RecentItems::new(),
             replays: RecentItems::new(),
             scan_parts: RecentItems::new(),
+            oversized: RecentItems::new(),
             large_replay_permit: Semaphore::new(1),
             max_replay_bytes: MAX_REPLAY_BYTES,
         }
     }
 
-    /// A snapshot that answers `query` at `point`.
+    /// A snapshot at `point` of the keys that `select` returns. `None` if their last writes pass the size limit.
     pub async fn create_snapshot<B: HistoryBucket>(
         &self,
         source: &HistorySource<B>,
         point: LogPoint,
-        query: &Query,
-    ) -> Result<PastSnapshot, StorageError> {
+        select: impl FnOnce(&Catalog) -> Selection,
+    ) -> Result<Option<PastSnapshot>, StorageError> {
         let newest = source.find_newest(point).await?;
         let checkpoint = newest.find_checkpoint(point)?;
         let resolved = self.load_point(source, checkpoint, point).await?;
-        let scan = match query {
-            Query::Scan { table, index: None, range, is_reverse, .. } if !range.is_empty() => {
-                let keyspace = resolved.catalog.find_keyspace(table, None);
-                keyspace.map(|keyspace| TableScan { keyspace, range: range.clone(), is_reverse: *is_reverse })
-            }
-            _ => None,
-        };
-        let filter = KeyFilter::new(query, &resolved.catalog);
+        let (filter, scan) = select(&resolved.catalog);
+        let is_oversized =
+            |(position, other): &(Position, KeyFilter)| *position == resolved.head.position && *other == filter;
+        if scan.is_none() && self.oversized.find_item(is_oversized).is_some() {
+            return Ok(None);
+        }
+        // The entries of an index are later replayed again with their rows, so they get half of that read's limit.
+        let is_index = scan.as_ref().is_some_and(|scan| scan.is_index);
+        let max_bytes = self.max_replay_bytes / if is_index { 4 } else { 2 };
         let has_start = |part: &ScanPart| part.has_start(&filter, scan.as_ref(), resolved.head.position);
-        if self.scan_parts.find_item(has_start).is_none()
+        if !is_index
+            && self.scan_parts.find_item(has_start).is_none()
             && let Some(snapshot) = self.replay_log(source, (&newest, checkpoint), &resolved, &filter).await?
         {
-            return Ok(snapshot);
+            return Ok(Some(snapshot));
         }
         // A part that another scan has started may come to end before the range of this one.
         loop {
@@ -110,17 +136,16 @@ impl Replays {
                     self.scan_parts.find_item(has_start).unwrap_or_else(|| self.insert_part(part))
                 }
             };
-            let max_bytes = self.max_replay_bytes / 2;
             let Some(snapshot) = part.create_snapshot(source, resolved.catalog.clone(), max_bytes).await? else {
                 self.scan_parts.evict_items(|other| std::ptr::eq(other, &*part));
-                return Err(StorageError::InvalidArgument(format!(
-                    "this read covers more than {max_bytes} bytes of rows that changed after the last retained \
-                     checkpoint before it, at position {}; scan the table without an index, or restore the table",
-                    checkpoint.cursor.head.position
-                )));
+                if part.filter != filter {
+                    continue;
+                }
+                self.oversized.insert_item((resolved.head.position, filter));
+                return Ok(None);
             };
             if has_start(&part) {
-                return Ok(PastSnapshot { snapshot, checkpoint: part.checkpoint, scan_range: part.get_range() });
+                return Ok(Some(PastSnapshot { snapshot, checkpoint: part.checkpoint, scan_range: part.get_range() }));
             }
         }
     }
@@ -217,12 +242,14 @@ impl Replays {
     pub fn evict_checkpoints(&self, is_evicted: impl Fn(&RetainedCheckpoint) -> bool) {
         self.replays.evict_items(|replay| is_evicted(&replay.checkpoint));
         self.scan_parts.evict_items(|part| is_evicted(&part.checkpoint));
+        self.oversized.evict_items(|_| true);
     }
 
     pub fn evict_unused(&self, now: Instant) {
         self.points.evict_unused(now);
         self.replays.evict_unused(now);
         self.scan_parts.evict_unused(now);
+        self.oversized.evict_unused(now);
     }
 
     /// Returns `false` if the replay passes its size limit before `end`.

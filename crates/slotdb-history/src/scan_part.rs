@@ -21,17 +21,18 @@ use crate::source::HistorySource;
 /// What one write takes in memory besides its key and value.
 const WRITE_OVERHEAD_BYTES: usize = 256;
 
-/// A scan of a table, which can be answered in parts.
+/// A scan of a table's rows or of an index's entries, which can be answered in parts.
 #[derive(Clone)]
 pub(crate) struct TableScan {
     pub keyspace: KeyspaceId,
     pub range: KeyRange,
     pub is_reverse: bool,
+    pub is_index: bool,
 }
 
 pub(crate) struct ScanPart {
     pub checkpoint: RetainedCheckpoint,
-    filter: KeyFilter,
+    pub filter: KeyFilter,
     head: LogHead,
     /// With the range that is left of `filter`.
     scan: Mutex<Option<TableScan>>,

@@ -184,6 +184,16 @@ impl ChangePage {
         self.change_sets.first().filter(|_| !self.unread_keys.is_empty()).map(|first| Position(first.position.0 - 1))
     }
 
+    /// The keys that [`Self::load_previous`] reads, in the order of their changes.
+    pub fn get_unread_keys(&self) -> &[StateKey] {
+        &self.unread_keys
+    }
+
+    /// Makes [`Self::load_previous`] end the page after `key_count` keys, which must be positive.
+    pub fn truncate_unread_keys(&mut self, key_count: usize) {
+        self.unread_keys.truncate(key_count);
+    }
+
     /// Reads the previous rows. [`Self::get_previous_position`] must be between the positions of `snapshot` and of its
     /// checkpoint. `reserve_bytes` is as for [`Snapshot::execute_bounded_query`].
     pub async fn load_previous(

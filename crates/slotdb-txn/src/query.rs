@@ -105,6 +105,11 @@ impl Snapshot {
         })
     }
 
+    /// `request` is a range of an index. Each row of the page is an entry, whose value is the key of its row.
+    pub async fn scan_index_entries(&self, request: &ScanRequest) -> Result<EncodedPage, RequestError> {
+        self.scan_rows(request, &UnfoldedRecords::new(), &mut |_| true).await
+    }
+
     async fn execute_get(
         &self,
         keys: &[(Name, Key)],

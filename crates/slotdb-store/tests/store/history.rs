@@ -6,7 +6,7 @@ use slotdb_checkpoint::read_newest;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, StorageProfile};
 use slotdb_format::ids::Position;
 use slotdb_format::model::{
-    ChangeKind, Consistency, KeyRange, Operation, Query, QueryResult, ReadRequest, TableOptions,
+    ChangeKind, Consistency, KeyRange, Operation, Query, QueryResult, ReadRequest, TableOptions, WatchQuery,
 };
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
@@ -269,14 +269,63 @@ async fn a_read_is_not_refused_for_the_size_of_a_replay_that_other_reads_have_bu
     assert_eq!(rows[0].as_ref().map(|row| &row.value), Some(value));
 }
 
-#[tokio::test]
-#[should_panic(expected = "a retained position is refused")]
-async fn known_issue_a_read_of_more_distinct_changed_rows_than_a_replay_holds_is_refused() {
-    let mut database = TestDatabase::create().await;
-    database.write_batches(300).await;
+/// A history whose replays hold all rows of the table, and one whose replays hold a few.
+fn create_histories(database: &TestDatabase) -> [History<ObjectClient>; 2] {
     let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
-    let history = History::new(database.client.clone(), cache, 1).with_max_replay_bytes(2000);
-    let query = Query::Get { keys: Vec::from_iter((0..23).map(|key: i64| (TABLE.into(), key.into()))) };
-    let result = history.execute_read(&create_request(query, Consistency::AtPosition(Position(901)))).await;
-    assert!(result.is_ok(), "a retained position is refused: {result:?}");
+    [1 << 30, 4000]
+        .map(|max_bytes| History::new(database.client.clone(), cache.clone(), 1 << 20).with_max_replay_bytes(max_bytes))
+}
+
+#[tokio::test]
+async fn an_index_is_scanned_although_the_changed_rows_pass_the_limit_of_a_replay() {
+    let mut database = TestDatabase::create().await;
+    let operation = Operation::CreateIndex {
+        table: TABLE.into(),
+        name: "by_position".into(),
+        paths: vec!["position".into()],
+        is_unique: false,
+    };
+    database.commit_batch(vec![operation]).await;
+    database.history.push(database.history.last().unwrap().clone());
+    database.write_batches(100).await;
+    let (histories, consistency) =
+        (create_histories(&database), Consistency::AtPosition(database.cursor.head.position));
+    for (is_reverse, limit) in [(false, 10_000), (true, 10_000), (false, 1), (true, 2)] {
+        let mut results = [Vec::new(), Vec::new()];
+        for (history, all_rows) in histories.iter().zip(&mut results) {
+            let mut next_range = Some(KeyRange::all());
+            while let Some(range) = next_range {
+                let query =
+                    Query::Scan { table: TABLE.into(), index: Some("by_position".into()), range, is_reverse, limit };
+                let result = history.execute_read(&create_request(query, consistency)).await.unwrap().result;
+                let QueryResult::Page { rows, remaining } = result else { panic!("expected a page") };
+                all_rows.extend(rows);
+                next_range = remaining;
+            }
+        }
+        assert_eq!(results[0].len(), database.history.last().unwrap().len());
+        assert_eq!(results[0], results[1]);
+    }
+}
+
+#[tokio::test]
+async fn a_watch_has_previous_rows_although_the_changed_rows_pass_the_limit_of_a_replay() {
+    let mut database = TestDatabase::create().await;
+    database.write_batches(100).await;
+    let mut results = [Vec::new(), Vec::new()];
+    for (history, changes) in create_histories(&database).iter().zip(&mut results) {
+        let mut after = Position(240);
+        while after < database.cursor.head.position {
+            let ranges = vec![(TABLE.into(), KeyRange::all())];
+            let query = Query::Watch(WatchQuery { ranges, after, skipped_count: 0, include_previous: true });
+            let response = history.execute_read(&create_request(query, Consistency::Local)).await.unwrap();
+            let QueryResult::Watch { change_sets, is_partial: false } = response.result else {
+                panic!("expected whole entries")
+            };
+            changes.extend(change_sets.into_iter().flat_map(|change_set| change_set.changes));
+            after = response.position;
+        }
+    }
+    assert!(results[0].iter().filter(|change| change.previous.is_some()).count() > 20);
+    assert_eq!(results[0], results[1]);
 }
