@@ -68,7 +68,12 @@ pub async fn purge_history(
     let position = database.start_purge(args.before_position.map(Position)).await?;
     eprintln!("erasing the history before position {position}; this continues if the command is interrupted");
 
-    let unfinished = || format!("the purge continues; `slotdb purge --before-position {position}` waits for it again");
+    let unfinished = || {
+        format!(
+            "the purge continues; `slotdb purge --before-position {position}` waits for it again. \
+             A sealed database keeps the values, so then purge its successor and delete its prefix"
+        )
+    };
     // After an error, the wait for each node shows which of them has failed.
     while database.get_retention().await.is_ok_and(|status| status.erased_position < position) {
         tokio::time::sleep(POLL_INTERVAL).await;
