@@ -92,11 +92,20 @@ async fn delete_listed_slots(bucket: &impl CheckpointBucket, floor_cursor: &LogC
         let Some((epoch_id, slot_number)) = parse_zonal_path(&object.path) else { continue };
         let is_fence = object.byte_count <= FENCE_OBJECT.len() as u64;
         if ZonalGarbage::from_floor(floor_cursor, epoch_id).includes_slot(slot_number, is_fence) {
-            dead_paths.push(object.path);
+            dead_paths.push((epoch_id.claim_slot, slot_number, object.path));
         }
         if dead_paths.len() == MAX_PATHS_PER_DELETE {
-            result = result.and(bucket.delete_objects(std::mem::take(&mut dead_paths)).await);
+            result = result.and(delete_in_log_order(bucket, std::mem::take(&mut dead_paths)).await);
         }
     }
-    if dead_paths.is_empty() { result } else { result.and(bucket.delete_objects(dead_paths).await) }
+    if dead_paths.is_empty() { result } else { result.and(delete_in_log_order(bucket, dead_paths).await) }
+}
+
+/// Each path follows its epoch's claim slot and its own number. A process that ends during the deletion leaves the newest.
+async fn delete_in_log_order(
+    bucket: &impl CheckpointBucket,
+    mut paths: Vec<(SlotNumber, SlotNumber, String)>,
+) -> Result<(), StorageError> {
+    paths.sort_unstable();
+    bucket.delete_objects(paths.into_iter().map(|(.., path)| path).collect()).await
 }
