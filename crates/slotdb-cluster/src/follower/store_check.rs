@@ -95,7 +95,7 @@ struct Round {
 struct StoreCheck {
     round: Option<Round>,
     next_round_at: Instant,
-    /// Since the last round in which every probe succeeded.
+    /// Since the last round that had no error, or only sporadic ones.
     failed_round_count: u32,
     /// Whether each of the latest probes of a kind has failed, newest first.
     failures: BTreeMap<ProbeKind, VecDeque<bool>>,
@@ -125,6 +125,12 @@ impl StoreCheck {
         let shares = plan.kinds.iter().map(|kind| self.failures.get(kind).map_or(1.0, get_share));
         end - period.started_at >= plan.min_duration
             && shares.fold(0.0, f64::max).powf(period.retry_count) <= MAX_FALSE_ALARM_PROBABILITY
+    }
+
+    /// Whether one of the last two probes of each kind has succeeded.
+    fn has_only_sporadic_errors(&self) -> bool {
+        !self.failures.is_empty()
+            && self.failures.values().all(|failures| failures.iter().take(2).any(|has_failed| !has_failed))
     }
 
     fn finish_round(&mut self, now: Instant) {
@@ -176,7 +182,11 @@ impl StoreChecks {
                 if effects.poll_deadline(now, started_at + timeout) {
                     check.finish_round(now);
                     check.next_round_at = started_at + timeout * (rank + 1);
-                    check.failed_round_count = (check.failed_round_count + 1).min(MAX_INTERVAL_DOUBLINGS);
+                    check.failed_round_count = if check.has_only_sporadic_errors() {
+                        0
+                    } else {
+                        (check.failed_round_count + 1).min(MAX_INTERVAL_DOUBLINGS)
+                    };
                 }
             }
             // A leader that is only late has had no time to process an answer since its heartbeat.
