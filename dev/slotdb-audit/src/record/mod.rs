@@ -309,18 +309,20 @@ async fn run_load(
     Ok(backups.await?)
 }
 
-/// Retries while a wave of overload fills the node's queue.
+/// Retries while a wave of overload fills the node's queue, and if the node has applied a retirement meanwhile.
 async fn decide_probe(client: &Client, key: &str) -> slotdb::Result<()> {
     let deadline = tokio::time::Instant::now() + HEALTHY_TIMEOUT;
     loop {
-        match client.database.resolve_key(key).await {
-            Err(Error::Refused(RefusalReason::Overloaded | RefusalReason::LimitReached(_)))
-                if tokio::time::Instant::now() < deadline =>
-            {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-            result => return result.map(drop),
+        let result = client.database.resolve_key(key).await;
+        let is_retryable = match &result {
+            Err(Error::Refused(RefusalReason::Overloaded | RefusalReason::LimitReached(_))) => true,
+            Err(Error::OutcomeUnknown { cause, .. }) => cause.starts_with("the writer id is retired"),
+            _ => false,
+        };
+        if !is_retryable || tokio::time::Instant::now() >= deadline {
+            return result.map(drop);
         }
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
 
