@@ -85,13 +85,8 @@ pub async fn restore_table(
     }
     let source = Source::open(database, &args.snapshot.apply_to(database), &args.table).await?;
     let destination = Destination::open(database, &args.destination, &source).await?;
-    let summary = copy_table(&source, &destination, args.concurrency).await.map_err(|error| {
-        let name = &args.destination;
-        Incomplete::new(
-            &error,
-            &format!("the copy into table {name:?} is incomplete; run the command again to continue"),
-        )
-    })?;
+    let result = copy_table(&source, &destination, args.concurrency).await;
+    let summary = result.map_err(|error| report_incomplete_copy(&error, &args.destination))?;
     printer.print_item(&summary, |Summary { position, row_count, resumed_count, index_count, .. }| {
         let note = (*resumed_count > 0).then(|| format!("; an earlier run had committed {resumed_count} of the rows"));
         format!(
@@ -100,6 +95,11 @@ pub async fn restore_table(
         )
     })?;
     Ok(if summary.converted_count == 0 { ExitCode::SUCCESS } else { ExitCode::from(EXIT_NEGATIVE) })
+}
+
+fn report_incomplete_copy(cause: &anyhow::Error, name: &str) -> anyhow::Error {
+    let advice = format!("the copy into table {name:?} is incomplete; run the command again to continue");
+    Incomplete::new(cause, &advice).into()
 }
 
 async fn copy_table(source: &Source, destination: &Destination<'_>, concurrency: usize) -> anyhow::Result<Summary> {
@@ -155,6 +155,10 @@ fn convert_invalid_values(rows: &mut [Row]) -> u64 {
 }
 
 impl Source {
+    fn get_snapshot_id(&self) -> String {
+        format!("{}:{}", self.creation_position, self.position)
+    }
+
     async fn open(database: &Database, snapshot: &Database, name: &str) -> anyhow::Result<Self> {
         let find_position = async || snapshot.scan(Scan::new(name, KeyRange::between(0, 0))).await;
         let position =
@@ -168,22 +172,41 @@ impl Source {
 
 impl<'a> Destination<'a> {
     async fn open(database: &'a Database, name: &'a str, source: &Source) -> anyhow::Result<Self> {
-        let snapshot_id = format!("{}:{}", source.creation_position, source.position);
-        let creation_key = find_creation_key(database, name, &snapshot_id).await?;
+        let creation_key = find_creation_key(database, name, &source.get_snapshot_id()).await?;
         let existing = database.list_tables().await?.into_iter().find(|info| *info.name == *name);
-        let own_position = match existing {
-            Some(_) => None,
-            None => {
-                commit_key(database, &creation_key).await?;
-                Some(commit_with_retries(|| database.create_table(name, source.table.options)).await?)
-            }
+        if existing.is_some() {
+            return Self::adopt_table(database, name, source, &creation_key, existing, None).await;
+        }
+        commit_key(database, &creation_key).await?;
+        // An error is that of the last send, so an earlier one may have created the table even if that was refused.
+        let mut send_count = 0;
+        let create_table = || {
+            send_count += 1;
+            database.create_table(name, source.table.options)
         };
+        let result = match commit_with_retries(create_table).await {
+            Ok(position) => Self::adopt_table(database, name, source, &creation_key, None, Some(position)).await,
+            Err(error @ (Error::Refused(_) | Error::InvalidInput(_))) if send_count == 1 => return Err(error.into()),
+            Err(error) => Err(error.into()),
+        };
+        result.map_err(|error| report_incomplete_copy(&error, name))
+    }
+
+    /// `own_position` is the position at which this run has asked for the table's creation.
+    async fn adopt_table(
+        database: &'a Database,
+        name: &'a str,
+        source: &Source,
+        creation_key: &str,
+        existing: Option<TableInfo>,
+        own_position: Option<Position>,
+    ) -> anyhow::Result<Self> {
         let table = PinnedTable::open(database, name).await?;
-        let idempotency_key = format!("restore-table:{}:{snapshot_id}", table.creation_position);
+        let idempotency_key = format!("restore-table:{}:{}", table.creation_position, source.get_snapshot_id());
         // Creating a table that exists has no effect, so only its creation position shows who created it.
         let is_resumed = own_position != Some(table.creation_position);
         if is_resumed && find_commit(database, &idempotency_key).await?.is_none() {
-            let announced_position = find_commit(database, &creation_key).await?;
+            let announced_position = find_commit(database, creation_key).await?;
             ensure!(
                 announced_position.is_some_and(|position| position < table.creation_position)
                     && existing.is_none_or(|info| info.options == source.table.options && info.indexes.is_empty())
