@@ -9,8 +9,8 @@ use std::cell::Cell;
 use anyhow::{bail, ensure};
 use slotdb::model::{Operation, Query, QueryResult, Transaction, create_pinned_name};
 use slotdb::{
-    Acknowledgement, Check, Database, Error, FailureReason, IndexDefinition, InvalidInput, KeyRange, KeyVerdict,
-    Outcome, Position,
+    Acknowledgement, Check, Condition, Database, Error, FailureReason, IndexDefinition, InvalidInput, KeyRange,
+    KeyVerdict, Outcome, Position, RefusalReason,
 };
 
 use super::retries::{MAX_UNKNOWN_RETRY_COUNT, commit_with_retries, retry_overloaded};
@@ -67,6 +67,22 @@ impl<'a> PinnedTable<'a> {
                 }
                 (Outcome::Rejected(_), _) => return Ok(verdict),
             }
+        }
+    }
+
+    /// Whether `idempotency_key` has a verdict. The key stays unused otherwise.
+    pub async fn is_key_used(&self, idempotency_key: String) -> anyhow::Result<bool> {
+        match self.database.lookup_key(&idempotency_key).await {
+            Err(Error::Refused(RefusalReason::PermissionDenied(_))) => {}
+            result => return Ok(result?.is_some()),
+        }
+        // A token that may not look up keys learns it as in `commit_transaction`, from an attempt that cannot commit.
+        let create_check = |condition| Check::Row { table: self.name.into(), key: 0.into(), condition };
+        let checks = [Condition::Absent, Condition::Exists].map(create_check).into();
+        let transaction = Transaction { checks, mutations: Vec::new(), idempotency_key: Some(idempotency_key) };
+        match self.send_transaction(transaction).await?.outcome {
+            Outcome::Rejected(check) => Ok(check.table.is_empty()),
+            outcome => bail!("the test of an idempotency key has the outcome {outcome:?}; run the command again"),
         }
     }
 

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::process::{Output, Server};
+use crate::security::run_with_token;
 use crate::store::{self, Store, put_row, run_client, wait_until};
+use crate::token_rights::SecureNode;
 use crate::transfer::Fixture;
 
 /// Forwards one connection, but drops its responses once a request has contained `marker`.
@@ -77,6 +79,80 @@ fn import_that_ends_in_a_source_is_resumed_in_its_earlier_copies_only() {
 }
 
 #[test]
+fn copy_from_within_an_uninterrupted_import_continues_it() {
+    const IMPORT: &str = "import t rows.jsonl --key id --concurrency 1 --replace --json";
+    let store = Store::start();
+    let mut fixture = Fixture { server: store.start_node(store::LIVE, "100"), directory: tempfile::tempdir().unwrap() };
+    fixture.run_command("create-table t").expect_exit_code(0);
+    fixture.write_numbered_rows(3000);
+    fixture.run_command(IMPORT).expect_exit_code(0);
+    let position = run_client(&fixture.server, &["get", "t", "1500"])[0]["version"].to_string();
+    store.run_command(store::LIVE, &["restore", "--to", "s3://test/copy", "--position", &position]).expect_exit_code(0);
+    fixture.server = store.start_node("s3://test/copy", "100");
+    put_row(&fixture.server, &["t", "7", "\"sold\""]);
+    assert_eq!(fixture.run_command(IMPORT).expect_exit_code(0).parse_lines()[0]["resumed_count"], 2000);
+    assert_eq!(run_client(&fixture.server, &["get", "t", "7"])[0]["value"], "sold");
+}
+
+#[test]
+fn import_whose_keys_have_expired_is_not_resumed() {
+    const IMPORT: &str = "import t rows.jsonl --key id --concurrency 1";
+    let fixture = Fixture::start(&["t"]);
+    fixture.write_numbered_rows(1001);
+    fixture.run_command("put t 1000 0").expect_exit_code(0);
+    fixture.run_command(IMPORT).expect_error("already has a row [1000]");
+    fixture.run_command("put t 7 0 --idempotency-key later").expect_exit_code(0);
+    fixture.run_command("set-retention --idempotency-key-seconds 1").expect_exit_code(0);
+    wait_until("the keys expire", || fixture.run_command("put t 8 0 --idempotency-key later").exit_code == Some(0));
+    fixture.run_command(&format!("{IMPORT} --replace")).expect_exit_code(1).expect_error("pass --restart");
+    assert_eq!(run_client(&fixture.server, &["get", "t", "7"])[0]["value"], 0);
+    fixture.run_command(&format!("{IMPORT} --replace --restart")).expect_exit_code(0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn token_that_may_not_resolve_keys_imports_a_file_into_unrelated_databases() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, state_directory) = (directory.path().join("rows.jsonl"), directory.path().join("state"));
+    std::fs::write(&path, r#"{"id":1}"#).unwrap();
+    let [path, state_directory] = [&path, &state_directory].map(|path| path.to_str().unwrap());
+    let arguments = ["import", "own", path, "--key", "id", "--replace", "--json", "--state-directory", state_directory];
+    for _ in 0..2 {
+        let node = SecureNode::start(&["loader --allow own=write"]).await;
+        for _ in 0..2 {
+            let output = run_with_token(&node.server, node.get_directory(), "loader", &arguments).expect_exit_code(0);
+            assert_eq!(output.parse_lines()[0]["imported_count"], 1);
+        }
+    }
+}
+
+#[test]
+fn restore_table_that_fails_after_the_creation_of_its_table_is_incomplete() {
+    let (fixture, listener) = (Fixture::start(&["t"]), TcpListener::bind("127.0.0.1:0").unwrap());
+    let position = put_row(&fixture.server, &["t", "1", "7"]);
+    let restore = format!("restore-table t --as copy --at-position {position}");
+    let command_line = format!("{restore} --timeout-ms 2000 --nodes {}", listener.local_addr().unwrap());
+    let command = fixture.create_command(&command_line).spawn().unwrap();
+    // Forwards the requests until the table exists.
+    let node_address = fixture.server.addresses.split(',').next().unwrap();
+    let (mut client, mut node) = (listener.accept().unwrap().0, TcpStream::connect(node_address).unwrap());
+    let (mut client_writer, mut node_reader) = (client.try_clone().unwrap(), node.try_clone().unwrap());
+    std::thread::spawn(move || std::io::copy(&mut node_reader, &mut client_writer));
+    let (mut buffer, mut is_creation_sent) = ([0; 4096], false);
+    while let Ok(byte_count @ 1..) = client.read(&mut buffer) {
+        // The first request with the name creates the table, and the second reads its creation position.
+        let has_name = String::from_utf8_lossy(&buffer[..byte_count]).contains("copy");
+        if has_name && std::mem::replace(&mut is_creation_sent, true) {
+            break;
+        }
+        node.write_all(&buffer[..byte_count]).unwrap();
+    }
+    let output = Output::from(command.wait_with_output().unwrap());
+    assert_eq!(run_client(&fixture.server, &["tables"]).len(), 2);
+    output.expect_exit_code(4).expect_error("run the command again");
+    fixture.run_command(&restore).expect_exit_code(0);
+}
+
+#[test]
 fn import_that_is_killed_while_it_ends_its_attempts_is_resumed() {
     const IMPORT: &str = "import t rows.jsonl --key id --concurrency 1 --json";
     let (fixture, listener) = (Fixture::start(&["t"]), TcpListener::bind("127.0.0.1:0").unwrap());
@@ -101,7 +177,7 @@ fn batch_whose_outcome_cannot_be_resolved_is_not_sent_in_parts() {
     fixture.write_numbered_rows(100);
     let command_line = format!("{IMPORT} --nodes {}", listener.local_addr().unwrap());
     let command = fixture.create_command(&command_line).spawn().unwrap();
-    let client = forward_connection(&listener, &fixture.server.addresses, Some("import:"));
+    let client = forward_connection(&listener, &fixture.server.addresses, Some("\"id\""));
     wait_until("the batch has committed", || fixture.run_command("get t 7").exit_code == Some(0));
     fixture.run_command("retire-writers --age-days 0").expect_exit_code(0);
     // A node that starts from this checkpoint has no verdict of the import's writer.

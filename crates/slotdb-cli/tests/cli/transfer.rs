@@ -71,7 +71,7 @@ fn export_round_trips_in_both_formats() {
     assert_eq!((&summary[0]["imported_count"], &summary[0]["expired_count"]), (&json!(1), &json!(1)));
     let expires_at_ms = fixture.export_table("expiring").parse_lines()[0]["expires_at_ms"].as_u64().unwrap();
     assert!(expires_at_ms.abs_diff(4_000_000_000_000) < 60_000);
-    assert!(fixture.list_state_extensions().is_empty());
+    assert_eq!(fixture.list_state_extensions(), ["archive"; 4]);
 }
 
 #[test]

@@ -114,6 +114,9 @@ fn import_into_another_database_keeps_the_progress_of_an_interrupted_one() {
     for options in ["", "--restart"] {
         assert_eq!(run_replace(&format!("--nodes {} {options}", staging.server.addresses)), 0);
     }
+    // No copy exists, so the manual permits this.
+    let paths = std::fs::read_dir(live.directory.path().join("state")).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some()).for_each(|path| std::fs::remove_file(path).unwrap());
     assert_eq!(run_replace(""), 2000);
     assert_eq!(live.run_command("get t 7 --json").parse_lines()[0]["value"], "sold");
     assert_eq!(live.list_state_extensions(), ["archive"]);

@@ -8,16 +8,18 @@
 //!
 //! A batch counts only if it committed after the table's creation; an earlier one went into a dropped table.
 //!
-//! Databases share the file, because a copy has another id but keeps the idempotency keys. An import that finishes or
-//! restarts ends the attempts so far with a key in its database, which only later copies have too. An earlier copy
-//! may resume them at any time, so an attempt that was interrupted is never deleted.
+//! Databases share the file, because a copy has another id but keeps the idempotency keys. An import starts with a key,
+//! and one that finishes or restarts ends the attempts so far with another. An attempt is open in every database that
+//! has its start key and no later end key. A copy can be taken at any position, so no line is deleted.
+//!
+//! The start key is older than the key of every batch, so no batch's key has expired while it is retained.
 //!
 //! Invariant: an attempt sends its batches in order, and only the first [`WINDOW_BATCHES`] of those
 //! that it has not seen commit.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
-use std::io::{ErrorKind, Read, Write};
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -25,6 +27,7 @@ use anyhow::{Context, anyhow, ensure};
 use futures::future::try_join_all;
 use slotdb::{Database, Position};
 
+use crate::data::pinned_table::PinnedTable;
 use crate::data::retries::commit_with_retries;
 
 pub const WINDOW_BATCHES: usize = 128;
@@ -32,23 +35,29 @@ pub const WINDOW_BATCHES: usize = 128;
 /// Starts the line `end:DATABASE_ID:END_ID`. It ends the attempts above it in that database, and in each that has the
 /// key of `END_ID`.
 const END_PREFIX: &str = "end:";
-/// Of the file that a finished import moves the lines to. Release 0.3.0 would resume them if they stayed.
+/// Of the file that has every line up to the last finished import. Release 0.3.0 would resume a finished attempt that
+/// stayed in the state file.
 const ARCHIVE_EXTENSION: &str = "archive";
 
-/// The attempts at one import, each on a line of `ID:TABLE_POSITION:DATABASE_ID`. It is only appended to, and is locked
-/// while this exists.
+/// The attempts at one import, each on a line of `ID:TABLE_POSITION:DATABASE_ID:START_ID`. Earlier builds wrote fewer
+/// fields. It is locked while this exists.
 pub struct StateFile {
     path: PathBuf,
     file: File,
     /// Those of the archive, then those of `file`.
     lines: Vec<String>,
+    /// Those of `file`.
+    file_lines: Vec<String>,
     database_id: String,
+    /// Of the import that this run resumes.
+    start_id: Option<String>,
 }
 
-struct Attempt<'a> {
+struct Attempt {
     id: AttemptId,
     table_position: Position,
-    database_id: &'a str,
+    /// Empty if an earlier build wrote the line.
+    start_id: String,
 }
 
 #[derive(Clone)]
@@ -116,8 +125,7 @@ impl StateFile {
             let file = File::options().read(true).append(true).create(true).open(&path)?;
             sync_parent_directory(&path).map(|()| file)
         };
-        let mut file =
-            open_file().with_context(|| format!("cannot create {}; pass --state-directory", path.display()))?;
+        let file = open_file().with_context(|| format!("cannot create {}; pass --state-directory", path.display()))?;
         file.try_lock()
             .map_err(|error| anyhow!("cannot lock {}: {error}; is the same import running?", path.display()))?;
         ensure!(file.metadata()?.nlink() > 0, "another run of the same import has just finished");
@@ -126,11 +134,12 @@ impl StateFile {
             Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
             result => result.with_context(|| format!("cannot read {}", archive_path.display()))?,
         };
-        file.read_to_string(&mut text).with_context(|| format!("cannot read {}", path.display()))?;
-        // A crash in `finish_import` can leave a line in both files.
+        let file_text = std::io::read_to_string(&file).with_context(|| format!("cannot read {}", path.display()))?;
+        let file_lines = file_text.split_whitespace().map(str::to_owned).collect();
+        text = format!("{text}\n{file_text}");
         let mut seen_lines = HashSet::new();
         let lines = text.split_whitespace().filter(|line| seen_lines.insert(*line)).map(str::to_owned).collect();
-        Ok(Self { path, file, lines, database_id })
+        Ok(Self { path, file, lines, file_lines, database_id, start_id: None })
     }
 
     /// Later runs in this database, and in its later copies, ignore every attempt so far.
@@ -144,15 +153,11 @@ impl StateFile {
 
     /// Returns the line for the key. Until that is stored the key has no effect, so a run that fails here can be resumed.
     async fn commit_end_key(&self, database: &Database) -> anyhow::Result<String> {
-        let end_id = generate_id();
-        let key = create_end_key(&end_id);
-        let verdict = commit_with_retries(|| database.transaction().idempotency_key(&key).commit()).await?;
-        ensure!(verdict.is_committed(), "idempotency key {key:?} was aborted");
-        Ok(format!("{END_PREFIX}{}:{end_id}", self.database_id))
+        Ok(format!("{END_PREFIX}{}:{}", self.database_id, commit_key(database, create_end_key).await?))
     }
 
-    /// The attempts that have not ended in this database, oldest first.
-    async fn list_open_attempts(&self, database: &Database) -> anyhow::Result<Vec<Attempt<'_>>> {
+    /// The attempts that have started and not ended in this database, oldest first.
+    async fn list_open_attempts(&self, table: &PinnedTable<'_>) -> anyhow::Result<Vec<Attempt>> {
         let (mut attempts, mut ended_database_ids) = (Vec::new(), Vec::new());
         for line in self.lines.iter().rev() {
             if let Some(fields) = line.strip_prefix(END_PREFIX) {
@@ -160,38 +165,44 @@ impl StateFile {
                     [database_id, _] if database_id == self.database_id => break,
                     // Earlier builds ended a database's own attempts without a key.
                     [database_id, ""] => ended_database_ids.push(database_id),
-                    [_, end_id] if database.lookup_key(&create_end_key(end_id)).await?.is_some() => break,
+                    [_, end_id] if table.is_key_used(create_end_key(end_id)).await? => break,
                     _ => {}
                 }
                 continue;
             }
             // An attempt whose line is incomplete sent nothing.
-            let [id, position_text, database_id] = split_fields(line);
+            let [id, position_text, database_id, start_id] = split_fields(line);
+            let has_started = database_id == self.database_id
+                || start_id.is_empty()
+                || table.is_key_used(create_start_key(start_id)).await?;
             // Those builds ended each attempt of another database with a key for its id.
             let has_ended = ended_database_ids.contains(&database_id)
-                || !ended_database_ids.is_empty() && database.lookup_key(&create_end_key(id)).await?.is_some();
-            if !has_ended {
+                || !ended_database_ids.is_empty() && table.is_key_used(create_end_key(id)).await?;
+            if has_started && !has_ended {
                 let table_position = Position(position_text.parse().unwrap_or(0));
-                attempts.push(Attempt { id: AttemptId(id.to_owned()), table_position, database_id });
+                attempts.push(Attempt { id: AttemptId(id.to_owned()), table_position, start_id: start_id.to_owned() });
             }
         }
         attempts.reverse();
         Ok(attempts)
     }
 
-    /// The indexes of the batches that no recorded attempt has committed, or can still commit, into the table
-    /// that was created at `table_position`. Each has the number of its parts that have committed.
+    /// The indexes of the batches that no recorded attempt has committed, or can still commit, into `table`. Each has
+    /// the number of its parts that have committed.
     pub async fn find_remaining_batches(
-        &self,
-        database: &Database,
+        &mut self,
+        table: &PinnedTable<'_>,
         batch_count: usize,
-        table_position: Position,
     ) -> anyhow::Result<BTreeMap<usize, usize>> {
+        let (database, table_position) = (table.database, table.creation_position);
         let mut batches = vec![BatchProgress::default(); batch_count];
         let list_remaining = |batches: &[BatchProgress], table_position: Position| -> Vec<(usize, usize)> {
             (0..batch_count).filter_map(|index| Some((index, batches[index].count_parts(table_position)?))).collect()
         };
-        for attempt in self.list_open_attempts(database).await? {
+        for attempt in self.list_open_attempts(table).await? {
+            if attempt.table_position == table_position && !attempt.start_id.is_empty() {
+                self.start_id.get_or_insert(attempt.start_id);
+            }
             for window in list_remaining(&batches, attempt.table_position).chunks(WINDOW_BATCHES) {
                 let resolves = window.iter().map(|batch| attempt.id.resolve_batch(database, *batch, batches[batch.0]));
                 for ((index, _), progress) in window.iter().zip(try_join_all(resolves).await?) {
@@ -203,43 +214,72 @@ impl StateFile {
                 }
             }
         }
+        if let Some(start_id) = &self.start_id {
+            ensure!(
+                table.is_key_used(create_start_key(start_id)).await?,
+                "the progress of the interrupted import is unknown, because it started before the retention of \
+                 idempotency keys; pass --restart to send all rows"
+            );
+        }
         Ok(BTreeMap::from_iter(list_remaining(&batches, table_position)))
     }
 
-    pub fn begin_attempt(&mut self, table_position: Position) -> anyhow::Result<AttemptId> {
+    pub async fn begin_attempt(&mut self, table: &PinnedTable<'_>) -> anyhow::Result<AttemptId> {
+        let start_id = match self.start_id.take() {
+            Some(start_id) => start_id,
+            None => commit_key(table.database, create_start_key).await?,
+        };
         let id = generate_id();
-        self.append_line(format!("{id}:{table_position}:{}", self.database_id))?;
+        self.append_line(format!("{id}:{}:{}:{start_id}", table.creation_position, self.database_id))?;
         Ok(AttemptId(id))
     }
 
-    /// Moves the lines to the archive. `is_resumed` says whether an earlier attempt had committed rows of this import.
-    pub async fn finish_import(mut self, database: &Database, is_resumed: bool) -> anyhow::Result<()> {
-        let attempts = self.list_open_attempts(database).await?;
-        if is_resumed || attempts.iter().filter(|attempt| attempt.database_id == self.database_id).count() > 1 {
-            let line = self.commit_end_key(database).await?;
-            self.lines.push(line);
-        } else {
-            // This run was the whole import, so nothing is left to resume or to end.
-            self.lines.pop();
-        }
-        if !self.lines.is_empty() {
-            let path = self.path.with_extension(ARCHIVE_EXTENSION);
-            replace_file(&path, &self.lines.join("\n")).with_context(|| format!("cannot write {}", path.display()))?;
+    /// Ends the attempts, and leaves those of this database in the archive only. An attempt of release 0.3.0 names no
+    /// database, and counts as this one's if `follows_earlier_run`.
+    pub async fn finish_import(mut self, database: &Database, follows_earlier_run: bool) -> anyhow::Result<()> {
+        let end_line = self.commit_end_key(database).await?;
+        self.record_line(end_line);
+        replace_file(&self.path.with_extension(ARCHIVE_EXTENSION), &self.lines)?;
+        let is_end = |line: &String| line.starts_with(END_PREFIX);
+        self.file_lines.retain(|line| {
+            let [_, _, database_id] = split_fields(line);
+            is_end(line) || database_id != self.database_id && !(database_id.is_empty() && follows_earlier_run)
+        });
+        if !self.file_lines.iter().all(is_end) {
+            return replace_file(&self.path, &self.file_lines);
         }
         let result = std::fs::remove_file(&self.path).and_then(|()| sync_parent_directory(&self.path));
         result.with_context(|| format!("cannot remove {}", self.path.display()))
     }
 
+    fn record_line(&mut self, line: String) {
+        self.file_lines.push(line.clone());
+        self.lines.push(line);
+    }
+
     fn append_line(&mut self, line: String) -> anyhow::Result<()> {
         // The leading line break ends a line that a crash left incomplete.
         let result = self.file.write_all(format!("\n{line}").as_bytes()).and_then(|()| self.file.sync_all());
-        self.lines.push(line);
+        self.record_line(line);
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }
 }
 
 fn generate_id() -> String {
     format!("{:032x}", rand::random::<u128>())
+}
+
+/// Commits the key of a new id, and returns the id.
+async fn commit_key(database: &Database, create_key: fn(&str) -> String) -> anyhow::Result<String> {
+    let id = generate_id();
+    let key = create_key(&id);
+    let verdict = commit_with_retries(|| database.transaction().idempotency_key(&key).commit()).await?;
+    ensure!(verdict.is_committed(), "idempotency key {key:?} was aborted");
+    Ok(id)
+}
+
+fn create_start_key(start_id: &str) -> String {
+    format!("import:{start_id}:start")
 }
 
 fn create_end_key(end_id: &str) -> String {
@@ -253,13 +293,16 @@ fn split_fields<const COUNT: usize>(line: &str) -> [&str; COUNT] {
 }
 
 /// Atomic and durable.
-fn replace_file(path: &Path, text: &str) -> std::io::Result<()> {
-    let temporary_path = path.with_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    std::fs::rename(temporary_path, path)?;
-    sync_parent_directory(path)
+fn replace_file(path: &Path, lines: &[String]) -> anyhow::Result<()> {
+    let write_file = || {
+        let temporary_path = path.with_extension("tmp");
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(lines.join("\n").as_bytes())?;
+        file.sync_all()?;
+        std::fs::rename(temporary_path, path)?;
+        sync_parent_directory(path)
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn sync_parent_directory(path: &Path) -> std::io::Result<()> {

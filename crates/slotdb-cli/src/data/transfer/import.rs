@@ -53,7 +53,7 @@ pub struct ImportArgs {
     #[arg(long, default_value_t = WINDOW_BATCHES, value_name = "COUNT")]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=WINDOW_BATCHES as u64))]
     concurrency: usize,
-    /// Where an unfinished import is recorded [default: $XDG_STATE_HOME/slotdb or ~/.local/state/slotdb].
+    /// Where the progress of imports is recorded [default: $XDG_STATE_HOME/slotdb or ~/.local/state/slotdb].
     #[arg(long, env = "SLOTDB_STATE_DIRECTORY", value_name = "PATH")]
     state_directory: Option<PathBuf>,
     #[command(flatten)]
@@ -108,21 +108,20 @@ pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Pr
     if args.restart {
         state_file.end_attempts(database).await?;
     }
-    let table_position = table.creation_position;
-    let remaining = state_file.find_remaining_batches(database, digests.len(), table_position).await?;
+    let remaining = state_file.find_remaining_batches(&table, digests.len()).await?;
     let remaining_counts =
         remaining.iter().map(|(index, parts)| digests[*index].row_count - (parts * PART_ROWS) as u64);
     summary.resumed_count = summary.row_count - remaining_counts.sum::<u64>();
     let writer = Writer {
         table: &table,
-        attempt_id: state_file.begin_attempt(table_position)?,
+        attempt_id: state_file.begin_attempt(&table).await?,
         replaces_rows: args.replace,
         concurrency: args.concurrency,
     };
     let result = async {
         writer.commit_batches(source, digests, remaining, &mut summary).await?;
         table.verify_identity().await?;
-        state_file.finish_import(database, summary.resumed_count > 0).await
+        state_file.finish_import(database, args.restart || summary.resumed_count > 0).await
     };
     (result.await).map_err(|error| {
         Incomplete::new(&error, "the import is incomplete; run it again to continue where it stopped")
