@@ -54,6 +54,12 @@ pub(super) struct LogClock {
     accurate_until: Timestamp,
     /// The real times of a lag that both other clocks have confirmed, until `take_lag`.
     lag: Option<(Timestamp, Timestamp)>,
+    /// The part of the lead of log time on the store's clock that no drift of this machine explains.
+    store_lag_ms: i64,
+    /// The drift of this machine that log time has yet to close.
+    deferred_drift_ms: i64,
+    /// The log time in the latest lease that was read, and when that request was sent.
+    last_lease: Option<(Timestamp, Instant)>,
 }
 
 impl LogClock {
@@ -71,6 +77,9 @@ impl LogClock {
             is_unanchored: true,
             accurate_until: Timestamp(0),
             lag: None,
+            store_lag_ms: 0,
+            deferred_drift_ms: 0,
+            last_lease: None,
         };
         match checkpoint_time {
             Timestamp(0) => clock.reading.log_time = clock.estimate_store_time(),
@@ -99,11 +108,15 @@ impl LogClock {
         Duration::from_millis(self.get_store_time(now).0.saturating_sub((modified_at + STORE_RESOLUTION).0))
     }
 
-    /// Only the first lease that is found counts.
-    pub fn record_lease_response(&mut self, now: Now, response: &StoreResponse) {
+    /// The first lease that is found sets the estimate, and later ones limit it. The GET was sent at `sent_at`.
+    pub fn record_lease_response(&mut self, now: Now, sent_at: Instant, response: &StoreResponse) {
         match response {
             StoreResponse::Found(object) => {
-                self.record_lease(now, decode_clock_reading(&object.bytes), decode_renewed_at(&object.bytes));
+                let reading = decode_clock_reading(&object.bytes);
+                self.record_lease(now, reading, decode_renewed_at(&object.bytes));
+                if let Some(reading) = reading {
+                    self.limit_to_lease(now.instant, sent_at, reading, object.modified_at);
+                }
             }
             StoreResponse::NotFound => self.is_awaiting_lease |= std::mem::take(&mut self.is_provisional),
             _ => {}
@@ -130,9 +143,23 @@ impl LogClock {
         }
     }
 
+    /// A follower without a link to the leader has only the lease to show that its machine is fast. A renewal has
+    /// landed since the previous GET was sent, and `modified_at` bounds how long its PUT took.
+    fn limit_to_lease(&mut self, now: Instant, sent_at: Instant, reading: ClockReading, modified_at: Timestamp) {
+        let previous = self.last_lease.replace((reading.log_time, sent_at));
+        let Some((_, previous_sent_at)) = previous.filter(|(time, _)| *time < reading.log_time) else { return };
+        let max_put_ms = (modified_at + STORE_RESOLUTION).get_offset_ms(reading.store_time);
+        let max_age_ms = max_put_ms + (now - previous_sent_at).as_millis() as i64;
+        let age_ms = self.get_time(now).get_offset_ms(reading.log_time);
+        if max_put_ms >= 0 && age_ms > max_age_ms {
+            self.correct_drift(-age_ms);
+        }
+    }
+
     /// This node's estimate is the log's from now on.
     pub fn start_leading(&mut self) {
-        (self.is_awaiting_lease, self.is_unanchored) = (false, false);
+        (self.is_awaiting_lease, self.is_unanchored, self.deferred_drift_ms) = (false, false, 0);
+        self.accept_store_lag();
     }
 
     /// Continues from `head_time`, the time of the last committed batch, if the estimate is well behind it.
@@ -198,46 +225,79 @@ impl LogClock {
 
     /// Other clocks have gained `drift_ms` on both clocks of this machine.
     pub fn correct_drift(&mut self, drift_ms: i64) {
-        self.reading.log_time = self.reading.log_time.add_offset_ms(drift_ms);
+        if drift_ms > MAX_CLOCK_SKEW_MS {
+            self.deferred_drift_ms += drift_ms;
+        } else {
+            self.reading.log_time = self.reading.log_time.add_offset_ms(drift_ms);
+        }
         self.reading.store_time = self.reading.store_time.add_offset_ms(drift_ms);
     }
 
-    /// Gives up the lead of log time on the latest sample of the store's clock. A larger one than the skew is a step
-    /// of that clock, and stays.
-    pub fn limit_to_store_time(&mut self) {
-        let latest_time = self.reading.store_time + self.store_uncertainty;
-        if (1..=MAX_CLOCK_SKEW_MS).contains(&self.reading.log_time.get_offset_ms(latest_time)) {
-            self.reading.log_time = latest_time;
+    /// Gives up the lead that log time has gained on the store's clock. If that is more than the skew and the highest
+    /// drift in `interval`, it is a step of that clock, and stays.
+    fn limit_to_store_time(&mut self, interval: Duration) {
+        let max_lead_ms = self.reading.log_time.get_offset_ms(self.reading.store_time);
+        self.store_lag_ms = self.store_lag_ms.min(max_lead_ms.max(0));
+        let drift_ms = max_lead_ms - self.store_uncertainty.as_millis() as i64 - self.store_lag_ms;
+        if drift_ms > MAX_CLOCK_SKEW_MS + interval.as_millis() as i64 / MAX_DRIFT_DIVISOR {
+            self.accept_store_lag();
+        } else {
+            self.reading.log_time = self.reading.log_time.add_offset_ms(-drift_ms.max(0));
         }
     }
 
-    /// `modified_at` belongs to an object whose PUT was sent at `sent_at`.
-    pub fn record_sample(&mut self, now: Now, sent_at: Instant, modified_at: Timestamp) {
+    /// Takes a lead of log time on the store's clock that exceeds the skew for an error of that clock.
+    fn accept_store_lag(&mut self) {
+        let max_lead_ms = self.reading.log_time.get_offset_ms(self.reading.store_time);
+        let is_lagging = max_lead_ms - self.store_uncertainty.as_millis() as i64 > MAX_CLOCK_SKEW_MS;
+        self.store_lag_ms = if is_lagging { max_lead_ms } else { 0 };
+    }
+
+    /// `modified_at` belongs to an object whose PUT was sent at `sent_at`. `has_voters` says that followers vote on the rate.
+    pub fn record_sample(&mut self, now: Now, sent_at: Instant, modified_at: Timestamp, has_voters: bool) {
         let sample_duration = now.instant - sent_at;
         if sample_duration > MAX_CLOCK_SAMPLE_DURATION {
             return;
         }
         let store_step_ms = modified_at.get_offset_ms(self.get_store_time(now.instant));
-        // The width of either sample looks like a step, and must not confirm a much larger one of the wall clock.
+        // The width of either sample looks like a step, and must not confirm one of the wall clock.
         let min_step_ms = store_step_ms - self.store_uncertainty.as_millis() as i64;
         let max_step_ms = store_step_ms + (STORE_RESOLUTION + sample_duration).as_millis() as i64;
         let wall_step_ms = self.get_wall_step_ms(now);
-        let is_same_step = (min_step_ms..=max_step_ms).contains(&wall_step_ms);
-        let store_step_ms = if is_same_step { store_step_ms } else { 0.clamp(min_step_ms, max_step_ms) };
+        let certain_step_ms = 0.clamp(min_step_ms, max_step_ms);
+        let is_same_step = certain_step_ms != 0 && (min_step_ms..=max_step_ms).contains(&wall_step_ms);
+        let store_step_ms = if is_same_step { store_step_ms } else { certain_step_ms };
         let step_ms = get_common_offset_ms(wall_step_ms, store_step_ms);
         let log_time = self.get_time(now.instant).add_offset_ms(step_ms);
         let (interval, previous_wall_offset_ms) = (now.instant - self.read_at, get_wall_offset_ms(self.reading));
         self.reading = ClockReading { log_time, wall_clock: now.wall_clock, store_time: modified_at };
         (self.read_at, self.sampled_at) = (now.instant, now.instant);
         self.store_uncertainty = STORE_RESOLUTION + sample_duration;
-        let real_time = now.wall_clock.min(self.estimate_store_time());
+        // A slow machine's wall clock confirms no lag, but the vote has.
+        let real_time = match self.deferred_drift_ms {
+            0 => now.wall_clock.min(self.estimate_store_time()),
+            drift_ms => log_time.add_offset_ms(drift_ms).min(modified_at + self.store_uncertainty),
+        };
         if real_time.get_offset_ms(log_time) > MAX_CLOCK_SKEW_MS {
             self.lag = Some((self.accurate_until, real_time + LAG_MARGIN));
         } else if step_ms > MAX_CLOCK_SKEW_MS {
             self.lag = Some((self.accurate_until, log_time));
         }
         self.correct_offset(interval, previous_wall_offset_ms);
+        self.close_deferred_drift(interval.min(SAMPLE_INTERVAL));
+        match has_voters {
+            true => self.accept_store_lag(),
+            false => self.limit_to_store_time(interval),
+        }
         self.record_accuracy(self.reading);
+    }
+
+    fn close_deferred_drift(&mut self, interval: Duration) {
+        let max_lag_ms = (self.reading.store_time + self.store_uncertainty).get_offset_ms(self.reading.log_time);
+        let drift_ms = self.deferred_drift_ms.min(max_lag_ms.max(0));
+        let slew_ms = drift_ms.min(interval.as_millis() as i64 / SLEW_DIVISOR);
+        self.reading.log_time = self.reading.log_time.add_offset_ms(slew_ms);
+        self.deferred_drift_ms = drift_ms - slew_ms;
     }
 
     /// The real times of the lag that the latest sample has shown.
@@ -381,7 +441,7 @@ mod tests {
         let (now, reading) = (create_now(0, 0), start_clock(0, 0, Timestamp(0)).reading);
         for (has_led, expected_ms) in [(false, 0), (true, DAY_MS)] {
             let mut clock = start_clock(0, DAY_MS, Timestamp(0));
-            clock.record_lease_response(now, &StoreResponse::NotFound);
+            clock.record_lease_response(now, now.instant, &StoreResponse::NotFound);
             assert!(!clock.is_provisional());
             if has_led {
                 clock.start_leading();
@@ -396,7 +456,7 @@ mod tests {
         for (phase_ms, probe_ms) in list_starts() {
             let mut clock = start_after_probe(MINUTE_MS + phase_ms, probe_ms, 0, ORIGIN);
             let now = create_now(probe_ms + 1000 - phase_ms, DAY_MS);
-            clock.record_sample(now, now.instant, ORIGIN.add_offset_ms(MINUTE_MS + 1000));
+            clock.record_sample(now, now.instant, ORIGIN.add_offset_ms(MINUTE_MS + 1000), true);
             assert_eq!(clock.get_time(now.instant), ORIGIN.add_offset_ms(MINUTE_MS + 1000));
         }
     }
@@ -432,7 +492,7 @@ mod tests {
     /// Returns the log time after the sample. All times count from `ORIGIN`.
     fn sample_clocks(clock: &mut LogClock, [monotonic_ms, wall_ms, store_ms]: [i64; 3]) -> i64 {
         let now = create_now(monotonic_ms, wall_ms);
-        clock.record_sample(now, now.instant, ORIGIN.add_offset_ms(store_ms));
+        clock.record_sample(now, now.instant, ORIGIN.add_offset_ms(store_ms), true);
         clock.get_time(now.instant).get_offset_ms(ORIGIN)
     }
 
@@ -468,6 +528,16 @@ mod tests {
             readings[clock_index] += step_ms;
             let time_ms = sample_clocks(&mut start_clock(0, 0, Timestamp(0)), readings);
             assert_eq!(time_ms, MINUTE_MS, "{readings:?}");
+        }
+    }
+
+    #[test]
+    fn small_steps_of_the_wall_clock_do_not_accumulate() {
+        let mut clock = start_clock(0, 0, Timestamp(0));
+        for step_count in 1..100 {
+            let true_ms = step_count * 2370;
+            let time_ms = sample_clocks(&mut clock, [true_ms, true_ms + step_count * 1100, true_ms / 1000 * 1000]);
+            assert!((time_ms - true_ms).abs() <= 1000, "log time is {time_ms} at {true_ms}");
         }
     }
 
@@ -560,7 +630,7 @@ mod tests {
         for (wall_ms, store_ms) in [(0, DAY_MS), (0, -DAY_MS), (DAY_MS, 0), (-DAY_MS, 0)] {
             let now = create_now(0, MINUTE_MS + wall_ms);
             let mut clock = start_clock(MINUTE_MS + wall_ms, MINUTE_MS + store_ms, Timestamp(0));
-            clock.record_lease_response(now, &StoreResponse::NotFound);
+            clock.record_lease_response(now, now.instant, &StoreResponse::NotFound);
             clock.record_head(now, ORIGIN);
             assert_eq!(clock.get_time(now.instant), ORIGIN.add_offset_ms(MINUTE_MS), "{wall_ms} {store_ms}");
         }
@@ -569,7 +639,7 @@ mod tests {
     #[test]
     fn a_sample_taken_across_a_pause_is_discarded() {
         let (mut clock, now) = (start_clock(0, 0, Timestamp(0)), create_now(MINUTE_MS, MINUTE_MS));
-        clock.record_sample(now, Instant(1_000_000), ORIGIN.add_offset_ms(1000));
+        clock.record_sample(now, Instant(1_000_000), ORIGIN.add_offset_ms(1000), true);
         assert!(clock.needs_sample(now, true));
         assert_eq!(clock.get_time(now.instant), now.wall_clock);
     }

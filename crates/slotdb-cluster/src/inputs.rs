@@ -12,7 +12,7 @@ use super::{Node, Role};
 use crate::follower::FollowerEvent;
 use crate::io::{Input, OperationId, PeerLink};
 use crate::leader::LeaderContext;
-use crate::operation::Operation;
+use crate::operation::{LeaseTag, Operation};
 use crate::wire::{PeerMessage, STANDBY_PING_INTERVAL};
 use crate::write_runs::ReceivedSubmission;
 
@@ -189,8 +189,8 @@ impl Node {
             self.access_watch.request_check(Some(&operation));
         }
         let instant = now.instant;
-        if let Operation::Lease(_) = operation {
-            self.clock.record_lease_response(now, &response);
+        if let Operation::Lease(LeaseTag::Read { sent_at }) = operation {
+            self.clock.record_lease_response(now, sent_at, &response);
         }
         match (operation, &mut self.role) {
             (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,

@@ -42,7 +42,7 @@ pub(crate) struct CheckTag {
 
 #[derive(Clone, Copy)]
 pub(crate) enum LeaseTag {
-    Read,
+    Read { sent_at: Instant },
     Acquire,
 }
 

@@ -21,8 +21,8 @@ pub(crate) enum LeaderFault {
     Silent,
     /// Nothing has committed, and no step of its takeover has ended, within the commit timeout.
     Stalled,
-    /// One kind of read or listing has failed for the failure timeout, or the leader's memory is full and it cannot open
-    /// a checkpoint. Some writes may commit.
+    /// One kind of read or listing has failed for the failure timeout, the leader's GETs of tables get no answer, or its
+    /// memory is full and it cannot open a checkpoint. Some writes may commit.
     Blocked,
     /// Its deletes of inbox objects have failed for the failure timeout. No write waits for them until the inbox is full.
     DeletesFailing,

@@ -38,6 +38,16 @@ impl StoreAccess {
         self.is_isolated.load(Relaxed)
     }
 
+    /// Awaits `read`, which cannot be refused. The node checks its access while that is slow.
+    pub async fn watch_read<T>(&self, read: impl Future<Output = T>) -> T {
+        let mut read = std::pin::pin!(read);
+        tokio::select! {
+            biased;
+            result = &mut read => result,
+            () = self.wait_for_loss() => read.await,
+        }
+    }
+
     /// Runs beside a read. Returns once that read is slow and the node cannot read the tables.
     pub async fn wait_for_loss(&self) {
         loop {

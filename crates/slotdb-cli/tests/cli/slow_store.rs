@@ -1,4 +1,4 @@
-//! A store that is slow for every node is not lost.
+//! A store that is slow for every node is not lost, and a leader for which it alone is slow is replaced.
 
 use slotdb_emulator::{Fault, FaultKind, Operation};
 
@@ -38,4 +38,23 @@ fn three_nodes_read_an_uncached_row_while_gets_take_4_s() {
 #[test]
 fn one_node_reads_an_uncached_row_while_gets_of_the_floor_take_4_s_too() {
     check_read_with_slow_gets(1, &["live/tables/", "live/floor"]);
+}
+
+#[test]
+fn leader_whose_gets_of_tables_are_slow_is_replaced_for_a_write() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "seats"]);
+    store.wait_for_checkpoint(&put_row(&node, &["seats", "1", "1"]));
+    drop(node);
+    let [_leader, follower] = ["leader", "follower"].map(|access_key_id| {
+        let mut command =
+            store.create_command(LIVE, &["bench", "node", "--layer-age-ms", "3600000", "--listen", "127.0.0.1:0"]);
+        let node = Server::start(command.env("AWS_ACCESS_KEY_ID", access_key_id));
+        run_client(&node, &["create-table", "events"]);
+        node
+    });
+    let fault = Fault::new(FaultKind::Delay { delay_ms: 25_000 }).with_client("leader").with_operation(Operation::Get);
+    store.emulator.add_fault(fault.with_key_substring("live/tables/")).unwrap();
+    run_client(&follower, &["put", "seats", "1", "2", "--timeout-ms", "20000"]);
 }

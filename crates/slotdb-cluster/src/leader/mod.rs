@@ -142,8 +142,8 @@ impl Leader {
         }
     }
 
-    pub fn set_memory_blocked(&mut self, is_blocked: bool) {
-        self.store_watch.is_memory_blocked = is_blocked;
+    pub fn set_blocked(&mut self, is_blocked: bool) {
+        self.store_watch.is_blocked = is_blocked;
     }
 
     /// How long the store has answered no PUT, or kept the log from advancing.
@@ -390,10 +390,12 @@ impl Leader {
                         sent_at,
                         object.modified_at,
                     ));
-                    context.clock.record_sample(context.now, sent_at, object.modified_at);
-                    if !self.clock_votes.has_voters() {
-                        context.clock.limit_to_store_time();
-                    }
+                    context.clock.record_sample(
+                        context.now,
+                        sent_at,
+                        object.modified_at,
+                        self.clock_votes.has_voters(),
+                    );
                 }
             }
             LeaderTag::ProbeStore => {}

@@ -34,13 +34,8 @@ async fn run_verdict_job(context: Arc<Context>, service: CheckpointService, outp
         }
     };
     let Some((connection_permit, _node_permit)) = permits else { return };
-    let mut execution = pin!(job.execute(|request| service.read_current_history(request)));
     // A node that finds the store lost sends the client away, unless it has no other address.
-    let result = tokio::select! {
-        biased;
-        result = &mut execution => result,
-        () = context.store_access.wait_for_loss() => execution.await,
-    };
+    let result = context.store_access.watch_read(job.execute(|request| service.read_current_history(request))).await;
     let response = match result {
         Ok(response) => response,
         Err(error) => {

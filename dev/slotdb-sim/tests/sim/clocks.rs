@@ -152,6 +152,60 @@ fn single_node_with_a_fast_clock_expires_no_row_early() {
     }
 }
 
+#[test]
+fn fast_single_node_follows_the_store_clock_again_after_an_outage() {
+    let (mut simulation, rate) = WrongRate::start(1, NodeRole::Leader, 8);
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::LosePuts));
+    rate.run_seconds(&mut simulation, 60);
+    simulation.inject_fault(Fault::ReconnectStore);
+    rate.run_seconds(&mut simulation, 60);
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(lag_ms.abs() <= 2000, "lag_ms is {lag_ms}");
+}
+
+/// A store with a slow clock gives the same readings, and the node has none until its lease is renewed.
+#[test]
+#[should_panic(expected = "log time leads")]
+fn known_issue_fast_single_node_without_the_lease_expires_rows_early() {
+    let (mut simulation, rate) = WrongRate::start(1, NodeRole::Leader, 8);
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("GET lease")));
+    rate.run_seconds(&mut simulation, 60);
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(lag_ms >= -2000, "log time leads by {} ms", -lag_ms);
+}
+
+#[test]
+fn fast_follower_without_peer_links_takes_over_at_the_time_of_the_leader() {
+    let (mut simulation, rate) = WrongRate::start(3, NodeRole::Follower, 8);
+    let fast_index = simulation.list_nodes(NodeRole::Follower)[0];
+    let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
+    simulation.inject_fault(Fault::Node(rate.target, partition));
+    rate.run_seconds(&mut simulation, 90);
+    assert_ne!(simulation.list_nodes(NodeRole::Leader), [fast_index]);
+    for index in (0..3).filter(|index| *index != fast_index) {
+        let kill = NodeFault::Kill { downtime: 600 * SECOND, closes_sockets: true };
+        simulation.inject_fault(Fault::Node(Target::Node(index), kill));
+    }
+    simulation.run_scripts([fast_index], |_| vec![create_hold(2000)]).unwrap();
+    let lead_ms = simulation.get_oracle().get_log_time().get_offset_ms(get_true_timestamp(simulation.get_time()));
+    assert!(lead_ms.abs() <= 2000, "lead_ms is {lead_ms}");
+}
+
+#[test]
+fn slow_leader_closes_the_drift_of_an_outage_without_a_step() {
+    let (mut simulation, rate) = WrongRate::start(3, NodeRole::Leader, -8);
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("GET lease")));
+    rate.run_seconds(&mut simulation, 70);
+    let earlier_lag_ms = measure_lag_ms(&mut simulation);
+    simulation.inject_fault(Fault::ReconnectStore);
+    rate.run_seconds(&mut simulation, 20);
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(earlier_lag_ms - lag_ms <= 2000, "lag_ms went from {earlier_lag_ms} to {lag_ms}");
+    rate.run_seconds(&mut simulation, 700);
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(lag_ms.abs() <= 2000, "lag_ms is {lag_ms}");
+}
+
 /// No follower breaks the tie. A store with a fast clock gives the same readings.
 #[test]
 #[should_panic(expected = "log time drifts")]
