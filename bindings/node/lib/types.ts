@@ -148,6 +148,8 @@ export interface KeyVerdict {
   readonly outcome: "committed" | "rejected" | "aborted" | "invalid";
   readonly committed: boolean;
   readonly failedCheck: FailedCheck | null;
+  /** The cause of the outcome `invalid`. */
+  readonly message: string | null;
   /** One for each increment and allocation of a commit, or none once it has left the history. */
   readonly results: MutationResult[];
   /** The commit had results, which a purge, a restore or the retention has since removed. */

@@ -43,6 +43,7 @@ export interface WireVerdict extends Pick<Verdict, "outcome" | "position"> {
   intent_id: string;
   results?: (number | bigint | WireKey[])[];
   results_lost?: true;
+  message?: string;
   failed_check?: {
     table: string;
     key: WireKey;
@@ -236,6 +237,7 @@ export function decodeKeyVerdict({
   failed_check: check,
   results: encoded,
   results_lost,
+  message,
 }: WireVerdict): KeyVerdict {
   const failedCheck = check
     ? { path: null, index: null, ...check, key: decodeKey(check.key), row: check.row && decodeRow(check.row) }
@@ -248,6 +250,7 @@ export function decodeKeyVerdict({
     outcome,
     committed: outcome === "committed",
     failedCheck,
+    message: message ?? null,
     results,
     resultsLost: results_lost ?? false,
     counter,

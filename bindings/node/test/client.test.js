@@ -217,6 +217,15 @@ test("a write to a paused node is unknown and resolvable", async (context) => {
   assert.equal((await database.resolveIntent(error.intentId)).committed, (await database.get("rows", key)) !== null);
 });
 
+test("the verdict of an invalid write has its message", async (context) => {
+  const { database } = await startDatabase(context);
+  await assert.rejects(database.transaction({ idempotencyKey: "pay" }).put("absent", 1, 1).commit(), /"absent"/);
+  for (const verdict of [await database.lookupKey("pay"), await database.resolveKey("pay")]) {
+    assert.match(verdict?.message ?? "", /"absent"/);
+  }
+  assert.equal((await database.transaction().put("rows", 1, 1).commit()).message, null);
+});
+
 test("a worker thread can be terminated with requests in flight", async (context) => {
   const { addresses, database } = await startDatabase(context);
   const script = `import(${JSON.stringify(import.meta.resolve("slotdb"))}).then(async ({ Database }) => {

@@ -93,14 +93,14 @@ implement_to_python! {
         create_instance!(py, FailedCheck, arguments)
     };
     Verdict => |verdict, py| {
-        let JsonVerdict { outcome, position, intent_id, .. } = verdict.clone().into();
+        let JsonVerdict { outcome, position, intent_id, message, .. } = verdict.clone().into();
         let failed_check = verdict.get_failed_check().map(|check| check.to_python(py)).transpose()?;
-        create_instance!(py, Verdict, (intent_id, position.0, outcome, failed_check, verdict.results.to_python(py)?, verdict.are_results_lost))
+        create_instance!(py, Verdict, (intent_id, position.0, outcome, failed_check, verdict.results.to_python(py)?, verdict.are_results_lost, message))
     };
     KeyVerdict => |verdict, py| {
-        let JsonVerdict { outcome, position, .. } = verdict.clone().into();
+        let JsonVerdict { outcome, position, message, .. } = verdict.clone().into();
         let failed_check = if let Outcome::Rejected(check) = &verdict.outcome { Some(check.to_python(py)?) } else { None };
-        create_instance!(py, KeyVerdict, (position.0, outcome, failed_check, verdict.results.to_python(py)?, verdict.are_results_lost))
+        create_instance!(py, KeyVerdict, (position.0, outcome, failed_check, verdict.results.to_python(py)?, verdict.are_results_lost, message))
     };
     MutationResult => |result, py| match result {
         MutationResult::Counter(value) => value.into_bound_py_any(py),

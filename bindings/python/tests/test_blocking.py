@@ -156,6 +156,14 @@ def test_write_to_a_paused_node_is_unknown_and_resolvable() -> None:
         assert verdict.committed == (database.get("rows", 1) is not None)
 
 
+def test_verdict_of_an_invalid_write_has_its_message(database: slotdb.Database, table: str) -> None:
+    with pytest.raises(slotdb.InvalidInputError) as raised:
+        database.transaction(idempotency_key=table).put("absent", 1, 1).commit()
+    for verdict in (database.lookup_key(table), database.resolve_key(table)):
+        assert verdict is not None and (verdict.outcome, verdict.message) == ("invalid", str(raised.value))
+    assert database.transaction().put(table, 1, 1).commit().message is None
+
+
 def test_tls_and_tokens(tmp_path: Path) -> None:
     subprocess.run([BINARY, "security", "init", tmp_path], check=True, capture_output=True)
     arguments = ["serve", "--bucket", "memory", "--listen", "127.0.0.1:0", "--security-directory", str(tmp_path)]

@@ -147,7 +147,7 @@ class _Decision:
 
 @dataclass(frozen=True, slots=True)
 class Verdict(_Decision):
-    """What the log decided. The outcome `invalid` appears only when resolving.
+    """What the log decided. The outcome `invalid` appears only when resolving, and `message` has its cause.
 
     `results` has one element for each increment and allocation of a commit. Once it has left the history,
     `results` is empty and `results_lost` is true.
@@ -159,6 +159,7 @@ class Verdict(_Decision):
     failed_check: FailedCheck | None
     results: list[MutationResult] = field(default_factory=list, hash=False)
     results_lost: bool = False
+    message: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -170,6 +171,7 @@ class KeyVerdict(_Decision):
     failed_check: FailedCheck | None
     results: list[MutationResult] = field(hash=False)
     results_lost: bool = False
+    message: str | None = None
 
 
 @dataclass(frozen=True, slots=True)

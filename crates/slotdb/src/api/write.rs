@@ -6,8 +6,8 @@ use slotdb_format::model::{Insert, Operation};
 
 use super::{Database, create_mismatch_error};
 use crate::{
-    Acknowledgement, Error, FailedCheck, IntentId, Key, MutationResult, Outcome, Position, RefusalReason, Result,
-    Value, WriteId,
+    Acknowledgement, Consistency, Error, FailedCheck, IntentId, Key, KeyVerdict, MutationResult, Outcome, Position,
+    RefusalReason, Result, Value, WriteId,
 };
 
 /// What the log decided. It is durable and final.
@@ -130,15 +130,28 @@ impl Database {
             (Ok(Verdict { outcome: Outcome::Aborted, .. }), Some(key)) => {
                 self.resolve_key(key).await.map_err(advise_repeat)
             }
-            // The rejection of a closure's attempt leaves its key open. A token that may not resolve keys runs no such closure.
-            (Ok(verdict @ Verdict { outcome: Outcome::Rejected(_), .. }), Some(key)) => {
+            // A closure's attempt that fails leaves its key open, and a send that differs from the key's first is invalid.
+            (Ok(verdict), Some(key)) if !verdict.is_committed() => {
                 match self.resolve_key(key).await {
+                    // Only the send's own verdict shows a named token why it was invalid.
+                    Ok(key_verdict) if key_verdict.position == verdict.position => Ok(verdict),
+                    // Such a token runs no closure with a key, so a repeat of its write gets the same verdict.
                     Err(Error::Refused(RefusalReason::PermissionDenied(cause)))
                         if cause.ends_with(slotdb_format::wire::Refusal::KEY_RESOLUTION_CAUSE) =>
                     {
                         Ok(verdict)
                     }
                     result => result,
+                }
+            }
+            // The send's verdict is no longer retained. If its key has none either, that may have expired after a commit.
+            (Err(error @ Error::InvalidInput(_)), Some(key)) => {
+                match self.with_consistency(Consistency::Strong).lookup_key(key).await {
+                    Ok(Some(KeyVerdict { position, outcome, results, are_results_lost })) => {
+                        Ok(Verdict { intent_id: write_id.intent_id, position, outcome, results, are_results_lost })
+                    }
+                    Ok(None) | Err(Error::Refused(RefusalReason::PermissionDenied(_))) => Err(error),
+                    Err(lookup_error) => Err(lookup_error),
                 }
             }
             (result, _) => result,
