@@ -129,25 +129,3 @@ fn parse_int<'py>(py: Python<'py>, text: &Bound<'py, PyString>) -> PyResult<Boun
 pub fn get_decimal_class(py: Python<'_>) -> PyResult<&Bound<'_, PyType>> {
     Ok(get_imports(py)?.decimal_class.bind(py))
 }
-
-/// Suspends the cycle collector, which would otherwise traverse a growing result many times and free none of it.
-pub struct CollectorPause<'py> {
-    was_enabled: bool,
-    _py: Python<'py>,
-}
-
-impl<'py> CollectorPause<'py> {
-    pub fn new(py: Python<'py>) -> Self {
-        // SAFETY: this thread is attached.
-        Self { was_enabled: unsafe { ffi::PyGC_Disable() } == 1, _py: py }
-    }
-}
-
-impl Drop for CollectorPause<'_> {
-    fn drop(&mut self) {
-        if self.was_enabled {
-            // SAFETY: this thread is attached while `_py` exists.
-            unsafe { ffi::PyGC_Enable() };
-        }
-    }
-}

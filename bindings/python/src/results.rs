@@ -13,10 +13,7 @@ use slotdb::{
 
 use crate::calls::call_python;
 use crate::imports::get_imports;
-use crate::objects::{CollectorPause, decode_json};
-
-/// A shorter list starts too few collections for a pause of the collector to matter.
-const LARGE_LIST_LENGTH: usize = 500;
+use crate::objects::decode_json;
 
 /// Creates a dataclass of `slotdb._types` from a tuple of its fields.
 macro_rules! create_instance {
@@ -53,7 +50,6 @@ impl<T: ToPython> ToPython for Option<T> {
 
 impl<T: ToPython> ToPython for Vec<T> {
     fn to_python<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let _pause = (self.len() >= LARGE_LIST_LENGTH).then(|| CollectorPause::new(py));
         Ok(PyList::new(py, self.iter().map(|value| value.to_python(py)).collect::<PyResult<Vec<_>>>()?)?.into_any())
     }
 }

@@ -1,12 +1,14 @@
 """Forked children that shared a writer id would have their writes dropped as duplicates."""
 
 import asyncio
+import gc
 import http.client
 import os
 import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -134,3 +136,18 @@ def test_child_gets_errors_for_an_inherited_event_loop_and_its_requests(addresse
 def test_native_module_has_no_table_of_parked_threads() -> None:
     """`parking_lot` has one for the process, whose entries crash a child that was forked beside other threads."""
     assert b"parking_lot" not in Path(slotdb._native.__file__).read_bytes()
+
+
+def test_a_large_read_never_disables_the_garbage_collector(database: slotdb.Database, table: str) -> None:
+    """Another thread can fork whenever Python code runs, as the decoder of a long fraction does."""
+    transaction = database.transaction()
+    for key in range(1000):
+        transaction.put(table, key, Decimal("1234567890123.123456789"))
+    assert transaction.commit()
+    states: list[bool] = []
+    sys.setprofile(lambda *_: states.append(gc.isenabled()))
+    try:
+        database.scan(table)
+    finally:
+        sys.setprofile(None)
+    assert len(states) > 1000 and all(states)
