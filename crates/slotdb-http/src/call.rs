@@ -77,7 +77,8 @@ impl Call {
         let path_parameters = RawPathParams::from_request_parts(&mut parts, &()).await;
         let path_parameters = path_parameters.map_err(|error| ApiError::for_invalid_input(error.body_text()))?;
         parameters.extend(path_parameters.iter().map(|(name, value)| (name.to_owned(), value.to_owned())));
-        let mut guard_names = [IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH].into_iter();
+        let mut guard_names =
+            [IDEMPOTENCY_KEY, IF_MATCH, IF_NONE_MATCH, "If-Unmodified-Since", "Content-Range"].into_iter();
         if !Method::is_safe(&parts.method)
             && let Some(name) =
                 guard_names.find(|name| !header_names.contains(name) && parts.headers.contains_key(*name))
@@ -97,9 +98,20 @@ impl Call {
             queue_time: Duration::ZERO,
         };
         if !body.is_end_stream() {
+            call.check_body_encoding()?;
             call.receive_body(body).await?;
         }
         Ok(call)
+    }
+
+    /// A compressed body would otherwise be stored as the value.
+    fn check_body_encoding(&self) -> Result<(), ApiError> {
+        for (name, expected) in [("Content-Encoding", "identity"), ("Transfer-Encoding", "chunked")] {
+            if self.get_header(name)?.is_some_and(|value| !value.is_empty() && !value.eq_ignore_ascii_case(expected)) {
+                return Err(ApiError::for_invalid_input(format!("the header {name} must be absent or {expected}")));
+            }
+        }
+        Ok(())
     }
 
     async fn receive_body(&mut self, body: &mut BodyDataStream) -> Result<(), ApiError> {

@@ -52,3 +52,20 @@ async fn caller_that_sends_its_whole_body_first_reads_the_refusal() {
         assert_eq!(status_line, expected.as_bytes());
     }
 }
+
+#[tokio::test]
+async fn partial_encoded_or_dated_write_changes_nothing() {
+    let cluster = Cluster::start().await;
+    let put = || cluster.create_request(0, "PUT /v1/tables/t/rows/7").body("1");
+    for (name, value) in [
+        ("Content-Range", "bytes 4-4/5"),
+        ("Content-Encoding", "gzip"),
+        ("Transfer-Encoding", "gzip, chunked"),
+        ("If-Unmodified-Since", "Thu, 01 Jan 1970 00:00:00 GMT"),
+    ] {
+        let error = expect_status(put().header(name, value), 400).await;
+        assert!(error["message"].as_str().unwrap().contains(name), "{error}");
+    }
+    expect_status(cluster.create_request(0, "GET /v1/tables/t/rows/7"), 404).await;
+    expect_status(put().header("Content-Encoding", "Identity").header("Transfer-Encoding", "chunked"), 200).await;
+}
