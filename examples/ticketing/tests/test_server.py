@@ -70,3 +70,10 @@ async def test_database_refusal_is_retryable(client: Client, database: slotdb.As
     await database.close()
     response = await client.post("/api/hold", json=HOLD)
     assert (response.status, (await response.json())["reason"]) == (503, "unavailable")
+
+
+async def test_aborted_request_is_final(client: Client, box_office: BoxOffice, database: slotdb.AsyncDatabase) -> None:
+    await database.resolve_key(f"{box_office.event.event_id}/{HOLD['request_id']}")
+    response = await client.post("/api/hold", json=HOLD)
+    assert response.status == 409
+    assert (await response.json())["reason"] == "aborted"

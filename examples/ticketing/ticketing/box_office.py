@@ -23,7 +23,7 @@ from .model import Event, HeldSeatsRequest, QuantityRequest, SeatsRequest, Write
 GENERAL_ADMISSION = "general_admission"
 KEEPALIVE_INTERVAL_SECONDS = 2
 
-RejectionReason = Literal["seat_taken", "no_adjacent_seats", "hold_lost", "sold_out", "limit_exceeded"]
+RejectionReason = Literal["seat_taken", "no_adjacent_seats", "hold_lost", "sold_out", "limit_exceeded", "aborted"]
 
 
 class RejectedError(Exception):
@@ -204,6 +204,8 @@ class BoxOffice:
         verdict = await transaction.commit()
         if verdict.committed:
             return verdict
+        if verdict.outcome == "aborted":
+            raise RejectedError("aborted", "The request was cancelled before it was applied.")
         match verdict.failed_check:
             case slotdb.FailedCheck(table="customers"):
                 raise self._create_limit_error()
