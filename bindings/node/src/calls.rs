@@ -215,6 +215,8 @@ pub struct HandleOptions {
 #[serde(rename_all = "camelCase")]
 enum ConsistencyOption {
     Strong,
+    #[serde(rename = "strong_snapshot")]
+    StrongSnapshot,
     Local,
     AtPosition(Position),
     AtTimeMs(Timestamp),
@@ -233,6 +235,7 @@ impl HandleOptions {
         if let Some(consistency) = self.consistency {
             database = database.with_consistency(match consistency {
                 ConsistencyOption::Strong => Consistency::Strong,
+                ConsistencyOption::StrongSnapshot => Consistency::StrongSnapshot,
                 ConsistencyOption::Local => Consistency::Local,
                 ConsistencyOption::AtPosition(position) => Consistency::AtPosition(position),
                 ConsistencyOption::AtTimeMs(time) => Consistency::AtTime(time),

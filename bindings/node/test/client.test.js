@@ -226,6 +226,14 @@ test("the verdict of an invalid write has its message", async (context) => {
   assert.equal((await database.transaction().put("rows", 1, 1).commit()).message, null);
 });
 
+test("a strong snapshot covers other rows", async (context) => {
+  const { database } = await startDatabase(context);
+  await database.createTable("orders", { direct: true });
+  await database.withOptions({ route: "direct" }).insert("orders", 2, "stored");
+  const { position } = await database.withOptions({ consistency: "strong_snapshot" }).scan("orders", { prefix: 1 });
+  assert.ok(await database.withOptions({ consistency: { atPosition: position } }).get("orders", 2));
+});
+
 test("a worker thread can be terminated with requests in flight", async (context) => {
   const { addresses, database } = await startDatabase(context);
   const script = `import(${JSON.stringify(import.meta.resolve("slotdb"))}).then(async ({ Database }) => {

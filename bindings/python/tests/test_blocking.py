@@ -164,6 +164,12 @@ def test_verdict_of_an_invalid_write_has_its_message(database: slotdb.Database, 
     assert database.transaction().put(table, 1, 1).commit().message is None
 
 
+def test_strong_snapshot_covers_other_rows(database: slotdb.Database, table: str) -> None:
+    assert database.with_options(route="direct").insert(table, 2, "stored")
+    position = database.with_options(consistency="strong_snapshot").scan(table, prefix=1).position
+    assert database.with_options(at_position=position).get(table, 2) is not None
+
+
 def test_tls_and_tokens(tmp_path: Path) -> None:
     subprocess.run([BINARY, "security", "init", tmp_path], check=True, capture_output=True)
     arguments = ["serve", "--bucket", "memory", "--listen", "127.0.0.1:0", "--security-directory", str(tmp_path)]
