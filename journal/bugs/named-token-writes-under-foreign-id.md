@@ -9,7 +9,7 @@ the verdict of a foreign key resolved the id of that resolve, and got the result
 intent id the key's verdict, and that id has the token's tag.
 
 **Fix.** A client with a token numbers its intents from 2^40, which no released client reaches, so all 24 bits of the tag are hash. A named token may use such an id only with its
-own tag, also in an attached insert. A node submits a named token's resolve of a key under an alias that no named token may send.
+own tag, also in an attached insert. A verdict that a node repeats is checked as that of a key; an alias for the id was tried first (`key-resolve-id-is-aborted.md`).
 
 **No fix is possible** for the ids of 0.3.0 clients while those clients must keep working: neither the id nor the stored record names a token. A node refuses such an id only while
 its client is connected to it with another token.
@@ -17,4 +17,4 @@ its client is connected to it with another token.
 **Tests.** In `slotdb-cli`, `token_ids::named_token_neither_writes_nor_reads_under_the_id_of_another_client` and
 `named_token_gets_no_verdict_of_a_foreign_key_by_repeating_the_id_of_its_resolve`, which failed before. `known_issue_named_token_aborts_the_next_write_of_an_earlier_client` shows the rest.
 
-**Cost.** The sequence numbers of a client with a token encode in up to 5 more bytes. A writer that resolves keys has one more record for each node that it uses. Not timed.
+**Cost.** The sequence numbers of a client with a token encode in up to 5 more bytes. Not timed.

@@ -65,7 +65,7 @@ pub use io::{CloseCause, Input, OperationId, Output, PeerLink};
 pub use older_format::OlderFormat;
 pub use read_job::{ReadJob, ReadOutcome, ReadRetry};
 pub use read_view::{LocalSnapshot, ReadView};
-pub use verdict_job::VerdictJob;
+pub use verdict_job::{RepeatedVerdict, VerdictJob};
 pub use write_runs::{CommittedRun, ReceivedSubmission};
 
 use self::access_watch::AccessWatch;

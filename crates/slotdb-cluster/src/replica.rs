@@ -194,8 +194,12 @@ impl Replica {
 
     /// The results in the entry at `position`, if it is in memory.
     pub fn find_results(&self, position: Position, idempotency_key: Option<&str>) -> Option<Vec<MutationResult>> {
-        let batch = self.iter_batches_after(Position(position.0.checked_sub(1)?))?.next()?;
-        slotdb_txn::find_key_results(batch, position, idempotency_key)
+        slotdb_txn::find_key_results(self.find_batch(position)?, position, idempotency_key)
+    }
+
+    /// The batch with the applied entry at `position`, if it is in memory.
+    pub fn find_batch(&self, position: Position) -> Option<&Arc<Batch>> {
+        self.iter_batches_after(Position(position.0.checked_sub(1)?))?.next()
     }
 
     /// The batches from the one that holds the position after `position` on, if they are all in memory.

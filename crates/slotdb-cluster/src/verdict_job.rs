@@ -3,8 +3,10 @@
 //! A small row in a memory layer is added on the node's thread. Any other is read by a job, which
 //! the driver runs when the connection has room for the row. A waiting job holds no row.
 
+use std::sync::Arc;
+
 use slotdb_format::ids::{ConnectionId, IntentId};
-use slotdb_format::log::StoredVerdict;
+use slotdb_format::log::{Batch, StoredVerdict};
 use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse, ReadTimeouts};
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 use slotdb_lsm::LoadError;
@@ -19,6 +21,17 @@ pub struct VerdictJob {
     pub(crate) snapshot: Snapshot,
     /// The verdict is a failure from a state that may have missed a purge. It is sent only if its entry is retained.
     pub(crate) needs_history: bool,
+    /// Set if the driver must check the verdict; see [`crate::ReceivedSubmission::with_checked_repeats`].
+    pub repeat: Option<RepeatedVerdict>,
+}
+
+/// A verdict from the record of a writer or of an idempotency key, and not from the evaluation of the submission.
+#[derive(Clone)]
+pub struct RepeatedVerdict {
+    /// The submission resolves an id or a key.
+    pub is_resolve: bool,
+    /// Has the entry at the verdict's position. `None` if that must be read from the history.
+    pub batch: Option<Arc<Batch>>,
 }
 
 impl VerdictJob {
@@ -31,6 +44,7 @@ impl VerdictJob {
     pub fn advance_snapshot(&mut self, view: &ReadView) {
         if view.snapshot.get_position() >= self.snapshot.get_position() {
             self.snapshot = view.snapshot.clone();
+            self.repeat.iter_mut().for_each(|repeat| repeat.batch = None);
         }
     }
 
@@ -41,7 +55,9 @@ impl VerdictJob {
         F: Future<Output = Result<ReadResponse, RequestError>>,
     {
         let mut verdict = self.snapshot.complete_verdict(&self.verdict).await?;
-        if self.verdict.outcome.has_results() || self.needs_history {
+        if let Some(results) = self.repeat.and_then(|repeat| repeat.batch?.find_results(verdict.position)) {
+            verdict.results = results;
+        } else if self.verdict.outcome.has_results() || self.needs_history {
             let position = verdict.position;
             let request = ReadRequest {
                 query: Query::Results { position, idempotency_key: None },

@@ -11,11 +11,18 @@ pub struct ReceivedSubmission {
     /// For the leader.
     pub(crate) copy: EncodedSubmission,
     pub(crate) route: Route,
+    pub(crate) checks_repeats: bool,
 }
 
 impl ReceivedSubmission {
     pub fn new(submission: EncodedSubmission, route: Route) -> Self {
-        Self { copy: submission.clone(), submission, route }
+        Self { copy: submission.clone(), submission, route, checks_repeats: false }
+    }
+
+    /// With `checks_repeats`, each repeated verdict of the connection that shows any data is a [`crate::VerdictJob`].
+    #[must_use]
+    pub fn with_checked_repeats(self, checks_repeats: bool) -> Self {
+        Self { checks_repeats, ..self }
     }
 
     pub fn get_byte_count(&self) -> usize {

@@ -123,14 +123,59 @@ async fn named_token_gets_no_verdict_of_a_foreign_key_by_repeating_the_id_of_its
     let resolve = || Operation::ResolveKey("payment".to_owned());
     let report = shop.submit(resolve()).await;
     assert!(is_denied(&report.result));
-    let verdict = shop.resolve_intent(report.intent_id.unwrap()).await.unwrap();
-    assert_eq!((verdict.outcome, verdict.results), (Outcome::Aborted, Vec::new()));
+    assert!(is_denied(&shop.resolve_intent(report.intent_id.unwrap()).await));
 
     let id = create_untagged_id(0);
     assert_denied(node.submit_raw("shop", Vec::new(), id, resolve()).await.1, id);
-    let (_, response) = node.submit_raw("shop", Vec::new(), id, create_increment("own")).await;
-    let ClientResponse::DecidedWithResults { results, .. } = response else { panic!("{response:?}") };
-    assert_eq!(results, [slotdb::MutationResult::Counter(1)]);
+    for id in [id, report.intent_id.unwrap()] {
+        let (_, response) = node.submit_raw("shop", Vec::new(), id, create_increment("own")).await;
+        let ClientResponse::DecidedWithResults { results, .. } = response else { panic!("{response:?}") };
+        assert_eq!(results, []);
+    }
+
+    let invalid = admin.transaction().put("secret", 1, json!({})).idempotency_key("invalid").commit().await;
+    assert!(format!("{invalid:?}").contains("secret"));
+    let id = shop.resolve_key("invalid").await.unwrap().intent_id;
+    for operation in [Operation::Abort, create_increment("own")] {
+        let text = format!("{:?}", node.submit_raw("shop", Vec::new(), id, operation).await.1);
+        assert!(text.contains("was invalid") && !text.contains("secret"), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn id_of_a_key_resolve_has_the_verdict_of_the_key() {
+    let node = SecureNode::start(&["shop --allow own=write --allow-resolve"]).await;
+    let (admin, shop) = (node.connect("admin").await, node.connect("shop").await);
+    let _ = shop.transaction().increment("own", 1, "n", 1).idempotency_key("payment").commit().await.unwrap();
+    let verdict = shop.resolve_key("payment").await.unwrap();
+    assert_eq!(verdict.results, [slotdb::MutationResult::Counter(1)]);
+    for client in [&shop, &admin] {
+        assert_eq!(client.resolve_intent(verdict.intent_id).await.unwrap(), verdict);
+    }
+    let id = create_untagged_id(0);
+    let (_, expected) = node.submit_raw("shop", Vec::new(), id, Operation::ResolveKey("payment".to_owned())).await;
+    assert_eq!(node.submit_raw("shop", Vec::new(), id, Operation::Abort).await.1, expected);
+}
+
+#[tokio::test]
+async fn repeats_of_own_writes_keep_their_verdicts_after_a_drop() {
+    let node = SecureNode::start(&["shop --allow own=write"]).await;
+    let (admin, shop) = (node.connect("admin").await, node.connect("shop").await);
+    let pay = async |key| {
+        node.connect("shop").await.transaction().increment("own", 1, "n", 1).idempotency_key(key).commit().await
+    };
+    let commit = pay("payment").await.unwrap();
+    let rejection = shop.transaction().create("own", 1, json!({})).commit().await.unwrap();
+    assert_eq!(pay("payment").await.unwrap().results, commit.results);
+    admin.drop_table("own").await.unwrap();
+    let retry = pay("payment").await.unwrap();
+    assert_eq!((retry.outcome, retry.position), (Outcome::Committed, commit.position));
+    let verdict = shop.resolve_intent(rejection.intent_id).await.unwrap();
+    assert!(matches!(verdict.outcome, Outcome::Rejected(_)) && verdict.position == rejection.position, "{verdict:?}");
+    for _ in 0..2 {
+        let error = pay("invalid").await.unwrap_err();
+        assert!(error.to_string().contains("does not exist"), "{error}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -42,7 +42,7 @@ use super::purge_check::PurgeCheck;
 use super::replica::Replica;
 use super::resolver::Resolver;
 use super::retirement::Retirements;
-use super::{NodeConfig, Output};
+use super::{NodeConfig, Output, RepeatedVerdict};
 use crate::wire::{PeerMessage, RESERVATIONS_FLAG};
 use crate::write_runs::{CommittedRun, ReceivedSubmission};
 
@@ -54,6 +54,8 @@ pub(super) struct Ingress {
     pending: PendingTable<Pending>,
     /// The connections that have sent [`Route::WITH_RESULTS`].
     result_connections: HashSet<ConnectionId>,
+    /// See [`ReceivedSubmission::with_checked_repeats`].
+    checked_connections: HashSet<ConnectionId>,
     /// The latest `LeaderView::grant`'s.
     resend_token: u64,
     /// Incremented when every id must be looked up again.
@@ -91,6 +93,7 @@ impl Ingress {
             committed_run: Vec::new(),
             pending: PendingTable::default(),
             result_connections: HashSet::default(),
+            checked_connections: HashSet::default(),
             resend_token: 0,
             state_generation: 0,
             skipped_at: None,
@@ -133,7 +136,10 @@ impl Ingress {
         let (account, usage) = self.credits.open_account(connection_id);
         account.accepts_credit |= accepts_credit;
         let (mut duplicates, mut unrouted_ids, loaded) = (Vec::new(), Vec::new(), LoadedRecords::default());
-        for ReceivedSubmission { mut submission, copy, route } in submissions {
+        if submissions.first().is_some_and(|submission| submission.checks_repeats) {
+            self.checked_connections.insert(connection_id);
+        }
+        for ReceivedSubmission { mut submission, copy, route, .. } in submissions {
             if route == Route::WITH_RESULTS && !submission.is_insert() {
                 self.result_connections.insert(connection_id);
             }
@@ -206,12 +212,13 @@ impl Ingress {
         self.pending.remove(&intent_id).inspect(|pending| self.credits.release_usages(&[pending.accounted]))
     }
 
-    /// `get_snapshot` gives the state that a rejection's row is read from.
+    /// `get_snapshot` gives the state that a rejection's row is read from. `entry_position` is that of the id's entry, if
+    /// that has just been applied.
     fn answer_with_verdict(
         &mut self,
         now: Instant,
         pending: &Pending,
-        (verdict, is_new_entry): (&StoredVerdict, bool),
+        (verdict, entry_position): (&StoredVerdict, Option<Position>),
         get_snapshot: impl Fn() -> Snapshot,
         replica: &Replica,
         effects: &mut Effects,
@@ -220,17 +227,23 @@ impl Ingress {
             self.write_durations.push(now - pending.received_at);
         }
         // A new entry has all of its verdict, except for the results of an idempotency key's first use.
-        let purge = match is_new_entry && !verdict.outcome.has_results() {
+        let purge = match entry_position.is_some() && !verdict.outcome.has_results() {
             true => PurgeCheck::Excluded,
             false => replica.check_purge(Position(verdict.position.0.saturating_sub(1)), now),
         };
         for connection_id in pending.iter_connections() {
             let has_results = verdict.outcome.has_results() && self.result_connections.contains(&connection_id);
             let results_source = has_results.then_some(replica);
+            let is_checked =
+                entry_position != Some(verdict.position) && self.checked_connections.contains(&connection_id);
+            let repeat = is_checked.then(|| RepeatedVerdict {
+                is_resolve: pending.submission.is_abort() || pending.submission.is_key_resolve(),
+                batch: replica.find_batch(verdict.position).filter(|_| purge == PurgeCheck::Excluded).cloned(),
+            });
             send_verdict(
                 connection_id,
                 pending.submission.get_id(),
-                (verdict, purge),
+                (verdict, purge, repeat),
                 &get_snapshot,
                 results_source,
                 effects,
@@ -261,7 +274,7 @@ impl Ingress {
             let verdict = entry.get_origin().expect("the entry has an intent").to_stored_verdict(position);
             let get_snapshot =
                 || replica.state.get_snapshot_at(position).expect("no checkpoint passes an unanswered batch");
-            self.answer_with_verdict(now, &pending, (&verdict, true), get_snapshot, replica, effects);
+            self.answer_with_verdict(now, &pending, (&verdict, Some(position)), get_snapshot, replica, effects);
         }
         self.send_committed_run(run_connection_id, effects);
         self.credits.release_usages(&self.answered_usages);
@@ -279,6 +292,7 @@ impl Ingress {
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {
         self.sweep.record_closed(connection_id);
         self.result_connections.remove(&connection_id);
+        self.checked_connections.remove(&connection_id);
         if self.credits.handle_closed(connection_id) {
             self.sweep.request_sweep();
         }

@@ -49,7 +49,7 @@ impl Ingress {
                     self.answer_with_verdict(
                         now,
                         &pending,
-                        (&verdict, false),
+                        (&verdict, None),
                         || replica.state.get_snapshot(),
                         replica,
                         effects,

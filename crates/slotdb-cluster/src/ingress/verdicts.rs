@@ -1,5 +1,6 @@
 //! Sends a verdict, with a rejection's row if that is small and in memory. Any other row needs a [`VerdictJob`],
-//! as do the results of a repeated verdict whose entry has left the node's memory, and whatever a purge may have erased.
+//! as do the results of a repeated verdict whose entry has left the node's memory, whatever a purge may have erased,
+//! and a repeat that the driver checks.
 
 use slotdb_format::ids::{ConnectionId, IntentId};
 use slotdb_format::limits::MAX_KEY_BYTES;
@@ -12,7 +13,7 @@ use crate::effects::Effects;
 use crate::io::Output;
 use crate::purge_check::PurgeCheck;
 use crate::replica::Replica;
-use crate::verdict_job::VerdictJob;
+use crate::verdict_job::{RepeatedVerdict, VerdictJob};
 
 /// A response is about this large anyway if its key is, so such a row needs no flow control.
 const MAX_INLINE_VALUE_BYTES: usize = MAX_KEY_BYTES;
@@ -22,16 +23,17 @@ const MAX_INLINE_VALUE_BYTES: usize = MAX_KEY_BYTES;
 pub(super) fn send_verdict(
     connection_id: ConnectionId,
     intent_id: IntentId,
-    (verdict, purge): (&StoredVerdict, PurgeCheck),
+    (verdict, purge, repeat): (&StoredVerdict, PurgeCheck, Option<RepeatedVerdict>),
     get_snapshot: impl FnOnce() -> Snapshot,
     results_source: Option<&Replica>,
     effects: &mut Effects,
 ) {
-    let needs_history = purge == PurgeCheck::Unknown
-        && matches!(verdict.outcome, StoredOutcome::Rejected(_) | StoredOutcome::Invalid(_));
+    let is_failure = matches!(verdict.outcome, StoredOutcome::Rejected(_) | StoredOutcome::Invalid(_));
+    let needs_history = purge == PurgeCheck::Unknown && is_failure;
+    let needs_check = repeat.is_some() && (is_failure || results_source.is_some());
     let create_job =
-        |snapshot| VerdictJob { connection_id, intent_id, verdict: verdict.clone(), snapshot, needs_history };
-    if needs_history {
+        |snapshot| VerdictJob { connection_id, intent_id, verdict: verdict.clone(), snapshot, needs_history, repeat };
+    if needs_history || needs_check {
         return effects.push(Output::CompleteVerdict(Box::new(create_job(get_snapshot()))));
     }
     if let (StoredOutcome::CommittedWithResults(logged), Some(replica)) = (&verdict.outcome, results_source) {

@@ -150,6 +150,10 @@ impl ClientOutput {
         }
     }
 
+    pub fn get_filter(&self) -> Option<Arc<dyn ResponseFilter>> {
+        self.filter.clone()
+    }
+
     /// A rejection must hold one of these while its row is read. They are closed with the connection.
     pub fn get_verdict_permits(&self) -> Arc<Semaphore> {
         self.verdict_permits.clone()

@@ -59,7 +59,7 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant:
     let Grant { access, owner, granted_at, revocation } = grant;
     let (meter, response_meter) = context.statistics.create_meters(label);
     let connection_id = context.allocate_connection_id();
-    let filter = NamedFilter::for_access(context, connection_id, &access);
+    let filter = NamedFilter::for_access(context, connection_id, &access, owner);
     let output_filter = filter.clone().map(|filter| filter as _);
     let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
     let mut stall_timer = tokio::time::interval_at(Instant::now() + STALL_TIMEOUT, STALL_TIMEOUT);

@@ -5,7 +5,6 @@
 
 mod client;
 mod dial;
-mod key_aliases;
 mod link_frames;
 mod named_filter;
 mod peer;

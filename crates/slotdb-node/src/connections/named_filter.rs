@@ -3,21 +3,28 @@
 //! The verdict of an idempotency key or of an untagged id may concern any table, and a table's name may have belonged
 //! to a dropped table at an earlier position. Both are known only from the response.
 //!
-//! A refusal tells a client that nothing was applied, so the commit of the token's own write is never checked.
+//! A resolve gives its own id the key's verdict, and any request under that id then repeats it. So a repeated verdict is
+//! checked as that of a key, unless its log entry has the same id.
+//!
+//! A refusal tells a client that nothing was applied, so the commit of a write is never refused.
 
 use std::sync::{Arc, Weak};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use slotdb_cluster::RepeatedVerdict;
 use slotdb_format::collections::{HashMap, HashSet};
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, WriterId};
+use slotdb_format::log::Batch;
 use slotdb_format::model::{
     Consistency, InvalidInput, Name, Outcome, Query, QueryResult, ReadRequest, ReadResponse, Verdict,
 };
 use slotdb_format::wire::{ClientResponse, EncodedResponse, Refusal, RequestError, decode_client_response};
+use slotdb_format::writer_day::WriterOwner;
+use slotdb_store::CheckpointService;
 use slotdb_txn::Catalog;
 use tokio::sync::Semaphore;
 
-use super::key_aliases::{is_alias, toggle_alias};
 use crate::Access;
 use crate::clients::{FilterResult, ResponseFilter};
 use crate::context::Context;
@@ -27,7 +34,7 @@ const MAX_UNTAGGED_WRITERS: usize = 4096;
 /// Responses that wait for their log entry. Further ones are refused.
 const MAX_DEFERRED_RESPONSES: usize = 1024;
 const FOREIGN_VERDICT: &str = "reading this verdict, which concerns a dropped table or one outside its rights";
-const INVALID_KEY_VERDICT: &str = "the transaction was invalid; repeat it for the cause";
+const INVALID_KEY_VERDICT: &str = "the transaction was invalid; only the token that sent it gets the cause";
 
 enum CheckedRead {
     /// Rows of these tables at an earlier position.
@@ -40,6 +47,7 @@ pub(super) struct NamedFilter {
     context: Arc<Context>,
     connection_id: ConnectionId,
     access: Access,
+    owner: Option<WriterOwner>,
     reads: Mutex<HashMap<RequestId, CheckedRead>>,
     /// The untagged ids under which this connection has written.
     writer_ids: Mutex<HashSet<WriterId>>,
@@ -48,12 +56,18 @@ pub(super) struct NamedFilter {
 
 impl NamedFilter {
     /// `None` if `access` applies to all tables.
-    pub fn for_access(context: &Arc<Context>, connection_id: ConnectionId, access: &Access) -> Option<Arc<Self>> {
+    pub fn for_access(
+        context: &Arc<Context>,
+        connection_id: ConnectionId,
+        access: &Access,
+        owner: Option<WriterOwner>,
+    ) -> Option<Arc<Self>> {
         matches!(access, Access::Named { .. }).then(|| {
             Arc::new(Self {
                 context: context.clone(),
                 connection_id,
                 access: access.clone(),
+                owner,
                 reads: Mutex::default(),
                 writer_ids: Mutex::default(),
                 deferral_permits: Arc::new(Semaphore::new(MAX_DEFERRED_RESPONSES)),
@@ -131,31 +145,48 @@ impl NamedFilter {
     fn check_verdict(&self, response: &ClientResponse, verdict: &Verdict, is_key_verdict: bool) -> FilterResult {
         match self.check_rejection(verdict, is_key_verdict) {
             Err(error) => FilterResult::Replace(create_refusal(response, error)),
-            // The cause may name any table and key.
-            Ok(()) if is_key_verdict && matches!(verdict.outcome, Outcome::Invalid(_)) => FilterResult::Replace(
-                replace_outcome(response, Outcome::Invalid(InvalidInput::new(INVALID_KEY_VERDICT))),
-            ),
+            Ok(()) if is_key_verdict && matches!(verdict.outcome, Outcome::Invalid(_)) => {
+                FilterResult::Replace(hide_cause(response))
+            }
             Ok(()) => FilterResult::Send,
         }
     }
 
-    /// `response` answers a resolve of a key, and has its alias.
-    fn check_key_response(&self, response: &ClientResponse) -> FilterResult {
-        let mut response = Box::new(response.clone());
-        if let ClientResponse::Decided { intent_id, .. }
-        | ClientResponse::DecidedWithResults { intent_id, .. }
-        | ClientResponse::SubmitFailed { intent_id, .. } = &mut *response
-        {
-            *intent_id = toggle_alias(*intent_id);
-        }
-        let result = match &*response {
-            ClientResponse::Decided { verdict, .. } => self.check_verdict(&response, verdict, true),
-            ClientResponse::DecidedWithResults { position, results, .. } if !results.is_empty() => {
-                self.defer_results(&response, *position)
+    /// `response` with what the token may not read removed, or its refusal.
+    async fn restrict_repeat(
+        &self,
+        mut response: ClientResponse,
+        repeat: RepeatedVerdict,
+    ) -> Result<ClientResponse, RequestError> {
+        let RepeatedVerdict { is_resolve, batch } = repeat;
+        let (intent_id, position, result) = match &response {
+            ClientResponse::Decided { intent_id, verdict } if matches!(verdict.outcome, Outcome::Invalid(_)) => {
+                let is_own = read_entry_id(&self.context, verdict.position, batch).await?.is_some_and(|entry_id| {
+                    entry_id.writer_id == intent_id.writer_id
+                        || entry_id.is_tagged() && self.owner.is_some_and(|owner| owner.owns(entry_id.writer_id))
+                });
+                return Ok(if is_own { response } else { *hide_cause(&response) });
             }
-            _ => FilterResult::Send,
+            ClientResponse::Decided { intent_id, verdict } => {
+                (*intent_id, verdict.position, self.check_rejection(verdict, true))
+            }
+            ClientResponse::DecidedWithResults { intent_id, position, results } if !results.is_empty() => {
+                (*intent_id, *position, check_entry(&self.context, &self.access, *position, batch.clone()).await)
+            }
+            _ => return Ok(response),
         };
-        if matches!(result, FilterResult::Send) { FilterResult::Replace(response) } else { result }
+        let Err(error) = result else { return Ok(response) };
+        let is_denied = matches!(error, RequestError::Refused(Refusal::PermissionDenied(_)));
+        if !is_denied && !matches!(error, RequestError::Refused(Refusal::NotRetained { .. })) {
+            return Err(error);
+        }
+        if read_entry_id(&self.context, position, batch).await? != Some(intent_id) {
+            match &mut response {
+                ClientResponse::DecidedWithResults { results, .. } if !is_denied || !is_resolve => results.clear(),
+                _ => return Ok(*create_refusal(&response, error)),
+            }
+        }
+        Ok(response)
     }
 
     /// Results name no table, so `response` waits until the entry at `position` has been read.
@@ -169,7 +200,7 @@ impl NamedFilter {
             let Some(output) = context.clients.find_output(connection_id) else { return };
             let queue = output.lock().get_read_queue();
             let result = tokio::select! {
-                result = check_entry(&context, &access, position) => result,
+                result = check_entry(&context, &access, position, None) => result,
                 () = queue.wait_until_closed() => return,
             };
             match (result, &mut *response) {
@@ -193,13 +224,6 @@ impl NamedFilter {
 impl ResponseFilter for NamedFilter {
     fn check_response(&self, response: &ClientResponse) -> FilterResult {
         match response {
-            ClientResponse::Decided { intent_id, .. }
-            | ClientResponse::DecidedWithResults { intent_id, .. }
-            | ClientResponse::SubmitFailed { intent_id, .. }
-                if is_alias(*intent_id) =>
-            {
-                self.check_key_response(response)
-            }
             ClientResponse::Decided { intent_id, verdict } => {
                 self.check_verdict(response, verdict, self.may_be_foreign(*intent_id))
             }
@@ -214,6 +238,14 @@ impl ResponseFilter for NamedFilter {
             }
             _ => FilterResult::Send,
         }
+    }
+
+    fn check_repeat(
+        &self,
+        response: ClientResponse,
+        repeat: RepeatedVerdict,
+    ) -> BoxFuture<'_, Result<ClientResponse, RequestError>> {
+        Box::pin(self.restrict_repeat(response, repeat))
     }
 
     fn check_encoded_response(&self, response: &EncodedResponse) -> FilterResult {
@@ -238,16 +270,53 @@ fn get_catalog(context: &Context) -> Result<Arc<Catalog>, RequestError> {
     catalog.ok_or_else(|| Refusal::Unavailable("it has not caught up with the log yet".to_owned()).into())
 }
 
-/// Fails unless `access` may read every table that the entry at `position` wrote.
-async fn check_entry(context: &Context, access: &Access, position: Position) -> Result<(), RequestError> {
+fn get_service(context: &Context) -> Result<Arc<CheckpointService>, RequestError> {
     let service = context.checkpoint_service.get().and_then(Weak::upgrade);
-    let service = service.ok_or_else(|| Refusal::Unavailable("it is stopping".to_owned()))?;
-    let _permit = context.reads.history_permits.acquire().await;
-    let batch = service.read_batch(position).await?;
+    service.ok_or_else(|| Refusal::Unavailable("it is stopping".to_owned()).into())
+}
+
+/// The batch with the entry at `position`, which is `batch` if that is in memory.
+async fn read_batch(
+    context: &Context,
+    position: Position,
+    batch: Option<Arc<Batch>>,
+) -> Result<Arc<Batch>, RequestError> {
+    let Some(batch) = batch else {
+        let _permit = context.reads.history_permits.acquire().await;
+        return get_service(context)?.read_batch(position).await;
+    };
+    Ok(batch)
+}
+
+/// The intent id of the entry at `position`. `None` if that has left the history.
+async fn read_entry_id(
+    context: &Context,
+    position: Position,
+    batch: Option<Arc<Batch>>,
+) -> Result<Option<IntentId>, RequestError> {
+    let batch = match read_batch(context, position, batch).await {
+        Err(RequestError::Refused(Refusal::NotRetained { .. })) => return Ok(None),
+        result => result?,
+    };
+    let entry = batch.entries.get_entry((position.0 - batch.first_position.0) as usize);
+    Ok(entry.get_intent().map(|(intent_id, _)| intent_id))
+}
+
+/// Fails unless `access` may read every table that the entry at `position` wrote.
+async fn check_entry(
+    context: &Context,
+    access: &Access,
+    position: Position,
+    batch: Option<Arc<Batch>>,
+) -> Result<(), RequestError> {
+    let batch = read_batch(context, position, batch).await?;
     let catalog = get_catalog(context)?;
     let tables = match catalog.list_written_tables(&batch, position) {
         // Only the catalog at `position` tells a dropped index from a dropped table.
-        None => service.read_catalog(position).await?.list_written_tables(&batch, position),
+        None => {
+            let _permit = context.reads.history_permits.acquire().await;
+            get_service(context)?.read_catalog(position).await?.list_written_tables(&batch, position)
+        }
         tables => tables,
     };
     match tables {
@@ -271,14 +340,15 @@ fn create_refusal(response: &ClientResponse, error: RequestError) -> Box<ClientR
     })
 }
 
-fn replace_outcome(response: &ClientResponse, outcome: Outcome) -> Box<ClientResponse> {
+/// The cause of an invalid transaction may name any table and key.
+fn hide_cause(response: &ClientResponse) -> Box<ClientResponse> {
     let mut response = Box::new(response.clone());
     match &mut *response {
         ClientResponse::Decided { verdict, .. }
         | ClientResponse::Read {
             result: Ok(ReadResponse { result: QueryResult::KeyVerdict { verdict: Some(verdict), .. }, .. }),
             ..
-        } => verdict.outcome = outcome,
+        } => verdict.outcome = Outcome::Invalid(InvalidInput::new(INVALID_KEY_VERDICT)),
         _ => unreachable!("only these responses have a verdict"),
     }
     response

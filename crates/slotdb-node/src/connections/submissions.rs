@@ -16,7 +16,6 @@ use slotdb_format::writer_day::WriterOwner;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use super::key_aliases::{apply_alias, is_alias};
 use crate::Access;
 use crate::clients::{UntaggedWriters, WriterRegistration};
 use crate::statistics::Sample;
@@ -119,9 +118,8 @@ impl SubmissionChecker {
     fn record_result(&mut self, submission: EncodedSubmission, route: Route, result: CheckResult) {
         match result.map(|result| result.and_then(|()| self.check_untagged_writer(&submission))) {
             Ok(Ok(())) => {
-                let needs_alias = submission.is_key_resolve() && self.caller.is_named();
-                let submission = if needs_alias { apply_alias(&submission) } else { submission };
-                self.checked.valid.push(ReceivedSubmission::new(submission, route));
+                let submission = ReceivedSubmission::new(submission, route);
+                self.checked.valid.push(submission.with_checked_repeats(self.caller.is_named()));
             }
             Ok(Err(error)) => self.checked.failed.push((submission.get_id(), error)),
             Err(error) => _ = self.decode_error.get_or_insert(error),
@@ -154,7 +152,7 @@ impl Caller {
 
     fn check_intent(&self, intent: &Intent) -> Result<(), String> {
         self.access.check_operation(&intent.operation)?;
-        let is_own = || !is_alias(intent.id) && self.owner.is_some_and(|owner| owner.owns(intent.id.writer_id));
+        let is_own = || self.owner.is_some_and(|owner| owner.owns(intent.id.writer_id));
         if self.is_named() && intent.id.is_tagged() && !is_own() { Err(FOREIGN_ID.to_owned()) } else { Ok(()) }
     }
 }

@@ -34,12 +34,19 @@ async fn run_verdict_job(context: Arc<Context>, service: CheckpointService, outp
         }
     };
     let Some((connection_permit, _node_permit)) = permits else { return };
+    let check = job.repeat.clone().zip(output.lock().get_filter());
+    let execution = async {
+        let result = job.execute(|request| service.read_current_history(request)).await;
+        let response = result.map_err(|error| error.to_string())?;
+        let Some((repeat, filter)) = check else { return Ok(response) };
+        filter.check_repeat(response, repeat).await.map_err(|error| error.to_string())
+    };
     // A node that finds the store lost sends the client away, unless it has no other address.
-    let result = context.store_access.watch_read(job.execute(|request| service.read_current_history(request))).await;
+    let result = context.store_access.watch_read(execution).await;
     let response = match result {
         Ok(response) => response,
         Err(error) => {
-            tracing::warn!(%error, "closing a client connection: a verdict's row or results are unreadable");
+            tracing::warn!(%error, "closing a client connection: a verdict's row, results or entry are unreadable");
             return output.lock().mark_failed();
         }
     };
