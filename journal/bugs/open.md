@@ -6,4 +6,5 @@ The README lists them for users. Each was found by the tester, a model, that its
 |---|---|---|
 | `limits/damaged_inbox_object_stops_resolves`, with a direct table, for an id without a key on another handle | The damaged object may hold the id, and the id does not say what its write was | None is possible for a direct insert or an id of a released client; see `damaged-inbox-object-stops-resolves.md` |
 | `limits/token_reaches_other_tables`, with the id of a 0.3.0 client | Such an id names no token | None is possible while those clients must keep working; see `named-token-writes-under-foreign-id.md` |
+| `gateways/narrowed_rights_block_other_tables`, if no write right remains | Such a token may not resolve the insert, so the client never learns of its fold | A lookup of an id that logs nothing; see `narrowed-rights-block-other-tables.md` |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |

@@ -48,7 +48,7 @@ use pending::{Body, PendingRequest, PendingRequests, PendingWrite, Phase};
 use placement::Relocation;
 pub use sequential_map::SequentialMap;
 use slotdb_format::codec::get_encoded_size;
-use slotdb_format::ids::{ConnectionId, Position, RequestId, Sequence};
+use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence};
 use slotdb_format::limits::{MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS};
 use slotdb_format::model::{
     Consistency, Intent, InvalidInput, Operation, ReadRequest, ReadTimeouts, Route, Submission, Transaction,
@@ -353,6 +353,7 @@ impl Client {
                     route,
                     is_ambiguous: false,
                     has_reservation: false,
+                    has_attachment: false,
                     newest_unfolded,
                 }),
                 size_bytes,
@@ -366,9 +367,7 @@ impl Client {
                 let route = if matches!(operation, Operation::Insert(_)) { route } else { Route::Log };
                 create_write(self.create_intent(operation), route)
             }
-            Request::Resolve(id) | Request::ResolveKeyed(id) => {
-                create_write(Intent { id, settled_below: Sequence(0), operation: Operation::Abort }, Route::Log)
-            }
+            Request::Resolve(id) | Request::ResolveKeyed(id) => create_write(create_abort(id), Route::Log),
             Request::Read { query, consistency, min_position, unfolded } => {
                 let selects_unfolded =
                     unfolded.is_none() && !matches!(consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
@@ -398,7 +397,13 @@ impl Client {
         };
         let (is_stored, size_bytes) = (pending.is_stored(), pending.size_bytes);
         let read_timeouts = pending.get_read_timeouts(now, self.link.get_node_count());
+        let is_denied = matches!(pending.last_refusal, Some(ClientError::Refused(RefusalReason::PermissionDenied(_))));
         match &mut pending.body {
+            // The token has lost its right to the table. A resolve needs none, and never aborts a stored insert.
+            Body::Write(write) if is_stored && is_denied => {
+                let submission = Submission { unfolded: Vec::new(), intent: create_abort(write.submission.intent.id) };
+                (create_submit(Arc::new(submission), Route::WITH_RESULTS), size_bytes)
+            }
             // The insert is durable already; the resend only asks for its position.
             Body::Write(write) if is_stored => (create_submit(write.submission.clone(), Route::Log), size_bytes),
             Body::Write(write) => {
@@ -417,6 +422,7 @@ impl Client {
                     _ => route,
                 };
                 let attached_bytes = get_encoded_size(&unfolded);
+                write.has_attachment = !unfolded.is_empty();
                 // The attachment is not kept with the request, whose size the limits have counted without it.
                 let submission = match unfolded.is_empty() {
                     true => write.submission.clone(),
@@ -442,4 +448,8 @@ impl Client {
             Body::WaitUntilFolded(_) => unreachable!("a fold waiter expires before it is queued"),
         }
     }
+}
+
+fn create_abort(id: IntentId) -> Intent {
+    Intent { id, settled_below: Sequence(0), operation: Operation::Abort }
 }

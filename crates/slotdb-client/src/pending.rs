@@ -51,6 +51,8 @@ pub(super) struct PendingWrite {
     pub is_ambiguous: bool,
     /// The insert holds a share of the unfolded limit.
     pub has_reservation: bool,
+    /// The last attempt had unfolded inserts attached.
+    pub has_attachment: bool,
     /// The newest insert that was unfolded when the caller started this write, unless that is an insert too.
     pub newest_unfolded: Option<RequestId>,
 }

@@ -118,6 +118,8 @@ impl Client {
         let (refusal_count, is_stored, is_abort) = (request.refusal_count, request.is_stored(), request.is_abort());
         let refused_abort = request.get_intent_id().filter(|_| is_abort).zip(self.link.get_connection_id());
         let is_ambiguous = matches!(&request.body, Body::Write(write) if write.is_ambiguous);
+        let has_attachment = matches!(&request.body, Body::Write(write) if write.has_attachment);
+        let is_verdict_hidden = matches!(error, RequestError::Refused(Refusal::PermissionDenied(cause)) if cause == Refusal::HIDDEN_VERDICT_CAUSE);
         self.pending.set_phase(request_id, Phase::Delayed(now + RETRY_DELAY));
         if let RequestError::Refused(Refusal::WriterRetired { first_day, position }) = error {
             self.intent_ids.advance_day(*first_day);
@@ -152,12 +154,21 @@ impl Client {
                 let retry_time = now + RETRY_DELAY * (1 << doubling_count);
                 self.pending.set_phase(request_id, Phase::Delayed(retry_time));
             }
-            // The insert was folded, and its verdict is no longer retained.
-            RequestError::Invalid(_) | RequestError::Refused(Refusal::WriterRetired { .. }) if is_stored => {
+            // The insert was folded, and its verdict is no longer retained, or is not for this token.
+            _ if is_stored
+                && (is_verdict_hidden
+                    || matches!(
+                        error,
+                        RequestError::Invalid(_) | RequestError::Refused(Refusal::WriterRetired { .. })
+                    )) =>
+            {
                 self.remove_request(request_id);
                 self.complete_fold_waiters();
             }
             _ if is_stored => {}
+            // The denial may be that of an attached insert, and then ends with its fold.
+            RequestError::Refused(Refusal::PermissionDenied(cause))
+                if has_attachment && cause.starts_with(Refusal::INSERT_CAUSE_PREFIX) => {}
             _ => self.fail_request(request_id, error.clone().into()),
         }
     }

@@ -143,6 +143,19 @@ async fn named_token_gets_no_verdict_of_a_foreign_key_by_repeating_the_id_of_its
 }
 
 #[tokio::test]
+async fn denial_of_an_attached_insert_has_the_cause_that_clients_compare() {
+    let node = SecureNode::start(&["shop --allow own=write"]).await;
+    let (id, operation) =
+        (create_untagged_id(0), Operation::Insert(Insert::new("other", 2, slotdb::Value::from(json!({})))));
+    let unfolded = vec![Intent { id, settled_below: id.sequence, operation }];
+    let (_, response) = node.submit_raw("shop", unfolded, create_untagged_id(1), create_increment("own")).await;
+    assert!(
+        format!("{response:?}").contains(&format!("PermissionDenied(\"{}", Refusal::INSERT_CAUSE_PREFIX)),
+        "{response:?}"
+    );
+}
+
+#[tokio::test]
 async fn id_of_a_key_resolve_has_the_verdict_of_the_key() {
     let node = SecureNode::start(&["shop --allow own=write --allow-resolve"]).await;
     let (admin, shop) = (node.connect("admin").await, node.connect("shop").await);

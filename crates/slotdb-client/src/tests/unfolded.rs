@@ -43,6 +43,47 @@ fn stored_insert_is_attached_and_unsettled_until_it_is_decided() {
 }
 
 #[test]
+fn stored_insert_that_is_no_longer_permitted_is_resolved_and_blocks_no_write() {
+    let create_denial = |cause: &str| Refusal::PermissionDenied(cause.to_owned());
+    for is_verdict_hidden in [false, true] {
+        let mut scenario = Scenario::new();
+        let insert = scenario.store_insert("orders", 1);
+        let (transaction, _) = scenario.send_transaction();
+        for started in [insert, transaction] {
+            scenario.refuse_intent(started, create_denial("the operation insert"));
+        }
+        scenario.advance_ms(50);
+        let submissions = scenario.take_submissions();
+        let intent = &submissions[0].0.intent;
+        assert_eq!((Some(intent.id), &intent.operation), (insert.intent_id, &Operation::Abort));
+        match is_verdict_hidden {
+            true => scenario.refuse_intent(insert, create_denial(Refusal::HIDDEN_VERDICT_CAUSE)),
+            false => scenario.commit_intent(insert, 5),
+        }
+        scenario.refuse_intent(transaction, create_denial("the operation insert"));
+        scenario.advance_ms(50);
+        assert_eq!(Vec::from_iter(scenario.take_submissions().iter().map(|sent| sent.0.unfolded.len())), [0]);
+        scenario.refuse_intent(transaction, create_denial("the operation insert"));
+        assert!(matches!(scenario.get_result(transaction), Some(Err(ClientError::Refused(_)))));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the read is still held")]
+fn known_issue_stored_insert_of_a_token_without_any_write_right_holds_snapshot_reads() {
+    let mut scenario = Scenario::new();
+    let insert = scenario.store_insert("orders", 1);
+    for cause in ["writes", "resolving an outcome"] {
+        scenario.refuse_intent(insert, Refusal::PermissionDenied(cause.to_owned()));
+        scenario.advance_ms(50);
+    }
+    let (query, consistency) = (Query::Get { keys: vec![("other".into(), 2.into())] }, Consistency::StrongSnapshot);
+    scenario.start_request(Request::Read { query, consistency, min_position: Position(0), unfolded: None });
+    let is_sent = scenario.take_messages().iter().any(|message| matches!(message, ClientRequest::Read { .. }));
+    assert!(is_sent, "the read is still held");
+}
+
+#[test]
 fn reads_attach_the_relevant_inserts_or_a_position_that_covers_them() {
     let mut scenario = Scenario::new();
     let inserts = [("orders", 1), ("orders", 2), ("orders", 3), ("other", 2)]

@@ -199,6 +199,11 @@ pub enum Refusal {
 impl Refusal {
     /// The cause in `PermissionDenied` for a token that may resolve no idempotency key. Clients compare it.
     pub const KEY_RESOLUTION_CAUSE: &str = "resolving idempotency keys";
+    /// Starts the cause in `PermissionDenied` for a token that may write, but not insert into a table. Clients compare it.
+    pub const INSERT_CAUSE_PREFIX: &str = "the operation insert";
+    /// The cause in `PermissionDenied` for an id that is decided, but whose verdict the token may not read.
+    pub const HIDDEN_VERDICT_CAUSE: &str =
+        "reading this verdict, which concerns a dropped table or one outside its rights";
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,7 +33,6 @@ use crate::context::Context;
 const MAX_UNTAGGED_WRITERS: usize = 4096;
 /// Responses that wait for their log entry. Further ones are refused.
 const MAX_DEFERRED_RESPONSES: usize = 1024;
-const FOREIGN_VERDICT: &str = "reading this verdict, which concerns a dropped table or one outside its rights";
 const INVALID_KEY_VERDICT: &str = "the transaction was invalid; only the token that sent it gets the cause";
 
 enum CheckedRead {
@@ -110,7 +109,11 @@ impl NamedFilter {
             Outcome::Rejected(check) if !check.table.is_empty() => {
                 let is_permitted = self.access.may_read(&check.table)
                     && (!is_key_verdict || get_catalog(&self.context)?.has_table_since(&check.table, verdict.position));
-                if is_permitted { Ok(()) } else { Err(Refusal::PermissionDenied(FOREIGN_VERDICT.to_owned()).into()) }
+                if is_permitted {
+                    Ok(())
+                } else {
+                    Err(Refusal::PermissionDenied(Refusal::HIDDEN_VERDICT_CAUSE.to_owned()).into())
+                }
             }
             _ => Ok(()),
         }
@@ -325,7 +328,7 @@ async fn check_entry(
         {
             Ok(())
         }
-        _ => Err(Refusal::PermissionDenied(FOREIGN_VERDICT.to_owned()).into()),
+        _ => Err(Refusal::PermissionDenied(Refusal::HIDDEN_VERDICT_CAUSE.to_owned()).into()),
     }
 }
 
