@@ -451,6 +451,10 @@ impl Leader {
     }
 
     fn update_scheduler(&mut self, now: Instant, timeouts: &Timeouts, replica: &Replica, effects: &mut Effects) {
+        if self.isolation.is_awaiting_takeover(now, timeouts) {
+            // Any other command could fill a batch that was requested earlier, and so start a slot.
+            return self.scheduler.send_time(now, self.log_time, effects);
+        }
         let is_congested = replica.is_memory_above(self.config.tuning.max_memory_state_bytes / 16 * 3)
             || self.followers.get_link_delay(now) > MAX_LINK_DELAY;
         self.scheduler.update_state(&replica.state, is_congested);
@@ -463,7 +467,6 @@ impl Leader {
             let uncommitted_bytes =
                 writer.iter_uncommitted().map(|batch| batch.encoded.header.uncompressed_bytes as usize);
             if !self.scheduler.is_batch_requested()
-                && !self.isolation.is_awaiting_takeover(now, timeouts)
                 && effects.poll_deadline(now, writer.get_next_slot_time())
                 && uncommitted_bytes.sum::<usize>() < MAX_UNCOMMITTED_BYTES
             {

@@ -160,6 +160,13 @@ impl SchedulerLink {
         }
     }
 
+    /// Sends the log time `time`, and keeps the other commands for [`Self::send_commands`].
+    pub fn send_time(&mut self, now: Instant, time: Timestamp, effects: &mut Effects) {
+        let commands = std::mem::take(&mut self.commands);
+        self.send_commands(now, time, Timestamp(0), effects);
+        self.commands = commands;
+    }
+
     /// `time` is the log time, and `awaited_time` the latest one that a read has asked for since the last call.
     pub fn send_commands(&mut self, now: Instant, time: Timestamp, awaited_time: Timestamp, effects: &mut Effects) {
         if !self.commands.is_empty() || awaited_time > Timestamp(0) || now - self.sent_at >= BACKGROUND_INTERVAL {

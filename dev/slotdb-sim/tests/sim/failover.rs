@@ -323,7 +323,7 @@ fn leader_that_fails_in_any_way_is_replaced_within_a_quarter_of_a_second() {
     let receive_nothing =
         NodeFault::Partition { blocks_incoming: true, blocks_outgoing: false, includes_clients: false };
     for (fault, expected_ms) in
-        [(NodeFault::Shutdown, 130), (NodeFault::Pause(60 * SECOND), 180), (receive_nothing, 200), (PARTITION, 250)]
+        [(NodeFault::Shutdown, 130), (NodeFault::Pause(60 * SECOND), 180), (receive_nothing, 180), (PARTITION, 250)]
     {
         for seed in 0..10 {
             let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
@@ -331,6 +331,18 @@ fn leader_that_fails_in_any_way_is_replaced_within_a_quarter_of_a_second() {
             let duration = wait_for_successor(&mut simulation, leader_index, 1);
             assert!(duration.as_millis() <= expected_ms, "{fault:?} with seed {seed} took {duration:?}");
         }
+    }
+}
+
+/// The leader's own client writes while a batch that was requested before the fault is still empty.
+#[test]
+fn leader_that_receives_nothing_starts_no_slot_that_voids_the_claim() {
+    let fault = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: false, includes_clients: false };
+    for seed in 0..100 {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        simulation.inject_fault(Fault::Node(Target::Leaders, fault));
+        wait_for_successor(&mut simulation, leader_index, 1);
+        assert_eq!(simulation.get_statistics().void_claim_count, 0, "seed {seed}");
     }
 }
 

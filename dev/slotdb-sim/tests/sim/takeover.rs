@@ -36,9 +36,8 @@ fn measure_takeover(seed: u64, faults: &[(Duration, Fault)]) -> (f64, Statistics
 fn a_standby_with_the_announcements_needs_one_round_of_puts() {
     let kill = Fault::Node(Target::Leaders, NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: true });
     let results: Vec<_> = (0..10).map(|seed| measure_takeover(seed, &[(Duration::ZERO, kill)])).collect();
-    // The slowest fence, a GET if that fence was refused, and the GET of the floor.
     for (put_count, statistics) in &results {
-        assert!(*put_count < 1.8 && statistics.epoch_count == 2, "{put_count} PUTs, {statistics:?}");
+        assert!(*put_count < 1.4 && statistics.epoch_count == 2, "{put_count} PUTs, {statistics:?}");
     }
     assert!(results.iter().any(|(_, statistics)| statistics.inherited_batch_count > 0));
 }
