@@ -55,6 +55,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::{LogHead, Slot};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::{Instant, Now};
 use slotdb_log::{LogError, ReaderEvent, WriterEvent};
 use slotdb_txn::Checkpoint;
@@ -314,7 +315,7 @@ impl Node {
         LeaderView {
             is_partitioned: view.is_partitioned || self.older_format.is_some(),
             detection_delay: self.timeouts.get_detection_delay(),
-            is_access_impaired: self.is_access_impaired(),
+            is_access_impaired: self.is_access_impaired() && !is_planted(PlantedBug::KeepClientsWithoutStore),
             is_format_unconfirmed: self.older_format.is_some() || is_log_unread,
             ..view
         }

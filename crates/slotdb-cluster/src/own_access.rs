@@ -1,5 +1,6 @@
 //! What a node does without the store: it sends its clients away, gives up its duty and rank, and bounds its memory.
 
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::CheckpointTask;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::NodeRole;
@@ -74,7 +75,10 @@ impl Node {
             _ => {}
         }
         // A leader is replaced instead. A follower behind a slow checkpoint must keep applying.
-        self.replica.is_suspended = is_lost && is_full && matches!(self.role, Role::Follower(_));
+        self.replica.is_suspended = is_lost
+            && is_full
+            && matches!(self.role, Role::Follower(_))
+            && !is_planted(PlantedBug::ApplyPastMemoryLimit);
         let is_impaired = self.is_access_impaired();
         match &mut self.role {
             Role::Follower(follower) => follower.report_store_loss(is_impaired, &mut self.effects),

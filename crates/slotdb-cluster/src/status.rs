@@ -30,6 +30,11 @@ impl Node {
         self.replica.state.get_catalog().has_rebuilding_index()
     }
 
+    /// The slots that this node has read or fenced, and not yet released.
+    pub fn count_held_slots(&self) -> usize {
+        self.replica.reader.tail.count_held_slots()
+    }
+
     pub fn get_flow_status(&self) -> FlowStatus {
         self.ingress.get_flow_status()
     }

@@ -107,6 +107,30 @@ pub enum PlantedBug {
     RetireWithoutInboxSearch,
     /// A client sends a write under a new id although an earlier attempt may have been applied.
     ReissueAmbiguousWrite,
+    /// A takeover checks the floor only when it knows every slot, so it holds its whole backlog.
+    TakeoverInOnePass,
+    /// A candidate outruns any leader that it finds at work.
+    CandidateNeverYields,
+    /// A leader's heartbeats report no failing read, listing or delete.
+    LeaderOmitsFailingReads,
+    /// A standby tests a leader's failing reads with PUTs alone.
+    StandbyProbesOnlyPuts,
+    /// A deposed leader replaces a successor that has no followers.
+    DeposedLeaderReplacesSuccessor,
+    /// A node without the store does not tell its clients to leave.
+    KeepClientsWithoutStore,
+    /// A follower without the store applies batches past its memory limit.
+    ApplyPastMemoryLimit,
+    /// A node reports an error for a write whose entry it may have skipped.
+    ReportErrorAfterSkip,
+    /// A range deletion lists its range again if the listing's snapshot has left memory.
+    DiscardOldListing,
+    /// A range deletion misses the writes of the layers that were released after its listing's snapshot.
+    ListingIgnoresReleasedWrites,
+    /// The store's HTTP client follows redirects.
+    FollowRedirects,
+    /// A copy publishes over whichever floor its destination has.
+    PublishCopyOverAnyFloor,
 }
 
 #[cfg(all(feature = "planted-bugs", debug_assertions))]

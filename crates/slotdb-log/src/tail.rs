@@ -315,6 +315,10 @@ impl LogTail {
         self.slots.values().filter_map(|held| held.slot.get_header())
     }
 
+    pub fn count_held_slots(&self) -> usize {
+        self.slots.len()
+    }
+
     /// Call this just before the floor is read.
     pub(super) fn start_floor_check(&mut self) -> FloorCheck {
         self.started_check_count += 1;

@@ -318,7 +318,10 @@ impl Takeover {
         self.unknown_slots.retain(|&slot_number, _| !tail.is_known(slot_number));
         let max_concurrent_count = get_max_concurrent_slots(window);
         let default_count = MAX_UNVERIFIED_SLOTS.max(2 * max_concurrent_count as u64);
-        let pass_slot_count = self.pass_slot_count.map_or(default_count, NonZeroU64::get);
+        let pass_slot_count = match is_planted(PlantedBug::TakeoverInOnePass) {
+            true => u64::MAX,
+            false => self.pass_slot_count.map_or(default_count, NonZeroU64::get),
+        };
         // The old leader had long confirmed nearly all lower slots.
         let expected_below = SlotNumber(self.started_below.0.saturating_sub(max_concurrent_count as u64));
         self.next_read = self.next_read.max(expected_below);

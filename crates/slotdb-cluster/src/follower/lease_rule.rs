@@ -3,6 +3,7 @@
 //! The log must have had no new slot for a takeover timeout, and the lease must have missed a renewal. The
 //! conditional PUT then picks one of the nodes that try.
 
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::lease::{Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::Instant;
 
@@ -34,8 +35,8 @@ pub(super) fn get_acquisition_time(activity: &LeaderActivity, watch: &LeaseWatch
     let lease_expiry = if has_holder_stopped { Instant(0) } else { watch.changed_at + lease_timeout };
     // Every other node writes through the inbox while a leader has no followers. A node that has led leaves that leader
     // alone, or the two would replace each other in turn.
-    let isolation_expiry =
-        watch.followerless_since.filter(|_| !activity.was_deposed).map(|since| since + lease_timeout * 2);
+    let may_replace = !activity.was_deposed || is_planted(PlantedBug::DeposedLeaderReplacesSuccessor);
+    let isolation_expiry = watch.followerless_since.filter(|_| may_replace).map(|since| since + lease_timeout * 2);
     lease_expiry.max(activity.seen_at + takeover_timeout).min(isolation_expiry.unwrap_or(Instant::NEVER))
 }
 

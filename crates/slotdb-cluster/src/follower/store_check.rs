@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::NodeId;
 use slotdb_format::log::LogCursor;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
 
@@ -77,6 +78,9 @@ impl CheckPlan {
             LeaderFault::DeletesFailing if has_flag(DELETES_FAILING_FLAG) => create_kind_plan(&[InboxDelete]),
             _ => return None,
         };
+        if is_planted(PlantedBug::StandbyProbesOnlyPuts) {
+            plan.kinds = vec![EmptyPut];
+        }
         if cursor.epoch.is_some_and(|epoch| epoch.zonal.is_some()) {
             plan.kinds.extend([ZonalPut, ZonalGet]);
         }

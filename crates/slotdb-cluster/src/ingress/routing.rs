@@ -4,6 +4,7 @@ use slotdb_format::ids::IntentId;
 use slotdb_format::limits::MAX_UNSETTLED_INTENTS;
 use slotdb_format::log::StoredVerdict;
 use slotdb_format::model::InvalidInput;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError, SizeClass};
 use slotdb_txn::{DirectAdmission, IntentStatus, LoadRequest, LoadedRecords};
@@ -72,7 +73,7 @@ impl Ingress {
         let Some(pending) = self.remove_pending(intent_id) else { return };
         let may_be_applied = Some(pending.received_at) <= self.skipped_at && !pending.submission.is_abort();
         for connection_id in pending.iter_connections() {
-            if may_be_applied {
+            if may_be_applied && !is_planted(PlantedBug::ReportErrorAfterSkip) {
                 effects.push(Output::DisconnectClient(connection_id));
                 continue;
             }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use slotdb_format::ids::SlotNumber;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{InboxName, StoreResponse};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::SubmissionGroup;
@@ -50,7 +51,7 @@ impl LeaderEpoch {
             is_leader_alive: plan.is_leader_alive,
             announced: replica.iter_uncopied().cloned().chain(announced).collect(),
             announced_below,
-            yields_to_rivals: true,
+            yields_to_rivals: !is_planted(PlantedBug::CandidateNeverYields),
             pass_slot_count: config.tuning.takeover_pass_slot_count,
         };
         let log = Epoch::new(&replica.reader.tail, candidacy);

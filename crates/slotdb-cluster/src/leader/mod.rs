@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::CompressedEntries;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::lease::{ClockReading, IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::{Instant, Now, Timestamp};
@@ -210,7 +211,9 @@ impl Leader {
             return self.handle_request(now, Some(link), message);
         };
         let mut progress = self.get_progress(now);
-        progress.grant.resend_token |= self.store_watch.get_fault_flags(now, timeouts);
+        if !is_planted(PlantedBug::LeaderOmitsFailingReads) {
+            progress.grant.resend_token |= self.store_watch.get_fault_flags(now, timeouts);
+        }
         self.followers.record_ping(now, link, (address, interval), position, replica.state.get_position());
         self.followers.stream_batches(replica, progress, effects);
         self.followers.send_heartbeat(now, link, sent_at, progress, timeouts, effects);

@@ -9,6 +9,7 @@ use object_store::{ClientConfigKey, ClientOptions};
 use rand::seq::SliceRandom;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Certificate, Client, ClientBuilder, NoProxy, Proxy, redirect};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 
 type SettingError = Box<dyn Error + Send + Sync>;
 
@@ -23,7 +24,7 @@ fn configure_builder(settings: &Settings<'_>) -> Result<ClientBuilder, SettingEr
     let user_agent = settings.0.get_config_value(&Key::UserAgent);
     // Compression would change Content-Length, which is the size of the object.
     let mut builder = (Client::builder().no_gzip().no_brotli().no_zstd().no_deflate())
-        .redirect(redirect::Policy::none())
+        .redirect(if is_planted(PlantedBug::FollowRedirects) { Default::default() } else { redirect::Policy::none() })
         .user_agent(user_agent.as_deref().unwrap_or(concat!("slotdb/", env!("CARGO_PKG_VERSION"))))
         .https_only(!settings.parse_flag(Key::AllowHttp)?)
         .tls_danger_accept_invalid_certs(settings.parse_flag(Key::AllowInvalidCertificates)?)

@@ -114,8 +114,7 @@ fn find_header<'a>(head: &'a str, name: &str) -> Option<&'a str> {
     head.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
 }
 
-#[tokio::test]
-async fn no_request_follows_a_redirect() {
+async fn assert_redirects_fail() {
     let target = TestServer::start_with_response(200, OBJECT_HEADERS, "").await;
     for status in [301, 302, 303, 307, 308] {
         let server = TestServer::start_with_response(status, &format!("location: {}/\r\n", target.endpoint), "").await;
@@ -124,6 +123,20 @@ async fn no_request_follows_a_redirect() {
         }
     }
     assert_eq!(*target.heads.lock(), [""; 0]);
+}
+
+#[tokio::test]
+async fn no_request_follows_a_redirect() {
+    assert_redirects_fail().await;
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test]
+#[should_panic(expected = "status 301: Ok")]
+async fn following_redirects_is_caught() {
+    use slotdb_format::planted_bugs::{PlantedBug, set_planted_bug};
+    set_planted_bug(Some(PlantedBug::FollowRedirects));
+    assert_redirects_fail().await;
 }
 
 #[tokio::test]

@@ -25,6 +25,7 @@ use slotdb_checkpoint::{
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{DatabaseId, Position, SlotNumber};
 use slotdb_format::log::{Floor, LogCursor};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_history::read_recorded_slot;
@@ -233,7 +234,11 @@ impl<'a> DatabaseCopy<'a> {
             history: RetainedHistory { floor_cursor: cursor, ..record.history },
             ..record
         };
-        if publish_own_record(self.destination, record.clone(), self.floor_condition.clone()).await?.is_none() {
+        let floor_condition = match is_planted(PlantedBug::PublishCopyOverAnyFloor) {
+            true => PutCondition::Overwrite,
+            false => self.floor_condition.clone(),
+        };
+        if publish_own_record(self.destination, record.clone(), floor_condition).await?.is_none() {
             return Err(create_ownership_error());
         }
         let copied_bytes = *self.copied_bytes.lock();

@@ -177,11 +177,24 @@ async fn an_interrupted_backup_changes_nothing_for_its_rerun() {
     .await;
 }
 
-#[tokio::test]
-async fn an_interrupted_restore_changes_nothing_for_its_rerun() {
+async fn interrupt_restore() {
     let database = create_source().await;
     let restore = async |destination: &ObjectClient| restore_database(&database.client, destination, None, &drop).await;
     interrupt_each_write(restore, restore, read_contents(&database.store).await).await;
+}
+
+#[tokio::test]
+async fn an_interrupted_restore_changes_nothing_for_its_rerun() {
+    interrupt_restore().await;
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test]
+#[should_panic(expected = "Pause at write")]
+async fn a_copy_that_publishes_over_any_floor_is_caught() {
+    use slotdb_format::planted_bugs::{PlantedBug, set_planted_bug};
+    set_planted_bug(Some(PlantedBug::PublishCopyOverAnyFloor));
+    interrupt_restore().await;
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use slotdb_format::limits::{MAX_RANGE_DELETED_ROWS, MAX_RANGE_PASSED_KEYS};
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::{InvalidInput, KeyRange, RangeDeletion, Value};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_lsm::get_successor;
 
 use super::rows::RowWrites;
@@ -131,7 +132,9 @@ fn list_written_keys(
         keys.push(key);
     }
     let (committed_count, mut key_count) = (keys.len(), 0);
-    keys.extend(released_keys);
+    if !is_planted(PlantedBug::ListingIgnoresReleasedWrites) {
+        keys.extend(released_keys);
+    }
     let uncommitted = view.overlay.iter_range(table.keyspace, range, &mut key_count);
     keys.extend(uncommitted.map(|(key, _)| Bytes::copy_from_slice(key)));
     let own_keys = rows.writes.iter().map(|write| &write.key).filter(|key| key.keyspace == table.keyspace);

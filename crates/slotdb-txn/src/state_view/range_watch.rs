@@ -9,6 +9,7 @@ use bytes::Bytes;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::MAX_RANGE_DELETED_ROWS;
 use slotdb_format::model::KeyRange;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 
 use super::watch_list::{LayerObserver, lock_mutex};
 use crate::{SealedLayer, StateView};
@@ -44,7 +45,9 @@ impl RangeWatch {
 impl LayerObserver for RangeWatch {
     fn observe_released_layer(&self, sealed: &Arc<SealedLayer>) {
         let (writes, end_position) = (&mut *lock_mutex(&self.writes), sealed.cursor.head.position);
-        if !(sealed.get_start_position()..end_position).contains(&writes.last_position) {
+        if !(sealed.get_start_position()..end_position).contains(&writes.last_position)
+            || is_planted(PlantedBug::DiscardOldListing)
+        {
             return;
         }
         for batch in sealed.layer.list_batches(writes.last_position) {

@@ -61,6 +61,11 @@ impl TimeModel {
         }
     }
 
+    /// No node can distinguish a step of all clocks from the passing of time.
+    pub fn record_common_step(&mut self, step_ms: i64) {
+        self.origin_offset_ms = self.origin_offset_ms.map(|offset_ms| offset_ms + step_ms);
+    }
+
     /// A starting node cannot distinguish a backward step of the store's clock from a forward step of its wall clock.
     /// It counts the shorter downtime, and so misses up to the step plus the uncertainty of `sample`.
     pub fn record_node_start(&mut self, now: Instant, sample: StoreClockSample) {

@@ -18,7 +18,10 @@ use super::{CommandKind, Context, EngineSettings, Interruption};
 use crate::environment::{
     Clock, Command, CommandResult, Host, Packet, Random, RetryPolicy, SocketId, StoreCallId, Timer,
 };
-use crate::oracle::{CheckResult, fail};
+use crate::oracle::{CheckResult, fail, require};
+
+/// The unfinished pass of a candidate that has stepped down, the reader's next pass, and as many fences and void slots.
+const MAX_HELD_SLOTS: usize = 3 * 512;
 
 #[derive(Clone, Debug)]
 pub struct NodeSettings {
@@ -238,6 +241,8 @@ impl Machine {
             }
             deadline = deadline.min(self.clock.to_true_time(node.handle_timeout(now)));
             context.oracle.check_applied_head(self.index, node.get_log_head())?;
+            let held_count = node.count_held_slots();
+            require!(held_count <= MAX_HELD_SLOTS, Progress, "node {} holds {held_count} slots", self.index);
         }
         while let Some(output) = process.node.as_mut().and_then(|node| node.poll_output()) {
             if process.handle_output(self.index, output, context)? {

@@ -92,6 +92,10 @@ pub enum Fault {
     SetStoreClockOffset {
         offset_ms: i64,
     },
+    /// The clocks of the store and of all nodes, which were right, step forward together. Log time may follow them.
+    StepAllClocks {
+        step_ms: i64,
+    },
     Zone(ZonalBucketId, ZoneFault),
     HealNetwork,
     ReconnectStore,
@@ -264,6 +268,11 @@ impl Simulation {
             Fault::SetStoreClockOffset { offset_ms } => {
                 self.context.oracle.time_model.record_store_offset(offset_ms);
                 self.context.environment.store.clock_offset_ms = offset_ms;
+            }
+            Fault::StepAllClocks { step_ms } => {
+                self.context.oracle.time_model.record_common_step(step_ms);
+                self.context.environment.store.clock_offset_ms = step_ms;
+                self.machines.iter_mut().for_each(|machine| machine.clock.set_wall_offset(step_ms));
             }
             Fault::Zone(bucket_id, fault) => self.inject_zone_fault(bucket_id, fault),
             Fault::HealNetwork => {

@@ -93,7 +93,15 @@ impl Simulation {
             }
         }
         // The script creates one table and reads it.
-        self.run_scripts(node_indexes.clone(), |_| vec![create_schema().remove(0), list_full_scans().remove(0)])?;
+        let script = vec![create_schema().remove(0), list_full_scans().remove(0)];
+        // The workload has stopped, so only new clients have requests for a node with a lasting fault.
+        for (faulty_index, _) in self.scenario.lasting_faults.clone() {
+            let other_index = node_indexes.iter().copied().find(|index| *index != faulty_index);
+            let node_indexes = [faulty_index].into_iter().chain(other_index).collect();
+            let settings = ClientSettings { node_indexes, ..ClientSettings::new_pinned(faulty_index) };
+            self.add_client(settings, Workload::new_scripted(script.clone()));
+        }
+        self.run_scripts(node_indexes.clone(), |_| script.clone())?;
         self.wait_for_clients(|_, client| {
             client.settings.node_indexes.iter().any(|index| node_indexes.contains(index))
         })?;

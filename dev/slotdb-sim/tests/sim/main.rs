@@ -17,6 +17,8 @@ mod own_access;
 mod partial_access;
 #[cfg(debug_assertions)]
 mod planted_bugs;
+#[cfg(debug_assertions)]
+mod planted_progress_bugs;
 mod request_faults;
 mod retirement;
 mod scenarios;
