@@ -273,6 +273,7 @@ impl Node {
             self.advisor.run_due_work(instant, &view, is_current, self.timeouts.get_put_latency(), effects);
         while let Some(connection_id) = self.advisor.poll_disconnect() {
             effects.push(Output::DisconnectClient(connection_id));
+            self.reads.handle_closed(connection_id);
             self.ingress.handle_closed(connection_id);
         }
         self.ingress.run_due_work(instant, &view, replica, effects);

@@ -3,9 +3,9 @@
 //! Each follower that can serve reports its number of clients, and the leader assigns every node a target. A node
 //! above its target tells some clients to look for one below it. A node that is cut off from a working leader still
 //! serves writes, through the bucket and at several times the latency, so it tells all clients to leave. So does a
-//! node that has lost the store.
+//! node that has lost the store, which then disconnects those that have stayed.
 //!
-//! Advice affects only speed, and no request is refused because of it. See `journal/placement.md`.
+//! No request is refused because of advice. See `journal/placement.md`.
 
 mod queueing;
 mod shares;
@@ -138,7 +138,7 @@ impl Advisor {
         effects: &mut Effects,
     ) -> Option<PeerMessage> {
         let is_cut_off = view.is_partitioned || view.is_access_impaired;
-        self.evict_if_partitioned(now, is_cut_off, effects);
+        self.evict_if_partitioned(now, is_cut_off, view.is_access_impaired, effects);
         if view.health != LeaderHealth::Responsive || is_cut_off || !(is_current || view.is_local) {
             (self.target_count, self.shares) = (None, None);
             self.queueing.discard_shortest_round_trip();
@@ -176,10 +176,17 @@ impl Advisor {
         }
     }
 
-    fn evict_if_partitioned(&mut self, now: Instant, is_partitioned: bool, effects: &mut Effects) {
+    fn evict_if_partitioned(&mut self, now: Instant, is_partitioned: bool, is_impaired: bool, effects: &mut Effects) {
         if !is_partitioned {
             self.next_eviction_at = None;
         } else if self.next_eviction_at.is_none_or(|eviction_at| now >= eviction_at) {
+            // A client ignores a node that advises `Leave` too, although one that only lacks its peers would serve it.
+            if is_impaired && self.next_eviction_at.is_some() {
+                for connection_id in std::mem::take(&mut self.movable_clients).into_keys() {
+                    self.handle_closed(connection_id);
+                    self.disconnects.push(connection_id);
+                }
+            }
             // A client that finds no better node is served in between.
             self.next_eviction_at = Some(now + LINK_TIMEOUT * 2);
             for connection_id in self.movable_clients.keys() {

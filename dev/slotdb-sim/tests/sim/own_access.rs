@@ -47,6 +47,21 @@ fn clients_leave_a_node_without_the_store_in_every_role() {
     }
 }
 
+/// Both addresses advise `Leave`, and only one can serve a new writer.
+#[test]
+fn clients_leave_a_node_without_the_store_for_one_without_peers() {
+    let (mut simulation, leader_index) = start_checkpointing_cluster(1, usize::MAX);
+    let [faulty_index, partitioned_index] = [1, 2].map(|offset| (leader_index + offset) % 3);
+    simulation.inject_fault(Fault::Node(Target::Node(faulty_index), NodeFault::DisconnectStore));
+    simulation.inject_fault(Fault::Node(Target::Node(partitioned_index), PARTITION));
+    simulation.run_for(8 * SECOND).unwrap();
+    add_writers(&mut simulation, &[faulty_index, partitioned_index], 8);
+    simulation.run_for(4 * SECOND).unwrap();
+    // The clients before these are those of `start_cluster`.
+    let hosts: Vec<_> = (4..12).map(|client_index| simulation.get_client_node(client_index)).collect();
+    assert_eq!(hosts, [Some(Host::Node(partitioned_index)); 8]);
+}
+
 #[test]
 fn follower_without_the_store_bounds_its_memory_and_catches_up_afterwards() {
     const LIMIT_BYTES: u64 = 1 << 20;
