@@ -22,6 +22,8 @@ pub struct History {
     /// The results of every commit that the Rust client reported, which a `Verdict` does not serialize.
     pub results: Vec<ReportedResults>,
     pub key_lookups: Vec<KeyLookup>,
+    #[serde(default)]
+    pub draft_events: Vec<DraftEvent>,
     pub retention_ms: u64,
     /// The positions that were refused as not retained, each with the time of the refusal.
     pub retention_refusals: Vec<(Position, u64)>,
@@ -140,6 +142,24 @@ pub struct ReportedResults {
     pub call: Call,
     pub position: Position,
     pub results: Vec<MutationResult>,
+}
+
+/// A call on `DRAFTS`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum DraftEvent {
+    /// A creation, an index build or a drop, with any outcome.
+    SchemaChange { start_us: u64, position: Position },
+    /// An insert that the direct path acknowledged at `end_us`, with its later verdict.
+    StoredInsert { end_us: u64, position: Position, is_committed: bool },
+    /// A keyed check that a stored row is unchanged, after another client has overwritten it.
+    StaleCheck { first: CheckOutcome, retry: Option<CheckOutcome> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CheckOutcome {
+    Committed,
+    Rejected(Position),
+    Invalid,
 }
 
 /// A strong lookup of an idempotency key.

@@ -22,6 +22,9 @@ pub const FEED_TABLES: [&str; 5] = [SEATS, COUNTERS, ACCOUNTS, USERS, HOLDS];
 /// Has a row for each applied transaction of an overload wave or on the pool. It is not in `TABLES`, since nothing watches it.
 pub const RECEIPTS: &str = "receipts";
 
+/// A direct table that is dropped and created again, so the model does not have it.
+pub const DRAFTS: &str = "drafts";
+
 pub const TAG_FIELD: &str = "tag";
 /// The integer field of every index, and the name of the indexes of `ORDERS` and `USERS`. It is unique in `USERS`.
 pub const INDEXED_FIELD: &str = "reference";

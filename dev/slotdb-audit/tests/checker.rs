@@ -7,8 +7,8 @@ use slotdb::{
     MutationResult, Outcome, Position, Row, TableChange, TableChangeKind, TableChangeSet, Timestamp, Value,
 };
 use slotdb_audit::history::{
-    Backup, Call, Delivery, Erasure, FaultWindow, Feed, Filter, History, KeyLookup, Purge, Read, ReportedResults,
-    Selection, Write, WriteResult,
+    Backup, Call, CheckOutcome, Delivery, DraftEvent, Erasure, FaultWindow, Feed, Filter, History, KeyLookup, Purge,
+    Read, ReportedResults, Selection, Write, WriteResult,
 };
 use slotdb_audit::schema::{ACCOUNTS, COUNTERS, HOLDS, ORDERS, POOL, RECEIPTS, SEATS, USERS};
 use slotdb_audit::{Promise, check_history};
@@ -46,6 +46,35 @@ fn a_write_that_passes_an_acknowledged_direct_insert_violates_linearizability() 
     let insert = Write { call: create_call(1, 100), ..create_direct_insert(2) };
     let history = create_history([insert, create_put(1, ACCOUNTS, 0)], [create_read(1, 300, 2, ORDERS, [(0, 2)])]);
     assert_detected(Promise::Linearizability, history, |history| history.writes[1].call = create_call(0, 200));
+}
+
+#[test]
+fn two_acknowledged_inserts_of_one_key_violate_durability() {
+    let rival = Write { result: WriteResult::NotApplied("refused".to_owned()), ..create_direct_insert(2) };
+    let history = create_history([create_direct_insert(1), rival], [create_read(1, 300, 2, ORDERS, [(0, 1)])]);
+    assert_detected(Promise::Durability, history, |history| history.writes[1].result = WriteResult::Stored);
+}
+
+#[test]
+fn a_stored_insert_must_commit_before_a_later_change_of_the_schema() {
+    let create_events = |start_us, is_committed| {
+        let insert = DraftEvent::StoredInsert { end_us: 100, position: Position(2), is_committed };
+        vec![DraftEvent::SchemaChange { start_us, position: Position(1) }, insert]
+    };
+    let history = History { draft_events: create_events(100, true), ..History::default() };
+    for events in [create_events(101, true), create_events(100, false)] {
+        assert_detected(Promise::SchemaOrder, history.clone(), |history| history.draft_events = events);
+    }
+}
+
+#[test]
+fn a_check_of_an_overwritten_unfolded_row_must_be_rejected_once() {
+    let create_events = |first, retry| vec![DraftEvent::StaleCheck { first, retry }];
+    let rejected = CheckOutcome::Rejected(Position(1));
+    let history = History { draft_events: create_events(rejected, Some(rejected)), ..History::default() };
+    for events in [create_events(CheckOutcome::Committed, None), create_events(rejected, Some(CheckOutcome::Invalid))] {
+        assert_detected(Promise::UnfoldedCheck, history.clone(), |history| history.draft_events = events);
+    }
 }
 
 #[test]
@@ -211,7 +240,13 @@ fn a_read_without_an_own_direct_insert_is_detected() {
         let mut own_read = create_read(0, 120, 0, ORDERS, [(0, 1)]);
         (own_read.selection.filter, own_read.selection.rows[0].version) = (filter, Position(0));
         let history = create_history([create_direct_insert(1)], [own_read, create_read(1, 200, 1, ORDERS, [(0, 1)])]);
-        assert_detected(Promise::ReadYourWrites, history, |history| history.reads[0].selection.rows.clear());
+        assert_detected(Promise::ReadYourWrites, history.clone(), |history| history.reads[0].selection.rows.clear());
+        assert_detected(Promise::Snapshot, history.clone(), |history| {
+            history.reads[0].consistency = Consistency::StrongSnapshot
+        });
+        assert_detected(Promise::ReadYourWrites, history, |history| {
+            (history.reads[0].consistency, history.reads[0].selection.rows) = (Consistency::StrongSnapshot, Vec::new());
+        });
     }
 }
 

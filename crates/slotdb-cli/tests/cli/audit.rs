@@ -39,10 +39,7 @@ fn check_run(options: &str) -> Report {
     let directory = tempfile::tempdir().unwrap();
     let history = record_history(&RecordOptions::parse_from(arguments), directory.path()).unwrap();
     let report = check_history(&history);
-    // Only the long mode checks the bounds on speed.
-    let speed_promises = [Promise::DirectVisibility, Promise::Availability];
-    let is_safe = report.violations.iter().all(|violation| speed_promises.contains(&violation.promise));
-    assert!(is_safe, "{report}{:#?}", history.faults);
+    assert!(report.violations.is_empty(), "{report}{:#?}", history.faults);
     for promise in [Promise::ExactlyOnce, Promise::NoDoubleBooking, Promise::Linearizability, Promise::Durability] {
         assert!(report.check_counts.contains_key(&promise), "{promise:?} was never evaluated:\n{report}");
     }

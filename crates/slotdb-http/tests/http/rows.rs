@@ -94,6 +94,18 @@ async fn direct_insert_is_readable_on_every_node_at_once() {
 }
 
 #[tokio::test]
+async fn rows_of_direct_inserts_share_no_etag() {
+    let (cluster, mut etags) = (Cluster::start().await, std::collections::HashSet::new());
+    for key in 0..20 {
+        let insert = cluster.create_request(0, "POST /v1/tables/t/rows?route=direct");
+        insert.json(&json!({ "key": key, "value": key })).send().await.unwrap().error_for_status().unwrap();
+        let read = cluster.create_request(0, &format!("GET /v1/tables/t/rows/{key}?consistency=local"));
+        let etag = read.send().await.unwrap().error_for_status().unwrap().headers()["etag"].clone();
+        assert!(etags.insert(etag.clone()), "row {key} repeats the ETag {etag:?}");
+    }
+}
+
+#[tokio::test]
 async fn pages_share_one_snapshot_and_a_range_check_sees_a_phantom() {
     let cluster = Cluster::start().await;
     let put = async |key: i64| {

@@ -5,6 +5,7 @@
 //! one write at each position, `replay` compares each result with the reference `model` at its
 //! position, and `real_time` compares positions with the recorder's clock.
 
+mod drafts;
 mod feeds;
 mod log_time;
 mod model;
@@ -26,6 +27,7 @@ pub fn check_history(history: &History) -> Report {
     let log_times = log_time::LogTimes::build(history, &timeline, &mut report);
     let freshness_checks = real_time::check_real_time(history, &timeline, &mut report);
     replay::replay_history(history, &timeline, &log_times, freshness_checks, &mut report);
+    drafts::check_drafts(history, &mut report);
     retention::check_retention(history, &timeline, &mut report);
     for failure in &history.failures {
         report.check_promise(Promise::Recovery, false, || failure.clone());

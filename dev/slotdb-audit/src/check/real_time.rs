@@ -64,7 +64,7 @@ pub fn check_real_time<'a>(history: &'a History, timeline: &Timeline, report: &m
     let mut freshness_checks = Vec::new();
     for read in &history.reads {
         let (promise, allowed_staleness_us) = match read.consistency {
-            Consistency::Strong => (Promise::Linearizability, 0),
+            Consistency::Strong | Consistency::StrongSnapshot => (Promise::Linearizability, 0),
             Consistency::Local => (Promise::LocalStaleness, MAX_LOCAL_STALENESS_US),
             _ => continue,
         };
@@ -212,5 +212,7 @@ fn find_longest_gap_us(intervals: &[(u64, u64)], mut start_us: u64, end_us: u64)
 }
 
 fn list_current_reads(history: &History) -> impl Iterator<Item = &Read> {
-    history.reads.iter().filter(|read| matches!(read.consistency, Consistency::Strong | Consistency::Local))
+    history.reads.iter().filter(|read| {
+        matches!(read.consistency, Consistency::Strong | Consistency::StrongSnapshot | Consistency::Local)
+    })
 }

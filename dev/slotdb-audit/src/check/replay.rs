@@ -205,10 +205,13 @@ impl Replay<'_> {
         for row in selection.rows.iter().filter(|row| row.version == Position(0)) {
             let mut inserts = self.inserts.get(&(call.client_index, row.key.clone())).into_iter().flatten();
             let is_own = inserts.any(|own| own.insert.value == row.value && own.call.start_us < call.end_us);
-            let is_valid = is_own && !self.model.was_written(&selection.table, &row.key);
+            // The position of a `StrongSnapshot` is reused, so it must have the row.
+            let is_valid = is_own
+                && *consistency != Consistency::StrongSnapshot
+                && !self.model.was_written(&selection.table, &row.key);
             self.report.check_promise(Promise::Snapshot, is_valid, || format!("{}: unexpected {row:?}", describe()));
         }
-        if *selection.table != *ORDERS || !matches!(consistency, Consistency::Strong | Consistency::Local) {
+        if *selection.table != *ORDERS || matches!(consistency, Consistency::AtPosition(_) | Consistency::AtTime(_)) {
             return;
         }
         let client_inserts = (call.client_index, Key::from_parts([]))..(call.client_index + 1, Key::from_parts([]));

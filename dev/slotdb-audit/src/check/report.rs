@@ -29,6 +29,10 @@ pub enum Promise {
     UniqueIndex,
     /// The first row with a key wins, and a transaction sees its client's unfolded inserts.
     InsertOrder,
+    /// A stored insert commits before every drop, creation and index build that starts after its acknowledgement.
+    SchemaOrder,
+    /// A check of an unfolded row sees every later write, and its keyed retry gets the same verdict.
+    UnfoldedCheck,
     /// What a read-write transaction read is the state just before its commit.
     Serializability,
     /// A read, over all its pages, is the state at its position.

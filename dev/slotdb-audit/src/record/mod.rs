@@ -6,6 +6,7 @@ mod archive;
 mod backups;
 mod client;
 mod cluster;
+mod drafts;
 mod embedded;
 mod external;
 mod faults;
@@ -256,6 +257,16 @@ async fn run_load(
         tasks.spawn(archive::run_feeds(client.clone(), create_rng(), stop.clone()));
     }
     clients.extend(node_clients.clone());
+    let connect_client =
+        |index| Client::connect(recorder, select_addresses(&addresses, index), Duration::from_secs(10));
+    let schema_client = connect_client(0)?;
+    tasks.spawn(drafts::run_schema_changes(schema_client.clone(), StdRng::seed_from_u64(!options.seed), stop.clone()));
+    for index in 0..=addresses.len() {
+        let (inserter, rng) = (connect_client(index)?, StdRng::seed_from_u64(options.seed ^ index as u64));
+        tasks.spawn(drafts::run_inserter(inserter.clone(), schema_client.clone(), rng, stop.clone()));
+        clients.push(inserter);
+    }
+    clients.push(schema_client);
     let purge_client = Client::connect(recorder, addresses.clone(), Duration::from_secs(5))?;
     let purge = options.purge.then(|| tokio::spawn(purge::start_purge(purge_client, create_rng(), duration / 2)));
     let stop_retiring = stop.child_token();

@@ -90,6 +90,7 @@ impl Worker {
                     client.get_rows(ORDERS, vec![key], consistency).await;
                 }
             }
+            5 => _ = client.get_rows(ORDERS, vec![key], Consistency::StrongSnapshot).await,
             _ => {}
         }
     }
