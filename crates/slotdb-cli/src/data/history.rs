@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use chrono::{DateTime, SecondsFormat};
 use futures::future::join_all;
 use indicatif::HumanBytes;
@@ -13,7 +13,7 @@ use slotdb::{ConnectOptions, Database, Error, Position, RefusalReason, Retention
 
 use super::NoArgs;
 use super::connect::ConnectArgs;
-use super::output::Printer;
+use super::output::{Incomplete, Printer};
 use crate::confirmation::ConfirmationArgs;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -78,19 +78,20 @@ pub async fn purge_history(
     while database.get_retention().await.is_ok_and(|status| status.erased_position < position) {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    let leader_address = database.get_status().await.with_context(unfinished)?.leader_address;
+    let to_incomplete = |error: anyhow::Error| Incomplete::new(&error, &unfinished());
+    let leader_address = database.get_status().await.map_err(|error| to_incomplete(error.into()))?.leader_address;
     let addresses: BTreeSet<_> = connection.nodes.iter().cloned().chain(leader_address).collect();
     let options = connection.load_options()?;
     let results = join_all(addresses.iter().map(|address| wait_for_node(address, options.clone(), position))).await;
     let mut absent_nodes = Vec::new();
     for (address, result) in addresses.iter().zip(results) {
-        let result = result.with_context(|| format!("{address} has not confirmed the erasure, and {}", unfinished()));
-        if let Erasure::NodeAbsent(error) = result? {
+        let result = result.with_context(|| format!("{address} has not confirmed the erasure"));
+        if let Erasure::NodeAbsent(error) = result.map_err(to_incomplete)? {
             eprintln!("{address} has not answered, and serves no purged value when it returns: {error}");
             absent_nodes.push(address);
         }
     }
-    ensure!(absent_nodes.len() < addresses.len(), unfinished());
+    ensure!(absent_nodes.len() < addresses.len(), to_incomplete(anyhow!("no node has answered")));
     let result = json!({ "position": position, "absent_nodes": absent_nodes });
     printer.print_item(&result, |_| format!("the history before position {position} is erased"))?;
     printer.flush()?;

@@ -194,7 +194,8 @@ fn a_purge_fails_while_a_running_node_cannot_confirm_it() {
     // Every node has erased the history before position 0, so the command has only to confirm that.
     let mut command = leader.create_client_command(&["purge", "--before-position", "0", "--timeout-ms", "5000"]);
     command.env("SLOTDB_NODES", format!("{},{}", leader.addresses, follower.addresses));
-    Output::collect(&mut command, b"").expect_error(&format!("{} has not confirmed the erasure", follower.addresses));
+    let output = Output::collect(&mut command, b"").expect_exit_code(4);
+    output.expect_error(&format!("{} has not confirmed the erasure", follower.addresses));
 }
 
 #[test]
