@@ -1,12 +1,12 @@
 //! Publication and garbage collection with processes that crash or pause at every request.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use slotdb_checkpoint::{CheckpointBucket, Collector, ListedObject, StorageError, read_newest};
+use slotdb_checkpoint::{CheckpointBucket, Collector, ListedObject, StorageError, ZonalCollector, read_newest};
 use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
-use slotdb_format::log::{EpochHeader, LiveEpoch, LogCursor, Slot};
+use slotdb_format::log::{EpochHeader, LiveEpoch, LogCursor, Slot, ZonalBucketId};
 use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_store::{LogScanner, ObjectClient, UncopiedBatches};
@@ -23,6 +23,7 @@ struct PausingBucket {
     resumed: Notify,
     /// An object whose deletion fails.
     locked_path: Option<String>,
+    deleted_paths: RefCell<Vec<String>>,
 }
 
 impl PausingBucket {
@@ -34,6 +35,7 @@ impl PausingBucket {
             paused: Notify::new(),
             resumed: Notify::new(),
             locked_path: None,
+            deleted_paths: RefCell::default(),
         }
     }
 
@@ -71,6 +73,7 @@ impl CheckpointBucket for PausingBucket {
     async fn delete_objects(&self, mut paths: Vec<String>) -> Result<(), StorageError> {
         self.acquire_permit().await;
         let locked_path = paths.extract_if(.., |path| Some(&*path) == self.locked_path.as_ref()).next();
+        self.deleted_paths.borrow_mut().extend(paths.clone());
         self.client.delete_objects(paths).await?;
         locked_path.map_or(Ok(()), |path| Err(StorageError::Unavailable(format!("{path} is locked"))))
     }
@@ -172,6 +175,26 @@ async fn an_object_that_cannot_be_deleted_keeps_no_other() {
     Collector::default().collect_garbage(&bucket, &publication).await.unwrap_err();
     let floor_path = ObjectName::Slot(publication.record.to_floor().slot).to_string();
     assert_eq!(list_paths(&database.store, "log").await[..2], [locked_path, floor_path]);
+}
+
+#[tokio::test]
+async fn listed_zonal_slots_are_deleted_oldest_first() {
+    let mut database = TestDatabase::create().await;
+    database.write_batches(3).await;
+    let client = database.client.clone();
+    let mut publication = database.publish_through(&client).await.unwrap().unwrap();
+    publication.record.history.floor_cursor = LogCursor { resume_slot: SlotNumber(3), ..LogCursor::default() };
+    let bucket_id = ZonalBucketId(1);
+    let paths = [(1, 9), (1, 10), (2, 1)].map(|(claim_slot, slot_number)| {
+        let epoch_id = EpochId { claim_slot: SlotNumber(claim_slot), node_id: NodeId(1) };
+        ObjectName::Zonal { bucket_id, epoch_id, slot_number: SlotNumber(slot_number) }.to_string()
+    });
+    for path in &paths {
+        client.put_object(path, vec![0; 100].into(), PutCondition::Overwrite).await.unwrap();
+    }
+    let bucket = PausingBucket::new(&client, -1);
+    ZonalCollector::new(bucket_id).collect_slots(&bucket, &publication).await.unwrap();
+    assert_eq!(bucket.deleted_paths.into_inner(), paths);
 }
 
 #[tokio::test]
