@@ -31,5 +31,8 @@ A load of an idempotency key now watches both names.
 **Test.** `a_loaded_idempotency_record_is_not_used_after_its_hash_has_expired` and the rest of `hashed_keys.rs` of `slotdb-txn` and of `slotdb-cli`, with the fixture `format-4`; `a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader`;
 `a_purge_at_an_earlier_position_hashes_the_keys_of_its_base_and_only_that_raises_the_version`.
 
+A model then tried it on real processes: with killed nodes, expiring keys, `--before-position`, full and incremental backups, restores, as-of reads, watches and nodes of 0.3.0.
+No row revived and no write repeated. `restore-table` copies no tombstones, as before.
+
 **Cost.** A purge takes one more checkpoint, and twice reads the keys of the direct tables and the idempotency keys. Afterwards, each lookup of an absent key in those takes a SHA-256
-and a second probe of the filters. Not timed. A purge during an upgrade hashes nothing under an old leader, and under a new one leaves old followers without checkpoints.
+and a second probe of the filters. Not timed. A purge during an upgrade hashes nothing under an old leader or checkpointer, and otherwise leaves the old nodes without checkpoints.
