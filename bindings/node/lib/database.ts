@@ -212,8 +212,17 @@ export class Database {
 
   async listConflicts(options: { after?: number; limit?: number } = {}): Promise<types.Conflict[]> {
     const { after = 0, limit = 1000 } = wire.validateOptions(options, "after", "limit");
-    const conflicts = await executeCall<wire.WireConflict[]>(this.#native, { list_conflicts: { after, limit } });
-    return conflicts.map(wire.decodeConflict);
+    // Each call returns one page, since all of them together may exceed the longest string of V8.
+    const conflicts: types.Conflict[] = [];
+    let request = { after, limit };
+    do {
+      const page = await executeCall<wire.WireConflict[]>(this.#native, { list_conflicts: request });
+      conflicts.push(...page.map(wire.decodeConflict));
+      const last = page.at(-1);
+      if (last === undefined) break;
+      request = { after: last.position, limit: limit - conflicts.length };
+    } while (request.limit > 0);
+    return conflicts;
   }
 
   /** Sets how long history and idempotency keys are kept. An omitted setting is unchanged. */

@@ -79,7 +79,7 @@ impl DatabaseCall {
             Self::DropIndex { table, name } => encode_json(database.drop_index(&table, &name).await?),
             Self::ListTables => encode_json(database.list_tables().await?),
             Self::ListConflicts { after, limit } => {
-                let conflicts = database.list_conflicts(after, limit).await?.conflicts;
+                let conflicts = database.read_conflict_page(after, limit).await?.conflicts;
                 encode_json(conflicts.into_iter().map(JsonConflict::from).collect::<Vec<_>>())
             }
             Self::SetRetention { history_ms, idempotency_key_ms } => {

@@ -54,8 +54,10 @@ pub async fn extend_backup(
     // An object that has left the source's inbox since this listing is in the log that this run copies.
     let old_names = list_inbox(destination).await?;
     let inbox: Vec<InboxObject> = read_inbox(source, list_inbox(source).await?).try_collect().await?;
-    let new_names: HashSet<_> = inbox.iter().map(|object| object.name.to_copied_name(copy_id)).collect();
-    let obsolete_names = old_names.into_iter().filter(|name| !new_names.contains(name));
+    // Earlier releases kept the source's names, and a concurrent restore may have listed only those.
+    let unfolded_names: HashSet<_> =
+        inbox.iter().flat_map(|object| [object.name, object.name.to_copied_name(copy_id)]).collect();
+    let obsolete_names = old_names.into_iter().filter(|name| !unfolded_names.contains(name));
     let mut obsolete_paths: Vec<_> = obsolete_names.map(|name| ObjectName::Inbox(name).to_string()).collect();
 
     let (mut record, replaced_names, unconfirmed_after) =

@@ -13,7 +13,7 @@ use slotdb_store::ObjectClient;
 use slotdb_store::maintenance::{LogPoint, back_up_database, extend_backup, restore_database, verify_database};
 
 use crate::database::*;
-use crate::interruptions::parse_inbox_number;
+use crate::interruptions::{parse_inbox_number, write_insert};
 use crate::proxy::{Failure, Proxy, Request, open_bucket};
 use crate::retries::create_client;
 use crate::statuses::fail_first_put;
@@ -171,4 +171,18 @@ async fn an_increment_reads_a_merged_object_back_before_it_deletes_the_parts() {
     extend_backup(&database.client, &create_client(&proxy.open_bucket("backup")), &drop).await.unwrap_err();
     let paths = list_paths(&store, "archive").await;
     assert!(old_paths.iter().all(|path| paths.contains(path)));
+}
+
+/// A restore takes an object that disappears after its listing for one that the backup's log has.
+#[tokio::test]
+async fn an_increment_keeps_the_old_name_of_an_insert_until_the_source_has_folded_it() {
+    let (database, (store, backup)) = (create_source().await, create_destination());
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    let inbox_path = write_insert(&database.store, 1).await;
+    write_insert(&store, 1).await;
+    extend_backup(&database.client, &backup, &drop).await.unwrap();
+    assert!(list_paths(&store, "inbox").await.contains(&inbox_path));
+    database.store.delete(&inbox_path.into()).await.unwrap();
+    extend_backup(&database.client, &backup, &drop).await.unwrap();
+    assert_eq!(list_paths(&store, "inbox").await, [] as [String; 0]);
 }
