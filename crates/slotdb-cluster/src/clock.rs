@@ -29,7 +29,7 @@ use crate::wire::PeerMessage;
 const SLEW_DIVISOR: i64 = 100;
 /// A monotonic clock is wrong by less than 1 ms in this many. Linux limits the adjustment of its rate to 10%.
 pub(super) const MAX_DRIFT_DIVISOR: i64 = 8;
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 /// For a leader without followers. The highest drift in this time plus the width of a sample is below `MAX_CLOCK_SKEW_MS`.
 const TIE_SAMPLE_INTERVAL: Duration = Duration::from_secs(4);
 /// How often a follower asks for the leader's estimate. It discards an answer that takes longer.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, Now, STORE_RESOLUTION, Timestamp};
 
 use crate::PeerLink;
-use crate::clock::{MAX_DRIFT_DIVISOR, get_common_offset_ms};
+use crate::clock::{MAX_DRIFT_DIVISOR, SAMPLE_INTERVAL, get_common_offset_ms};
 
 /// A drift of this size makes the leader read the store's clock, which is when it corrects log time.
 const MAX_UNCHECKED_DRIFT_MS: i64 = MAX_CLOCK_SKEW_MS / 4;
@@ -57,6 +57,13 @@ impl Voter {
             ..=monotonic_ms.max(wall_ms) + self.latest.uncertainty_ms + ROUNDING_ERROR_MS
     }
 
+    /// Whether a drift since the latest reading explains `offsets`.
+    fn is_same_clock(&self, now: Instant, offsets: Offsets) -> bool {
+        let max_drift_ms = (now - self.read_at).as_millis() as i64 / MAX_DRIFT_DIVISOR;
+        let uncertainty_ms = self.latest.uncertainty_ms + offsets.uncertainty_ms + ROUNDING_ERROR_MS;
+        (offsets.monotonic_ms - self.latest.monotonic_ms).abs() <= max_drift_ms + uncertainty_ms
+    }
+
     fn get_vote_ms(&self) -> i64 {
         let drift_ms = self.get_drift_ms();
         0.clamp(*drift_ms.start(), *drift_ms.end())
@@ -66,6 +73,8 @@ impl Voter {
 #[derive(Default)]
 pub(super) struct ClockVotes {
     followers: BTreeMap<PeerLink, Voter>,
+    /// They have no vote, and are kept for `SAMPLE_INTERVAL`.
+    former_followers: Vec<Voter>,
     store: Option<Voter>,
     /// The sum of all corrections up to the latest sample of the store's clock.
     correction_ms: i64,
@@ -84,8 +93,13 @@ impl ClockVotes {
         }
         self.remove_stale_voters(now.instant);
         let offsets = self.compute_offsets(now, convert_to_ms(instant), round_trip);
-        let voter =
-            self.followers.entry(link).or_insert(Voter::new(now.instant, offsets, self.unconfirmed_correction_ms));
+        let mut new_voter = Voter::new(now.instant, offsets, self.unconfirmed_correction_ms);
+        // A restarted follower has its machine's clock. With a new baseline, it would side with a wrong leader each time.
+        let mut known_voters = self.followers.values().chain(&self.former_followers);
+        if let Some(known_voter) = known_voters.find(|voter| voter.is_same_clock(now.instant, offsets)) {
+            new_voter.baseline = known_voter.baseline;
+        }
+        let voter = self.followers.entry(link).or_insert(new_voter);
         // A suspended follower loses more time than any wrong rate explains.
         let max_drift_ms = (now.instant - voter.read_at).as_millis() as i64 / MAX_DRIFT_DIVISOR;
         (voter.latest, voter.read_at) = (offsets, now.instant);
@@ -121,7 +135,7 @@ impl ClockVotes {
             .find(|candidate_ms| store_drift_ms.contains(candidate_ms))
             .unwrap_or(get_common_offset_ms(store_vote_ms.clamp(lower_ms, upper_ms), store_vote_ms));
         self.correction_ms += correction_ms;
-        for voter in self.followers.values_mut().chain(&mut self.store) {
+        for voter in self.followers.values_mut().chain(&mut self.former_followers).chain(&mut self.store) {
             voter.latest = voter.latest.subtract_ms(correction_ms);
             // The error of an outvoted clock must not combine with a later one of another clock. A step of one of the
             // leader's clocks must not widen the range for ever.
@@ -138,7 +152,9 @@ impl ClockVotes {
     }
 
     fn remove_stale_voters(&mut self, now: Instant) {
-        self.followers.retain(|_, voter| now - voter.read_at <= MAX_CLOCK_SAMPLE_DURATION);
+        let stale_voters = self.followers.extract_if(.., |_, voter| now - voter.read_at > MAX_CLOCK_SAMPLE_DURATION);
+        self.former_followers.extend(stale_voters.map(|(_, voter)| voter));
+        self.former_followers.retain(|voter| now - voter.read_at <= SAMPLE_INTERVAL);
     }
 
     /// The two middle votes of the machines, which are the same vote if their count is odd. The leader votes 0.

@@ -112,6 +112,7 @@ pub struct Node {
     access_watch: AccessWatch,
     task_failures: TaskFailures,
     is_store_lost: bool,
+    is_abort_list_lost: bool,
     effects: Effects,
 }
 
@@ -133,6 +134,7 @@ impl Node {
             access_watch: AccessWatch::default(),
             task_failures: TaskFailures::default(),
             is_store_lost: false,
+            is_abort_list_lost: false,
             effects: Effects::default(),
             config,
         };

@@ -22,7 +22,7 @@ impl Node {
 
     /// Also if only requests fail that few clients need. Such a node stays ready, since the fault may be every node's.
     pub(super) fn is_access_impaired(&self) -> bool {
-        self.is_store_lost || self.access_watch.has_lost_kind()
+        self.is_store_lost || self.is_abort_list_lost || self.access_watch.has_lost_kind()
     }
 
     /// Whether the node has neither the store nor a leader or follower, and so cannot know if its database is sealed.
@@ -79,6 +79,9 @@ impl Node {
             && is_full
             && matches!(self.role, Role::Follower(_))
             && !is_planted(PlantedBug::ApplyPastMemoryLimit);
+        let list_silence =
+            self.ingress.resolver.measure_put_silence(now).max(self.ingress.retirements.measure_put_silence(now));
+        self.is_abort_list_lost = list_silence >= get_max_log_stall(&self.timeouts);
         let is_impaired = self.is_access_impaired();
         match &mut self.role {
             Role::Follower(follower) => follower.report_store_loss(is_impaired, &mut self.effects),

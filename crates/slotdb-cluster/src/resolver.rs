@@ -7,6 +7,7 @@
 //! unless the database has no direct table, and so no acknowledged insert outside the log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use slotdb_format::ids::{IntentId, Sequence};
 use slotdb_format::model::{self, Intent, Submission};
@@ -56,6 +57,11 @@ impl Resolver {
 
     pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
         self.waiting.retain(is_pending);
+    }
+
+    /// How long the waiting requests have had no answer to a PUT of the list.
+    pub fn measure_put_silence(&mut self, now: Instant) -> Duration {
+        self.writer.measure_silence(now, !self.waiting.is_empty())
     }
 
     /// Returns the submissions that may now be sent. They include those for ids that other nodes have

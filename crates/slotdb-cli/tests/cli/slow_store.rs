@@ -58,3 +58,28 @@ fn leader_whose_gets_of_tables_are_slow_is_replaced_for_a_write() {
     store.emulator.add_fault(fault.with_key_substring("live/tables/")).unwrap();
     run_client(&follower, &["put", "seats", "1", "2", "--timeout-ms", "20000"]);
 }
+
+#[test]
+fn resolves_leave_a_node_that_cannot_write_the_abort_list() {
+    let store = Store::start();
+    let nodes = ["first", "second"].map(|access_key_id| {
+        let mut command = store.create_command(LIVE, &["bench", "node", "--listen", "127.0.0.1:0"]);
+        let node = Server::start(command.env("AWS_ACCESS_KEY_ID", access_key_id));
+        run_client(&node, &["create-table", "orders", "--direct"]);
+        node
+    });
+    let verdict = &run_client(&nodes[0], &["put", "orders", "1", "1"])[0];
+    let (writer_id, _) = verdict["intent_id"].as_str().unwrap().split_once('-').unwrap();
+    let fault = Fault::new(FaultKind::InternalError).with_client("first").with_operation(Operation::Put);
+    store.emulator.add_fault(fault.with_key_substring("/aborts")).unwrap();
+    // Each command starts at a random node.
+    let commands = (10..22).map(|sequence| {
+        let id = format!("{writer_id}-{sequence}");
+        let mut command = create_command(&["resolve", "--intent-id", &id, "--timeout-ms", "30000"]);
+        command.env("SLOTDB_NODES", format!("{},{}", nodes[0].addresses, nodes[1].addresses)).spawn().unwrap()
+    });
+    for command in Vec::from_iter(commands) {
+        let output = Output::from(command.wait_with_output().unwrap());
+        assert!(output.stdout.contains("aborted"), "{output:?}");
+    }
+}

@@ -146,6 +146,21 @@ fn machine_with_a_wrong_clock_rate_moves_no_expiry_by_more_than_the_skew() {
 }
 
 #[test]
+fn wrong_leader_is_outvoted_while_a_follower_keeps_restarting() {
+    for (node_count, error_percent, downtime) in [(2, 8, 1), (2, 8, 4), (2, -8, 1), (3, 8, 1), (3, -8, 1), (3, 8, 4)] {
+        let (mut simulation, rate) = WrongRate::start(node_count, NodeRole::Leader, error_percent);
+        let follower = Target::Node(simulation.list_nodes(NodeRole::Follower)[0]);
+        for _ in 0..30 {
+            let kill = NodeFault::Kill { downtime: downtime * SECOND, closes_sockets: true };
+            simulation.inject_fault(Fault::Node(follower, kill));
+            rate.run_seconds(&mut simulation, downtime + 3);
+        }
+        let lag_ms = measure_lag_ms(&mut simulation);
+        assert!(lag_ms.abs() <= 2000, "{node_count} nodes, {error_percent}%, down {downtime} s: lag_ms is {lag_ms}");
+    }
+}
+
+#[test]
 fn single_node_with_a_fast_clock_expires_no_row_early() {
     for error_percent in [10, 8, 2] {
         check_wrong_clock_rate(1, NodeRole::Leader, error_percent);
