@@ -220,3 +220,15 @@ test("a structured clone of a row keeps its exact numbers", async (context) => {
   await database.insert("rows", 2, structuredClone((await database.get("rows", 1)).value));
   assert.deepEqual((await database.get("rows", 2)).value, value);
 });
+
+test("a list of conflicts continues past a full page", async (context) => {
+  const { database } = await startDatabase(context);
+  await database.createTable("orders", { direct: true });
+  const padding = "x".repeat(900_000);
+  for (let index = 0; index < 12; index += 1) await database.insert("orders", 1, [index, padding]);
+  /** @param {{ limit?: number }} options */
+  const listIndexes = async (options) =>
+    (await database.listConflicts(options)).map((/** @type {any} */ conflict) => conflict.value[0]);
+  assert.deepEqual(await listIndexes({}), [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
+  assert.deepEqual(await listIndexes({ limit: 7 }), [1, 2, 3, 4, 5, 6, 7]);
+});
