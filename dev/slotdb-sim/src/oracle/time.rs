@@ -14,7 +14,7 @@ const ROUNDING_ERROR_MS: i64 = 100;
 const STORE_RESOLUTION_MS: i64 = 1000;
 /// A starting node ignores a clock that is more than this behind its reading in the lease.
 const MAX_SKEW_MS: i64 = 2000;
-/// Log time runs up to 1 ms in this many slow while it is ahead of both clocks.
+/// Log time runs up to 1 ms in this many slow or fast while it is ahead of both clocks or behind them.
 const SLEW_DIVISOR: i64 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,7 +101,11 @@ impl TimeModel {
 
     /// Whether no leader's clock may have shown `time` by `instant`.
     pub(super) fn is_ahead(&self, instant: Instant, time: Timestamp) -> bool {
-        -self.get_lag_ms(instant, time) > self.get_max_error_ms()
+        // A log time that began far behind true time closes that difference once the store's clock is corrected.
+        let is_slewing =
+            self.origin_offset_ms.is_some_and(|offset_ms| offset_ms < -MAX_SKEW_MS) && self.store_offsets_ms.len() > 1;
+        let slew_ms = if is_slewing { get_elapsed_ms(instant) / SLEW_DIVISOR } else { 0 };
+        -self.get_lag_ms(instant, time) > self.get_max_error_ms() + slew_ms
     }
 
     /// `time` is that of a batch that was started at `started_at` or later.
@@ -188,6 +192,21 @@ mod tests {
         assert_max_lag(4000, &[3000], 5000);
         assert_max_lag(-86_400_000, &[3000], 5000);
         assert_max_lag(-4000, &[3000], 8100);
+    }
+
+    #[test]
+    fn only_a_corrected_clock_that_began_behind_raises_the_lead_limit() {
+        for (offsets_ms, expected_ms) in
+            [(&[-86_400_000, 0][..], 5600), (&[-86_400_000], 5000), (&[86_400_000, 0], 5000), (&[-2000, 0], 5000)]
+        {
+            let mut model = TimeModel::default();
+            model.record_store_offset(offsets_ms[0]);
+            model.check_batch_time(Instant(0), get_true_timestamp(Instant(0)).add_offset_ms(offsets_ms[0])).unwrap();
+            offsets_ms.iter().for_each(|offset_ms| model.record_store_offset(*offset_ms));
+            let is_ahead =
+                |lead_ms| model.is_ahead(NOW, get_true_timestamp(NOW).add_offset_ms(offsets_ms[0] + lead_ms));
+            assert_eq!([expected_ms, expected_ms + 1].map(is_ahead), [false, true], "{offsets_ms:?}");
+        }
     }
 
     #[test]

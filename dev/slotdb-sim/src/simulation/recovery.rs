@@ -37,6 +37,8 @@ const FIRST_PROBE_ORDER_ID: i64 = 1000;
 
 impl Simulation {
     pub(super) fn check_recovery(&mut self) -> CheckResult {
+        // A directed test's script may have thousands of requests. The scenario's own clients must finish theirs.
+        self.clients[self.scenario.clients.len()..].iter_mut().for_each(|client| client.workload.stop_operations());
         self.end_faults();
         if !self.scenario.lasting_faults.is_empty() {
             self.check_degraded_progress()?;
@@ -150,7 +152,7 @@ impl Simulation {
         for machine in &mut self.machines {
             machine.pause_process(Duration::ZERO, &mut self.context);
         }
-        self.clients.iter_mut().for_each(|client| client.workload.stop_operations());
+        self.clients.iter_mut().for_each(|client| client.workload.is_stopped = true);
     }
 
     /// Runs a script to completion on each of the nodes, from a new client of that node alone.

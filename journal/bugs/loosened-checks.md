@@ -1,0 +1,63 @@
+# Checks that were loosened, or that fail on other seeds
+
+Listed by the reviewers of c140838, which were models. No script. A second reader has yet to confirm the rows marked †.
+
+## Limits that were raised after a failure
+
+| Commit | Change | Now |
+|---|---|---|
+| `c0dcf34` | Failover from 180 to 200 ms, and a shutdown's from 130 to 140 | Restored. The failure was [a bug](isolated-leader-starts-a-slot.md). The worst of 700 seeds takes 165 ms |
+| `3b12e5a` | A takeover from 1.4 to 1.8 PUTs | Restored with no change to the product. The worst of 300 seeds takes 1.28 |
+| `f347d79` | A client's schema script ended with the faults | Restored for every seed: each script must finish. Only clients that a directed test adds lose theirs |
+| `b0c3882` | 67 s more for each node without the store | [Removed](node-never-judges-its-store-access.md). 23 s remain for a node with one failing kind of request, beside a memory limit of 20,000 bytes: the documented 20 s after which it gives up checkpoint duty |
+| `cffd371` † | Log time may lag by a backward step of the store's clock, beyond 5 s | Kept; see below |
+| `ecafd63` † | Erasure gets up to 20 s for each compaction step | Kept; see below |
+| `ec3a982` | Visibility on separate machines from 2 to 5 s; `31763db` had raised it from 1 s | Not restored. It is the command of runs on 64 machines, which could not be repeated. The page now says what those runs did not check. `slotdb bench check` keeps its default of 1 s |
+| `1fcbc85` † | Three exhaustive searches shrank | See below |
+
+**`cffd371`.** A node starts on a rebooted machine, with a lease whose readings are older than the downtime. In one history the store's clock has stepped back by `s`. In another, the downtime was
+`s` shorter and the node's wall clock has stepped forward by `s`. All readings are equal, and each has one wrong clock. A slow sample of the store's clock adds up to 4 s to `s`.
+To lag by under 5 s in the first, the node must run `s` minus 5 s ahead in the second, and so expire rows early. No node can keep both limits for every step, and an early expiry is the worse error.
+The earlier limit still applies unless a node has started after such a step, and the part that was avoidable, one step counting once for each node, is gone.
+The oracle does not use the fact that [a restart on the same boot](store-clock-step-delays-expiry.md) misses nothing; a directed test does.
+
+**`ecafd63`.** The earlier 466 s were the documented time until a compaction starts, plus that from its publication to the deletion. The guarantee had no bound for the compaction itself, and none can be independent of its size.
+The failing seed had 50 steps of 1,200 bytes, one in each `reclaim_interval_ms`. Real steps have 8 GiB. A stalled or repeating compaction, and tables that fit in one step, still get 466 s.
+
+**`1fcbc85`.** No search had failed: they no longer finished. Their earlier bounds, one with a slot more, get a million random walks each in the long mode.
+
+## A limit that was raised in this round
+
+† Seed 33004145 created its database with the store's clock a day behind, corrected that clock, and ran for 587 s. Log time then runs 1% fast, as the guarantees say, and gained 5.6 s on its origin.
+The oracle allowed 5 s. It now adds that 1% for a log time that began over 2 s behind, once the store's clock has changed.
+
+## Tests that fail on other seeds
+
+The simulation is deterministic, so these fail only after a change moves the random numbers. No limit, seed or workload of theirs was raised or changed.
+
+| Test | Seeds over its limit | Cause |
+|---|---|---|
+| `leader_that_fails_in_any_way...` | 0 of 700 for each fault | [Fixed](isolated-leader-starts-a-slot.md) |
+| `reads_slow_down_together...` | | Fixed in `7ff9f4d`: hedged GETs bypassed the rate limiter |
+| `slow_cluster_replaces...` † | 6 of 1,100 over 1.5 s; the worst takes 1.6 s | In the three that were traced, the followers' tolerances were 1.2 to 1.5 s |
+| `overlapping_faults_stall...` † | 10 of 1,500 over 3.5 s; the worst takes 4.5 s | In the five that were traced, no standby could act, so a node waited for the lease. In one, two nodes did so in turn. The others had tolerances of 0.7 s or more |
+
+The last two limits are not bounds of the product. Repeated delays raise the [tolerance](../../docs/leadership.md#timeouts) to up to 2 s by design, which keeps slow leaders from replacing each other. A wait for the lease
+then takes up to 3.4 s alone. Both limits stay, as checks of the typical case on fixed seeds. No stall reached the audit's 6 s.
+
+Two waits in those traces are avoidable, and were not changed. If a pre-vote arrives after both standbys' turns have passed, both take over at once. A stale candidate that is under 1,024 slots behind fences a working
+leader before it finds itself below the floor, and the next leader then needs the lease: 1.7 s in one directed run.
+
+## Gaps of the simulation
+
+| Gap | Check | Planted bugs |
+|---|---|---|
+| Short logs | Backlogs of about 2,000 slots, and a bound on held slots in every seed | `TakeoverInOnePass`, `CandidateNeverYields` |
+| Request faults hit all nodes and ended early | Lasting faults of one kind on one node, and a bound on epochs | `LeaderOmitsFailingReads`, `StandbyProbesOnlyPuts`, `DeposedLeaderReplacesSuccessor` |
+| Clients of a faulty node were excused | A new client for each lasting fault, which found [a bug](client-stays-on-node-without-store.md), and a bound on memory | `KeepClientsWithoutStore`, `ApplyPastMemoryLimit` |
+| It starts above HTTP | `response_tests.rs` in `slotdb-store` | `FollowRedirects` |
+| Commands are not simulated | `interruptions.rs` in `slotdb-store` | `PublishCopyOverAnyFloor` |
+| No verdict of a pending write was discarded | All clocks step by two days while a follower is cut off | `ReportErrorAfterSkip` |
+| Limits are constants | A listing that outlasts the layers in memory | `DiscardOldListing`, `ListingIgnoresReleasedWrites` |
+
+Still outside the simulation, with tests of their own and no planted bug: a client's calls of several steps, a table that is replaced during a command, and the limits of pool indexes and replays.
