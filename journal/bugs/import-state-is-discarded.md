@@ -16,7 +16,7 @@ It stays in the state file until its own database ends it. The start key expires
 Keeping every line without a start key would have made each import into a second database resolve the first one's batches, which needs `--allow-resolve`.
 A token without that right tests a key with an attempt that cannot commit.
 
-**Limit.** A copy in which the start key has expired looks like an unrelated database, unless the import has run there. Attempts of release 0.3.0 have no start key.
+It missed copies in which the start key has expired, and attempts of release 0.3.0: see `import-resends-after-key-expiry-in-copy.md`.
 
 **Tests.** In `slotdb-cli`: `import_into_another_database_keeps_the_progress_of_an_interrupted_one`, `copy_from_within_an_uninterrupted_import_continues_it` and
 `import_whose_keys_have_expired_is_not_resumed`. `token_that_may_not_resolve_keys_imports_a_file_into_unrelated_databases` passed before too.

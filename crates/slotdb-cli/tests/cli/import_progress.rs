@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -101,12 +102,98 @@ fn import_whose_keys_have_expired_is_not_resumed() {
     fixture.write_numbered_rows(1001);
     fixture.run_command("put t 1000 0").expect_exit_code(0);
     fixture.run_command(IMPORT).expect_error("already has a row [1000]");
-    fixture.run_command("put t 7 0 --idempotency-key later").expect_exit_code(0);
-    fixture.run_command("set-retention --idempotency-key-seconds 1").expect_exit_code(0);
-    wait_until("the keys expire", || fixture.run_command("put t 8 0 --idempotency-key later").exit_code == Some(0));
+    expire_keys(&fixture);
     fixture.run_command(&format!("{IMPORT} --replace")).expect_exit_code(1).expect_error("pass --restart");
     assert_eq!(run_client(&fixture.server, &["get", "t", "7"])[0]["value"], 0);
     fixture.run_command(&format!("{IMPORT} --replace --restart")).expect_exit_code(0);
+}
+
+/// Overwrites row 7, and waits until the keys of all earlier writes have expired.
+fn expire_keys(fixture: &Fixture) {
+    fixture.run_command("put t 7 0 --idempotency-key later").expect_exit_code(0);
+    fixture.run_command("set-retention --idempotency-key-seconds 1").expect_exit_code(0);
+    wait_until("the keys expire", || fixture.run_command("put t 8 0 --idempotency-key later").exit_code == Some(0));
+    fixture.run_command("set-retention --idempotency-key-seconds 3600").expect_exit_code(0);
+}
+
+/// Leaves the attempts in `directory` as release 0.3.0 writes them.
+fn convert_state_to_release(directory: &Path) {
+    for entry in std::fs::read_dir(directory).unwrap() {
+        let path = entry.unwrap().path();
+        let text = std::fs::read_to_string(&path).unwrap();
+        let lines = text.split_whitespace().map(|line| line.split(':').take(2).collect::<Vec<_>>().join(":"));
+        std::fs::write(path, lines.collect::<Vec<_>>().join("\n")).unwrap();
+    }
+}
+
+#[test]
+fn expired_keys_stop_an_import_only_in_a_copy_that_may_have_had_them() {
+    const IMPORT: &str = "import t rows.jsonl --key id --concurrency 1";
+    let replace = format!("{IMPORT} --replace");
+    for is_finished_in_source in [false, true] {
+        let store = Store::start();
+        let start_database = |bucket: &str| {
+            let node = store.start_node(bucket, "100");
+            run_client(&node, &["create-table", "t"]);
+            node
+        };
+        let copy_source = |destination: &str| {
+            store.run_command(store::LIVE, &["restore", "--to", destination]).expect_exit_code(0);
+            store.start_node(destination, "100")
+        };
+        let mut fixture = Fixture { server: start_database(store::LIVE), directory: tempfile::tempdir().unwrap() };
+        fixture.write_numbered_rows(1001);
+        fixture.run_command("put t 1000 0").expect_exit_code(0);
+        let earlier_copy = copy_source("s3://test/earlier");
+        fixture.run_command(IMPORT).expect_error("already has a row [1000]");
+        let later_copy = copy_source("s3://test/later");
+        if is_finished_in_source {
+            fixture.run_command(&replace).expect_exit_code(0);
+        }
+        fixture.server = later_copy;
+        expire_keys(&fixture);
+        fixture.run_command(&replace).expect_exit_code(1).expect_error("pass --restart");
+        assert_eq!(run_client(&fixture.server, &["get", "t", "7"])[0]["value"], 0);
+        fixture.run_command(&format!("{replace} --restart")).expect_exit_code(0);
+        for server in [earlier_copy, start_database("s3://test/unrelated")] {
+            fixture.server = server;
+            expire_keys(&fixture);
+            fixture.run_command(&replace).expect_exit_code(0);
+        }
+    }
+}
+
+#[test]
+fn import_of_release_0_3_0_is_resumed_only_while_its_keys_are_retained() {
+    const IMPORT: &str = "import t rows.jsonl --key id --concurrency 1 --state-directory release";
+    let fixture = Fixture::start(&["t"]);
+    fixture.write_numbered_rows(1001);
+    fixture.run_command("put t 1000 0").expect_exit_code(0);
+    fixture.run_command("set-retention --idempotency-key-seconds 3600").expect_exit_code(0);
+    for _ in 0..2 {
+        fixture.run_command(IMPORT).expect_error("already has a row [1000]");
+        convert_state_to_release(&fixture.directory.path().join("release"));
+    }
+    expire_keys(&fixture);
+    fixture.run_command(&format!("{IMPORT} --replace")).expect_exit_code(1).expect_error("pass --restart");
+    assert_eq!(run_client(&fixture.server, &["get", "t", "7"])[0]["value"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archived_attempt_of_release_0_3_0_needs_no_resolve_in_an_unrelated_database() {
+    const IMPORT: &str = "import own rows.jsonl --key id --concurrency 1 --state-directory release";
+    let fixture = Fixture::start(&["own"]);
+    let [path, state_directory] = ["rows.jsonl", "release"].map(|name| fixture.directory.path().join(name));
+    fixture.write_numbered_rows(1001);
+    fixture.run_command("put own 1000 0").expect_exit_code(0);
+    fixture.run_command(IMPORT).expect_error("already has a row [1000]");
+    convert_state_to_release(&state_directory);
+    fixture.run_command(&format!("{IMPORT} --replace")).expect_exit_code(0);
+    let [path, state_directory] = [&path, &state_directory].map(|path| path.to_str().unwrap());
+    let arguments = ["import", "own", path, "--key", "id", "--json", "--state-directory", state_directory];
+    let node = SecureNode::start(&["loader --allow own=write"]).await;
+    let output = run_with_token(&node.server, node.get_directory(), "loader", &arguments).expect_exit_code(0);
+    assert_eq!(output.parse_lines()[0]["imported_count"], 1001);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -12,7 +12,8 @@
 //! and one that finishes or restarts ends the attempts so far with another. An attempt is open in every database that
 //! has its start key and no later end key. A copy can be taken at any position, so no line is deleted.
 //!
-//! The start key is older than the key of every batch, so no batch's key has expired while it is retained.
+//! The start key is older than the key of every batch, so no batch's key has expired while it is retained. Without
+//! it, a missing key shows that a batch was not sent only if the key cannot have expired in this database.
 //!
 //! Invariant: an attempt sends its batches in order, and only the first [`WINDOW_BATCHES`] of those
 //! that it has not seen commit.
@@ -25,7 +26,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use futures::future::try_join_all;
-use slotdb::{Database, Position};
+use slotdb::model::Query;
+use slotdb::{Database, Position, Timestamp};
 
 use crate::data::pinned_table::PinnedTable;
 use crate::data::retries::commit_with_retries;
@@ -38,9 +40,11 @@ const END_PREFIX: &str = "end:";
 /// Of the file that has every line up to the last finished import. Release 0.3.0 would resume a finished attempt that
 /// stayed in the state file.
 const ARCHIVE_EXTENSION: &str = "archive";
+const EXPIRED_KEYS_MESSAGE: &str = "the progress of an earlier import of these rows is unknown, because its idempotency \
+                                    keys may have expired; pass --restart to send all rows";
 
-/// The attempts at one import, each on a line of `ID:TABLE_POSITION:DATABASE_ID:START_ID`. Earlier builds wrote fewer
-/// fields. It is locked while this exists.
+/// The attempts at one import, each on a line of `ID:TABLE_POSITION:DATABASE_ID:START_ID:START_TIME_MS`. Earlier
+/// builds wrote fewer fields. It is locked while this exists.
 pub struct StateFile {
     path: PathBuf,
     file: File,
@@ -58,6 +62,11 @@ struct Attempt {
     table_position: Position,
     /// Empty if an earlier build wrote the line.
     start_id: String,
+    /// A log time of its database, at or before that of its first batch. 0 if an earlier build wrote the line.
+    start_time: Timestamp,
+    /// Whether it is known to have started here, or is an unfinished one of release 0.3.0. Only then can a batch be in
+    /// transit to this database.
+    is_local: bool,
 }
 
 #[derive(Clone)]
@@ -88,6 +97,13 @@ impl AttemptId {
 
     pub fn create_part_key(&self, batch_index: usize, part_index: usize) -> String {
         format!("import:{}:{batch_index}:{part_index}", self.0)
+    }
+
+    /// Whether any of `batches`, each with its first part, has a verdict of this attempt. It resolves no key.
+    async fn has_used_key(&self, table: &PinnedTable<'_>, batches: &[(usize, usize)]) -> anyhow::Result<bool> {
+        let keys = (batches.iter())
+            .flat_map(|&(index, part)| [self.create_idempotency_key(index), self.create_part_key(index, part)]);
+        Ok(try_join_all(keys.map(|key| table.is_key_used(key))).await?.contains(&true))
     }
 
     /// Adds to `progress` what this attempt has committed of a batch, from part `first_part` on.
@@ -156,33 +172,44 @@ impl StateFile {
         Ok(format!("{END_PREFIX}{}:{}", self.database_id, commit_key(database, create_end_key).await?))
     }
 
-    /// The attempts that have started and not ended in this database, oldest first.
+    /// The attempts that may have started and have not ended in this database, oldest first.
     async fn list_open_attempts(&self, table: &PinnedTable<'_>) -> anyhow::Result<Vec<Attempt>> {
-        let (mut attempts, mut ended_database_ids) = (Vec::new(), Vec::new());
+        let (mut attempts, mut ended_database_ids, mut has_end) = (Vec::new(), Vec::new(), false);
         for line in self.lines.iter().rev() {
             if let Some(fields) = line.strip_prefix(END_PREFIX) {
                 match split_fields(fields) {
-                    [database_id, _] if database_id == self.database_id => break,
+                    [database_id, _] if database_id == self.database_id => has_end = true,
                     // Earlier builds ended a database's own attempts without a key.
                     [database_id, ""] => ended_database_ids.push(database_id),
-                    [_, end_id] if table.is_key_used(create_end_key(end_id)).await? => break,
-                    _ => {}
+                    [_, end_id] => has_end = table.is_key_used(create_end_key(end_id)).await?,
+                }
+                if has_end {
+                    break;
                 }
                 continue;
             }
             // An attempt whose line is incomplete sent nothing.
-            let [id, position_text, database_id, start_id] = split_fields(line);
-            let has_started = database_id == self.database_id
-                || start_id.is_empty()
-                || table.is_key_used(create_start_key(start_id)).await?;
+            let [id, position_text, database_id, start_id, time_text] = split_fields(line);
+            let is_local = database_id == self.database_id
+                || match start_id {
+                    "" => self.file_lines.contains(line),
+                    _ => table.is_key_used(create_start_key(start_id)).await?,
+                };
             // Those builds ended each attempt of another database with a key for its id.
             let has_ended = ended_database_ids.contains(&database_id)
                 || !ended_database_ids.is_empty() && table.is_key_used(create_end_key(id)).await?;
-            if has_started && !has_ended {
-                let table_position = Position(position_text.parse().unwrap_or(0));
-                attempts.push(Attempt { id: AttemptId(id.to_owned()), table_position, start_id: start_id.to_owned() });
+            if !has_ended {
+                attempts.push(Attempt {
+                    id: AttemptId(id.to_owned()),
+                    table_position: Position(position_text.parse().unwrap_or(0)),
+                    start_id: start_id.to_owned(),
+                    start_time: Timestamp(time_text.parse().unwrap_or(0)),
+                    is_local,
+                });
             }
         }
+        // A later start key cannot have expired before that end key, or have been copied into a database that existed.
+        attempts.retain(|attempt| !has_end || attempt.is_local || attempt.start_id.is_empty());
         attempts.reverse();
         Ok(attempts)
     }
@@ -199,11 +226,15 @@ impl StateFile {
         let list_remaining = |batches: &[BatchProgress], table_position: Position| -> Vec<(usize, usize)> {
             (0..batch_count).filter_map(|index| Some((index, batches[index].count_parts(table_position)?))).collect()
         };
-        for attempt in self.list_open_attempts(table).await? {
+        let mut attempts = self.list_open_attempts(table).await?;
+        for attempt in attempts.iter().filter(|attempt| attempt.is_local || attempt.start_id.is_empty()) {
             if attempt.table_position == table_position && !attempt.start_id.is_empty() {
-                self.start_id.get_or_insert(attempt.start_id);
+                self.start_id.get_or_insert(attempt.start_id.clone());
             }
             for window in list_remaining(&batches, attempt.table_position).chunks(WINDOW_BATCHES) {
+                if !attempt.is_local && !attempt.id.has_used_key(table, window).await? {
+                    break;
+                }
                 let resolves = window.iter().map(|batch| attempt.id.resolve_batch(database, *batch, batches[batch.0]));
                 for ((index, _), progress) in window.iter().zip(try_join_all(resolves).await?) {
                     batches[*index] = progress;
@@ -215,11 +246,13 @@ impl StateFile {
             }
         }
         if let Some(start_id) = &self.start_id {
-            ensure!(
-                table.is_key_used(create_start_key(start_id)).await?,
-                "the progress of the interrupted import is unknown, because it started before the retention of \
-                 idempotency keys; pass --restart to send all rows"
-            );
+            ensure!(table.is_key_used(create_start_key(start_id)).await?, EXPIRED_KEYS_MESSAGE);
+            attempts.retain(|attempt| attempt.start_id.is_empty());
+        }
+        // Of the attempts without a start key here, the oldest key is that of the first batch.
+        if batches.first().is_some_and(|batch| batch.count_parts(table_position) == Some(0)) {
+            attempts.retain(|attempt| attempt.table_position == table_position);
+            ensure!(!may_have_expired_keys(database, &attempts).await?, EXPIRED_KEYS_MESSAGE);
         }
         Ok(BTreeMap::from_iter(list_remaining(&batches, table_position)))
     }
@@ -229,8 +262,8 @@ impl StateFile {
             Some(start_id) => start_id,
             None => commit_key(table.database, create_start_key).await?,
         };
-        let id = generate_id();
-        self.append_line(format!("{id}:{}:{}:{start_id}", table.creation_position, self.database_id))?;
+        let (id, Timestamp(time_ms)) = (generate_id(), table.database.query(Query::Tables).await?.time);
+        self.append_line(format!("{id}:{}:{}:{start_id}:{time_ms}", table.creation_position, self.database_id))?;
         Ok(AttemptId(id))
     }
 
@@ -263,6 +296,21 @@ impl StateFile {
         self.record_line(line);
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }
+}
+
+/// Whether `database` can have had keys of one of `attempts`, and expired them.
+async fn may_have_expired_keys(database: &Database, attempts: &[Attempt]) -> anyhow::Result<bool> {
+    if attempts.is_empty() {
+        return Ok(false);
+    }
+    let retention = database.get_retention().await?;
+    // A copy has no history from before the point that it was restored to.
+    let may_be_copy = |attempt: &Attempt| {
+        retention.oldest_position > attempt.table_position && retention.oldest_time_ms >= Some(attempt.start_time)
+    };
+    // A retention can be raised but not removed, so its length says nothing about earlier expiries.
+    Ok(retention.idempotency_key_ms.is_some()
+        && attempts.iter().any(|attempt| attempt.is_local || may_be_copy(attempt)))
 }
 
 fn generate_id() -> String {
