@@ -32,7 +32,7 @@ A load of an idempotency key now watches both names.
 `a_purge_at_an_earlier_position_hashes_the_keys_of_its_base_and_only_that_raises_the_version`.
 
 A model then tried it on real processes: with killed nodes, expiring keys, `--before-position`, full and incremental backups, restores, as-of reads, watches and nodes of 0.3.0.
-No row revived and no write repeated. `restore-table` copies no tombstones, as before.
+No row revived and no write repeated. `restore-table` copies no tombstones, as before. A later tester found that [a restore revived expired keys](restore-revives-expired-keys.md).
 
 **Cost.** A purge takes one more checkpoint, and twice reads the keys of the direct tables and the idempotency keys. Afterwards, each lookup of an absent key in those takes a SHA-256
 and a second probe of the filters. Not timed. A purge during an upgrade hashes nothing under an old leader or checkpointer, and otherwise leaves the old nodes without checkpoints.

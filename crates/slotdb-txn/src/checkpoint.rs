@@ -16,9 +16,9 @@ use slotdb_lsm::{BaseReader, Layer, LayerBatch, LoadError, ScanRequest, SharedBa
 use super::Catalog;
 use super::base_reads::load_records;
 use super::erasure::{ERASED_KEYSPACES, erase_copies};
-use super::hashed_keys::create_hashed_key;
+use super::expired_keys::ExpiredKeys;
 use super::hashing_pass::{HashingStep, hash_keys};
-use super::keyspace::{IDEMPOTENCY_KEYS, create_writer_key};
+use super::keyspace::{IDEMPOTENCY_KEY_TIMES, create_writer_key};
 use super::sweep::{SweepStep, sweep_records};
 use super::writer_record::WriterRecord;
 
@@ -122,11 +122,13 @@ pub async fn collect_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> 
     let (head, catalog) = (last_layer.cursor.head, &*last_layer.catalog);
     let sweep = sweep_records(&*base.reader, head, catalog, !writer_changes.is_empty()).await?;
     let batches: Vec<_> = layers.iter().flat_map(|sealed| sealed.layer.list_batches(base.get_position())).collect();
-    let erased_changes = erase_logged_copies(&batches, catalog);
+    let expired_keys = ExpiredKeys::new(&batches, catalog);
+    let erased_changes = erase_logged_copies(&batches, catalog, &expired_keys);
     let added_bytes = layers.iter().map(|layer| layer.get_memory_bytes()).sum();
     let hashing = hash_keys(base, catalog, base.read_hashing_request().await?, added_bytes).await?;
 
     let mut changes = CheckpointChanges::from_steps(base, sweep, hashing);
+    changes.sources.push(Box::new(expired_keys.collect_removals(base, catalog).await?));
     changes.sources.extend(batches.into_iter().map(|batch| Box::new(batch) as _));
     changes.sources.extend([Box::new(erased_changes) as _, Box::new(writer_changes) as _]);
     Ok(changes)
@@ -142,25 +144,26 @@ pub async fn collect_sweep_changes(
     Ok(CheckpointChanges::from_steps(base, sweep, hash_keys(base, &base.catalog, requested_position, 0).await?))
 }
 
-/// The results of [`erase_copies`] for the records that `batches` leave in the state, which the sweep does not read.
-fn erase_logged_copies(batches: &[LayerBatch], catalog: &Catalog) -> Vec<Change> {
-    let (mut records, mut removed_hashes) = (BTreeMap::new(), Vec::new());
+/// The results of [`erase_copies`] for the records that `batches` leave in the state, which the sweep does not read,
+/// and the removals of those that `expired_keys` has.
+fn erase_logged_copies(batches: &[LayerBatch], catalog: &Catalog, expired_keys: &ExpiredKeys) -> Vec<Change> {
+    let mut records = BTreeMap::new();
+    let is_checked = |keyspace| keyspace == IDEMPOTENCY_KEY_TIMES || ERASED_KEYSPACES.contains(&keyspace);
     for batch in batches {
-        for index in (0..batch.get_row_count()).filter(|index| ERASED_KEYSPACES.contains(&batch.get_keyspace(*index))) {
+        for index in (0..batch.get_row_count()).filter(|index| is_checked(batch.get_keyspace(*index))) {
             let (key, (version, effect)) = (batch.get_key(index), batch.get_effect(index));
-            let stored = effect.to_value(None);
-            // A replay over the base of a purge may expire a key by its text after the base has hashed it.
-            if key.0 == IDEMPOTENCY_KEYS && stored.is_none() && catalog.get_purge_position() > Position(0) {
-                removed_hashes.push((create_hashed_key(key.0, key.1), None));
-            }
-            match stored.and_then(|stored| erase_copies(catalog, key, version, &stored)) {
+            let erase_record = |stored| match expired_keys.contains_logged(key, version) {
+                true => Some(None),
+                false => erase_copies(catalog, key, version, &stored),
+            };
+            match effect.to_value(None).and_then(erase_record) {
                 Some(value) => records.insert(key, value.map(|value| Record { version, value })),
                 None => records.remove(&key),
             };
         }
     }
     let to_change = |((keyspace, key), record)| (StateKey { keyspace, key: Bytes::copy_from_slice(key) }, record);
-    records.into_iter().map(to_change).chain(removed_hashes).collect()
+    records.into_iter().map(to_change).collect()
 }
 
 async fn collect_writer_changes(

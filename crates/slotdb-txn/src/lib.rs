@@ -10,6 +10,7 @@ mod changes;
 mod checkpoint;
 mod committed;
 mod erasure;
+mod expired_keys;
 mod hashed_keys;
 mod hashing_pass;
 mod index;

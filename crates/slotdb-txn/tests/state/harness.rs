@@ -25,6 +25,34 @@ pub struct UncachedBase {
 
 const BLOCK_RECORDS: usize = 3;
 
+impl UncachedBase {
+    /// Returns the checkpoint that `changes` lead to.
+    pub fn apply_changes(
+        &mut self,
+        changes: slotdb_txn::CheckpointChanges,
+        cursor: LogCursor,
+        catalog: &Catalog,
+    ) -> Checkpoint {
+        for (source, index) in
+            changes.sources.iter().flat_map(|source| (0..source.get_row_count()).map(move |index| (source, index)))
+        {
+            let (keyspace, key) = source.get_key(index);
+            let mut builder = slotdb_format::block::RowBlockBuilder::with_capacity(1, 0);
+            builder.append_entry(keyspace, key, source.get_record(index));
+            let key = StateKey { keyspace, key: key.to_vec().into() };
+            match builder.finish().get_record(0) {
+                Some(record) => self.records.insert(key, record),
+                None => self.records.remove(&key),
+            };
+        }
+        let catalog: Arc<Catalog> = Arc::new(decode_value(&encode_value(catalog)).unwrap());
+        let tombstones = catalog.get_range_tombstones();
+        self.records.retain(|key, record| !tombstones.is_deleted((key.keyspace, &key.key), record.version));
+        let reader = Arc::new(self.clone());
+        Checkpoint { cursor, catalog, reader, next_due_at: None }.with_hashed_keys()
+    }
+}
+
 impl BaseReader for UncachedBase {
     fn get_cached(&self, _key: &StateKey) -> Option<Option<Record>> {
         None
@@ -204,25 +232,9 @@ impl TestDatabase {
         let base = self.follower.get_checkpoint();
         let is_newer = |layer: &&Arc<SealedLayer>| layer.get_cursor().head.position > base.cursor.head.position;
         let Some(last_layer) = layers.last().filter(is_newer) else { return };
-        let changes = block_on(collect_changes(base, &layers)).unwrap().sources;
-        for (source, index) in
-            changes.iter().flat_map(|source| (0..source.get_row_count()).map(move |index| (source, index)))
-        {
-            let (keyspace, key) = source.get_key(index);
-            let mut builder = slotdb_format::block::RowBlockBuilder::with_capacity(1, 0);
-            builder.append_entry(keyspace, key, source.get_record(index));
-            let key = StateKey { keyspace, key: key.to_vec().into() };
-            match builder.finish().get_record(0) {
-                Some(record) => self.base.records.insert(key, record),
-                None => self.base.records.remove(&key),
-            };
-        }
-        let catalog: Arc<Catalog> = Arc::new(decode_value(&encode_value(&*last_layer.get_catalog())).unwrap());
-        let tombstones = catalog.get_range_tombstones();
-        self.base.records.retain(|key, record| !tombstones.is_deleted((key.keyspace, &key.key), record.version));
-        let reader = Arc::new(self.base.clone());
-        let checkpoint = Checkpoint { cursor: last_layer.get_cursor(), catalog, reader, next_due_at: None };
-        self.follower.install_checkpoint(checkpoint.with_hashed_keys());
+        let changes = block_on(collect_changes(base, &layers)).unwrap();
+        let checkpoint = self.base.apply_changes(changes, last_layer.get_cursor(), &last_layer.get_catalog());
+        self.follower.install_checkpoint(checkpoint);
     }
 
     pub fn install_checkpoint(&mut self) {

@@ -1,12 +1,18 @@
 //! A purge replaces the keys of tombstones and idempotency keys by hashes, which keep their effect.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use futures::executor::block_on;
 use slotdb_format::codec::encode_value;
 use slotdb_format::ids::Position;
-use slotdb_format::log::{Entry, StateKey};
+use slotdb_format::log::{Batch, Effect, Entry, LogCursor, LogHead, StateKey, StoredValue};
 use slotdb_format::model::*;
-use slotdb_txn::keyspace::{IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KEY_HASHING};
-use slotdb_txn::{DirectAdmission, KeyProbe, create_hashed_key};
+use slotdb_lsm::RangeTombstone;
+use slotdb_txn::keyspace::{IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KEY_HASHING, RANGE_TOMBSTONES};
+use slotdb_txn::{
+    Checkpoint, DirectAdmission, KeyProbe, State, collect_changes, collect_sweep_changes, create_hashed_key,
+};
 
 use crate::harness::*;
 
@@ -210,4 +216,141 @@ fn a_loaded_idempotency_record_is_not_used_after_its_hash_has_expired() {
     database.commit_all();
     assert!(has_expired);
     assert_eq!(database.get_verdict(intent_id).outcome, Outcome::Committed);
+}
+
+/// A checkpoint that a restore or a purge derives from the log.
+#[derive(Clone)]
+struct Replay {
+    base: UncachedBase,
+    checkpoint: Checkpoint,
+}
+
+impl Replay {
+    fn apply_batches(mut self, batches: &[Arc<Batch>]) -> Self {
+        let Some(last) = batches.last() else { return self };
+        let mut state = State::new(self.checkpoint.clone());
+        batches.iter().for_each(|batch| state.apply_batch(batch));
+        let head = LogHead { position: last.get_last_position(), time: last.time, ..LogHead::default() };
+        let cursor = LogCursor { head, ..LogCursor::default() };
+        state.seal_layer(cursor);
+        let changes = block_on(collect_changes(&self.checkpoint, &state.get_sealed_layers())).unwrap();
+        self.checkpoint = self.base.apply_changes(changes, cursor, state.get_catalog());
+        self
+    }
+
+    /// As the base of a purge at its position.
+    fn hash_keys(mut self) -> Self {
+        let cursor = self.checkpoint.cursor;
+        Arc::make_mut(&mut self.checkpoint.catalog).raise_purge_position(cursor.head.position);
+        let changes = block_on(collect_sweep_changes(&self.checkpoint, cursor.head.position)).unwrap();
+        self.checkpoint = self.base.apply_changes(changes, cursor, &self.checkpoint.catalog);
+        self
+    }
+
+    /// The keyspace, hashed key and version of each idempotency record and time, in that order.
+    fn list_key_records(&self) -> Vec<(u64, StateKey, Position)> {
+        let records = self.base.records.iter().filter_map(|(key, record)| {
+            let name = match key.keyspace {
+                IDEMPOTENCY_KEYS => key.key.clone(),
+                IDEMPOTENCY_KEY_TIMES => key.key.slice(8..),
+                _ => return None,
+            };
+            let hashed_key = match name[0] {
+                0xFF => StateKey { keyspace: IDEMPOTENCY_KEYS, key: name },
+                _ => create_hashed_key(IDEMPOTENCY_KEYS, &name),
+            };
+            Some((key.keyspace.0, hashed_key, record.version))
+        });
+        let mut records = Vec::from_iter(records);
+        records.sort();
+        records
+    }
+}
+
+/// Keys of one log time expire in several chunks, first by their text and then by their hashes, and some are used again.
+#[test]
+fn every_replay_across_a_hashing_checkpoint_has_the_idempotency_keys_of_the_leader() {
+    let mut database = TestDatabase::new();
+    let keys = Vec::from_iter((0..12).map(|number| format!("key-{number:02}")));
+    // By the number of committed batches.
+    let mut expected_versions = Vec::new();
+    let mut record_versions = |database: &TestDatabase| {
+        let find_version = |key: &String| {
+            Some((create_hashed_key(IDEMPOTENCY_KEYS, key.as_bytes()), look_up_key(database, key)?.position))
+        };
+        expected_versions.push((database.committed.len(), BTreeSet::from_iter(keys.iter().filter_map(find_version))));
+    };
+    for (index, key) in keys.iter().enumerate() {
+        database.time.0 += u64::from(index == 10);
+        database.commit(put_with_key(key, 1));
+    }
+    database.time.0 += 100;
+    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+    let mut expire_and_reuse = |database: &mut TestDatabase, key: &str| {
+        while look_up_key(database, key).is_some() {
+            database.run_background_step();
+            database.commit_all();
+            record_versions(database);
+        }
+        database.commit(put_with_key(key, 2));
+        record_versions(database);
+    };
+    expire_and_reuse(&mut database, &keys[0]);
+    run_purge(&mut database);
+    expire_and_reuse(&mut database, &keys[9]);
+    expire_and_reuse(&mut database, &keys[11]);
+    run_purge(&mut database);
+    database.time.0 += 100;
+    expire_and_reuse(&mut database, &keys[0]);
+    expected_versions.dedup();
+
+    let (batches, empty) =
+        (&database.committed, Replay { base: UncachedBase::default(), checkpoint: Checkpoint::empty() });
+    for (end, versions) in expected_versions {
+        let create_records = |keyspace| versions.iter().map(move |(key, version)| (keyspace, key.clone(), *version));
+        let expected =
+            Vec::from_iter([IDEMPOTENCY_KEYS.0, IDEMPOTENCY_KEY_TIMES.0].into_iter().flat_map(create_records));
+        for start in 0..end {
+            let unhashed = empty.clone().apply_batches(&batches[..start]);
+            for (is_hashed, first) in [(true, unhashed.clone().hash_keys()), (false, unhashed)] {
+                for middle in start..end {
+                    let replay =
+                        first.clone().apply_batches(&batches[start..middle]).apply_batches(&batches[middle..end]);
+                    assert_eq!(
+                        replay.list_key_records(),
+                        expected,
+                        "batches {start}, {middle}, {end}; hashed: {is_hashed}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// Format 1 logs the removal of each time. Formats 2 and 3 log a range tombstone, which may end before the hashed times.
+#[test]
+fn an_expiry_of_an_earlier_release_removes_the_hashed_time_from_the_base_of_a_purge() {
+    for has_range_tombstone in [false, true] {
+        let mut database = TestDatabase::new();
+        database.commit(put_with_key("expired", 1));
+        let empty = Replay { base: UncachedBase::default(), checkpoint: Checkpoint::empty() };
+        let (base, batch_count) = (empty.apply_batches(&database.committed).hash_keys(), database.committed.len());
+        assert_eq!(base.list_key_records().len(), 2);
+
+        let create_key = |keyspace, key: &[&[u8]]| StateKey { keyspace, key: key.concat().into() };
+        let time = database.time.0.to_be_bytes();
+        let time_effect = if has_range_tombstone {
+            let [start, end] = [&[][..], &[&time[..], b"expired\0"]].map(|key| create_key(IDEMPOTENCY_KEY_TIMES, key));
+            let tombstone = RangeTombstone { start, end, position: database.state.get_position().next() };
+            let value = StoredValue::Live { value: Value::Bytes(encode_value(&tombstone).into()), expires_at: None };
+            Effect { key: create_key(RANGE_TOMBSTONES, &[&[0; 8]]), value: Some(value) }
+        } else {
+            Effect { key: create_key(IDEMPOTENCY_KEY_TIMES, &[&time, b"expired"]), value: None }
+        };
+        let effects = vec![Effect { key: create_key(IDEMPOTENCY_KEYS, &[b"expired"]), value: None }, time_effect];
+        let (first_position, entries) =
+            (database.state.get_position().next(), [Entry { origin: None, effects }].into());
+        database.committed.push(Arc::new(Batch { first_position, time: database.time, entries }));
+        assert_eq!(base.apply_batches(&database.committed[batch_count..]).list_key_records(), []);
+    }
 }

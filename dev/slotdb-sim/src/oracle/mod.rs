@@ -12,6 +12,7 @@ mod objects;
 mod races;
 mod reads;
 mod rejections;
+mod replay;
 mod statistics;
 mod tables;
 mod time;
@@ -29,7 +30,7 @@ pub use objects::parse_slot_number;
 pub use reads::{Session, StartedRead};
 use slotdb_client::{Acknowledgement, ClientError};
 use slotdb_format::ids::{IntentId, Position};
-use slotdb_format::log::{EncodedBatch, LogHead, Origin, StoredOutcome, StoredValue};
+use slotdb_format::log::{CommittedBatch, EncodedBatch, LogHead, Origin, StoredOutcome, StoredValue};
 use slotdb_format::model::{Check, Operation, Outcome, Route, Verdict};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::ClientResponse;
@@ -71,6 +72,10 @@ pub struct Oracle {
     /// What the regional bucket alone has.
     log: CommittedLog,
     full_log: FullLog,
+    /// Those of `full_log`.
+    batches: Vec<CommittedBatch>,
+    /// That of the last entry that expires an idempotency key by its hash.
+    hashed_expiry_position: Option<Position>,
     evaluator: Evaluator,
     objects: ObjectIndex,
     removals: watches::Removals,
@@ -273,11 +278,12 @@ impl Oracle {
     }
 
     fn apply_batch(&mut self, encoded: EncodedBatch) -> CheckResult {
-        let batch = match encoded.decode() {
-            Ok(sealed) => sealed.batch,
-            Err(error) => fail!(LogOrder, "a committed batch is undecodable: {error}"),
+        let (header, batch) = match (encoded.header, encoded.decode()) {
+            (header, Ok(sealed)) => (header, sealed.batch),
+            (_, Err(error)) => fail!(LogOrder, "a committed batch is undecodable: {error}"),
         };
         self.time_model.check_batch_time(self.now, batch.time)?;
+        self.batches.push(CommittedBatch { header, batch: batch.clone() });
         for (position, entry) in batch.iter_entries() {
             self.evaluator.tables.times.push(batch.time);
             self.removals.record_entry(position, &entry);
@@ -287,6 +293,7 @@ impl Oracle {
                     None => String::from_utf8_lossy(&effect.key.key).into_owned(),
                     Some(StoredValue::Live { .. }) => continue,
                     Some(StoredValue::Tombstone) => {
+                        self.hashed_expiry_position = Some(position);
                         let has_hash =
                             |key: &&String| create_hashed_key(IDEMPOTENCY_KEYS, key.as_bytes()) == effect.key;
                         let key = self.evaluator.tables.key_verdicts.keys().find(has_hash);

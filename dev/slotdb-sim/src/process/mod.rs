@@ -9,7 +9,7 @@ mod trigger;
 
 pub use client::{ClientProcess, ClientSettings};
 pub use node::{Machine, NodeSettings};
-pub use storage::EngineSettings;
+pub use storage::{EngineSettings, TaskQueue};
 pub use trigger::{CommandKind, Interruption, Trigger};
 
 use crate::environment::Environment;

@@ -76,7 +76,7 @@ impl Simulation {
         if self.scenario.is_erasure_checked {
             self.check_erasure(self.context.oracle.get_position())?;
         }
-        Ok(())
+        self.context.oracle.check_replay()
     }
 
     /// Every node that runs and reaches the bucket must serve writes and reads, whatever the others do. So must every
