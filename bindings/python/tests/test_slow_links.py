@@ -1,5 +1,6 @@
 """A page that needs longer than the timeout to cross a healthy link still arrives."""
 
+import json
 import os
 import socket
 import subprocess
@@ -54,3 +55,22 @@ def test_full_page_crosses_a_slow_link() -> None:
             return subprocess.check_output(arguments, timeout=10 * TIMEOUT_SECONDS).count(b'"value_base64"')
 
         assert list(executor.map(count_rows, commands)) == [100] * len(commands)
+
+
+def test_repeated_restore_table_looks_up_its_batches_behind_a_page() -> None:
+    with (
+        run_server("serve", "--bucket", "memory", "--listen", "127.0.0.1:0", "--no-http") as (_, address),
+        slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database,
+        open_slow_link(address, 800_000) as slow_address,
+        ThreadPoolExecutor(16) as executor,
+    ):
+        database.create_table("rows")
+        # Two pages, of which the second is read ahead and needs 5 s.
+        assert all(executor.map(lambda key: database.insert("rows", key, os.urandom(50_000)), range(160)))
+        position = json.loads(
+            subprocess.check_output([BINARY, "put", "rows", "160", "0", "--json", "--nodes", address])
+        )
+        arguments = [BINARY, "restore-table", "rows", "--as", "copy", "--at-position", str(position["position"])]
+        subprocess.check_call([*arguments, "--nodes", address], timeout=TIMEOUT_SECONDS)
+        arguments += ["--json", "--concurrency", "1", "--nodes", slow_address, "--timeout-ms", "3000"]
+        assert json.loads(subprocess.check_output(arguments, timeout=10 * TIMEOUT_SECONDS))["resumed_count"] == 161

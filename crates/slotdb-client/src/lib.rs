@@ -79,7 +79,7 @@ pub struct Client {
     unconfirmed_count: u64,
     next_request_id: RequestId,
     last_position: Position,
-    /// When a part of a response last arrived.
+    /// When a part of a response last arrived, or a part of a request reached the node.
     download_time: Instant,
     outputs: VecDeque<ClientOutput>,
 }
@@ -179,10 +179,10 @@ impl Client {
         Ok(started)
     }
 
-    /// Lets a read outlast its timeout while its response, or one before it, is arriving. For a caller that cannot
-    /// choose the size of a page, and would otherwise discard the same page at every attempt.
+    /// Restarts a request's timeout whenever a part of a message crosses the connection, since it may wait behind that
+    /// message. For a caller that cannot choose the size of a page, and would otherwise fail at every attempt.
     pub fn allow_slow_download(&mut self, request_id: RequestId) {
-        if let Some(request @ PendingRequest { body: Body::Read { .. }, .. }) = self.pending.get_mut(request_id) {
+        if let Some(request) = self.pending.get_mut(request_id) {
             request.download_timeout = Some(request.get_deadline() - request.start);
         }
     }
@@ -190,6 +190,7 @@ impl Client {
     /// Bytes have arrived that do not complete a response.
     pub fn handle_partial_response(&mut self, now: Instant) {
         self.download_time = now;
+        self.link.get_liveness().into_iter().for_each(|liveness| liveness.handle_partial_response(now));
     }
 
     pub fn handle_connected(&mut self, now: Instant, connection_id: ConnectionId) {
@@ -387,9 +388,8 @@ impl Client {
 
     /// Builds the next attempt of a request and returns it with its approximate size.
     fn create_message(&mut self, now: Instant, request_id: RequestId) -> (ClientRequest, usize) {
+        self.pending.record_attempt(now, request_id, self.download_time);
         let pending = self.pending.get_mut(request_id).expect("a queued request is in the table");
-        // Otherwise a read would never end on a link that fails during each download.
-        pending.download_timeout.take_if(|timeout| pending.start + *timeout <= now);
         let timeout_ms = get_timeout_ms(now, pending.get_deadline());
         let create_submit = |submission, route| match self.link.is_subscription_omitted() {
             true => ClientRequest::Submit { submission, route },

@@ -204,6 +204,7 @@ impl Link {
                 Some("the node was unavailable")
             }
             State::Open { liveness, .. } => {
+                let ping_timeout = liveness.get_download_duration().clamp(ping_timeout, MAX_PING_TIMEOUT);
                 (!liveness.check_responsive(now, ping_timeout)).then_some("the node stopped responding")
             }
         };

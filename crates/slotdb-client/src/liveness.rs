@@ -28,6 +28,8 @@ pub(super) struct Liveness {
     ping_latency: LatencyEstimator,
     /// When the large requests sent so far should have reached the node.
     upload_end: Instant,
+    /// When the first and the latest part of an incomplete response arrived.
+    download_times: Option<(Instant, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,6 +49,7 @@ impl Liveness {
             round_trip: handshake_duration,
             ping_latency: LatencyEstimator::new(Duration::ZERO),
             upload_end,
+            download_times: None,
         }
     }
 
@@ -66,12 +69,26 @@ impl Liveness {
             if is_response_expected { PingState::Waiting { ping_deadline: now + PING_DELAY } } else { PingState::Idle };
     }
 
-    pub fn handle_pong(&mut self, now: Instant) {
-        if let Some(ping_time) = self.ping_time.take() {
-            let latest_round_trip = now - ping_time;
-            self.round_trip = self.round_trip.min(latest_round_trip);
-            self.ping_latency.record_sample(latest_round_trip - self.round_trip);
-        }
+    /// Returns whether a ping was unanswered.
+    pub fn handle_pong(&mut self, now: Instant) -> bool {
+        let Some(ping_time) = self.ping_time.take() else { return false };
+        let latest_round_trip = now - ping_time;
+        self.round_trip = self.round_trip.min(latest_round_trip);
+        self.ping_latency.record_sample(latest_round_trip - self.round_trip);
+        true
+    }
+
+    pub fn handle_partial_response(&mut self, now: Instant) {
+        self.download_times.get_or_insert((now, now)).1 = now;
+    }
+
+    pub fn end_download(&mut self) {
+        self.download_times = None;
+    }
+
+    /// The time that another connection would need to receive as much of the incomplete response.
+    pub fn get_download_duration(&self) -> Duration {
+        self.download_times.map_or(Duration::ZERO, |(first, latest)| latest - first)
     }
 
     /// Returns `false` once a ping is unanswered for `ping_timeout` or twice the delay of recent pings, plus two round trips.

@@ -16,6 +16,10 @@ use slotdb_format::wire::get_write_cost;
 use super::SequentialMap;
 use super::send_queue::SendQueue;
 
+/// A request's timeout restarts until more of its attempts than this have ended after a part of a message. It would
+/// otherwise never end on a link that fails during each download.
+const MAX_INTERRUPTION_COUNT: usize = 3;
+
 pub(super) struct PendingRequest {
     pub body: Body,
     pub size_bytes: usize,
@@ -27,6 +31,9 @@ pub(super) struct PendingRequest {
     pub last_refusal: Option<super::ClientError>,
     /// The request's timeout, for as long as a download restarts it.
     pub download_timeout: Option<Duration>,
+    /// When the last attempt was sent, if there is a `download_timeout`.
+    attempt_time: Instant,
+    interruption_count: usize,
 }
 
 pub(super) enum Body {
@@ -68,7 +75,18 @@ impl PendingRequest {
     pub fn new(body: Body, size_bytes: usize, start: Instant, deadline: Instant) -> Self {
         let phase = if matches!(body, Body::WaitUntilFolded(_)) { Phase::Delayed(deadline) } else { Phase::Queued };
         let deadline = Some(deadline);
-        Self { body, size_bytes, start, deadline, phase, refusal_count: 0, last_refusal: None, download_timeout: None }
+        Self {
+            body,
+            size_bytes,
+            start,
+            deadline,
+            phase,
+            refusal_count: 0,
+            last_refusal: None,
+            download_timeout: None,
+            attempt_time: Instant::NEVER,
+            interruption_count: 0,
+        }
     }
 
     /// `Instant::NEVER` once the caller has its reply.
@@ -196,18 +214,30 @@ impl PendingRequests {
         self.enter_phase(request_id, phase, is_stored, cost);
     }
 
-    /// Restarts the timeout of a request in flight at `download_time`, if it allows that. Returns whether its deadline
-    /// is then after `now`.
+    /// Restarts the timeout of a request at `download_time`, if it allows that and is not waiting for a fold. Returns
+    /// whether that has moved its deadline past `now`.
     pub fn restart_timeout(&mut self, now: Instant, request_id: RequestId, download_time: Instant) -> bool {
-        if let Some(request) = self.requests.get_mut(request_id.0).filter(|request| request.is_in_flight())
+        if let Some(request) = self.requests.get_mut(request_id.0)
+            && (!matches!(request.phase, Phase::Delayed(_)) || request.refusal_count > 0)
             && let (Some(deadline), Some(timeout)) = (&mut request.deadline, request.download_timeout)
-            && download_time + timeout > now
+            && download_time + timeout > now.max(*deadline)
         {
             self.deadlines.remove(&(std::mem::replace(deadline, download_time + timeout), request_id));
             self.deadlines.insert((*deadline, request_id));
             return true;
         }
         false
+    }
+
+    /// Counts the previous attempt if it was interrupted, and gives the one that starts `now` its deadline.
+    pub fn record_attempt(&mut self, now: Instant, request_id: RequestId, download_time: Instant) {
+        if let Some(request) = self.requests.get_mut(request_id.0).filter(|request| request.download_timeout.is_some())
+        {
+            request.interruption_count +=
+                usize::from(std::mem::replace(&mut request.attempt_time, now) < download_time);
+            request.download_timeout.take_if(|_| request.interruption_count > MAX_INTERRUPTION_COUNT);
+            self.restart_timeout(now, request_id, download_time);
+        }
     }
 
     pub fn mark_stored(&mut self, request_id: RequestId) {

@@ -117,7 +117,7 @@ impl Client {
             (Some(Secondary::Draining { liveness, .. }), response) => {
                 liveness.handle_activity(now, true);
                 match response {
-                    ClientResponse::Pong => liveness.handle_pong(now),
+                    ClientResponse::Pong => _ = liveness.handle_pong(now),
                     ClientResponse::Advice(Advice { placement: Placement::Leave, .. }) => self.close_secondary(),
                     ClientResponse::Advice(_) | ClientResponse::CreditLimit(_) => {}
                     _ => return true,

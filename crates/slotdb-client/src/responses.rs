@@ -9,6 +9,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 
+use super::liveness::Liveness;
 use super::pending::{Body, PendingRequest, Phase};
 use super::{Acknowledgement, Client, ClientError, ClientOutput, RefusalReason, Reply, WriteId};
 
@@ -60,8 +61,14 @@ impl Client {
             ClientResponse::CreditLimit(limit) => {
                 self.pending.send_queue.credit_limit = limit.try_into().unwrap_or(usize::MAX)
             }
-            ClientResponse::Pong => self.link.get_liveness().into_iter().for_each(|liveness| liveness.handle_pong(now)),
+            // A pong that answers no ping reports that a part of a request has arrived.
+            ClientResponse::Pong => {
+                if self.link.get_liveness().is_some_and(|liveness| !liveness.handle_pong(now)) {
+                    self.download_time = now;
+                }
+            }
         }
+        self.link.get_liveness().into_iter().for_each(Liveness::end_download);
         self.handle_progress(now, connection_id);
     }
 

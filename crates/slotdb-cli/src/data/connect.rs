@@ -30,7 +30,7 @@ pub struct ConnectArgs {
     // A flag for the token itself would show it in the process list.
     #[arg(long, env = "SLOTDB_TOKEN_FILE", value_name = "PATH")]
     token_file: Option<PathBuf>,
-    /// Limit for each request, including its resends. A page that is arriving is awaited [default: 10000, and 3000 for `status`].
+    /// Limit for each request, including its resends. It restarts while a large message is in transit [default: 10000, and 3000 for `status`].
     #[arg(long, env = "SLOTDB_TIMEOUT_MS", value_name = "MS")]
     pub timeout_ms: Option<u32>,
 }

@@ -1,4 +1,4 @@
-//! Which reads outlast their timeout while a response arrives.
+//! Which requests outlast their timeout while a message crosses a slow link.
 
 use slotdb_format::model::{QueryResult, ReadResponse};
 
@@ -53,6 +53,51 @@ fn a_waiting_read_ends_one_timeout_after_the_last_download() {
         scenario.receive_for_seconds(1, false);
         assert!(matches!(scenario.get_result(started), Some(Err(_))));
     }
+}
+
+#[test]
+fn a_waiting_read_survives_reconnections_after_its_first_timeout() {
+    let mut scenario = Scenario::new();
+    let started = scenario.start_read(true);
+    for _ in 0..3 {
+        scenario.receive_for_seconds(19, true);
+        // The previous deadline passes while there is no connection.
+        scenario.accepts_connections = false;
+        scenario.reset_connection();
+        scenario.advance_ms(3000);
+        scenario.accepts_connections = true;
+        scenario.advance_ms(1000);
+    }
+    scenario.receive_for_seconds(60, true);
+    assert_eq!(scenario.get_result(started), None);
+}
+
+#[test]
+fn only_a_long_download_keeps_its_connection_during_a_short_silence() {
+    for (download_seconds, silence_ms, expected) in [(0, 400, false), (2, 400, true), (5, 2000, false)] {
+        let mut scenario = Scenario::new();
+        scenario.start_read(true);
+        scenario.client.handle_partial_response(scenario.now);
+        scenario.receive_for_seconds(download_seconds, true);
+        scenario.advance_ms(silence_ms);
+        assert_eq!(scenario.disconnected_ids.is_empty(), expected, "{download_seconds} s, {silence_ms} ms");
+    }
+}
+
+#[test]
+fn a_write_that_allows_it_waits_until_one_timeout_after_an_upload() {
+    let mut scenario = Scenario::new();
+    let started = scenario.start_request(create_transaction(1));
+    scenario.client.allow_slow_download(started.request_id);
+    for step_index in 0..30 * 25 {
+        scenario.advance_ms(40);
+        // The node sends pongs of its own during the first 20 s, and then only answers pings.
+        if scenario.take_messages().contains(&ClientRequest::Ping) || step_index < 20 * 25 {
+            scenario.respond(ClientResponse::Pong);
+        }
+        assert!(step_index > 29 * 25 || scenario.get_result(started).is_none(), "step {step_index}");
+    }
+    assert!(matches!(scenario.get_result(started), Some(Err(_))));
 }
 
 #[test]

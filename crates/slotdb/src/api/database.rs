@@ -5,7 +5,6 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use slotdb_client::{Reply, Request};
-use slotdb_format::model::Query;
 
 use super::create_mismatch_error;
 use crate::runtime::{Completion, Connector, Sessions, Timeout};
@@ -26,7 +25,7 @@ pub struct Database {
     pub(super) min_position: Position,
     /// Whether reads include the client's acknowledged inserts that are not in the log yet.
     pub(super) merges_unfolded: bool,
-    /// A node has answered [`Query::FEATURE_PROBE`]. An upgrade cannot be undone, so it stays set.
+    /// A node has answered [`slotdb_format::model::Query::FEATURE_PROBE`]. An upgrade cannot be undone, so it stays set.
     pub(super) has_current_nodes: Arc<AtomicBool>,
 }
 
@@ -85,7 +84,7 @@ impl Database {
         Self { timeout, ..self.clone() }
     }
 
-    /// A handle whose timeout for a page of rows, conflicts or changes restarts whenever a part of a response arrives.
+    /// A handle whose timeouts restart whenever a part of a message crosses the connection.
     /// For a caller that reads pages of the largest size for an unlimited time, as a watch and the commands do.
     #[doc(hidden)]
     #[must_use]
@@ -156,14 +155,7 @@ impl Database {
     }
 
     pub(super) fn execute_request(&self, request: Request) -> impl Future<Output = Completion> {
-        let is_page = matches!(
-            request,
-            Request::Read {
-                query: Query::Scan { .. } | Query::Conflicts { .. } | Query::Changes { .. } | Query::Watch(_),
-                ..
-            }
-        );
-        let timeout = Timeout { duration: self.timeout, allows_slow_download: self.allows_slow_pages && is_page };
+        let timeout = Timeout { duration: self.timeout, allows_slow_download: self.allows_slow_pages };
         self.sessions.execute_request(request, timeout)
     }
 }
