@@ -58,8 +58,8 @@ pub(super) struct LogClock {
     store_lag_ms: i64,
     /// The drift of this machine that log time has yet to close.
     deferred_drift_ms: i64,
-    /// The log time in the latest lease that was read, and when that request was sent.
-    last_lease: Option<(Timestamp, Instant)>,
+    /// The log time in the latest lease that was read, and when that request was sent and answered.
+    last_lease: Option<(Timestamp, Instant, Instant)>,
 }
 
 impl LogClock {
@@ -146,8 +146,10 @@ impl LogClock {
     /// A follower without a link to the leader has only the lease to show that its machine is fast. A renewal has
     /// landed since the previous GET was sent, and `modified_at` bounds how long its PUT took.
     fn limit_to_lease(&mut self, now: Instant, sent_at: Instant, reading: ClockReading, modified_at: Timestamp) {
-        let previous = self.last_lease.replace((reading.log_time, sent_at));
-        let Some((_, previous_sent_at)) = previous.filter(|(time, _)| *time < reading.log_time) else { return };
+        let previous = self.last_lease.replace((reading.log_time, sent_at, now));
+        // Of two overlapping GETs, the later answer may hold the earlier object.
+        let previous = previous.filter(|(time, _, answered_at)| *time < reading.log_time && *answered_at <= sent_at);
+        let Some((_, previous_sent_at, _)) = previous else { return };
         let max_put_ms = (modified_at + STORE_RESOLUTION).get_offset_ms(reading.store_time);
         let max_age_ms = max_put_ms + (now - previous_sent_at).as_millis() as i64;
         let age_ms = self.get_time(now).get_offset_ms(reading.log_time);
@@ -434,6 +436,20 @@ mod tests {
     fn list_starts() -> impl Iterator<Item = (i64, i64)> {
         let max_probe_ms = MAX_CLOCK_SAMPLE_DURATION.as_millis() as i64;
         [0, 499, 999].into_iter().flat_map(move |phase_ms| [0, 80, 1200, 2500, max_probe_ms].map(|ms| (phase_ms, ms)))
+    }
+
+    /// A late PUT has replaced the lease of 3.5 s by an older one, and the slow GET of the former is answered last.
+    #[test]
+    fn overlapping_reads_of_the_lease_do_not_move_log_time() {
+        for slow_sent_ms in [4400, 5190] {
+            let mut clock = start_clock(0, 0, Timestamp(0));
+            let [older, newer] = [2100, 3500].map(|time_ms| clock.get_reading(create_now(time_ms, 0).instant));
+            let [fast_sent, slow_sent, fast_answer, slow_answer] =
+                [5180, slow_sent_ms, 5200, 5220].map(|time_ms| create_now(time_ms, 0).instant);
+            clock.limit_to_lease(fast_answer, fast_sent, older, ORIGIN.add_offset_ms(5000));
+            clock.limit_to_lease(slow_answer, slow_sent, newer, ORIGIN.add_offset_ms(3000));
+            assert_eq!(clock.get_time(slow_answer), ORIGIN.add_offset_ms(5220), "slow_sent_ms is {slow_sent_ms}");
+        }
     }
 
     #[test]
