@@ -57,6 +57,18 @@ def test_full_page_crosses_a_slow_link() -> None:
         assert list(executor.map(count_rows, commands)) == [100] * len(commands)
 
 
+def test_upload_that_outlasts_the_stall_timeout_of_the_node_commits() -> None:
+    with (
+        run_server("serve", "--bucket", "memory", "--listen", "127.0.0.1:0", "--no-http") as (_, address),
+        slotdb.Database(address, timeout=TIMEOUT_SECONDS) as database,
+        # The row needs 66 s, and a node closes a stalled connection after 30 to 60 s.
+        open_slow_link(address, 15_000) as slow_address,
+        slotdb.Database(slow_address, timeout=2 * TIMEOUT_SECONDS) as slow_database,
+    ):
+        database.create_table("rows")
+        assert slow_database.insert("rows", 1, os.urandom(1_000_000))
+
+
 def test_repeated_restore_table_looks_up_its_batches_behind_a_page() -> None:
     with (
         run_server("serve", "--bucket", "memory", "--listen", "127.0.0.1:0", "--no-http") as (_, address),

@@ -35,6 +35,8 @@ use crate::statistics::{ClientLabel, RequestMeter};
 const YIELD_BYTES: usize = 32 << 10;
 /// How often a client that is uploading gets a pong. It is well below the silence after which a client pings.
 const UPLOAD_PONG_INTERVAL: Duration = Duration::from_millis(20);
+/// An incomplete frame must grow by this much in each [`STALL_TIMEOUT`], so that single bytes cannot keep its buffer.
+const MIN_UPLOAD_BYTES: usize = 64 << 10;
 
 thread_local! {
     /// Shared by the connections of a thread, so that an idle connection holds no buffer.
@@ -47,7 +49,9 @@ enum CloseReason {
     Net(#[from] NetError),
     #[error("the socket failed, the client does not read its responses, or the node disconnects it")]
     OutputFailed,
-    #[error("a frame stayed incomplete, or the output stayed blocked, for {STALL_TIMEOUT:?}")]
+    #[error(
+        "an incomplete frame grew by less than {MIN_UPLOAD_BYTES} bytes, or the output stayed blocked, for {STALL_TIMEOUT:?}"
+    )]
     Stalled,
     #[error("the node is overloaded")]
     Overloaded,
@@ -87,7 +91,7 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant:
         events: Vec::new(),
         first_read_at: None,
         stall_timer,
-        is_input_stalled: false,
+        input_bytes_at_tick: None,
         sent_bytes_when_blocked: None,
     };
     let session = poll_fn(|task| client_connection.poll_connection(task));
@@ -118,8 +122,8 @@ struct ClientConnection<'a> {
     /// When the first read of the current run of frames was started here.
     first_read_at: Option<std::time::Instant>,
     stall_timer: Interval,
-    /// The last tick of `stall_timer` saw an incomplete frame, and none has completed since.
-    is_input_stalled: bool,
+    /// The size of the incomplete frame at the last tick of `stall_timer`, if none has completed since.
+    input_bytes_at_tick: Option<usize>,
     /// The output's progress at the last tick, if it had unsent bytes.
     sent_bytes_when_blocked: Option<u64>,
 }
@@ -169,10 +173,12 @@ impl ClientConnection<'_> {
     fn check_progress(&mut self) -> Result<(), CloseReason> {
         let output = self.output.lock();
         let sent_bytes = (output.get_queued_bytes() > 0).then(|| output.get_sent_bytes());
-        if self.is_input_stalled || (sent_bytes.is_some() && sent_bytes == self.sent_bytes_when_blocked) {
+        let input_bytes = self.reader.get_buffered_bytes();
+        let is_input_stalled = self.input_bytes_at_tick.is_some_and(|bytes| input_bytes < bytes + MIN_UPLOAD_BYTES);
+        if is_input_stalled || (sent_bytes.is_some() && sent_bytes == self.sent_bytes_when_blocked) {
             return Err(CloseReason::Stalled);
         }
-        self.is_input_stalled = sent_bytes.is_none() && self.reader.get_buffered_bytes() > 0;
+        self.input_bytes_at_tick = (sent_bytes.is_none() && input_bytes > 0).then_some(input_bytes);
         self.sent_bytes_when_blocked = sent_bytes;
         Ok(())
     }
@@ -185,7 +191,7 @@ impl ClientConnection<'_> {
             let buffered_bytes = self.reader.get_buffered_bytes();
             let decode_body = |body: &[u8]| ARENA.with_borrow_mut(|arena| decode_request_frame(body, arena));
             let Some(frame) = self.reader.decode_buffered_with(decode_body)? else { break };
-            self.is_input_stalled = false;
+            self.input_bytes_at_tick = None;
             match frame {
                 RequestFrame::Submit { submission, route, accepts_credit } => {
                     self.accepts_credit |= accepts_credit;

@@ -43,7 +43,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Finds connections whose other end has lost power.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
-/// A connection is closed if a frame stays incomplete, or its output stays blocked, for this long.
+/// A connection is closed if an incomplete frame is stalled, or its output stays blocked, for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct ConnectionLimits {
