@@ -212,6 +212,25 @@ async fn token_that_may_not_resolve_keys_imports_a_file_into_unrelated_databases
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn token_that_may_not_resolve_keys_is_told_how_to_resume() {
+    let node = SecureNode::start(&["loader --allow own=write", "resolver --allow own=write --allow-resolve"]).await;
+    let [path, state_directory] = ["rows.jsonl", "state"].map(|name| node.get_directory().join(name));
+    std::fs::write(&path, r#"{"id":1}"#).unwrap();
+    let [path, state_directory] = [&path, &state_directory].map(|path| path.to_str().unwrap());
+    let run_import = |token_name: &str, options: &[&str]| {
+        let arguments = ["import", "own", path, "--key", "id", "--state-directory", state_directory];
+        run_with_token(&node.server, node.get_directory(), token_name, &[&arguments, options].concat())
+    };
+    run_import("loader", &[]).expect_exit_code(0);
+    run_import("loader", &[]).expect_exit_code(4).expect_error("with a token that has --allow-resolve");
+    run_import("loader", &["--replace"]).expect_exit_code(1).expect_error("with a token that has --allow-resolve");
+    run_import("resolver", &[]).expect_exit_code(4).expect_error("run it again to continue");
+    run_import("resolver", &["--replace"]).expect_exit_code(0);
+    run_import("loader", &[]).expect_exit_code(4);
+    run_import("loader", &["--replace", "--restart"]).expect_exit_code(0);
+}
+
 #[test]
 fn restore_table_that_fails_after_the_creation_of_its_table_is_incomplete() {
     let (fixture, listener) = (Fixture::start(&["t"]), TcpListener::bind("127.0.0.1:0").unwrap());

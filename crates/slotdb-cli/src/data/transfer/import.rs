@@ -18,7 +18,7 @@ use serde::Serialize;
 use slotdb::json::JsonKey;
 use slotdb::limits::{MAX_EVALUATED_BYTES, MAX_MUTATIONS, MAX_TTL_MS, MAX_VALUE_BYTES};
 use slotdb::model::{Mutation, MutationKind, Transaction};
-use slotdb::{Database, Error, FailedCheck, FailureReason, Outcome};
+use slotdb::{Database, Error, FailedCheck, FailureReason, Outcome, RefusalReason};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -35,6 +35,8 @@ pub(super) const BATCH_BYTES: usize = 256 << 10;
 const PART_ROWS: usize = 16;
 const _: () = assert!(2 * PART_ROWS * MAX_VALUE_BYTES <= MAX_EVALUATED_BYTES);
 const CHANGED_FILE_MESSAGE: &str = "the file changed after it was checked";
+const NAMED_TOKEN_ADVICE: &str = "run it again with a token that has --allow-resolve to continue where it stopped, or \
+                                  pass --restart to send all rows";
 
 #[derive(clap::Args)]
 pub struct ImportArgs {
@@ -108,7 +110,17 @@ pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Pr
     if args.restart {
         state_file.end_attempts(database).await?;
     }
-    let remaining = state_file.find_remaining_batches(&table, digests.len()).await?;
+    let remaining = (state_file.find_remaining_batches(&table, digests.len()).await).map_err(|error| {
+        match error.downcast_ref().is_some_and(is_denial) {
+            true => anyhow!("{error:#}\nan earlier import of these rows is incomplete; {NAMED_TOKEN_ADVICE}"),
+            false => error,
+        }
+    })?;
+    // Asked before the first write, because no node may answer after a failure.
+    let advice = match database.lookup_key("import").await {
+        Err(error) if is_denial(&error) => NAMED_TOKEN_ADVICE,
+        result => result.map(|_| "run it again to continue where it stopped")?,
+    };
     let remaining_counts =
         remaining.iter().map(|(index, parts)| digests[*index].row_count - (parts * PART_ROWS) as u64);
     summary.resumed_count = summary.row_count - remaining_counts.sum::<u64>();
@@ -123,11 +135,13 @@ pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Pr
         table.verify_identity().await?;
         state_file.finish_import(database, args.restart || summary.resumed_count > 0).await
     };
-    (result.await).map_err(|error| {
-        Incomplete::new(&error, "the import is incomplete; run it again to continue where it stopped")
-    })?;
+    (result.await).map_err(|error| Incomplete::new(&error, &format!("the import is incomplete; {advice}")))?;
     printer.print_item(&summary, format_summary)?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn is_denial(error: &Error) -> bool {
+    matches!(error, Error::Refused(RefusalReason::PermissionDenied(_)))
 }
 
 /// Memory is 8 bytes for each row. Equal hashes are confirmed against the keys in a second read.
