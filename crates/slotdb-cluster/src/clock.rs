@@ -235,13 +235,13 @@ impl LogClock {
         self.reading.store_time = self.reading.store_time.add_offset_ms(drift_ms);
     }
 
-    /// Gives up the lead that log time has gained on the store's clock. If that is more than the skew and the highest
-    /// drift in `interval`, it is a step of that clock, and stays.
-    fn limit_to_store_time(&mut self, interval: Duration) {
+    /// Gives up the lead that log time has gained on the store's clock. If that is more than the skew and the
+    /// `max_drift` since the previous sample, it is a step of that clock, and stays.
+    fn limit_to_store_time(&mut self, max_drift: Duration) {
         let max_lead_ms = self.reading.log_time.get_offset_ms(self.reading.store_time);
         self.store_lag_ms = self.store_lag_ms.min(max_lead_ms.max(0));
         let drift_ms = max_lead_ms - self.store_uncertainty.as_millis() as i64 - self.store_lag_ms;
-        if drift_ms > MAX_CLOCK_SKEW_MS + interval.as_millis() as i64 / MAX_DRIFT_DIVISOR {
+        if drift_ms > MAX_CLOCK_SKEW_MS + max_drift.as_millis() as i64 {
             self.accept_store_lag();
         } else {
             self.reading.log_time = self.reading.log_time.add_offset_ms(-drift_ms.max(0));
@@ -272,6 +272,8 @@ impl LogClock {
         let step_ms = get_common_offset_ms(wall_step_ms, store_step_ms);
         let log_time = self.get_time(now.instant).add_offset_ms(step_ms);
         let (interval, previous_wall_offset_ms) = (now.instant - self.read_at, get_wall_offset_ms(self.reading));
+        // A slow PUT in the previous sample may have hidden as much drift.
+        let max_drift = interval / MAX_DRIFT_DIVISOR as u32 + self.store_uncertainty.saturating_sub(STORE_RESOLUTION);
         self.reading = ClockReading { log_time, wall_clock: now.wall_clock, store_time: modified_at };
         (self.read_at, self.sampled_at) = (now.instant, now.instant);
         self.store_uncertainty = STORE_RESOLUTION + sample_duration;
@@ -289,7 +291,7 @@ impl LogClock {
         self.close_deferred_drift(interval.min(SAMPLE_INTERVAL));
         match has_voters {
             true => self.accept_store_lag(),
-            false => self.limit_to_store_time(interval),
+            false => self.limit_to_store_time(max_drift),
         }
         self.record_accuracy(self.reading);
     }
@@ -554,6 +556,19 @@ mod tests {
             let true_ms = step_count * 2370;
             let time_ms = sample_clocks(&mut clock, [true_ms, true_ms + step_count * 1100, true_ms / 1000 * 1000]);
             assert!((time_ms - true_ms).abs() <= 1000, "log time is {time_ms} at {true_ms}");
+        }
+    }
+
+    #[test]
+    fn fast_single_node_gives_up_what_it_has_gained_within_wide_samples() {
+        let mut clock = start_clock(0, 0, Timestamp(0));
+        for sample_index in 1..100 {
+            let (true_ms, put_ms) = (sample_index * 4000, if sample_index % 14 == 0 { 0 } else { 2700 });
+            let now = create_now(true_ms * 108 / 100, true_ms * 108 / 100);
+            let sent_at = now.instant - Duration::from_millis(put_ms as u64);
+            clock.record_sample(now, sent_at, ORIGIN.add_offset_ms(true_ms / 1000 * 1000), false);
+            let lead_ms = clock.get_time(now.instant).get_offset_ms(ORIGIN) - true_ms;
+            assert!(lead_ms <= 1000 + put_ms, "lead_ms is {lead_ms} at {true_ms}");
         }
     }
 
