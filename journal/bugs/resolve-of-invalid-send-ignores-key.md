@@ -7,3 +7,6 @@
 - **Ruled out.** An identical repeat that no longer validates, as after a drop of its table, gets the first verdict.
 - **Test.** `id_of_an_invalid_send_gives_the_verdict_of_its_key` and `id_whose_verdict_is_not_retained_gives_the_verdict_of_its_key` in `crates/slotdb/tests/api/rejections.rs`, and one for the message in each package.
 - **Cost.** One more commit to resolve an invalid keyed send. A program that reuses a key for an unrelated write, and then meets an unknown outcome, is told the first write's verdict, as it already was after an abort. To tell it apart, the id and the resolve would have to carry the payload's hash. A token that may not resolve keys still gets the send's own verdict, as a repeat does.
+
+The `verdicts` tester, a model, showed that a token without `--allow-resolve` still gets `invalid` for a send that differs from its key's commit
+(`verdicts/differing_send_resolves_invalid`). That was left: it is the answer that the send would have had without the fault, and the key's verdict is what that token may not read.

@@ -1,6 +1,7 @@
 //! Flags that say which nodes to connect to, and how.
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -33,6 +34,8 @@ pub struct ConnectArgs {
     /// Limit for each request, including its resends. It restarts while a large message is in transit [default: 10000, and 3000 for `status`].
     #[arg(long, env = "SLOTDB_TIMEOUT_MS", value_name = "MS")]
     pub timeout_ms: Option<u32>,
+    #[arg(skip)]
+    loaded_options: OnceLock<ConnectOptions>,
 }
 
 impl ConnectArgs {
@@ -40,7 +43,11 @@ impl ConnectArgs {
         Ok(Database::connect_with_options(&self.nodes, self.load_options()?).await?.with_slow_pages())
     }
 
+    /// Reads each file once, since it may be a pipe.
     pub fn load_options(&self) -> anyhow::Result<ConnectOptions> {
+        if let Some(options) = self.loaded_options.get() {
+            return Ok(options.clone());
+        }
         let read_file = |path: &Option<PathBuf>, flag: &str| {
             path.as_ref().map(std::fs::read_to_string).transpose().with_context(|| format!("cannot read {flag}"))
         };
@@ -49,14 +56,15 @@ impl ConnectArgs {
             None => ("SLOTDB_TOKEN", std::env::var("SLOTDB_TOKEN").unwrap_or_default()),
         };
         let tokens = parse_tokens(&token_text).map_err(|cause| anyhow!("cannot use {token_source}: {cause}"))?;
-        Ok(ConnectOptions {
+        let options = ConnectOptions {
             database_id: self.database_id,
             token: tokens.into_iter().next(),
             ca_certificate_pem: read_file(&self.ca_certificate, "--ca-certificate")?.map(String::into_bytes),
             tls_server_name: self.tls_server_name.clone(),
             timeout: self.timeout_ms.map_or(DEFAULT_TIMEOUT, |timeout_ms| Duration::from_millis(timeout_ms.into())),
             ..ConnectOptions::default()
-        })
+        };
+        Ok(self.loaded_options.get_or_init(|| options).clone())
     }
 }
 

@@ -249,3 +249,14 @@ async fn certificate_that_expires_while_the_node_runs_is_reported() {
     let log = node.read_log();
     assert!(log.contains("node.pem expires on") && log.contains("node.pem expired on"), "{log}");
 }
+
+#[test]
+fn purge_reads_a_token_from_a_pipe_once() {
+    let directory = tempfile::tempdir().unwrap();
+    run_init(directory.path()).expect_exit_code(0);
+    let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
+    let node = start_node(&emulator, directory.path());
+    let mut command = node.create_client_command(&["purge", "--before-position", "0", "--token-file", "/dev/stdin"]);
+    command.env("SLOTDB_CA_CERTIFICATE", directory.path().join("ca.pem"));
+    Output::collect(&mut command, read_token(directory.path(), "admin").as_bytes()).expect_exit_code(0);
+}
