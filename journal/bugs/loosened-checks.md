@@ -25,6 +25,7 @@ The oracle does not use the fact that [a restart on the same boot](store-clock-s
 The failing seed had 50 steps of 1,200 bytes, one in each `reclaim_interval_ms`. Real steps have 8 GiB. A stalled or repeating compaction, and tables that fit in one step, still get 466 s.
 
 **`1fcbc85`.** No search had failed: they no longer finished. Their earlier bounds, one with a slot more, get a million random walks each in the long mode.
+Exhaustive searches of those bounds were tried again. None had ended or found a violation after 25 minutes of CPU time, at 1.1 to 2.2 GB of visited states.
 
 ## A limit that was raised in this round
 

@@ -217,8 +217,12 @@ impl Node {
         self.update_older_format();
         self.handle_reader_events(instant);
         self.clock.record_head(now, self.get_log_head().time);
+        let checkpoint_position = self.replica.state.get_checkpoint().cursor.head.position;
         if self.replica.install_offered_checkpoint(!matches!(self.role, Role::Leader(_)), &mut self.effects) {
             self.ingress.handle_skipped_entries(instant);
+        }
+        if self.replica.state.get_checkpoint().cursor.head.position > checkpoint_position {
+            self.task_failures.record_new_checkpoint();
         }
         if let Role::Leader(leader) = &self.role
             && let Some(successor_address) = leader.find_unannounced_successor(instant, &self.timeouts)

@@ -40,6 +40,11 @@ impl TaskFailures {
         is_declining
     }
 
+    /// Some node has published a checkpoint, so the store accepts its writes.
+    pub fn record_new_checkpoint(&mut self) {
+        self.0.entry(CheckpointTask::Write).and_modify(|failure| failure.decline_count = 0);
+    }
+
     /// This node does not have checkpoint duty.
     pub fn discard_duty_failures(&mut self) {
         let duty_failures = self.0.iter_mut().filter(|(task, _)| **task != CheckpointTask::Open);
@@ -69,5 +74,17 @@ mod tests {
     fn duty_is_declined_only_for_lasting_failures_and_less_often_each_time() {
         assert_eq!(list_declines(|second| second % 30 == 0), Vec::<u64>::new());
         assert_eq!(list_declines(|_| false), [20, 70, 160]);
+    }
+
+    #[test]
+    fn new_checkpoint_restores_the_timeout_of_writes() {
+        let mut failures = TaskFailures::default();
+        let fail_write = |failures: &mut TaskFailures, time_s: u64| {
+            failures.record_result(Instant(time_s * 1_000_000), CheckpointTask::Write, false)
+        };
+        assert_eq!([0, 20, 30, 50].map(|time_s| fail_write(&mut failures, time_s)), [false, true, false, false]);
+        failures.discard_duty_failures();
+        failures.record_new_checkpoint();
+        assert_eq!([100, 120].map(|time_s| fail_write(&mut failures, time_s)), [false, true]);
     }
 }
