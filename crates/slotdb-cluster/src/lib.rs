@@ -263,7 +263,9 @@ impl Node {
         if !is_checkpointer {
             self.task_failures.discard_duty_failures();
         }
-        self.replica.run_due_work((instant, self.clock.get_time(instant)), is_checkpointer, &mut self.effects);
+        let log_time = self.clock.get_time(instant);
+        self.replica.log_time = if self.clock.is_provisional() { Default::default() } else { log_time };
+        self.replica.run_due_work((instant, log_time), is_checkpointer, &mut self.effects);
         Ok(())
     }
 

@@ -26,20 +26,20 @@ impl Replica {
     pub fn check_past_read(&self, position: Position, received_at: Instant, log_time: Timestamp) -> PurgeCheck {
         // The entry of such a purge is not before this batch.
         let next_batch = self.iter_batches_after(position).and_then(|mut batches| batches.next());
-        let history_ms = self.state.get_catalog().get_history_retention_ms().unwrap_or(DEFAULT_HISTORY_RETENTION_MS);
-        let is_expired = next_batch.is_some_and(|batch| batch.time.0.saturating_add(history_ms) <= log_time.0);
-        match self.check_purge(position, received_at) {
-            _ if next_batch.is_some_and(|batch| log_time < batch.time + MIN_PURGE_DURATION) => PurgeCheck::Excluded,
-            PurgeCheck::Excluded if is_expired => PurgeCheck::Requested,
-            check => check,
+        match next_batch.is_some_and(|batch| log_time < batch.time + MIN_PURGE_DURATION) {
+            true => PurgeCheck::Excluded,
+            false => self.check_purge(position, received_at, log_time),
         }
     }
 
-    /// Considers only the purges, for a request that arrived at `received_at`.
-    pub fn check_purge(&self, position: Position, received_at: Instant) -> PurgeCheck {
+    /// As [`Self::check_past_read`], without its exception for a recent `position`, so `log_time` may be an earlier one.
+    pub fn check_purge(&self, position: Position, received_at: Instant, log_time: Timestamp) -> PurgeCheck {
+        let next_batch = self.iter_batches_after(position).and_then(|mut batches| batches.next());
+        let history_ms = self.state.get_catalog().get_history_retention_ms().unwrap_or(DEFAULT_HISTORY_RETENTION_MS);
+        let is_expired = next_batch.is_some_and(|batch| batch.time.0.saturating_add(history_ms) <= log_time.0);
         if self.get_fresh_until().is_none_or(|fresh_until| fresh_until + MIN_PURGE_DURATION < received_at) {
             PurgeCheck::Unknown
-        } else if position < self.state.get_catalog().get_purge_position() {
+        } else if is_expired || position < self.state.get_catalog().get_purge_position() {
             PurgeCheck::Requested
         } else {
             PurgeCheck::Excluded

@@ -56,6 +56,8 @@ pub(super) struct Replica {
     pub announcements: Announcements,
     /// While set, nothing is read or applied, and the oldest streamed batches are dropped.
     pub is_suspended: bool,
+    /// The log time of the node's last run, or 0 while its clock is provisional.
+    pub log_time: Timestamp,
     /// The last step did not drain the tail.
     is_replaying: bool,
     tuning: NodeTuning,
@@ -92,6 +94,7 @@ impl Replica {
             replay: Replay::new(tuning.apply_step_bytes),
             announcements: Announcements::default(),
             is_suspended: false,
+            log_time: Timestamp(0),
             is_replaying: false,
             tuning,
             backlog: BatchQueue::default(),

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use slotdb_format::ids::{ConnectionId, IntentId};
-use slotdb_format::log::{Batch, StoredVerdict};
+use slotdb_format::log::{Batch, LogHead, StoredVerdict};
 use slotdb_format::model::{Consistency, Query, QueryResult, ReadRequest, ReadResponse, ReadTimeouts};
+use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
 use slotdb_lsm::LoadError;
-use slotdb_txn::Snapshot;
+use slotdb_txn::{Catalog, Snapshot};
 
 use crate::read_view::ReadView;
 
@@ -23,6 +24,10 @@ pub struct VerdictJob {
     pub(crate) needs_history: bool,
     /// Set if the driver must check the verdict; see [`crate::ReceivedSubmission::with_checked_repeats`].
     pub repeat: Option<RepeatedVerdict>,
+    /// These three limit the readable history, as in [`crate::Output::ReadHistory`].
+    pub catalog: Arc<Catalog>,
+    pub head: LogHead,
+    pub log_time: Timestamp,
 }
 
 /// A verdict from the record of a writer or of an idempotency key, and not from the evaluation of the submission.

@@ -174,9 +174,10 @@ impl CheckpointService {
         self.read_history(request).await
     }
 
-    /// As [`Self::read_history`] at `request.min_position`, for a node that may have missed a purge.
-    pub async fn read_current_history(&self, request: ReadRequest) -> Result<ReadResponse, RequestError> {
+    /// As [`Self::read_retained_history`] at `request.min_position`, for a node that may have missed a purge.
+    pub async fn read_current_history(&self, request: ReadRequest, end: &LogEnd) -> Result<ReadResponse, RequestError> {
         self.shared.history.observe_purge(request.min_position).await?;
+        self.shared.history.require_unexpired(&request, self.get_expiry_time(end), end.head).await?;
         self.read_history(request).await
     }
 

@@ -309,3 +309,23 @@ fn history_past_a_lowered_retention_is_refused_before_any_checkpoint() {
         );
     }
 }
+
+#[test]
+fn a_retry_and_a_resolve_report_results_past_the_retention_as_lost() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "3600000");
+    run_client(&node, &["create-table", "rows"]);
+    let increment = json!({"op": "increment", "table": "rows", "key": 1, "path": "n", "delta": 7});
+    let transaction = json!({"mutations": [increment], "idempotency_key": "key"}).to_string();
+    let run_transaction = || {
+        let output = Output::collect(&mut node.create_client_command(&["transaction"]), transaction.as_bytes());
+        output.expect_exit_code(0).stdout
+    };
+    let first = run_transaction();
+    assert_eq!(run_transaction(), first);
+    run_client(&node, &["set-retention", "--history-seconds", "5"]);
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    let expected = format!("{}; its results are no longer retained\n", first.strip_suffix("\n7\n").unwrap());
+    assert_eq!(run_transaction(), expected);
+    assert_eq!(node.run_client(&["resolve", "--idempotency-key", "key"]).expect_exit_code(0).stdout, expected);
+}

@@ -229,11 +229,10 @@ impl Ingress {
         // A new entry has all of its verdict, except for the results of an idempotency key's first use.
         let purge = match entry_position.is_some() && !verdict.outcome.has_results() {
             true => PurgeCheck::Excluded,
-            false => replica.check_purge(Position(verdict.position.0.saturating_sub(1)), now),
+            false => replica.check_purge(Position(verdict.position.0.saturating_sub(1)), now, replica.log_time),
         };
         for connection_id in pending.iter_connections() {
             let has_results = verdict.outcome.has_results() && self.result_connections.contains(&connection_id);
-            let results_source = has_results.then_some(replica);
             let is_checked =
                 entry_position != Some(verdict.position) && self.checked_connections.contains(&connection_id);
             let repeat = is_checked.then(|| RepeatedVerdict {
@@ -245,7 +244,7 @@ impl Ingress {
                 pending.submission.get_id(),
                 (verdict, purge, repeat),
                 &get_snapshot,
-                results_source,
+                (replica, has_results),
                 effects,
             );
         }

@@ -1,5 +1,5 @@
 //! Sends a verdict, with a rejection's row if that is small and in memory. Any other row needs a [`VerdictJob`],
-//! as do the results of a repeated verdict whose entry has left the node's memory, whatever a purge may have erased,
+//! as do the results of a repeated verdict whose entry has left the node's memory, whatever a purge or the retention may have erased,
 //! and a repeat that the driver checks.
 
 use slotdb_format::ids::{ConnectionId, IntentId};
@@ -19,24 +19,29 @@ use crate::verdict_job::{RepeatedVerdict, VerdictJob};
 const MAX_INLINE_VALUE_BYTES: usize = MAX_KEY_BYTES;
 
 /// Sends `verdict` to `connection_id`. `get_snapshot` gives the state that a rejection's row is read from.
-/// `results_source` is `None` if the connection has not asked for results. `purge` is the check of the verdict's entry.
+/// `has_results` is false if the connection has not asked for results. `purge` is the check of the verdict's entry.
 pub(super) fn send_verdict(
     connection_id: ConnectionId,
     intent_id: IntentId,
     (verdict, purge, repeat): (&StoredVerdict, PurgeCheck, Option<RepeatedVerdict>),
     get_snapshot: impl FnOnce() -> Snapshot,
-    results_source: Option<&Replica>,
+    (replica, has_results): (&Replica, bool),
     effects: &mut Effects,
 ) {
     let is_failure = matches!(verdict.outcome, StoredOutcome::Rejected(_) | StoredOutcome::Invalid(_));
     let needs_history = purge == PurgeCheck::Unknown && is_failure;
-    let needs_check = repeat.is_some() && (is_failure || results_source.is_some());
-    let create_job =
-        |snapshot| VerdictJob { connection_id, intent_id, verdict: verdict.clone(), snapshot, needs_history, repeat };
+    let needs_check = repeat.is_some() && (is_failure || has_results);
+    let create_job = |snapshot| {
+        let (verdict, catalog, head) =
+            (verdict.clone(), replica.state.get_catalog().clone(), replica.get_cursor().head);
+        // A state that is not current may lack a longer retention.
+        let log_time = if purge == PurgeCheck::Unknown { head.time } else { replica.log_time.max(head.time) };
+        VerdictJob { connection_id, intent_id, verdict, snapshot, needs_history, repeat, catalog, head, log_time }
+    };
     if needs_history || needs_check {
         return effects.push(Output::CompleteVerdict(Box::new(create_job(get_snapshot()))));
     }
-    if let (StoredOutcome::CommittedWithResults(logged), Some(replica)) = (&verdict.outcome, results_source) {
+    if has_results && let StoredOutcome::CommittedWithResults(logged) = &verdict.outcome {
         let position = verdict.position;
         let find_results = || replica.find_results(position, None).filter(|_| purge == PurgeCheck::Excluded);
         return match if logged.is_empty() { find_results() } else { Some(logged.clone()) } {

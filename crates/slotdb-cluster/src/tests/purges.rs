@@ -132,3 +132,13 @@ fn results_from_before_a_purge_are_not_repeated_from_memory() {
     script.run_for(5000);
     assert_eq!(repeat_write(&mut script, 2), Some(Source::Bucket));
 }
+
+#[test]
+fn results_beyond_the_retention_are_not_repeated_from_memory() {
+    let retention = Operation::SetRetention { history_ms: Some(6000), idempotency_key_ms: None };
+    let mut script = create_follower(create_writes().into_iter().chain([retention]));
+    script.run_for(5000);
+    assert_eq!(repeat_write(&mut script, 2), Some(Source::Memory));
+    script.run_for(1100);
+    assert_eq!(repeat_write(&mut script, 2), Some(Source::Bucket));
+}

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_cluster::VerdictJob;
-use slotdb_store::CheckpointService;
+use slotdb_store::{CheckpointService, LogEnd};
 
 use crate::clients::SharedOutput;
 use crate::context::Context;
@@ -35,8 +35,9 @@ async fn run_verdict_job(context: Arc<Context>, service: CheckpointService, outp
     };
     let Some((connection_permit, _node_permit)) = permits else { return };
     let check = job.repeat.clone().zip(output.lock().get_filter());
+    let end = LogEnd { catalog: job.catalog.clone(), head: job.head, log_time: job.log_time };
     let execution = async {
-        let result = job.execute(|request| service.read_current_history(request)).await;
+        let result = job.execute(|request| service.read_current_history(request, &end)).await;
         let response = result.map_err(|error| error.to_string())?;
         let Some((repeat, filter)) = check else { return Ok(response) };
         filter.check_repeat(response, repeat).await.map_err(|error| error.to_string())

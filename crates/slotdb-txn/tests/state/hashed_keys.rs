@@ -354,3 +354,16 @@ fn an_expiry_of_an_earlier_release_removes_the_hashed_time_from_the_base_of_a_pu
         assert_eq!(base.apply_batches(&database.committed[batch_count..]).list_key_records(), []);
     }
 }
+
+#[test]
+#[should_panic(expected = "the remaining history has the key's text")]
+fn known_issue_a_purge_at_an_earlier_position_keeps_the_text_of_a_key_that_expired_since() {
+    let mut database = TestDatabase::new();
+    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+    let position = database.commit(put_with_key("erased", 1));
+    database.time.0 += 100;
+    database.finish_background_work();
+    database.commit(Operation::Purge { position: Some(position) });
+    write_checkpoints(&mut database, 2);
+    assert!(!is_text_logged_after(&database, position, "erased"), "the remaining history has the key's text");
+}

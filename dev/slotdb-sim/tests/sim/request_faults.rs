@@ -15,7 +15,7 @@ use crate::planted_bugs::assert_caught;
 use crate::zonal::create_policy;
 
 /// Every request that a node with right clocks sends. Tables are written with one PUT, so there is no multipart upload.
-const REQUEST_KINDS: [&str; 32] = [
+const REQUEST_KINDS: [&str; 33] = [
     "PUT log",
     "PUT fence",
     "PUT claim",
@@ -31,6 +31,7 @@ const REQUEST_KINDS: [&str; 32] = [
     "GET log",
     "GET floor",
     "GET lease",
+    "GET resume-slot",
     "GET direct-path",
     "GET time-lags",
     "GET inbox",
