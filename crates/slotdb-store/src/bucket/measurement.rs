@@ -37,7 +37,10 @@ impl Bucket {
     /// Checks the conditions and permissions that a bucket of this class needs.
     pub async fn check_requirements(&self) -> Result<(), BucketError> {
         match self.class {
-            BucketClass::Regional => self.probe_conditional_puts().await.map(drop),
+            BucketClass::Regional => {
+                self.refuse_directory_bucket()?;
+                self.probe_conditional_puts().await.map(drop)
+            }
             BucketClass::Zonal => super::retry_request(|| self.probe_create_only()).await,
         }
     }

@@ -88,6 +88,11 @@ pub enum BucketError {
     NoModificationTime,
     #[error("object database cannot be read: {0}")]
     DatabaseObject(DecodeError),
+    #[error(
+        "{0} is a directory bucket, which lists without order and so can only be one of the zonal buckets; \
+         use a general purpose bucket, into which `slotdb restore` copies an existing database"
+    )]
+    DirectoryBucket(String),
     #[error("invalid zonal buckets: {0}")]
     InvalidZonalBuckets(String),
     #[error("the log names a zonal bucket whose URL is unknown, because object {path} is missing or damaged")]

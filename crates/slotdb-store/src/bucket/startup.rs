@@ -13,7 +13,8 @@ use slotdb_format::time::{self, MAX_CLOCK_SAMPLE_DURATION, StoreClockSample, Tim
 use tokio_util::sync::CancellationToken;
 
 use super::retry::{Access, Backoff, MAX_DELAY, attempt_put, retry_transient_errors};
-use super::{Bucket, BucketError};
+use super::session::parse_zone_id;
+use super::{Bucket, BucketError, parse_bucket_url};
 
 const DATABASE_OBJECT: &str = "database";
 const PROBE_DIRECTORY: &str = "probe";
@@ -75,7 +76,18 @@ impl Bucket {
     /// [`Self::probe_conditional_puts`] for a process that keeps running. On a store that accepts one write a second
     /// to a key, it returns a second earlier, before its objects are deleted.
     pub async fn probe_for_node(&self) -> Result<ClockSample, BucketError> {
+        self.refuse_directory_bucket()?;
         self.probe_and_clean_up(Cleanup::DetachedAtKeyLimit).await
+    }
+
+    /// The collection of a database's garbage lists from a given key on, which a directory bucket does not implement.
+    pub(super) fn refuse_directory_bucket(&self) -> Result<(), BucketError> {
+        match parse_bucket_url(self.get_url()) {
+            Ok(url) if url.scheme == "s3" && parse_zone_id(&url.bucket_name).is_some() => {
+                Err(BucketError::DirectoryBucket(url.bucket_name))
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn probe_and_clean_up(&self, cleanup: Cleanup) -> Result<ClockSample, BucketError> {

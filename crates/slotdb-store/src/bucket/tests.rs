@@ -136,6 +136,16 @@ async fn the_probe_waits_for_each_key_at_most_twice() {
 }
 
 #[tokio::test]
+async fn a_directory_bucket_is_refused_as_the_main_bucket() {
+    let emulator = start_emulator();
+    let options = &*open_bucket(&emulator, "db").options;
+    let bucket = Bucket::open(&BucketOptions { url: "s3://main--az1--x-s3/db".to_owned(), ..options.clone() }).unwrap();
+    for result in [bucket.probe_for_node().await.map(drop), bucket.check_requirements().await] {
+        assert!(result.unwrap_err().to_string().contains("main--az1--x-s3 is a directory bucket"));
+    }
+}
+
+#[tokio::test]
 async fn the_probe_refuses_a_store_that_ignores_create_only() {
     let emulator = start_emulator();
     emulator.add_fault(Fault::new(FaultKind::IgnoreCreateOnly)).unwrap();
