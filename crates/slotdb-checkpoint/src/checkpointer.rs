@@ -43,6 +43,8 @@ pub struct Checkpointer {
     archive_writer: ArchiveWriter,
     retention: Retention,
     base_job: Option<BaseJob>,
+    /// The time of the last job that wrote no base, because the log has no entry from the first checkpoint up to it.
+    searched_time: Timestamp,
     /// The position of the last purge for which this writer has failed to write a base.
     failed_purge_position: Option<Position>,
 }
@@ -64,6 +66,7 @@ impl Checkpointer {
             archive_writer,
             retention,
             base_job: None,
+            searched_time: Timestamp(0),
             failed_purge_position: None,
         }
     }
@@ -145,7 +148,7 @@ impl Checkpointer {
             history,
         };
         // A base, and what its job leaves behind, hold old values until later checkpoints include or collect them.
-        let has_base_work = had_base_job || self.retention.find_base_time(&record).is_some();
+        let has_base_work = had_base_job || self.retention.find_base_time(&record, self.searched_time).is_some();
         let work_due_at = has_base_work.then_some(cursor.head.time).or(record.engine.next_due_at);
         record.engine.next_due_at = Some(get_due_time(&record.history, work_due_at, cursor.head.time));
         publish_record(bucket, record, floor_condition).await
@@ -164,8 +167,10 @@ impl Checkpointer {
         let has_no_base = matches!(job_result, Some(Ok(None) | Err(_)));
         let mut base_result = job_result.transpose().map(drop);
         if self.base_job.is_none() || has_no_base {
-            self.base_job = None;
-            let started = BaseJob::start(bucket, record, &self.retention, &self.engine, &self.archive_writer).await;
+            let searched_time = self.base_job.take().filter(|_| base_result.is_ok()).and_then(|job| job.expiry_time);
+            self.searched_time = searched_time.unwrap_or(self.searched_time);
+            let base_time = self.retention.find_base_time(record, self.searched_time);
+            let started = BaseJob::start(bucket, record, base_time, &self.engine, &self.archive_writer).await;
             base_result = base_result.and(started.map(|job| self.base_job = job));
         }
         if base_result.is_err() {

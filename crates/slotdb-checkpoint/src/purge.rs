@@ -19,13 +19,14 @@ use crate::ports::{CheckpointBucket, StorageError};
 use crate::read::read_retained;
 use crate::record::CheckpointRecord;
 use crate::retained::{PurgeProgress, PurgeStage, RetainedCheckpoint, RetainedHistory};
-use crate::retention::Retention;
 
 /// Dropping it cancels the job.
 pub(crate) struct BaseJob {
     cause: BaseCause,
     /// No checkpoint may settle this generation before it includes the base.
     pub generation: CheckpointNumber,
+    /// The time of the base, if that is for an expiry.
+    pub expiry_time: Option<Timestamp>,
     task: MaybeDone<RemoteHandle<Result<Option<Base>, StorageError>>>,
 }
 
@@ -80,16 +81,17 @@ impl PurgeProgress {
 
 impl BaseJob {
     /// `None` unless the purge or the retention of the published `parent` needs a base, and the archive has the log for it.
+    /// `base_time` is what the retention needs.
     pub async fn start(
         bucket: &impl CheckpointBucket,
         parent: &CheckpointRecord,
-        retention: &Retention,
+        base_time: Option<Timestamp>,
         engine: &Engine,
         writer: &ArchiveWriter,
     ) -> Result<Option<Self>, StorageError> {
         let RetainedHistory { purge, unarchived: None, archive, .. } = &parent.history else { return Ok(None) };
         let start = parent.get_oldest_head().position;
-        let (cause, point) = match retention.find_base_time(parent) {
+        let (cause, point) = match base_time {
             _ if purge.needs_source() => {
                 (BaseCause::Purge(purge.position), LogPoint::Position(purge.position.max(start)))
             }
@@ -106,7 +108,8 @@ impl BaseJob {
         record.history.log_bytes = source.log_bytes;
         let task = write_base(engine.fork(), writer.clone(), record, archive.clone(), point, cause, hashed_position);
         let task = engine.get_spawners()[1].spawn_with_handle(task).expect("a spawner accepts tasks while it exists");
-        Ok(Some(Self { cause, generation: parent.number.next(), task: maybe_done(task) }))
+        let expiry_time = base_time.filter(|_| matches!(cause, BaseCause::Expiry(_)));
+        Ok(Some(Self { cause, generation: parent.number.next(), expiry_time, task: maybe_done(task) }))
     }
 
     /// Another writer's checkpoint may have finished the purge, or allowed the deletion of the job's output.

@@ -87,7 +87,8 @@ impl Retention {
 
     /// The time at which the history of `record` needs a new first checkpoint, if it does. A purge, an upgrade or a
     /// longer retention may have dropped those at which it could start, and an outage may have prevented them.
-    pub(crate) fn find_base_time(&self, record: &CheckpointRecord) -> Option<Timestamp> {
+    /// The log has no entry after the first checkpoint up to `searched_time`.
+    pub(crate) fn find_base_time(&self, record: &CheckpointRecord, searched_time: Timestamp) -> Option<Timestamp> {
         let history_ms = self.get_history_ms(&record.catalog);
         let (interval_ms, start_ms) =
             (history_ms / MIN_INTERVAL_COUNT, record.cursor.head.time.0.checked_sub(history_ms)?);
@@ -99,7 +100,7 @@ impl Retention {
             && second.cursor.head.position > first.cursor.head.position.next();
         let has_gap = first.base_id.is_some() || second.number > first.number.next() || has_outage;
         // Writing the checkpoint may take the other half of the interval.
-        let is_due = first_ms + interval_ms / 2 <= start_ms && start_ms < second_ms;
+        let is_due = first_ms.max(searched_time.0) + interval_ms / 2 <= start_ms && start_ms < second_ms;
         (has_gap && is_due && second_ms - first_ms > interval_ms).then_some(Timestamp(start_ms))
     }
 

@@ -317,6 +317,24 @@ async fn history_from_before_an_outage_leaves_the_bucket_with_the_retention() {
 }
 
 #[tokio::test]
+async fn an_outage_at_the_start_of_the_history_keeps_no_checkpoint_due() {
+    let (mut database, retention) = (TestDatabase::create().await, Retention::default());
+    database.checkpointer = create_checkpointer(&database.client, TreeConfig::default(), retention);
+    database.run_rounds(2).await;
+    database.write_batches(3).await;
+    database.outage_ms = 2 * retention.default_ms;
+    let mut due_count = 0;
+    for round in 0..35 {
+        run_round_with_base(&mut database).await;
+        let record = read_record(&database).await;
+        let is_due = record.engine.next_due_at.unwrap().0 <= record.cursor.head.time.0 + 5000;
+        due_count += usize::from(round >= 5 && is_due);
+    }
+    // A compaction needs the successor of each third checkpoint.
+    assert!(due_count <= 10, "due_count is {due_count}");
+}
+
+#[tokio::test]
 async fn probes_that_the_store_has_kept_are_collected() {
     let mut database = TestDatabase::create().await;
     let paths = [ObjectName::Probe(NodeId(1), 2).to_string(), "log/probe-1/database".to_owned()];
