@@ -35,4 +35,4 @@ A model then tried it on real processes: with killed nodes, expiring keys, `--be
 No row revived and no write repeated. `restore-table` copies no tombstones, as before. A later tester found that [a restore revived expired keys](restore-revives-expired-keys.md).
 
 **Cost.** A purge takes one more checkpoint, and twice reads the keys of the direct tables and the idempotency keys. Afterwards, each lookup of an absent key in those takes a SHA-256
-and a second probe of the filters. Not timed. A purge during an upgrade hashes nothing under an old leader or checkpointer, and otherwise leaves the old nodes without checkpoints.
+and a second probe of the filters. Not timed. A purge during an upgrade [is refused](purge-beside-older-node.md).

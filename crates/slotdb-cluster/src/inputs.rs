@@ -1,6 +1,7 @@
 //! Passes each input of a node to the component that waits for it.
 
 use slotdb_format::ids::ConnectionId;
+use slotdb_format::model::InvalidInput;
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::{Instant, Now};
 use slotdb_format::wire::{ClientRequest, ClientResponse, EncodedSubmission};
@@ -104,6 +105,13 @@ impl Node {
 
     pub(super) fn handle_client_request(&mut self, now: Now, connection_id: ConnectionId, request: ClientRequest) {
         let instant = now.instant;
+        if let ClientRequest::Read { request_id, request } = &request
+            && request.query.get_probed_purge_position().is_some()
+            && let Some(message) = self.find_purge_refusal(instant)
+        {
+            let response = ClientResponse::Read { request_id: *request_id, result: Err(InvalidInput(message).into()) };
+            return self.effects.respond(connection_id, response);
+        }
         let (replica, effects) = (&mut self.replica, &mut self.effects);
         match request {
             ClientRequest::Submit { submission, route } => {

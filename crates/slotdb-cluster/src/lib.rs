@@ -30,6 +30,7 @@ mod pacing;
 mod placement;
 mod probes;
 mod purge_check;
+mod purge_refusal;
 mod read_job;
 mod read_view;
 mod reads;

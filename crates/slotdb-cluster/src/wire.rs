@@ -31,6 +31,9 @@ pub(crate) const DELETES_FAILING_FLAG: u64 = 1 << 61;
 /// Set in [`CreditGrant::resend_token`] by a leader that can decode [`PeerMessage::ReserveKeys`] and the messages after
 /// it. A follower of an earlier release only compares tokens.
 pub(crate) const RESERVATIONS_FLAG: u64 = 1 << 63;
+/// Added to the `interval` of a ping by a node that reads hashed keys. Release 0.3.0 sends whole milliseconds, and
+/// rounds a received interval down to microseconds.
+pub(crate) const HASHED_KEYS_FLAG: Duration = Duration::from_nanos(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {

@@ -70,6 +70,13 @@ impl Snapshot {
     pub(super) async fn read_hashing_request(&self) -> Result<Position, LoadError> {
         Ok(decode_request(self.get_record(&REQUEST_KEY).await?))
     }
+
+    /// The position up to which keys are or will be hashed. The base of a purge may precede the request.
+    pub(super) async fn read_hashing_target(&self) -> Result<Position, LoadError> {
+        let stored = self.get_record(&PROGRESS_KEY).await?;
+        let progress: HashingProgress = stored.map(|record| decode_stored_value(&record.value)).unwrap_or_default();
+        Ok(self.read_hashing_request().await?.max(progress.finished_position))
+    }
 }
 
 fn decode_request(record: Option<Record>) -> Position {

@@ -72,6 +72,9 @@ impl Snapshot {
                 QueryResult::TableCreation(get_creation_position(self.catalog.get_table(table)?.keyspace))
             }
             Query::Conflicts { after, limit } => {
+                if let Some(position) = query.get_probed_purge_position() {
+                    self.require_hashing_request(position).await?;
+                }
                 QueryResult::Conflicts(self.list_conflicts(*after, *limit as usize, reserve_bytes).await?)
             }
             Query::Changes { .. } | Query::Watch(_) => {
@@ -79,6 +82,20 @@ impl Snapshot {
             }
         };
         Ok(ReadResponse { position: self.position, time: self.time, result })
+    }
+
+    /// Fails if a purge of release 0.3.0 has passed `position`, since another one at `position` would change nothing.
+    async fn require_hashing_request(&self, position: Position) -> Result<(), RequestError> {
+        let purge_position = self.catalog.get_purge_position();
+        if position > purge_position || position <= self.read_hashing_target().await? {
+            return Ok(());
+        }
+        let prefix = Query::PURGE_REFUSAL_PREFIX;
+        Err(InvalidInput(format!(
+            "{prefix}release 0.3.0 has logged the purge at position {purge_position}, which hashes no keys; \
+             start a purge at a later position"
+        ))
+        .into())
     }
 
     /// Answers `Query::Scan` without decoding its rows. `reserve_bytes` is as for [`Self::execute_bounded_query`].

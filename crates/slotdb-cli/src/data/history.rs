@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use chrono::{DateTime, SecondsFormat};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use indicatif::HumanBytes;
 use serde_json::json;
 use slotdb::{ConnectOptions, Database, Error, Position, RefusalReason, RetentionStatus};
@@ -65,7 +65,9 @@ pub async fn purge_history(
     let end = args.before_position.map_or("now".to_owned(), |position| format!("position {position}"));
     let prompt = format!("Erase all history and all conflicts before {end}? Nothing can then restore them.");
     args.confirmation.require_confirmation(&prompt).await?;
-    let position = database.start_purge(args.before_position.map(Position)).await?;
+    let (before_position, options) = (args.before_position.map(Position), connection.load_options()?);
+    check_nodes(&list_nodes(&database, connection).await?, &options, before_position).await?;
+    let position = database.start_purge(before_position).await?;
     eprintln!("erasing the history before position {position}; this continues if the command is interrupted");
 
     let unfinished = || {
@@ -79,9 +81,7 @@ pub async fn purge_history(
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     let to_incomplete = |error: anyhow::Error| Incomplete::new(&error, &unfinished());
-    let leader_address = database.get_status().await.map_err(|error| to_incomplete(error.into()))?.leader_address;
-    let addresses: BTreeSet<_> = connection.nodes.iter().cloned().chain(leader_address).collect();
-    let options = connection.load_options()?;
+    let addresses = list_nodes(&database, connection).await.map_err(|error| to_incomplete(error.into()))?;
     let results = join_all(addresses.iter().map(|address| wait_for_node(address, options.clone(), position))).await;
     let mut absent_nodes = Vec::new();
     for (address, result) in addresses.iter().zip(results) {
@@ -92,10 +92,35 @@ pub async fn purge_history(
         }
     }
     ensure!(absent_nodes.len() < addresses.len(), to_incomplete(anyhow!("no node has answered")));
+    // A node of release 0.3.0 may have returned or taken over since the first check.
+    let confirmed_nodes = addresses.iter().filter(|address| !absent_nodes.contains(address));
+    let result = check_nodes(confirmed_nodes, &options, Some(position)).await;
+    result.map_err(|error| Incomplete::new(&error, "keys may remain unhashed until a new `slotdb purge`"))?;
     let result = json!({ "position": position, "absent_nodes": absent_nodes });
     printer.print_item(&result, |_| format!("the history before position {position} is erased"))?;
     printer.flush()?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The nodes of `connection`, and their leader.
+async fn list_nodes(database: &Database, connection: &ConnectArgs) -> slotdb::Result<BTreeSet<String>> {
+    Ok(connection.nodes.iter().cloned().chain(database.get_status().await?.leader_address).collect())
+}
+
+/// Fails if one of `addresses` refuses a purge at `position`. A node that does not answer prevents none.
+async fn check_nodes(
+    addresses: impl IntoIterator<Item = &String>,
+    options: &ConnectOptions,
+    position: Option<Position>,
+) -> anyhow::Result<()> {
+    let check_node = async |address: &String| match Database::connect_lazily([address.as_str()], options.clone())?
+        .check_purge(position)
+        .await
+    {
+        Err(error @ Error::InvalidInput(_)) => Err(error).context(address.clone()),
+        _ => Ok(()),
+    };
+    try_join_all(addresses.into_iter().map(check_node)).await.map(drop)
 }
 
 enum Erasure {

@@ -47,6 +47,7 @@ use super::timeouts::Timeouts;
 use super::{NodeConfig, OperationId, Output, PeerLink};
 use crate::operation::{FoldTag, LeaderTag, Operation, SearchTag};
 use crate::probes::ProbeKind;
+use crate::purge_refusal::format_purge_refusal;
 use crate::wire::{AccessReport, Barrier, BarrierKeys, CreditGrant, PeerMessage, RESERVATIONS_FLAG, ReservationReply};
 
 /// No slot starts while this much is written and not committed.
@@ -126,6 +127,11 @@ impl Leader {
 
     pub fn get_follower_count(&self) -> usize {
         self.followers.get_count()
+    }
+
+    /// Why no purge may start, if a follower has release 0.3.0.
+    pub fn find_purge_refusal(&self) -> Option<String> {
+        self.followers.find_older_release().map(format_purge_refusal)
     }
 
     pub fn is_checkpointer(&self) -> bool {
@@ -461,6 +467,7 @@ impl Leader {
         let is_congested = replica.is_memory_above(self.config.tuning.max_memory_state_bytes / 16 * 3)
             || self.followers.get_link_delay(now) > MAX_LINK_DELAY;
         self.scheduler.update_state(&replica.state, is_congested);
+        self.scheduler.update_purge_refusal(self.find_purge_refusal());
         let mut awaited_time = Timestamp(0);
         if let Some(writer) = self.epoch.log.get_writer() {
             // Without writes, only an empty entry leads to the checkpoint that compaction or collection needs.

@@ -33,6 +33,8 @@ pub(super) struct SchedulerLink {
     sent_state: Option<(Snapshot, Position)>,
     sent_at: Instant,
     is_congested: bool,
+    /// That of the scheduler's sequencer.
+    purge_refusal: Option<String>,
     is_batch_requested: bool,
 }
 
@@ -50,6 +52,7 @@ impl SchedulerLink {
             sent_state: None,
             sent_at: Instant(0),
             is_congested: false,
+            purge_refusal: None,
             is_batch_requested: false,
         }
     }
@@ -94,7 +97,7 @@ impl SchedulerLink {
 
     /// The leader's first batch follows `state` and then the `inherited` batches.
     pub fn start_sequencer(&mut self, state: &State, inherited: Vec<Arc<Batch>>) {
-        self.sent_state = Some((state.get_snapshot(), state.get_position()));
+        (self.sent_state, self.purge_refusal) = (Some((state.get_snapshot(), state.get_position())), None);
         self.commands.push(Command::Start { sequencer: Box::new(Sequencer::new(state)), inherited });
     }
 
@@ -157,6 +160,13 @@ impl SchedulerLink {
         if is_congested != self.is_congested {
             self.is_congested = is_congested;
             self.commands.push(Command::SetCongested(is_congested));
+        }
+    }
+
+    pub fn update_purge_refusal(&mut self, purge_refusal: Option<String>) {
+        if self.sent_state.is_some() && purge_refusal != self.purge_refusal {
+            self.purge_refusal.clone_from(&purge_refusal);
+            self.commands.push(Command::SetPurgeRefusal(purge_refusal));
         }
     }
 

@@ -17,7 +17,7 @@ enum Source {
 }
 
 /// A follower whose log creates a table, and then has `operations`.
-fn create_follower(operations: impl IntoIterator<Item = Operation>) -> Script {
+pub fn create_follower(operations: impl IntoIterator<Item = Operation>) -> Script {
     let (mut script, cursor) = (Script::new_follower(&[OWN_ADDRESS]), create_cursor());
     let mut sequencer = Sequencer::new(&script.node.replica.state);
     let operations =

@@ -108,6 +108,28 @@ impl Query {
     /// A node that can decode [`Self::TableCreation`] and [`super::MutationKind::Replace`] answers it with no
     /// conflicts. An earlier node finds its limit invalid, whereas those messages would make it close the connection.
     pub const FEATURE_PROBE: Self = Self::Conflicts { after: Position(u64::MAX), limit: 0 };
+    /// Starts each message with which a node of this release refuses a purge or its probe. Clients compare it.
+    pub const PURGE_REFUSAL_PREFIX: &str = "cannot purge: ";
+    const PURGE_PROBE_FLAG: u64 = 1 << 63;
+
+    /// Asks whether a purge at `position` hashes its keys. A node answers with no conflicts, or refuses it as invalid.
+    /// Release 0.3.0 finds its limit invalid. `position` is 0 for a purge at the end of the log.
+    pub fn create_purge_probe(position: Position) -> Self {
+        Self::Conflicts {
+            after: Position(position.0.saturating_add(Self::PURGE_PROBE_FLAG).min(u64::MAX - 1)),
+            limit: 0,
+        }
+    }
+
+    /// The argument of [`Self::create_purge_probe`]; `None` for any other query.
+    pub fn get_probed_purge_position(&self) -> Option<Position> {
+        match self {
+            Self::Conflicts { after, limit: 0 } if *self != Self::FEATURE_PROBE => {
+                after.0.checked_sub(Self::PURGE_PROBE_FLAG).map(Position)
+            }
+            _ => None,
+        }
+    }
 
     /// The `after` of `Changes` or `Watch`; `None` for any other query.
     pub fn get_watch_position(&self) -> Option<Position> {

@@ -126,7 +126,7 @@ impl ReadRequest {
             Query::KeyVerdict { idempotency_key } => validate_idempotency_key(idempotency_key),
             Query::Retention | Query::IndexBuilds => Ok(()),
             Query::TableCreation { table } => validate_table_name(table),
-            query if *query == Query::FEATURE_PROBE => Ok(()),
+            query if *query == Query::FEATURE_PROBE || query.get_probed_purge_position().is_some() => Ok(()),
             Query::Conflicts { limit, .. } => {
                 validate_count("the limit of a conflicts page", *limit as usize, 1, MAX_PAGE_ROWS)
             }

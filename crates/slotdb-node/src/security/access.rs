@@ -172,7 +172,8 @@ impl Access {
             }
             Query::KeyVerdict { .. } | Query::Results { .. } => self.check_key_resolution(),
             Query::Tables | Query::IndexBuilds | Query::Retention | Query::TableCreation { .. } => Ok(()),
-            Query::Conflicts { .. } if *query == Query::FEATURE_PROBE => Ok(()),
+            // Only the probes have this limit.
+            Query::Conflicts { limit: 0, .. } => Ok(()),
             Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".to_owned()),
         }
     }

@@ -9,7 +9,7 @@ use slotdb_checkpoint::{Collector, INCOMPLETE_COPY, Newest, Retention, publish_r
 use slotdb_emulator::{Emulator, EmulatorConfig};
 use slotdb_format::ids::Position;
 use slotdb_format::log::Floor;
-use slotdb_format::model::Operation;
+use slotdb_format::model::{Operation, Query};
 use slotdb_format::time::Timestamp;
 use slotdb_history::retry_if_collected;
 use slotdb_store::maintenance::{
@@ -309,4 +309,23 @@ async fn a_restore_from_the_base_of_a_purge_has_finished_that_purge() {
     restore_database(&database.client, &restored, Some(LogPoint::Position(position)), &drop).await.unwrap();
     back_up_database(&restored, &backup, None, &drop).await.unwrap();
     extend_backup(&restored, &backup, &drop).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restore_from_before_the_entry_of_a_purge_accepts_its_probe() {
+    let mut database = TestDatabase::create().await;
+    let retention = Retention { default_ms: 1_000_000, ..RETENTION };
+    database.checkpointer = create_checkpointer(&database.client, Default::default(), retention);
+    database.run_rounds(2).await;
+    let position = database.cursor.head.position;
+    database.commit_operation(Operation::Purge { position: Some(position) }).await;
+    while read_newest(&database.client).await.unwrap().record.history.purge.finished_position < position {
+        database.run_rounds(1).await;
+        database.checkpointer.wait_for_base().await;
+    }
+    let (store, restored) = create_destination();
+    restore_database(&database.client, &restored, Some(LogPoint::Position(position)), &drop).await.unwrap();
+    let state = recover_state(store).await.unwrap();
+    assert_eq!(state.get_catalog().get_purge_position(), position);
+    state.get_snapshot().execute_query(&Query::create_purge_probe(position), &[]).await.unwrap();
 }

@@ -45,6 +45,8 @@ pub enum Command {
     AdvanceState(StateView),
     /// While checkpoints or the followers are behind, the classes above the base class get less of the log.
     SetCongested(bool),
+    /// Sets [`Sequencer::purge_refusal`]. It follows `Start`.
+    SetPurgeRefusal(Option<String>),
     /// `time` is the leader's log time. A read waits for an entry at `awaited_time` or later.
     AdvanceTime {
         time: Timestamp,

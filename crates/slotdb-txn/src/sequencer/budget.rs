@@ -52,6 +52,7 @@ impl Sequencer {
             background: self.background.copy_cursors(),
             fields: Default::default(),
             pools: None,
+            purge_refusal: None,
             ..*self
         })
     }

@@ -12,6 +12,7 @@ mod hashed_keys;
 mod indexes;
 mod model;
 mod prepared;
+mod purge_probes;
 mod random_histories;
 mod range_deletion;
 mod ranges;

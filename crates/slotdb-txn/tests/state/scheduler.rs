@@ -422,6 +422,19 @@ fn range_deletion_waits_for_an_inbox_insert_in_its_range_that_waits_for_a_load()
 }
 
 #[test]
+fn purge_changes_nothing_while_the_leader_refuses_it() {
+    let mut scenario = Scenario::start(TestDatabase::new());
+    for (sequence, refusal) in (0..).zip([Some("refused".to_owned()), None]) {
+        scenario.send_command(Command::SetPurgeRefusal(refusal.clone()));
+        scenario.submit(None, [(1, sequence, Operation::Purge { position: None })]);
+        scenario.finish_loads();
+        assert_eq!(scenario.close_batch(), [1]);
+        scenario.commit_batches();
+        assert_eq!(scenario.state.get_catalog().get_purge_position().0 == 0, refusal.is_some());
+    }
+}
+
+#[test]
 fn purge_follows_the_removal_of_the_rows_that_had_expired_at_its_arrival() {
     let mut database = TestDatabase::new();
     database.commit(write_rows((0..1000).map(|key| create_seat(key, "1", Some(1000)))));

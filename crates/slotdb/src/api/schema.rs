@@ -143,10 +143,23 @@ impl Database {
 
     /// Gives up the history before `position`, or before now, and returns that position. The values that were deleted or
     /// overwritten up to it are erased once [`RetentionStatus::erased_position`] has reached it.
+    /// It is invalid while the node, its leader or a follower of that leader has release 0.3.0.
     pub async fn start_purge(&self, position: Option<Position>) -> Result<Position> {
-        self.require_current_nodes("purges").await?;
+        self.check_purge(position).await?;
         let own_position = self.change_schema(Operation::Purge { position }).await?;
         Ok(position.unwrap_or(own_position))
+    }
+
+    /// Fails with [`Error::InvalidInput`] if the node knows that a purge at `position` would not hash its keys.
+    #[doc(hidden)]
+    pub async fn check_purge(&self, position: Option<Position>) -> Result<()> {
+        let (probe, prefix) = (Query::create_purge_probe(position.unwrap_or_default()), Query::PURGE_REFUSAL_PREFIX);
+        match self.with_consistency(Consistency::Local).query(probe).await {
+            Err(Error::InvalidInput(InvalidInput(message))) if !message.starts_with(prefix) => {
+                Err(InvalidInput(format!("{prefix}the node has release 0.3.0 or older; upgrade it first")).into())
+            }
+            result => result.map(drop),
+        }
     }
 
     /// Retires the writer ids that are dated `age_days` or more days ago, so that checkpoints delete their records.

@@ -130,8 +130,9 @@ impl Queues {
             (Command::AppendTick, Some(sequencer)) if sequencer.get_open_bytes() == 0 => {
                 sequencer.append_tick(self.get_time())
             }
+            (Command::SetPurgeRefusal(message), Some(sequencer)) => sequencer.purge_refusal = message,
             (Command::CloseBatch, _) => self.is_batch_requested = true,
-            (Command::AdvanceState(_) | Command::AppendTick, _) => {}
+            (Command::AdvanceState(_) | Command::AppendTick | Command::SetPurgeRefusal(_), _) => {}
         }
     }
 
