@@ -16,6 +16,8 @@ const STORE_RESOLUTION_MS: i64 = 1000;
 const MAX_SKEW_MS: i64 = 2000;
 /// Log time runs up to 1 ms in this many slow or fast while it is ahead of both clocks or behind them.
 const SLEW_DIVISOR: i64 = 100;
+/// A node takes a difference of up to 1 ms in this many from its monotonic clock for a wrong rate of that clock.
+const MAX_DRIFT_DIVISOR: i64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ClockId {
@@ -36,8 +38,8 @@ struct PreviousOffset {
 pub struct TimeModel {
     /// Every clock that has been wrong in this run.
     wrong_clocks: BTreeSet<ClockId>,
-    /// Every offset that the store's clock has had, besides 0.
-    store_offsets_ms: BTreeSet<i64>,
+    /// Every offset that the store's clock has been set to, with the time of that step, in order.
+    store_steps: Vec<(Instant, i64)>,
     /// How far log time started ahead of true time. It is 0 unless the store's clock was wrong by then.
     origin_offset_ms: Option<i64>,
     /// The widest sample of the store's clock before the first batch.
@@ -52,9 +54,14 @@ impl TimeModel {
         self.wrong_clocks.insert(clock_id);
     }
 
-    pub fn record_store_offset(&mut self, offset_ms: i64) {
+    /// Whether any clock has been wrong in this run. A step of all clocks shows only in `origin_offset_ms`.
+    pub fn has_wrong_clock(&self) -> bool {
+        !self.wrong_clocks.is_empty() || self.origin_offset_ms.is_some_and(|offset_ms| offset_ms != 0)
+    }
+
+    pub fn record_store_offset(&mut self, now: Instant, offset_ms: i64) {
         self.record_wrong_clock(ClockId::Store);
-        self.store_offsets_ms.insert(offset_ms);
+        self.store_steps.push((now, offset_ms));
         let previous_ms = std::mem::replace(&mut self.store_offset_ms, offset_ms);
         if previous_ms != offset_ms && self.has_node_started {
             self.previous_offsets.push(PreviousOffset { offset_ms: previous_ms, missed_downtime_ms: 0 });
@@ -68,18 +75,36 @@ impl TimeModel {
 
     /// A starting node cannot distinguish a backward step of the store's clock from a forward step of its wall clock.
     /// It counts the shorter downtime, and so misses up to the step plus the uncertainty of `sample`.
-    pub fn record_node_start(&mut self, now: Instant, sample: StoreClockSample) {
+    /// If `renewed_at`, the monotonic reading in the lease, is from this boot, it misses only what a wrong rate explains.
+    pub fn record_node_start(
+        &mut self,
+        now: Instant,
+        node_index: usize,
+        sample: StoreClockSample,
+        renewed_at: Option<Instant>,
+    ) {
         let uncertainty_ms = STORE_RESOLUTION_MS + (sample.answered_at - sample.sent_at).as_millis() as i64;
         self.has_node_started = true;
         if self.origin_offset_ms.is_none() {
             self.origin_uncertainty_ms = self.origin_uncertainty_ms.max(uncertainty_ms);
         }
         let max_downtime_ms = get_elapsed_ms(now);
+        let has_right_clocks = [ClockId::Wall(node_index), ClockId::Monotonic(node_index)]
+            .iter()
+            .all(|clock_id| !self.wrong_clocks.contains(clock_id));
+        // The readings of two boots differ by more than the duration of a run.
+        let lease_age_us = renewed_at.and_then(|renewed_at| sample.answered_at.0.checked_sub(renewed_at.0));
+        let max_missed_ms = match lease_age_us {
+            Some(age_us) if has_right_clocks && age_us <= now.0 => {
+                age_us as i64 / 1000 / MAX_DRIFT_DIVISOR + uncertainty_ms
+            }
+            _ => max_downtime_ms,
+        };
         for previous in &mut self.previous_offsets {
             let step_ms = previous.offset_ms - self.store_offset_ms;
             // The error of the lease's own sample hides up to `origin_uncertainty_ms` of a step.
             if (1..=max_downtime_ms + MAX_SKEW_MS + uncertainty_ms + self.origin_uncertainty_ms).contains(&step_ms) {
-                let missed_ms = (step_ms + uncertainty_ms).min(max_downtime_ms);
+                let missed_ms = (step_ms + uncertainty_ms).min(max_downtime_ms).min(max_missed_ms);
                 previous.missed_downtime_ms = previous.missed_downtime_ms.max(missed_ms);
             }
         }
@@ -90,7 +115,7 @@ impl TimeModel {
         if self.origin_offset_ms.is_none() {
             // The first batch may have been in flight for long, so its offset is only a lower bound of the origin's.
             let offset_ms = time.get_offset_ms(get_true_timestamp(now));
-            let origins_ms = self.store_offsets_ms.iter().copied().chain([0]);
+            let origins_ms = self.store_steps.iter().map(|&(_, offset_ms)| offset_ms).chain([0]);
             let possible_ms = origins_ms.filter(|origin_ms| offset_ms - origin_ms <= self.get_max_error_ms());
             self.origin_offset_ms = possible_ms.min_by_key(|origin_ms| origin_ms.abs_diff(offset_ms)).or(Some(0));
         }
@@ -101,11 +126,17 @@ impl TimeModel {
 
     /// Whether no leader's clock may have shown `time` by `instant`.
     pub(super) fn is_ahead(&self, instant: Instant, time: Timestamp) -> bool {
-        // A log time that began far behind true time closes that difference once the store's clock is corrected.
-        let is_slewing =
-            self.origin_offset_ms.is_some_and(|offset_ms| offset_ms < -MAX_SKEW_MS) && self.store_offsets_ms.len() > 1;
-        let slew_ms = if is_slewing { get_elapsed_ms(instant) / SLEW_DIVISOR } else { 0 };
-        -self.get_lag_ms(instant, time) > self.get_max_error_ms() + slew_ms
+        -self.get_lag_ms(instant, time) > self.get_max_error_ms() + self.get_max_slew_ms(instant)
+    }
+
+    /// A log time that began far behind true time gains 1% while the store's clock is ahead of it, until they match.
+    fn get_max_slew_ms(&self, instant: Instant) -> i64 {
+        let Some(origin_ms) = self.origin_offset_ms.filter(|offset_ms| *offset_ms < -MAX_SKEW_MS) else { return 0 };
+        let end_times = self.store_steps.iter().skip(1).map(|&(stepped_at, _)| stepped_at).chain([instant]);
+        self.store_steps.iter().zip(end_times).fold(0, |slew_ms, (&(stepped_at, offset_ms), ended_at)| {
+            let duration_ms = get_elapsed_ms(ended_at.min(instant)) - get_elapsed_ms(stepped_at);
+            (slew_ms + duration_ms / SLEW_DIVISOR).min(offset_ms - origin_ms).max(slew_ms)
+        })
     }
 
     /// `time` is that of a batch that was started at `started_at` or later.
@@ -169,17 +200,19 @@ mod tests {
     const NOW: Instant = Instant(60_000_000);
 
     /// Starts a node, steps the store's clock, and starts a node for each of `probe_durations_ms`.
-    fn assert_max_lag(step_ms: i64, probe_durations_ms: &[u64], expected_ms: i64) {
+    fn assert_max_lag(step_ms: i64, probe_durations_ms: &[u64], renewed_at: Option<Instant>, expected_ms: i64) {
         let create_sample = |duration_ms: u64| StoreClockSample {
-            sent_at: Instant(0),
-            answered_at: Instant(duration_ms * 1000),
+            sent_at: Instant(NOW.0 - duration_ms * 1000),
+            answered_at: NOW,
             modified_at: Timestamp(0),
         };
         let mut model = TimeModel::default();
-        model.record_node_start(Instant(0), create_sample(0));
+        model.record_node_start(Instant(0), 0, create_sample(0), None);
         model.check_batch_time(Instant(0), get_true_timestamp(Instant(0))).unwrap();
-        model.record_store_offset(step_ms);
-        probe_durations_ms.iter().for_each(|&duration_ms| model.record_node_start(NOW, create_sample(duration_ms)));
+        model.record_store_offset(Instant(0), step_ms);
+        probe_durations_ms
+            .iter()
+            .for_each(|&duration_ms| model.record_node_start(NOW, 0, create_sample(duration_ms), renewed_at));
         let true_time = get_true_timestamp(NOW);
         assert!(model.check_progress(NOW, true_time.add_offset_ms(-expected_ms)).is_ok());
         assert!(model.check_progress(NOW, true_time.add_offset_ms(-expected_ms - 1)).is_err());
@@ -188,29 +221,46 @@ mod tests {
 
     #[test]
     fn only_a_start_after_a_backward_step_within_the_downtime_raises_the_lag_limit() {
-        assert_max_lag(-4000, &[], 5000);
-        assert_max_lag(4000, &[3000], 5000);
-        assert_max_lag(-86_400_000, &[3000], 5000);
-        assert_max_lag(-4000, &[3000], 8100);
+        assert_max_lag(-4000, &[], None, 5000);
+        assert_max_lag(4000, &[3000], None, 5000);
+        assert_max_lag(-86_400_000, &[3000], None, 5000);
+        assert_max_lag(-4000, &[3000], None, 8100);
     }
 
     #[test]
     fn only_a_corrected_clock_that_began_behind_raises_the_lead_limit() {
-        for (offsets_ms, expected_ms) in
-            [(&[-86_400_000, 0][..], 5600), (&[-86_400_000], 5000), (&[86_400_000, 0], 5000), (&[-2000, 0], 5000)]
-        {
+        const DAY_MS: i64 = 86_400_000;
+        for (origin_ms, steps, expected_ms) in [
+            (-DAY_MS, &[(0, 0)][..], 5600),
+            (-DAY_MS, &[(40, 0)], 5200),
+            (-DAY_MS, &[(10, 0), (20, -DAY_MS), (50, 0), (70, -DAY_MS)], 5200),
+            (-DAY_MS, &[(0, 300 - DAY_MS)], 5300),
+            (-DAY_MS, &[(0, -2 * DAY_MS)], 5000),
+            (-DAY_MS, &[(70, 0)], 5000),
+            (-DAY_MS, &[], 5000),
+            (DAY_MS, &[(0, 0)], 5000),
+            (-2000, &[(0, 0)], 5000),
+        ] {
             let mut model = TimeModel::default();
-            model.record_store_offset(offsets_ms[0]);
-            model.check_batch_time(Instant(0), get_true_timestamp(Instant(0)).add_offset_ms(offsets_ms[0])).unwrap();
-            offsets_ms.iter().for_each(|offset_ms| model.record_store_offset(*offset_ms));
-            let is_ahead =
-                |lead_ms| model.is_ahead(NOW, get_true_timestamp(NOW).add_offset_ms(offsets_ms[0] + lead_ms));
-            assert_eq!([expected_ms, expected_ms + 1].map(is_ahead), [false, true], "{offsets_ms:?}");
+            model.record_store_offset(Instant(0), origin_ms);
+            model.check_batch_time(Instant(0), get_true_timestamp(Instant(0)).add_offset_ms(origin_ms)).unwrap();
+            for &(seconds, offset_ms) in steps {
+                model.record_store_offset(Instant(seconds * 1_000_000), offset_ms);
+            }
+            let is_ahead = |lead_ms| model.is_ahead(NOW, get_true_timestamp(NOW).add_offset_ms(origin_ms + lead_ms));
+            assert_eq!([expected_ms, expected_ms + 1].map(is_ahead), [false, true], "{origin_ms} {steps:?}");
         }
     }
 
     #[test]
+    fn a_start_on_the_boot_of_the_lease_misses_only_what_a_wrong_rate_explains() {
+        assert_max_lag(-19_000, &[0], Some(Instant(40_000_000)), 5000);
+        assert_max_lag(-19_000, &[0], Some(Instant(0)), 8600);
+        assert_max_lag(-19_000, &[0], Some(Instant(1 << 32)), 20_100);
+    }
+
+    #[test]
     fn a_backward_step_counts_at_most_once() {
-        assert_max_lag(-4000, &[0, 3000, 0], 8100);
+        assert_max_lag(-4000, &[0, 3000, 0], None, 8100);
     }
 }

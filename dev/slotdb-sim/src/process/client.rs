@@ -13,7 +13,7 @@ use slotdb_format::time::Instant;
 
 use super::Context;
 use crate::environment::{Host, Packet, SocketId, Timer, get_true_timestamp};
-use crate::oracle::{CheckResult, Session, StartedRead, fail};
+use crate::oracle::{CheckResult, Session, StartedRead, fail, require};
 use crate::workload::{Continuation, Step, Workload};
 
 /// The delay before a step that must succeed is tried again.
@@ -282,6 +282,11 @@ impl ClientProcess {
         }
         // No retry can read a time within a recorded lag.
         if matches!(&result, Err(ClientError::InvalidInput(error)) if error.0.contains("log time was behind")) {
+            require!(
+                context.oracle.time_model.has_wrong_clock(),
+                Expiry,
+                "no clock was wrong, but a read got {result:?}"
+            );
             return Ok(());
         }
         let delay = if result.is_err() { RETRY_DELAY } else { context.environment.random.draw_duration(0..=5) };

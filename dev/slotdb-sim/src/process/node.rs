@@ -8,6 +8,7 @@ use slotdb_checkpoint::Retention;
 use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink, ReadOutcome};
 use slotdb_format::ids::{ConnectionId, NodeId};
 use slotdb_format::store::{ObjectName, StoreRequest};
+use slotdb_format::stored::lease::decode_renewed_at;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, NodeRole, NodeStatus};
 use slotdb_log::ZonalPolicy;
@@ -296,7 +297,9 @@ impl Machine {
                         store_clock: context.environment.store.sample_clock(true_time, now.instant, node_id),
                         tuning: self.settings.tuning.clone(),
                     };
-                    context.oracle.time_model.record_node_start(true_time, config.store_clock);
+                    let lease = context.environment.store.bucket.get_bytes(&ObjectName::Lease.to_string());
+                    let renewed_at = lease.and_then(|bytes| decode_renewed_at(bytes));
+                    context.oracle.time_model.record_node_start(true_time, self.index, config.store_clock, renewed_at);
                     process.node = Some(Box::new(Node::new(now, config, checkpoint)));
                 }
                 (None, _) => unreachable!("only a checkpoint is opened before the node starts"),

@@ -266,7 +266,7 @@ impl Simulation {
                 self.clients[index].schedule_step(step, Duration::ZERO, &mut self.context);
             }
             Fault::SetStoreClockOffset { offset_ms } => {
-                self.context.oracle.time_model.record_store_offset(offset_ms);
+                self.context.oracle.time_model.record_store_offset(self.context.environment.get_time(), offset_ms);
                 self.context.environment.store.clock_offset_ms = offset_ms;
             }
             Fault::StepAllClocks { step_ms } => {
