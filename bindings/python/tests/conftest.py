@@ -2,8 +2,8 @@
 
 import os
 import subprocess
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 import pytest
@@ -11,6 +11,8 @@ import slotdb
 
 BINARY = os.environ.get("SLOTDB_BINARY", "slotdb")
 TIMEOUT_SECONDS = 60
+
+StartNode = Callable[..., AbstractContextManager[tuple[subprocess.Popen[str], str]]]
 
 
 @contextmanager
@@ -43,3 +45,24 @@ def table(database: slotdb.Database, request: pytest.FixtureRequest) -> str:
     name: str = request.node.name.replace("[", "_").rstrip("]")
     database.create_table(name, direct=True)
     return name
+
+
+@pytest.fixture
+def start_node(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Iterator[StartNode]:
+    """Starts nodes on an emulator that keeps its objects under `tmp_path`."""
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+    monkeypatch.setenv("SLOTDB_STATE_DIRECTORY", str(tmp_path / "state"))
+    emulator = (
+        "emulator",
+        "--listen",
+        "127.0.0.1:0",
+        "--storage-profile",
+        "s3",
+        "--data-directory",
+        tmp_path / "bucket",
+    )
+    with run_server(*emulator) as (_, address):
+        monkeypatch.setenv("SLOTDB_ENDPOINT", address)
+        store = ("--bucket", "s3://test/db", "--listen", "127.0.0.1:0", "--no-http")
+        yield lambda *arguments, **options: run_server("serve", *store, *arguments, **options)

@@ -1,4 +1,4 @@
-"""A page that needs longer than the timeout to cross a healthy link still arrives."""
+"""Pages and writes that need seconds to cross a healthy link still arrive."""
 
 import json
 import os
@@ -8,10 +8,12 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import Any
 
 import slotdb
-from conftest import BINARY, TIMEOUT_SECONDS, run_server
+from conftest import BINARY, TIMEOUT_SECONDS, StartNode, run_server
 
 
 @contextmanager
@@ -86,3 +88,18 @@ def test_repeated_restore_table_looks_up_its_batches_behind_a_page() -> None:
         subprocess.check_call([*arguments, "--nodes", address], timeout=TIMEOUT_SECONDS)
         arguments += ["--json", "--concurrency", "1", "--nodes", slow_address, "--timeout-ms", "3000"]
         assert json.loads(subprocess.check_output(arguments, timeout=10 * TIMEOUT_SECONDS))["resumed_count"] == 161
+
+
+def test_write_with_tls_crosses_a_slow_link(start_node: StartNode, tmp_path: Path) -> None:
+    directory = tmp_path / "security"
+    subprocess.run([BINARY, "security", "init", directory], capture_output=True, check=True)
+    token = (directory / "admin.token").read_text().split()[-1]
+    with start_node("--security-directory", directory) as (_, address), ExitStack() as stack:
+        addresses = [stack.enter_context(open_slow_link(address, 32_000)) for _ in range(3)]
+        options: dict[str, Any] = {"token": token, "ca_certificate": directory / "ca.pem"}
+        stack.enter_context(slotdb.Database(address, timeout=TIMEOUT_SECONDS, **options)).create_table("rows")
+        database = stack.enter_context(slotdb.Database(addresses, timeout=10, **options))
+        database.list_tables()
+        time.sleep(1)
+        # The link needs 7 s.
+        assert database.transaction().put("rows", 1, "x" * 224_000).commit()

@@ -23,7 +23,7 @@ fn upload_fixture(path: &str) -> Store {
 
 fn assert_commit_without_listings(store: &Store) {
     fail_inbox_listings(store);
-    let output = store.start_node(LIVE, "100").run_client(&["put", "seats", "1", "1", "--timeout-ms", "60000"]);
+    let output = store.start_node(LIVE, "100").run_client(&["put", "seats", "1", "1", "--timeout-ms", "8000"]);
     assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
 }
 

@@ -169,7 +169,7 @@ async fn an_idle_follower_notices_the_loss_of_the_store_before_its_poll_fails() 
     store.0.add_fault(Fault::new(FaultKind::Hang).with_client("follower")).unwrap();
     let lost_at = Instant::now();
     wait_until("the follower is not ready", async || send_get(&follower, "/readyz", None).await.0 == 503).await;
-    assert!(lost_at.elapsed() < Duration::from_secs(30), "the follower was ready for {:?}", lost_at.elapsed());
+    assert!(lost_at.elapsed() < Duration::from_secs(15), "the follower was ready for {:?}", lost_at.elapsed());
 }
 
 #[tokio::test(flavor = "multi_thread")]

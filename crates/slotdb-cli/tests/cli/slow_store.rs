@@ -5,7 +5,7 @@ use slotdb_emulator::{Fault, FaultKind, Operation};
 use crate::process::{Output, Server, create_command};
 use crate::store::*;
 
-fn check_read_with_slow_gets(node_count: usize, key_prefixes: &[&str]) {
+fn check_read_with_slow_gets(node_count: usize, key_prefixes: &[&str], timeout_ms: &str) {
     let store = Store::start();
     let node = store.start_node(LIVE, "100");
     run_client(&node, &["create-table", "seats"]);
@@ -21,23 +21,23 @@ fn check_read_with_slow_gets(node_count: usize, key_prefixes: &[&str]) {
         store.emulator.add_fault(fault.with_key_substring(*key_prefix)).unwrap();
     }
     let addresses: Vec<&str> = nodes.iter().map(|node| node.addresses.as_str()).collect();
-    let mut command = create_command(&["get", "seats", "1", "--timeout-ms", "40000"]);
+    let mut command = create_command(&["get", "seats", "1", "--timeout-ms", timeout_ms]);
     Output::collect(command.env("SLOTDB_NODES", addresses.join(",")), b"").expect_exit_code(0);
 }
 
 #[test]
 fn one_node_reads_an_uncached_row_while_gets_take_4_s() {
-    check_read_with_slow_gets(1, &["live/tables/"]);
+    check_read_with_slow_gets(1, &["live/tables/"], "20000");
 }
 
 #[test]
 fn three_nodes_read_an_uncached_row_while_gets_take_4_s() {
-    check_read_with_slow_gets(3, &["live/tables/"]);
+    check_read_with_slow_gets(3, &["live/tables/"], "40000");
 }
 
 #[test]
 fn one_node_reads_an_uncached_row_while_gets_of_the_floor_take_4_s_too() {
-    check_read_with_slow_gets(1, &["live/tables/", "live/floor"]);
+    check_read_with_slow_gets(1, &["live/tables/", "live/floor"], "40000");
 }
 
 #[test]
