@@ -72,7 +72,7 @@ node that is cut off from the store.
 One seed of the third 100,000 (85241) timed out while making steady progress. A restarted client was still
 starting the steps of its schema script, one at a time through the inbox, after the workload should have
 stopped. Stopping now ends the script too. The timeout for requests in progress is unchanged.
-Both allowances were [later removed](bugs/loosened-checks.md).
+The script's allowance was [later removed](bugs/loosened-checks.md). Of the other, 23 s remain for a node with one failing kind of request.
 
 ## Fuzzing
 

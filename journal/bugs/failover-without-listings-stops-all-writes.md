@@ -11,6 +11,7 @@ Found by the `core_fixes` tester, a model: `core_fixes/failover_without_listings
 **What still waits, and why.** If the leader fails while the object is open, an acknowledged insert may exist only in the inbox, with its node and its client dead. A successor that commits a hold
 then orders it before that insert. It cannot tell this case from one without such an insert unless it reads the inbox. A leader whose own listings fail stops reserving and closes the object within 2 s, so the case needs
 both faults within that time, or listings that fail only for every successor.
+`known_issue_failover_without_listings_stalls_ordinary_writes_while_the_direct_path_is_open` shows it.
 
 **Rejected.**
 

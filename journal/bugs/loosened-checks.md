@@ -1,6 +1,7 @@
 # Checks that were loosened, or that fail on other seeds
 
 Listed by the reviewers of c140838, which were models. No script. A second reader has yet to confirm the rows marked †.
+One, also a model, has confirmed `ecafd63`, and `cffd371` for a rebooted or different machine.
 
 ## Limits that were raised after a failure
 
@@ -10,8 +11,8 @@ Listed by the reviewers of c140838, which were models. No script. A second reade
 | `3b12e5a` | A takeover from 1.4 to 1.8 PUTs | Restored with no change to the product. The worst of 300 seeds takes 1.28 |
 | `f347d79` | A client's schema script ended with the faults | Restored for every seed: each script must finish. Only clients that a directed test adds lose theirs |
 | `b0c3882` | 67 s more for each node without the store | [Removed](node-never-judges-its-store-access.md). 23 s remain for a node with one failing kind of request, beside a memory limit of 20,000 bytes: the documented 20 s after which it gives up checkpoint duty |
-| `cffd371` † | Log time may lag by a backward step of the store's clock, beyond 5 s | Kept; see below |
-| `ecafd63` † | Erasure gets up to 20 s for each compaction step | Kept; see below |
+| `cffd371` | Log time may lag by a backward step of the store's clock, beyond 5 s | Kept; see below |
+| `ecafd63` | Erasure gets up to 20 s for each compaction step | Kept; see below |
 | `ec3a982` | Visibility on separate machines from 2 to 5 s; `31763db` had raised it from 1 s | Not restored. It is the command of runs on 64 machines, which could not be repeated. The page now says what those runs did not check. `slotdb bench check` keeps its default of 1 s |
 | `1fcbc85` † | Three exhaustive searches shrank | See below |
 
@@ -19,18 +20,32 @@ Listed by the reviewers of c140838, which were models. No script. A second reade
 `s` shorter and the node's wall clock has stepped forward by `s`. All readings are equal, and each has one wrong clock. A slow sample of the store's clock adds up to 4 s to `s`.
 To lag by under 5 s in the first, the node must run `s` minus 5 s ahead in the second, and so expire rows early. No node can keep both limits for every step, and an early expiry is the worse error.
 The earlier limit still applies unless a node has started after such a step, and the part that was avoidable, one step counting once for each node, is gone.
-The oracle does not use the fact that [a restart on the same boot](store-clock-step-delays-expiry.md) misses nothing; a directed test does.
+The second reader found that [a restart on the last leader's boot](store-clock-step-delays-expiry.md) got the same allowance. If that machine's clocks are right, it now gets at most an eighth of the lease's age, plus the sample's width.
+That part cannot go: a fast monotonic clock explains such a step, so the node counts the shorter time. The guarantees had omitted this, and it is now a known issue.
 
 **`ecafd63`.** The earlier 466 s were the documented time until a compaction starts, plus that from its publication to the deletion. The guarantee had no bound for the compaction itself, and none can be independent of its size.
 The failing seed had 50 steps of 1,200 bytes, one in each `reclaim_interval_ms`. Real steps have 8 GiB. A stalled or repeating compaction, and tables that fit in one step, still get 466 s.
 
 **`1fcbc85`.** No search had failed: they no longer finished. Their earlier bounds, one with a slot more, get a million random walks each in the long mode.
 Exhaustive searches of those bounds were tried again. None had ended or found a violation after 25 minutes of CPU time, at 1.1 to 2.2 GB of visited states.
+The deleted `two_epochs_of_one_node_never_mix` asserted that its search reached 3 epochs. The walks of its bounds reach only 2, so nothing checks the states of those bounds with a third.
 
 ## A limit that was raised in this round
 
 † Seed 33004145 created its database with the store's clock a day behind, corrected that clock, and ran for 587 s. Log time then runs 1% fast, as the guarantees say, and gained 5.6 s on its origin.
-The oracle allowed 5 s. It now adds that 1% for a log time that began over 2 s behind, once the store's clock has changed.
+The oracle allowed 5 s. It now adds that 1% for a log time that began over 2 s behind, while the store's clock is ahead of that origin, and up to their difference.
+The first version counted from the start of the run, after any second offset and without a cap. The second reader found that.
+
+## Checks that the second reader found weaker
+
+| Check | Now |
+|---|---|
+| A simulated client accepted "log time was behind" in any run | Only after a wrong clock |
+| An idle follower without the store was ready for up to 30 s | 15 s again |
+| One node's read with slow GETs of tables got 40 s | 20 s again |
+| A write after a takeover without listings got 60 s | 8 s |
+| Six Python tests on real processes were deleted with their expected failures | Ordinary tests in `test_progress.py` and `test_slow_links.py` |
+| So was the test of `status` beside an older leader | `benchmarks/rolling-upgrade` checks its exit code |
 
 ## Tests that fail on other seeds
 

@@ -8,7 +8,8 @@ The README lists them for users. Each was found by the tester, a model, that its
 | `limits/token_reaches_other_tables`, with the id of a 0.3.0 client | Such an id names no token | None is possible while those clients must keep working; see `named-token-writes-under-foreign-id.md` |
 | `gateways/narrowed_rights_block_other_tables`, if no write right remains | Such a token may not resolve the insert, so the client never learns of its fold | A lookup of an id that logs nothing; see `narrowed-rights-block-other-tables.md` |
 | `links/probe_signals`, through `enumerate`, `zip` or a generator | The wrapper holds the item when the interpreter discards its result, so the client sees a delivery | None is known; see `python-signal-skips-page.md` |
-| `records/fast_single_node_after_outage`, during the outage; a slow clock without a third vote; a backward step while all machines reboot | No other clock can be read, or the readings fit two different faults | None is possible without stopping writes; see `clock-drift-expires-rows-early.md` and `fast-machine-clock-expires-rows-early.md` |
+| `records/fast_single_node_after_outage`, during the outage; a slow clock without a third vote; a backward step while all machines reboot, or below an eighth of the downtime | No other clock can be read, or the readings fit two different faults | None is possible without stopping writes; see `clock-drift-expires-rows-early.md` and `fast-machine-clock-expires-rows-early.md` |
+| `core_fixes/failover_without_listings_stops_all_writes`, if the leader dies before it closes `direct-path` | Only a listing shows that the log lacks no confirmed insert | Inbox names that a successor can read with GETs; see `failover-without-listings-stops-all-writes.md` |
 | `operator/old_node_without_store_blocks_successor`, with two linked nodes | It looks like an outage during which a node starts with a wrong bucket | None is possible; the refusal names the remedies |
 | `purges/partial_purge_keeps_key_text` | The key's expiry is an entry after the position, which the hash chain protects, and has its text | Always log the hash, once no node of 0.3.0 can follow the log; see `partial-purge-keeps-key-text.md` |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |

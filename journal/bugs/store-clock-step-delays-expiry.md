@@ -16,7 +16,8 @@ would shorten the holds that it has granted. Time arguments are refused while su
 
 **Test.** `restart_on_the_same_machine_counts_the_downtime_after_a_backward_step_of_the_store_clock`,
 `monotonic_clock_of_the_same_boot_exposes_a_step_but_not_a_wrong_rate` and `processes_of_one_machine_share_a_monotonic_clock`.
-`known_issue_reboot_of_all_machines_misses_a_backward_step_of_the_store_clock` shows the rest.
+`known_issue_reboot_of_all_machines_misses_a_backward_step_of_the_store_clock` and
+`known_issue_restart_on_the_same_machine_misses_a_backward_step_below_an_eighth_of_the_downtime` show the rest.
 `restarts_after_a_backward_step_of_the_store_clock_miss_that_step_once` now reboots its machine, since a restart of the process no longer
 misses the step.
 

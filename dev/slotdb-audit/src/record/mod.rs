@@ -320,7 +320,8 @@ async fn run_load(
     Ok(backups.await?)
 }
 
-/// Retries while a wave of overload fills the node's queue, and if the node has applied a retirement meanwhile.
+/// Retries while a wave of overload fills the node's queue, and if the connection closes during the first write: that
+/// write has today's writer id, which the audit may have retired, so its outcome is unknown.
 async fn decide_probe(client: &Client, key: &str) -> slotdb::Result<()> {
     let deadline = tokio::time::Instant::now() + HEALTHY_TIMEOUT;
     loop {

@@ -242,6 +242,20 @@ fn restart_on_the_same_machine_counts_the_downtime_after_a_backward_step_of_the_
     }
 }
 
+/// A monotonic clock that runs 12% fast explains such a step, so the node counts the shorter downtime.
+#[test]
+#[should_panic(expected = "log time lags")]
+fn known_issue_restart_on_the_same_machine_misses_a_backward_step_below_an_eighth_of_the_downtime() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 1));
+    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+    simulation.run_for(30 * SECOND).unwrap();
+    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -10_000 });
+    kill_all_nodes(&mut simulation, 100 * SECOND);
+    simulation.run_for(6 * SECOND).unwrap();
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(lag_ms <= 2000, "log time lags by {lag_ms} ms");
+}
+
 /// Each node decides alone, and cannot tell this from a forward step of its own wall clock.
 #[test]
 #[should_panic(expected = "log time lags")]
