@@ -220,7 +220,7 @@ export class Database {
       conflicts.push(...page.map(wire.decodeConflict));
       const last = page.at(-1);
       if (last === undefined) break;
-      request = { after: last.position, limit: limit - conflicts.length };
+      request = { after: last.position, limit: Number(limit) - conflicts.length };
     } while (request.limit > 0);
     return conflicts;
   }

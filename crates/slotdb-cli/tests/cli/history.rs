@@ -338,3 +338,34 @@ fn a_retry_and_a_resolve_report_results_past_the_retention_as_lost() {
     assert_eq!(run_transaction(), expected);
     assert_eq!(node.run_client(&["resolve", "--idempotency-key", "key"]).expect_exit_code(0).stdout, expected);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeats_with_results_share_their_reads_of_the_newest_checkpoint() {
+    const WRITE_COUNT: u64 = 1000;
+    let store = tokio::task::block_in_place(Store::start);
+    let run_increments = async |node: &Server| {
+        let options = slotdb::ConnectOptions { timeout: std::time::Duration::from_secs(60), ..Default::default() };
+        let database = slotdb::Database::connect_lazily([&node.addresses], options).unwrap();
+        let commits = (0..WRITE_COUNT as i64)
+            .map(|key| database.transaction().idempotency_key(key.to_string()).increment("rows", key, "n", 1).commit());
+        futures::future::try_join_all(commits)
+            .await
+            .unwrap()
+            .into_iter()
+            .map(|verdict| verdict.results)
+            .collect::<Vec<_>>()
+    };
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "rows"]);
+    let first_results = run_increments(&node).await;
+    tokio::task::block_in_place(|| store.wait_for_checkpoint(&put_row(&node, &["rows", "last", "1"])));
+    drop(node);
+    let node = store.start_node(LIVE, "3600000");
+    put_row(&node, &["rows", "last", "2"]);
+    let delay = Fault::new(FaultKind::Delay { delay_ms: 200 }).with_operation(Operation::Get);
+    let fault_id = store.emulator.add_fault(delay.with_key_substring("/floor")).unwrap();
+    assert_eq!(run_increments(&node).await, first_results);
+    let get_count = store.emulator.get_fault_status(fault_id).unwrap().injected_count;
+    assert!(get_count < WRITE_COUNT / 2, "get_count is {get_count}");
+    tokio::task::block_in_place(|| drop(store));
+}

@@ -23,6 +23,7 @@ pub fn start_verdict_job(context: &Arc<Context>, service: &CheckpointService, jo
 }
 
 async fn run_verdict_job(context: Arc<Context>, service: CheckpointService, output: SharedOutput, mut job: VerdictJob) {
+    let received_at = tokio::time::Instant::now();
     let connection_permits = output.lock().get_verdict_permits();
     let mut permits = pin!(async {
         Some((connection_permits.acquire_owned().await.ok()?, context.clients.verdict_permits.acquire().await.ok()?))
@@ -37,7 +38,7 @@ async fn run_verdict_job(context: Arc<Context>, service: CheckpointService, outp
     let check = job.repeat.clone().zip(output.lock().get_filter());
     let end = LogEnd { catalog: job.catalog.clone(), head: job.head, log_time: job.log_time };
     let execution = async {
-        let result = job.execute(|request| service.read_current_history(request, &end)).await;
+        let result = job.execute(|request| service.read_current_history(request, received_at, &end)).await;
         let response = result.map_err(|error| error.to_string())?;
         let Some((repeat, filter)) = check else { return Ok(response) };
         filter.check_repeat(response, repeat).await.map_err(|error| error.to_string())
