@@ -11,6 +11,9 @@ Found by the `records` and `timers` testers, both models. In each, a second cart
 | `records/follower_restarts_disable_clock_vote` | With one follower restarting every 4 s, a fast leader was never corrected | Each new connection started with a vote for the leader | A follower whose monotonic clock continues a known one keeps that vote |
 | `timers/fast_single_node_after_slow_puts` | The first fix above still kept what a node had gained while its PUTs took 2.7 s | A wide sample hid drift, which the next narrow one took for a step | The limit includes the duration of the previous sample |
 
+The first fix also made a leader follow a step of the store's clock by -7 s once its follower stopped, so that rows expired late
+(`timers/store_clock_step_after_follower_loss`, `leader_that_loses_its_follower_does_not_follow_an_earlier_step_of_the_store_clock`). The time now counts from the last vote.
+
 **Rejected.** Giving a new follower the others' vote: on two nodes it lost the drift of each downtime, and left half of the error. Letting two followers advance log time without the store: both can run on one fast machine. Holding writes until the first sample after an outage: a
 failing lease would then stop a working log.
 

@@ -56,6 +56,8 @@ pub(super) struct LogClock {
     lag: Option<(Timestamp, Timestamp)>,
     /// The part of the lead of log time on the store's clock that no drift of this machine explains.
     store_lag_ms: i64,
+    /// When a follower last voted on this machine's rate.
+    voted_at: Instant,
     /// The drift of this machine that log time has yet to close.
     deferred_drift_ms: i64,
     /// The log time in the latest lease that was read, and when that request was sent and answered.
@@ -78,6 +80,7 @@ impl LogClock {
             accurate_until: Timestamp(0),
             lag: None,
             store_lag_ms: 0,
+            voted_at: now.instant,
             deferred_drift_ms: 0,
             last_lease: None,
         };
@@ -225,6 +228,12 @@ impl LogClock {
         now.instant - self.sampled_at >= interval || self.get_wall_step_ms(now).abs() > MAX_CLOCK_SKEW_MS / 2
     }
 
+    /// A follower has voted, and the vote corrects log time by `drift_ms`.
+    pub fn record_vote(&mut self, now: Instant, drift_ms: i64) {
+        self.voted_at = now;
+        self.correct_drift(drift_ms);
+    }
+
     /// Other clocks have gained `drift_ms` on both clocks of this machine.
     pub fn correct_drift(&mut self, drift_ms: i64) {
         if drift_ms > MAX_CLOCK_SKEW_MS {
@@ -236,7 +245,7 @@ impl LogClock {
     }
 
     /// Gives up the lead that log time has gained on the store's clock. If that is more than the skew and the
-    /// `max_drift` since the previous sample, it is a step of that clock, and stays.
+    /// `max_drift` since the previous sample or vote, it is a step of that clock, and stays.
     fn limit_to_store_time(&mut self, max_drift: Duration) {
         let max_lead_ms = self.reading.log_time.get_offset_ms(self.reading.store_time);
         self.store_lag_ms = self.store_lag_ms.min(max_lead_ms.max(0));
@@ -273,7 +282,8 @@ impl LogClock {
         let log_time = self.get_time(now.instant).add_offset_ms(step_ms);
         let (interval, previous_wall_offset_ms) = (now.instant - self.read_at, get_wall_offset_ms(self.reading));
         // A slow PUT in the previous sample may have hidden as much drift.
-        let max_drift = interval / MAX_DRIFT_DIVISOR as u32 + self.store_uncertainty.saturating_sub(STORE_RESOLUTION);
+        let max_drift = interval.min(now.instant - self.voted_at) / MAX_DRIFT_DIVISOR as u32
+            + self.store_uncertainty.saturating_sub(STORE_RESOLUTION);
         self.reading = ClockReading { log_time, wall_clock: now.wall_clock, store_time: modified_at };
         (self.read_at, self.sampled_at) = (now.instant, now.instant);
         self.store_uncertainty = STORE_RESOLUTION + sample_duration;

@@ -56,7 +56,8 @@ impl Node {
             }
             Input::Peer { link, message: PeerMessage::ClockVote { requested_at, instant } } => {
                 if let Role::Leader(leader) = &mut self.role {
-                    self.clock.correct_drift(leader.clock_votes.record_follower(now, link, requested_at, instant));
+                    let drift_ms = leader.clock_votes.record_follower(now, link, requested_at, instant);
+                    self.clock.record_vote(now.instant, drift_ms);
                 }
             }
             Input::Peer { message: PeerMessage::LogTime { requested_at, time, store_time }, .. } => {

@@ -161,6 +161,20 @@ fn wrong_leader_is_outvoted_while_a_follower_keeps_restarting() {
 }
 
 #[test]
+fn leader_that_loses_its_follower_does_not_follow_an_earlier_step_of_the_store_clock() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 2));
+    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+    simulation.run_for(10 * SECOND).unwrap();
+    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -6000 });
+    simulation.run_for(45 * SECOND).unwrap();
+    let kill = NodeFault::Kill { downtime: 10 * SECOND, closes_sockets: true };
+    simulation.inject_fault(Fault::Node(Target::Followers, kill));
+    simulation.run_for(20 * SECOND).unwrap();
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(lag_ms.abs() <= 100, "lag_ms is {lag_ms}");
+}
+
+#[test]
 fn single_node_with_a_fast_clock_expires_no_row_early() {
     for error_percent in [10, 8, 2] {
         check_wrong_clock_rate(1, NodeRole::Leader, error_percent);
