@@ -15,4 +15,7 @@ A lag under an earlier release is not recorded, since nothing shows it.
 **Test.** `time_within_a_closed_lag_is_refused_and_other_times_are_not`, which replaces the expected failure with the same faults;
 `restore_refuses_a_time_within_a_recorded_lag_also_from_a_backup`; `only_a_lag_that_both_other_clocks_confirm_is_recorded`.
 
+The `timers` tester, a model, found that the GET first had the log's timeout of 3 s, so that a slow store refused these reads
+(`timers/slow_gets_refuse_time_reads`, `a_time_is_read_while_gets_of_the_time_lags_take_4_s`).
+
 **Cost.** A node that serves reads as of a time sends one GET a second, and the first such read in each second waits for it. Each copy takes one more GET. Not timed.

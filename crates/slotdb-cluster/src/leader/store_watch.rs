@@ -43,8 +43,10 @@ pub(super) struct StoreWatch {
     silence: StoreSilence,
     next_probe_at: Instant,
     pub is_taking_over: bool,
-    /// The node's GETs of tables get no answer, or it fails to open the checkpoint that would release its full memory.
-    pub is_blocked: bool,
+    /// The node's memory is full, and it fails to open the checkpoint that would release it.
+    pub is_memory_blocked: bool,
+    /// The node's check of its own access has had no answer to a GET of a table.
+    pub are_tables_lost: bool,
     /// The last time at which a PUT was unanswered.
     writing_at: Instant,
     /// The kinds of read, listing and delete of which none has succeeded since one failed.
@@ -62,7 +64,7 @@ impl StoreWatch {
         let lost_kinds = kinds.filter(|(_, failing)| now - failing.failed_at >= get_failure_timeout(timeouts));
         lost_kinds
             .map(|(kind, _)| if *kind == ProbeKind::InboxDelete { DELETES_FAILING_FLAG } else { BLOCKED_FLAG })
-            .fold(if self.is_blocked { BLOCKED_FLAG } else { 0 }, BitOr::bitor)
+            .fold(if self.is_memory_blocked { BLOCKED_FLAG } else { 0 }, BitOr::bitor)
     }
 
     pub fn record_request(&mut self, now: Instant, request: &StoreRequest) {

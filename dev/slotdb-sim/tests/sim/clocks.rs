@@ -203,6 +203,22 @@ fn known_issue_fast_single_node_without_the_lease_expires_rows_early() {
     assert!(lag_ms >= -2000, "log time leads by {} ms", -lag_ms);
 }
 
+/// The restart continues from the last lease, which precedes the lag.
+#[test]
+#[should_panic(expected = "log time steps")]
+fn known_issue_restart_after_a_slow_leader_without_the_lease_expires_rows_early() {
+    let (mut simulation, rate) = WrongRate::start(3, NodeRole::Leader, -8);
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("GET lease")));
+    rate.run_seconds(&mut simulation, 70);
+    let earlier_lag_ms = measure_lag_ms(&mut simulation);
+    simulation.inject_fault(Fault::Node(rate.target, NodeFault::SetWallClockOffset { offset_ms: 0 }));
+    kill_all_nodes(&mut simulation, SECOND);
+    simulation.inject_fault(Fault::ReconnectStore);
+    simulation.run_for(10 * SECOND).unwrap();
+    let step_ms = earlier_lag_ms - measure_lag_ms(&mut simulation);
+    assert!(step_ms <= 2000, "log time steps by {step_ms} ms");
+}
+
 #[test]
 fn fast_follower_without_peer_links_takes_over_at_the_time_of_the_leader() {
     let (mut simulation, rate) = WrongRate::start(3, NodeRole::Follower, 8);

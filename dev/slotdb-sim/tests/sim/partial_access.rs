@@ -152,6 +152,22 @@ fn kind_of_request_that_fails_for_every_node_deposes_nobody() {
 }
 
 #[test]
+fn gets_of_tables_that_mostly_fail_for_every_node_depose_nobody() {
+    for seed in 0..20 {
+        let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+        let fault =
+            RequestFault { kind: Some("GET tables".to_owned()), failure: RequestFailure::Error, probability: 0.8 };
+        simulation.set_request_fault(Some(fault));
+        for _ in 0..60 {
+            let deletion = create_transaction(Vec::new(), vec![create_mutation(SEATS, (9, 0), MutationKind::Delete)]);
+            simulation.add_client(ClientSettings::new_pinned(leader_index), Workload::new_scripted(vec![deletion]));
+            simulation.run_for(2 * SECOND).unwrap();
+        }
+        assert_eq!(simulation.get_statistics().epoch_count, 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn leader_that_loses_the_store_is_replaced_among_sporadic_errors() {
     for seed in 0..10 {
         let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
