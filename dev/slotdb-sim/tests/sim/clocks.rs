@@ -219,6 +219,24 @@ fn known_issue_restart_after_a_slow_leader_without_the_lease_expires_rows_early(
     assert!(step_ms <= 2000, "log time steps by {step_ms} ms");
 }
 
+/// The vote starts anew with each leader, and corrects no drift below 500 ms.
+#[test]
+#[should_panic(expected = "log time leads")]
+fn known_issue_fast_leader_keeps_the_drift_of_each_short_term() {
+    let (mut simulation, rate) = WrongRate::start(3, NodeRole::Leader, 8);
+    let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+    for _ in 0..30 {
+        for index in 0..3 {
+            let downtime = if index == leader_index { SECOND / 10 } else { SECOND };
+            simulation
+                .inject_fault(Fault::Node(Target::Node(index), NodeFault::Kill { downtime, closes_sockets: true }));
+        }
+        rate.run_seconds(&mut simulation, 5);
+    }
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(lag_ms >= -2000, "log time leads by {} ms", -lag_ms);
+}
+
 #[test]
 fn fast_follower_without_peer_links_takes_over_at_the_time_of_the_leader() {
     let (mut simulation, rate) = WrongRate::start(3, NodeRole::Follower, 8);
