@@ -18,7 +18,7 @@ The first fix also made a leader follow a step of the store's clock by -7 s once
 failing lease would then stop a working log.
 
 **What remains.** A fast machine that can read no other clock gains on real time, and nothing shows it (`known_issue_fast_single_node_without_the_lease_expires_rows_early`).
-Advancing at the lowest possible rate meanwhile would make right clocks lag after every outage.
+Advancing at the lowest possible rate meanwhile would make right clocks lag after every outage. `open.md` has three more cases, by the `timers` tester, with a fix left to try.
 
 **Tests.** `fast_single_node_follows_the_store_clock_again_after_an_outage`, `fast_follower_without_peer_links_takes_over_at_the_time_of_the_leader`,
 `slow_leader_closes_the_drift_of_an_outage_without_a_step`, `wrong_leader_is_outvoted_while_a_follower_keeps_restarting`,
