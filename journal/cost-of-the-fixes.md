@@ -1,13 +1,21 @@
 # What the correctness fixes cost
 
-`c140838` and `4968429` ran alternately on an otherwise idle machine: `slotdb bench onsale --duration 10 --warmup 1`, with seeds 1 to 3. Latencies are in milliseconds.
+`c140838` and `4a5b5e5` ran alternately on an otherwise idle machine with 32 cores, with seeds 1 to 3. Latencies are in milliseconds.
 
-| | `c140838` | `4968429` |
+```text
+benchmarks/run_cases.py --seed SEED --duration 10 brief zonal direct
+benchmarks/run_cases.py --seed SEED --duration 20 --fault-count 6 kill-leader pause-leader
+```
+
+| | `c140838` | `4a5b5e5` |
 |---|---|---|
-| Hold p99 on `brief` | 53.0-53.5 | 53.5-54.0 |
-| Hold p99 with zonal buckets | 13.1-13.2 | 13.2-13.5 |
-| Slowest hold when the leader is killed, median / worst | 137 / 161 | 140 / 184 |
-| Slowest hold when it pauses, median / worst | 165 / 181 | 206 / 219 |
-| Direct order p50 / p99 | 80-81 / 111 | 83-85 / 114-115 |
+| Hold p99 on `brief` | 52.7-54.9 | 53.2-54.3 |
+| Hold p99 with zonal buckets | 12.9-13.5 | 12.9-13.4 |
+| Slowest hold when the leader is killed, median / worst of 18 | 150 / 162 | 142 / 196 |
+| Slowest hold when it pauses, median / worst of 18 | 162 / 173 | 196 / 209 |
+| Slowest order of a run with kills | 164-165 | 233-275 |
+| Slowest order of a run with pauses | 172-182 | 277-283 |
+| Direct order p50 / p99 | 80-81 / 111-112 | 84 / 113-114 |
 
-CPU time rose by 2.2%, and no run had a violation. The runs do not attribute a cost to a single fix, and the commits after `4968429` were not timed.
+No run had a violation or a failed write. The median CPU time rose by 1.8%, which is within the release's own range. The runs do not attribute a cost to a single fix; by the code,
+orders wait longer in a failover because a new leader searches the inbox before it writes a direct table. Later commits were not timed.
