@@ -17,5 +17,7 @@ A lag under an earlier release is not recorded, since nothing shows it.
 
 The `timers` tester, a model, found that the GET first had the log's timeout of 3 s, so that a slow store refused these reads
 (`timers/slow_gets_refuse_time_reads`, `a_time_is_read_while_gets_of_the_time_lags_take_4_s`).
+With the longer timeout, one unanswered GET stopped them for 30 s, so it is now repeated each second (`retention/lost_get_blocks_time_reads`, by the `retention` tester, a model;
+`a_time_is_read_beside_an_unanswered_get_of_the_time_lags`).
 
 **Cost.** A node that serves reads as of a time sends one GET a second, and the first such read in each second waits for it. Each copy takes one more GET. Not timed.

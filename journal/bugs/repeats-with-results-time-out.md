@@ -10,4 +10,6 @@ Found by the `verdicts` tester, a model. Script: `verdicts/repeats_with_results_
 
 **Test.** `history::repeats_with_results_share_their_reads_of_the_newest_checkpoint` in `slotdb-cli`.
 
-**Cost.** A verdict that arrives during such a read waits for it and for the next. Not timed.
+**What failed.** Letting verdicts wait for a running read. One stalled response then held all of them for 30 s (`retention/stalled_response_blocks_repeats`, by the `retention` tester, a model).
+
+**Cost.** None.

@@ -10,7 +10,8 @@ Found by the `records` tester, a model. Script: `records/slow_table_reads_keep_l
 for every node, nobody takes over, and the load must still end.
 
 **What failed.** Reporting the leader as blocked for as long as the check said so. That check probes once a second, and the followers assume faster retries, so errors that all
-nodes shared deposed leaders (`timers/shared_throttling_deposes_leader`, by the `timers` tester, a model).
+nodes shared deposed leaders (`timers/shared_throttling_deposes_leader`, by the `timers` tester, a model). Waiting another failure timeout after the loss then kept a leader
+whose GETs took 3 s (`retention/moderately_slow_tables_keep_leader`, by the `retention` tester, a model).
 
 **Test.** `slow_store::leader_whose_gets_of_tables_are_slow_is_replaced_for_a_write` in `slotdb-cli`.
 

@@ -354,7 +354,7 @@ impl LogClock {
                 && monotonic_ms - shorter_ms > monotonic_ms / MAX_DRIFT_DIVISOR
                 && monotonic_ms - elapsed_ms > MAX_CLOCK_SKEW_MS / 2
         });
-        self.reading.log_time = previous.log_time.add_offset_ms(monotonic_ms.unwrap_or(elapsed_ms));
+        self.reading.log_time = previous.log_time.add_offset_ms(monotonic_ms.unwrap_or(elapsed_ms).max(0));
         self.is_unanchored = false;
     }
 
@@ -580,6 +580,13 @@ mod tests {
             let lead_ms = clock.get_time(now.instant).get_offset_ms(ORIGIN) - true_ms;
             assert!(lead_ms <= 1000 + put_ms, "lead_ms is {lead_ms} at {true_ms}");
         }
+    }
+
+    #[test]
+    fn a_restart_counts_no_negative_downtime() {
+        let mut clock = start_clock(-1500, 1000, ORIGIN);
+        clock.record_lease(create_now(0, -1500), Some(start_clock(0, 0, Timestamp(0)).reading), None);
+        assert_eq!(clock.get_time(Instant(0)), ORIGIN);
     }
 
     #[test]

@@ -209,7 +209,6 @@ impl Node {
                 self.ingress.handle_reserved_put(request_number, &response)
             }
             (Operation::ReadTimeLags, _) => self.reads.handle_lag_response(instant, response, &mut self.effects),
-            (Operation::WriteTimeLags, _) => self.reads.lag_record.handle_put_response(),
             (Operation::Retire(tag), _) => {
                 self.ingress.retirements.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }

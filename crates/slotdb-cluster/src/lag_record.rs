@@ -12,15 +12,15 @@ use slotdb_format::time::{Instant, Timestamp};
 use crate::effects::Effects;
 use crate::operation::Operation;
 
-/// How long a GET's result serves reads, and the shortest time between two PUTs.
+/// How long a GET's result serves reads, and the shortest time between two GETs.
 const REQUEST_INTERVAL: Duration = RENEWAL_INTERVAL;
 
 #[derive(Default)]
 pub(super) struct LagRecord {
-    /// The result of the latest GET, which is valid until `next_request_at`.
-    lags: Option<TimeLags>,
+    /// Every range that this node has read or seen. GETs overlap, so the latest answer may be the oldest.
+    lags: TimeLags,
+    valid_until: Instant,
     next_request_at: Instant,
-    is_in_flight: bool,
     is_requested: bool,
     unsaved: TimeLags,
 }
@@ -28,26 +28,26 @@ pub(super) struct LagRecord {
 impl LagRecord {
     /// `None` requests the object.
     pub fn get_lags(&mut self, now: Instant) -> Option<&TimeLags> {
-        let lags = self.lags.as_ref().filter(|_| now < self.next_request_at);
+        let lags = (now < self.valid_until).then_some(&self.lags);
         self.is_requested |= lags.is_none();
         lags
     }
 
     pub fn add_lag(&mut self, range: RangeInclusive<Timestamp>) {
-        self.lags = self.lags.take().map(|lags| lags.with_ranges([range.clone()]));
+        self.lags = std::mem::take(&mut self.lags).with_ranges([range.clone()]);
         self.unsaved = std::mem::take(&mut self.unsaved).with_ranges([range]);
     }
 
     pub fn run_due_work(&mut self, now: Instant, effects: &mut Effects) {
         let is_needed = self.is_requested || self.unsaved != TimeLags::default();
-        if is_needed && !self.is_in_flight && effects.poll_deadline(now, self.next_request_at) {
-            self.start_request(Operation::ReadTimeLags, StoreRequest::Get(ObjectName::TimeLags), effects);
+        if is_needed && effects.poll_deadline(now, self.next_request_at) {
+            self.next_request_at = now + REQUEST_INTERVAL;
+            effects.start_store_request(Operation::ReadTimeLags, StoreRequest::Get(ObjectName::TimeLags));
         }
     }
 
     pub fn handle_get_response(&mut self, now: Instant, response: StoreResponse, effects: &mut Effects) {
-        (self.lags, self.next_request_at) = (None, now + REQUEST_INTERVAL);
-        (self.is_in_flight, self.is_requested) = (false, false);
+        self.is_requested = false;
         let object = match response {
             StoreResponse::Found(object) => Some(object),
             StoreResponse::NotFound => None,
@@ -60,18 +60,10 @@ impl LagRecord {
         } else {
             let condition = object.map_or(PutCondition::CreateOnly, |object| PutCondition::IfMatch(object.version));
             let request = StoreRequest::Put { name: ObjectName::TimeLags, chunks: vec![lags.encode()], condition };
-            self.start_request(Operation::WriteTimeLags, request, effects);
+            // The next GET shows whether the PUT has landed.
+            effects.start_store_request(Operation::WriteTimeLags, request);
         }
-        self.lags = Some(lags);
-    }
-
-    /// The next GET shows whether the PUT has landed.
-    pub fn handle_put_response(&mut self) {
-        self.is_in_flight = false;
-    }
-
-    fn start_request(&mut self, operation: Operation, request: StoreRequest, effects: &mut Effects) {
-        self.is_in_flight = true;
-        effects.start_store_request(operation, request);
+        self.lags = std::mem::take(&mut self.lags).with_ranges(lags.into_ranges());
+        self.valid_until = now + REQUEST_INTERVAL;
     }
 }

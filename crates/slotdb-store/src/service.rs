@@ -78,7 +78,7 @@ struct Shared {
     /// See [`erase_purged_copies`].
     erasure_generation: AtomicU64,
     /// When the latest read of the newest checkpoint by `read_current_history` started.
-    refreshed_at: tokio::sync::Mutex<Option<Instant>>,
+    refreshed_at: Mutex<Option<Instant>>,
 }
 
 impl Shared {
@@ -178,20 +178,19 @@ impl CheckpointService {
     }
 
     /// As [`Self::read_retained_history`] at `request.min_position`, for a node that may have missed a purge.
-    /// One read of the newest checkpoint serves every request that was received before it started.
+    /// A finished read of the newest checkpoint serves every request that was received before it started.
     pub async fn read_current_history(
         &self,
         request: ReadRequest,
         received_at: Instant,
         end: &LogEnd,
     ) -> Result<ReadResponse, RequestError> {
-        let mut refreshed_at = self.shared.refreshed_at.lock().await;
-        if refreshed_at.is_none_or(|refreshed_at| refreshed_at <= received_at) {
+        if *self.shared.refreshed_at.lock() <= Some(received_at) {
             let started_at = Instant::now();
             self.shared.history.observe_purge(Position(u64::MAX)).await?;
-            *refreshed_at = Some(started_at);
+            let mut refreshed_at = self.shared.refreshed_at.lock();
+            *refreshed_at = refreshed_at.max(Some(started_at));
         }
-        drop(refreshed_at);
         self.shared.history.require_unexpired(&request, self.get_expiry_time(end), end.head).await?;
         self.read_history(request).await
     }

@@ -362,7 +362,7 @@ async fn repeats_with_results_share_their_reads_of_the_newest_checkpoint() {
     drop(node);
     let node = store.start_node(LIVE, "3600000");
     put_row(&node, &["rows", "last", "2"]);
-    let delay = Fault::new(FaultKind::Delay { delay_ms: 200 }).with_operation(Operation::Get);
+    let delay = Fault::new(FaultKind::Delay { delay_ms: 1000 }).with_operation(Operation::Get);
     let fault_id = store.emulator.add_fault(delay.with_key_substring("/floor")).unwrap();
     assert_eq!(run_increments(&node).await, first_results);
     let get_count = store.emulator.get_fault_status(fault_id).unwrap().injected_count;

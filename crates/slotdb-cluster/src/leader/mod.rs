@@ -151,10 +151,7 @@ impl Leader {
 
     pub fn record_own_access(&mut self, now: Instant, is_memory_blocked: bool, are_tables_lost: bool) {
         self.store_watch.is_memory_blocked = is_memory_blocked;
-        // The loss counts as one failure. The followers' test assumes the frequent probes that then follow.
-        if !std::mem::replace(&mut self.store_watch.are_tables_lost, are_tables_lost) && are_tables_lost {
-            self.store_watch.record_result(now, ProbeKind::TableGet, false);
-        }
+        self.store_watch.record_table_access(now, are_tables_lost);
     }
 
     /// How long the store has answered no PUT, or kept the log from advancing.

@@ -46,7 +46,7 @@ pub(super) struct StoreWatch {
     /// The node's memory is full, and it fails to open the checkpoint that would release it.
     pub is_memory_blocked: bool,
     /// The node's check of its own access has had no answer to a GET of a table.
-    pub are_tables_lost: bool,
+    are_tables_lost: bool,
     /// The last time at which a PUT was unanswered.
     writing_at: Instant,
     /// The kinds of read, listing and delete of which none has succeeded since one failed.
@@ -86,6 +86,14 @@ impl StoreWatch {
         match is_success {
             true => _ = self.failing_kinds.remove(&kind),
             false => _ = self.failing_kinds.entry(kind).or_insert(FailingKind { failed_at: now, probed_at: now }),
+        }
+    }
+
+    /// A loss has already lasted the failure timeout. It starts the frequent probes that the followers' test assumes.
+    pub fn record_table_access(&mut self, now: Instant, are_tables_lost: bool) {
+        if !std::mem::replace(&mut self.are_tables_lost, are_tables_lost) && are_tables_lost {
+            let failing = FailingKind { failed_at: Instant(0), probed_at: now };
+            self.failing_kinds.entry(ProbeKind::TableGet).or_insert(failing);
         }
     }
 
