@@ -52,6 +52,10 @@ pub enum RefusalReason {
 }
 
 impl RefusalReason {
+    /// Part of the text of [`Self::Unavailable`] for a request whose timeout no longer restarted for that reason.
+    #[doc(hidden)]
+    pub const INTERRUPTED_CAUSE: &str = "the connection failed repeatedly during a transfer";
+
     /// The name by which clients in other languages identify the reason.
     pub fn get_code(&self) -> &'static str {
         match self {

@@ -89,6 +89,10 @@ impl PendingRequest {
         }
     }
 
+    pub fn is_past_interruption_limit(&self) -> bool {
+        self.interruption_count > MAX_INTERRUPTION_COUNT
+    }
+
     /// `Instant::NEVER` once the caller has its reply.
     pub fn get_deadline(&self) -> Instant {
         self.deadline.unwrap_or(Instant::NEVER)
@@ -235,7 +239,9 @@ impl PendingRequests {
         {
             request.interruption_count +=
                 usize::from(std::mem::replace(&mut request.attempt_time, now) < download_time);
-            request.download_timeout.take_if(|_| request.interruption_count > MAX_INTERRUPTION_COUNT);
+            if request.is_past_interruption_limit() {
+                request.download_timeout = None;
+            }
             self.restart_timeout(now, request_id, download_time);
         }
     }

@@ -117,7 +117,11 @@ impl Client {
             (Some(Secondary::Draining { liveness, .. }), response) => {
                 liveness.handle_activity(now, true);
                 match response {
-                    ClientResponse::Pong => _ = liveness.handle_pong(now),
+                    ClientResponse::Pong => {
+                        if !liveness.handle_pong(now) {
+                            self.download_time = now;
+                        }
+                    }
                     ClientResponse::Advice(Advice { placement: Placement::Leave, .. }) => self.close_secondary(),
                     ClientResponse::Advice(_) | ClientResponse::CreditLimit(_) => {}
                     _ => return true,

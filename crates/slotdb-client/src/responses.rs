@@ -193,6 +193,9 @@ impl Client {
         let Some(request) = self.pending.get_mut(request_id) else { return };
         let cause = match (request.last_refusal.take(), self.link.get_last_failure(), &request.body) {
             (Some(ClientError::Refused(reason)), _, _) => reason.to_string(),
+            (_, Some(failure), _) if request.is_past_interruption_limit() => {
+                format!("{}: {failure}", RefusalReason::INTERRUPTED_CAUSE)
+            }
             (_, Some(failure), _) => failure.to_owned(),
             (_, _, body) if is_held_read || matches!(body, Body::WaitUntilFolded(_)) => {
                 "acknowledged inserts are not folded yet".to_owned()

@@ -1,10 +1,11 @@
 //! Flags that say which nodes to connect to, and how.
 
-use std::path::PathBuf;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use slotdb::{ConnectOptions, Database, DatabaseId};
 use slotdb_client::DEFAULT_TIMEOUT;
 use slotdb_node::security::parse_tokens;
@@ -43,6 +44,19 @@ impl ConnectArgs {
         Ok(Database::connect_with_options(&self.nodes, self.load_options()?).await?.with_slow_pages())
     }
 
+    /// Fails if [`Self::load_options`] would consume the pipe at `input_path`, which would then look empty.
+    pub fn check_input_pipe(&self, input_path: &Path) -> anyhow::Result<()> {
+        let get_pipe_id = |path: &Path| {
+            let metadata = path.metadata().ok().filter(|metadata| metadata.file_type().is_fifo())?;
+            Some((metadata.dev(), metadata.ino()))
+        };
+        let Some(input_id) = get_pipe_id(input_path) else { return Ok(()) };
+        for (path, flag) in [(&self.token_file, "--token-file"), (&self.ca_certificate, "--ca-certificate")] {
+            ensure!(path.as_deref().and_then(get_pipe_id) != Some(input_id), "{flag} and the input are the same pipe");
+        }
+        Ok(())
+    }
+
     /// Reads each file once, since it may be a pipe.
     pub fn load_options(&self) -> anyhow::Result<ConnectOptions> {
         if let Some(options) = self.loaded_options.get() {
@@ -70,7 +84,7 @@ impl ConnectArgs {
 
 impl slotdb_bench::ClusterFlags for ConnectArgs {
     fn load_connection(&self) -> anyhow::Result<(Vec<String>, ConnectOptions)> {
-        anyhow::ensure!(self.database_id.is_none(), "benchmark workers cannot be pinned; omit --database-id");
+        ensure!(self.database_id.is_none(), "benchmark workers cannot be pinned; omit --database-id");
         Ok((self.nodes.clone(), self.load_options()?))
     }
 }

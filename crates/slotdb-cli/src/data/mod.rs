@@ -143,7 +143,10 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::Transaction(invocation) => invocation.run_write(write::commit_transaction).await,
         DataCommand::Resolve(invocation) => invocation.run_write(write::resolve_outcome).await,
         DataCommand::LookupKey(invocation) => invocation.run_write(write::lookup_key).await,
-        DataCommand::Import(invocation) => invocation.run_write(transfer::import_rows).await,
+        DataCommand::Import(invocation) => {
+            invocation.connection.check_input_pipe(invocation.args.source.get_path())?;
+            invocation.run_write(transfer::import_rows).await
+        }
         DataCommand::Export(invocation) => invocation.run(transfer::export_rows).await,
         DataCommand::Status(Invocation { args, json, connection }) => {
             status::show_status(args, &connection, &mut Printer::new(json)).await

@@ -1,5 +1,8 @@
 //! `slotdb restore-table`. The recovery test interrupts it and kills its leader.
 
+use std::io::Read;
+use std::net::{Shutdown, TcpListener, TcpStream};
+
 use serde_json::{Value, json};
 
 use crate::process::{Output, Server};
@@ -107,4 +110,32 @@ fn an_index_whose_build_later_failed_does_not_stop_the_copy() {
     let output = node.run_client(&["restore-table", "rows", "--as", "copy", "--at-position", &build_start]);
     assert!(output.expect_exit_code(0).stderr.contains("index \"by_n\" was still being built"));
     assert_eq!(scan_rows(&node, &["copy"]), scan_rows(&node, &["rows"]));
+}
+
+#[test]
+fn a_link_that_fails_during_each_page_ends_the_command() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "rows"]);
+    let position = put_row(&node, &["rows", "1", &"x".repeat(100_000), "--bytes"]).to_string();
+    let (listener, node_address) = (TcpListener::bind("127.0.0.1:0").unwrap(), node.addresses.clone());
+    let relay_address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for (connection_index, client) in listener.incoming().enumerate() {
+            // The link recovers after several timeouts, so that a command that repeats without limit succeeds.
+            let limit_bytes = if connection_index < 100 { 50_000 } else { u64::MAX };
+            let (client, Ok(node)) = (client.unwrap(), TcpStream::connect(&node_address)) else { return };
+            for (source, mut destination, limit_bytes) in
+                [(client.try_clone().unwrap(), node.try_clone().unwrap(), u64::MAX), (node, client, limit_bytes)]
+            {
+                std::thread::spawn(move || {
+                    _ = std::io::copy(&mut source.take(limit_bytes), &mut destination);
+                    _ = destination.shutdown(Shutdown::Write);
+                });
+            }
+        }
+    });
+    let arguments = ["restore-table", "rows", "--as", "copy", "--at-position", &position];
+    let output = node.run_client(&[&arguments[..], &["--nodes", &relay_address, "--timeout-ms", "3000"]].concat());
+    output.expect_exit_code(4).expect_error("the connection failed repeatedly during a transfer");
 }

@@ -1,5 +1,6 @@
 //! TLS and tokens, from `slotdb security init` to a cluster of two nodes.
 
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -7,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::process::Signal;
 use slotdb_emulator::{Emulator, EmulatorConfig};
-use slotdb_format::wire::{Hello, get_protocol_version};
+use slotdb_format::wire::{ClientResponse, Hello, get_protocol_version};
 use slotdb_net::{ClientTls, Connection, NetError};
 use slotdb_node::Security;
 use slotdb_node::security::files::NODE_SERVER_NAME;
@@ -259,4 +260,40 @@ fn purge_reads_a_token_from_a_pipe_once() {
     let mut command = node.create_client_command(&["purge", "--before-position", "0", "--token-file", "/dev/stdin"]);
     command.env("SLOTDB_CA_CERTIFICATE", directory.path().join("ca.pem"));
     Output::collect(&mut command, read_token(directory.path(), "admin").as_bytes()).expect_exit_code(0);
+}
+
+#[test]
+fn import_refuses_the_pipe_of_its_token() {
+    for file in ["-", "/dev/stdin"] {
+        let mut command = create_command(&["import", "rows", file, "--format", "jsonl", "--token-file", "/dev/stdin"]);
+        let output = Output::collect(command.args(["--nodes", "127.0.0.1:1", "--timeout-ms", "100"]), b"");
+        output.expect_exit_code(1).expect_error("--token-file and the input are the same pipe");
+    }
+}
+
+#[tokio::test]
+async fn a_node_answers_while_the_tls_record_with_the_subscription_arrives_slowly() {
+    let directory = tempfile::tempdir().unwrap();
+    run_init(directory.path()).expect_exit_code(0);
+    let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
+    let node = start_node(&emulator, directory.path());
+    run_with_token(&node, directory.path(), "admin", &["tables"]).expect_exit_code(0);
+    let tls = ClientTls::from_pem(&std::fs::read(directory.path().join("ca.pem")).unwrap()).unwrap();
+    let mut upload = std::net::TcpStream::connect(&node.addresses).unwrap();
+    upload.set_nonblocking(true).unwrap();
+    let stream = tokio::net::TcpStream::from_std(upload.try_clone().unwrap()).unwrap();
+    let mut connection = Connection::connect_over_tcp(stream, &node.addresses, Some(&tls)).await.unwrap();
+    let token = Some(read_token(directory.path(), "admin"));
+    let hello = Hello { protocol_version: get_protocol_version(false), is_peer: false, database_id: None, token };
+    connection.send_hello(&hello).await.unwrap();
+    // The header of a record with 16 KiB of application data.
+    upload.write_all(&[23, 3, 3, 0x40, 0]).unwrap();
+    for _ in 0..200 {
+        upload.write_all(&[0]).unwrap();
+        let response = connection.reader.read_message::<ClientResponse>();
+        if let Ok(response) = tokio::time::timeout(Duration::from_millis(100), response).await {
+            return assert_eq!(response.unwrap(), ClientResponse::Pong);
+        }
+    }
+    panic!("the node sent no pong");
 }

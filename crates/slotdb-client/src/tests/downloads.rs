@@ -110,3 +110,17 @@ fn a_waiting_read_ends_on_a_link_that_fails_during_each_download() {
     }
     assert!(matches!(scenario.get_result(started), Some(Err(_))));
 }
+
+#[test]
+fn an_upload_restarts_the_timeout_although_a_ping_precedes_each_pair_of_pongs() {
+    let mut scenario = Scenario::with_config(7, 1, ClientLimits::default());
+    let (started, _) = scenario.send_transaction();
+    scenario.client.allow_slow_download(started.request_id);
+    for _ in 0..100 {
+        scenario.advance_ms(200);
+        assert_eq!(scenario.take_messages(), [ClientRequest::Ping]);
+        scenario.respond(ClientResponse::Pong);
+        scenario.respond(ClientResponse::Pong);
+    }
+    assert_eq!(scenario.get_result(started), None);
+}

@@ -111,3 +111,24 @@ fn only_a_busy_client_waits_for_the_send_interval_and_a_read_ends_the_wait() {
     scenario.start_request(Request::Status);
     assert_eq!(scenario.take_messages().len(), 2);
 }
+
+#[test]
+fn upload_on_the_old_node_restarts_the_timeout_of_its_write() {
+    let mut scenario = Scenario::new();
+    let (started, _) = scenario.send_transaction();
+    scenario.client.allow_slow_download(started.request_id);
+    scenario.advise(Placement::Move);
+    scenario.answer_probe(Placement::Join);
+    for step_index in 0..30 * 25 {
+        scenario.advance_ms(40);
+        // The old node sends pongs of its own during the first 20 s, and then only answers pings.
+        if scenario.client.poll_secondary_transmit().is_some() || step_index < 20 * 25 {
+            scenario.client.handle_response(scenario.now, FIRST_ID, ClientResponse::Pong);
+        }
+        if scenario.take_messages().contains(&ClientRequest::Ping) {
+            scenario.respond(ClientResponse::Pong);
+        }
+        assert!(step_index > 29 * 25 || scenario.get_result(started).is_none(), "step {step_index}");
+    }
+    assert!(matches!(scenario.get_result(started), Some(Err(_))));
+}

@@ -110,7 +110,7 @@ pub enum ClientResponse {
         request_id: RequestId,
         status: Box<NodeStatus>,
     },
-    /// The answer to a ping. A client that has subscribed also gets it while a request is arriving slowly.
+    /// The answer to a ping. A client also gets it, in pairs, while a TLS record or a subscriber's request is arriving slowly.
     Pong,
     ZonalStatus {
         request_id: RequestId,

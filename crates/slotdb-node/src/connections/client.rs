@@ -154,7 +154,9 @@ impl ClientConnection<'_> {
                 // Unlike a plain wake-up, this also lets the runtime poll the other sockets first.
                 ready!(pin!(tokio::task::yield_now()).poll(task));
             }
-            let is_uploading = self.is_subscribed && self.reader.has_partial_frame();
+            // An incomplete TLS record buffers no bytes, and the subscription may be inside it.
+            let is_uploading =
+                self.reader.has_partial_frame() && (self.is_subscribed || self.reader.get_buffered_bytes() == 0);
             self.next_pong_at =
                 is_uploading.then(|| self.next_pong_at.unwrap_or_else(|| Instant::now() + UPLOAD_PONG_INTERVAL));
             ready!(self.reader.poll_fill_buffer(task))?;
@@ -166,7 +168,10 @@ impl ClientConnection<'_> {
     /// its timeout, and it would send them all again to another node.
     fn report_upload(&mut self) {
         if self.next_pong_at.take_if(|time| *time <= Instant::now()).is_some() {
-            self.output.lock().queue_response(&ClientResponse::Pong);
+            // The client takes the first for the answer to that ping. Only a further one restarts its requests' timeouts.
+            let mut output = self.output.lock();
+            output.queue_response(&ClientResponse::Pong);
+            output.queue_response(&ClientResponse::Pong);
         }
     }
 

@@ -59,7 +59,7 @@ pub struct ImportArgs {
     #[arg(long, env = "SLOTDB_STATE_DIRECTORY", value_name = "PATH")]
     state_directory: Option<PathBuf>,
     #[command(flatten)]
-    source: SourceArgs,
+    pub source: SourceArgs,
 }
 
 #[derive(Default, Serialize)]

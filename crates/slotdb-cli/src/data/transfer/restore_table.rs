@@ -290,14 +290,16 @@ fn read_batches(database: &Database, pages: Pages) -> impl Stream<Item = Result<
 }
 
 /// A node's replay of the log can outlast any timeout, and continues when its read is repeated.
-/// So `read` is repeated for as long as the nodes answer other reads, unless they refuse it twice in a row.
+/// So `read` is repeated for as long as the nodes answer other reads, unless they refuse it twice in a row
+/// or the connection fails during each response.
 async fn read_history<T>(database: &Database, mut read: impl AsyncFnMut() -> Result<T, Error>) -> Result<T, Error> {
     let (refusal_text, mut was_refused) = (Refusal::Unavailable(String::new()).to_string(), false);
     loop {
         let result = read().await;
         let Err(Error::Refused(RefusalReason::Unavailable(cause))) = &result else { return result };
         let is_refused = cause.contains(&refusal_text);
-        if is_refused && was_refused || database.list_tables().await.is_err() {
+        let is_interrupted = cause.contains(RefusalReason::INTERRUPTED_CAUSE);
+        if is_interrupted || is_refused && was_refused || database.list_tables().await.is_err() {
             return result;
         }
         was_refused = is_refused;

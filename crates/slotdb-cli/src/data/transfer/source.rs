@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use encoding_rs::Encoding;
@@ -34,6 +34,12 @@ pub struct SourceArgs {
     encoding: Option<&'static Encoding>,
     #[command(flatten)]
     csv: CsvArgs,
+}
+
+impl SourceArgs {
+    pub fn get_path(&self) -> &Path {
+        if is_standard_stream(&self.file) { Path::new("/dev/stdin") } else { &self.file }
+    }
 }
 
 pub struct Source {
