@@ -82,15 +82,6 @@ fn commit_transaction(node: &Server, transaction: &Value) -> Value {
     Output::collect(&mut command, transaction.to_string().as_bytes()).parse_lines().remove(0)
 }
 
-/// The port refuses connections while the result exists. Otherwise a server of another test could answer there.
-fn kill_and_reserve_port(node: &mut Server) -> tokio::net::TcpSocket {
-    node.stop(Signal::KILL);
-    let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.set_reuseaddr(true).unwrap();
-    socket.bind(node.addresses.parse().unwrap()).unwrap();
-    socket
-}
-
 #[test]
 fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
     let (store, directory) = (Store::start(), tempfile::tempdir().unwrap());
@@ -132,7 +123,7 @@ fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
             read_cache(cache).contains("deleted")
         });
     }
-    let _absent_port = kill_and_reserve_port(&mut absent);
+    absent.stop(Signal::KILL);
     run_client(&leader, &["delete", "users", "deleted"]);
     put_row(&leader, &["users", "overwritten", "0"]);
     put_row(&leader, &["users", "indexed", "{}"]);
@@ -150,7 +141,7 @@ fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
     }
     let purge = command.env("SLOTDB_NODES", addresses).spawn().unwrap();
     wait_until("the purge has started", || run_client(&running, &["retention"])[0]["purge_position"] != 0);
-    let _leader_port = kill_and_reserve_port(&mut leader);
+    leader.stop(Signal::KILL);
     store.emulator.clear_faults();
     let result = Output::from(purge.wait_with_output().unwrap()).expect_exit_code(0).parse_lines().remove(0);
     assert_eq!(result["absent_nodes"].as_array().unwrap().len(), 2);

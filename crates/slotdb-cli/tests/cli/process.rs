@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 pub use slotdb_testkit::SECRET_ACCESS_KEY;
 use slotdb_testkit::{ServerAddresses, ServerProcess, Signal, set_credentials};
+use tokio::net::TcpSocket;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -61,6 +62,7 @@ impl Output {
 pub struct Server {
     process: Mutex<ServerProcess>,
     _log_directory: tempfile::TempDir,
+    reserved_port: Option<TcpSocket>,
     /// What follows `listening on`.
     pub addresses: String,
     /// What follows `http on`.
@@ -73,7 +75,8 @@ impl Server {
         let mut process = ServerProcess::spawn(command, &log_directory.path().join("server.log")).unwrap();
         loop {
             if let Some(ServerAddresses { addresses, http_urls }) = process.poll_addresses().unwrap() {
-                return Self { process: Mutex::new(process), _log_directory: log_directory, addresses, http_urls };
+                let process = Mutex::new(process);
+                return Self { process, _log_directory: log_directory, reserved_port: None, addresses, http_urls };
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -106,9 +109,18 @@ impl Server {
         }
     }
 
+    /// The port then refuses connections, and Linux assigns it to no other test. A server can still bind it by number.
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
         self.send_signal(signal);
-        self.process.get_mut().wait_for_exit().unwrap()
+        let status = self.process.get_mut().wait_for_exit().unwrap();
+        if cfg!(target_os = "linux")
+            && let Ok(address) = self.addresses.parse()
+        {
+            let socket = TcpSocket::new_v4().unwrap();
+            self.reserved_port =
+                socket.set_reuseaddr(true).and_then(|()| socket.bind(address)).is_ok().then_some(socket);
+        }
+        status
     }
 
     pub fn read_log(&mut self) -> String {
