@@ -3,6 +3,8 @@
 
 target_directory="${CARGO_TARGET_DIR:-$PWD/target}"
 # shellcheck disable=SC2034
+format_3_commit=c140838f15ccf9970ccb2f1dafc9d4a9ce1d4157
+# shellcheck disable=SC2034
 format_2_commit=fe09d3de00fb32ad93dd77fbba55d21a1ae5d428
 
 # Takes the versions from .ci/requirements.txt. install_python_tools PIP_ARGUMENT...

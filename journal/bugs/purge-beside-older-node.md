@@ -14,7 +14,7 @@ new checkpoints, later took over, and failed every write.
 - Once the database has a purge, an old follower gets no checkpoint duty and the last rank.
 
 **What remains.** A released process cannot be changed. An old command under an old leader purges as 0.3.0 did. An old node that no one hears prevents no purge: restarted, it exits; resumed,
-it can fail the requests of its clients, and take over when no new node runs. If it leads within the first checkpoints of a purge, and is gone before the command ends, the history can keep a key until the next purge.
+it can fail the requests of its clients, and take over when no new node runs. If it leads within the first checkpoints of a purge, the history can keep a key until the next purge, which [a waiting command reports](purge-led-by-earlier-release.md).
 
 **Test.** `purge_refusals.rs`, `purge_probes.rs`, `purge_changes_nothing_while_the_leader_refuses_it` and `older_follower_loses_its_rank_and_the_checkpoint_duty_after_a_purge`.
 On real processes, with the old node in each role, both releases' commands were tried through each node, and again after its upgrade.

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest, require_floor};
 use slotdb_format::codec::FORMAT_VERSION;
 use slotdb_format::ids::{Position, SlotNumber};
-use slotdb_format::log::{DatabaseSeal, Slot};
+use slotdb_format::log::{DatabaseSeal, LogCursor, Slot};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::stored::abort_list::create_closing_request;
 use slotdb_history::{UncopiedBatches, read_complete_below};
@@ -44,7 +44,7 @@ pub async fn seal_database(
     for _ in 0..MAX_ATTEMPTS {
         // A seal counts once a reader has verified it, since a late one may be a stray below the floor.
         let mut tail = tokio::select! {
-            result = read_to_end(client) => result?,
+            result = read_log(client, |_| false) => result?,
             result = stop_leader(client) => {
                 result?;
                 continue;
@@ -71,11 +71,8 @@ pub async fn seal_database(
 /// Fails if the database cannot be sealed, and returns the seal that it has. It writes nothing.
 pub async fn check_sealable(client: &ObjectClient) -> Result<Option<DatabaseSeal>, StorageError> {
     require_floor(client).await?;
-    let tail = tokio::select! {
-        result = read_to_end(client) => result?,
-        // A log that grows has no seal.
-        _ = find_log_goal(client.clone()) => LogTail::new(read_newest(client).await?.record.cursor),
-    };
+    // A log that grows has no seal, but it may have been upgraded since its newest checkpoint.
+    let tail = read_tail(client, |cursor| cursor.get_claim_format_version() >= Some(FORMAT_VERSION)).await?;
     let seal = tail.get_seal().map(|(_, seal)| seal.clone());
     if seal.is_none() && tail.get_cursor().get_claim_format_version().is_some_and(|version| version < FORMAT_VERSION) {
         return Err(StorageError::InvalidArgument(format!(
@@ -114,7 +111,7 @@ async fn stop_leader(client: &ObjectClient) -> Result<(), StorageError> {
     }
 }
 
-fn is_live_epoch_zonal(tail: &LogTail) -> bool {
+pub(crate) fn is_live_epoch_zonal(tail: &LogTail) -> bool {
     tail.get_live_epoch().is_some_and(|epoch| epoch.zonal.is_some())
 }
 
@@ -140,13 +137,26 @@ pub(crate) async fn count_abort_lists(client: &ObjectClient) -> Result<u64, Stor
     client.list_objects("aborts", None).try_fold(0, count_object).await
 }
 
-/// Starts again from a later checkpoint if the floor overtakes it.
-async fn read_to_end(client: &ObjectClient) -> Result<LogTail, StorageError> {
+/// Reads to the end. A log that grows is read until `is_sufficient`, or past every write that preceded the call.
+pub(crate) async fn read_tail(
+    client: &ObjectClient,
+    is_sufficient: impl Fn(LogCursor) -> bool,
+) -> Result<LogTail, StorageError> {
+    tokio::select! {
+        result = read_log(client, |_| false) => result,
+        goal = find_log_goal(client.clone()) => {
+            read_log(client, |cursor| is_sufficient(cursor) || cursor.head.position >= goal).await
+        }
+    }
+}
+
+/// Reads to the end, or until `is_done`. Starts again from a later checkpoint if the floor overtakes it.
+async fn read_log(client: &ObjectClient, is_done: impl Fn(LogCursor) -> bool) -> Result<LogTail, StorageError> {
     loop {
         let cursor = read_newest(client).await?.record.cursor;
         let mut scanner = LogScanner::new(client.clone(), cursor, UncopiedBatches::Ignore);
         loop {
-            match scanner.read_batch().await {
+            match if is_done(scanner.get_cursor()) { Ok(None) } else { scanner.read_batch().await } {
                 Ok(Some(_)) => {}
                 Ok(None) => return Ok(scanner.into_tail()),
                 Err(StorageError::NotRetained { .. }) => break,

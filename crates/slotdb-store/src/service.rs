@@ -76,7 +76,7 @@ struct Shared {
     write_requested: Notify,
     collected: watch::Sender<CollectionProgress>,
     /// See [`erase_purged_copies`].
-    erasure_generation: AtomicU64,
+    erasure_generation: Mutex<Option<u64>>,
     /// When the latest read of the newest checkpoint by `read_current_history` started.
     refreshed_at: Mutex<Option<Instant>>,
 }
@@ -114,7 +114,7 @@ impl CheckpointService {
             pending_layers: Mutex::default(),
             write_requested: Notify::new(),
             collected: watch::Sender::default(),
-            erasure_generation: AtomicU64::new(0),
+            erasure_generation: Mutex::default(),
             refreshed_at: Default::default(),
         });
         shared.history.observe_checkpoint(shared.newest.borrow().clone());
@@ -218,7 +218,7 @@ impl CheckpointService {
         // A damaged archive must not hide the progress of the purge that gives it up.
         let oldest = self.shared.history.find_oldest_head(self.get_expiry_time(end), end.head).await;
         let oldest = oldest.unwrap_or(newest.get_oldest_head());
-        let erased_generation = self.shared.erasure_generation.load(Ordering::Relaxed);
+        let erased_generation = self.shared.erasure_generation.lock().unwrap_or(0);
         let status = RetentionStatus {
             history_ms: self.shared.retention.get_history_ms(catalog),
             idempotency_key_ms: catalog.get_idempotency_key_retention_ms(),
@@ -285,11 +285,12 @@ async fn erase_purged_copies(shared: &Shared) {
         PurgeStage::Collecting(_) => 2 * purge.position.0 - 1,
         _ => 2 * purge.finished_position.0,
     };
-    if generation > shared.erasure_generation.load(Ordering::Relaxed) {
+    // The disk cache gets generation 0 too: it may have that of another database, which this one can repeat.
+    if Some(generation) > *shared.erasure_generation.lock() {
         shared.history.clear_caches();
         let store = shared.cache.get_store().clone();
         match tokio::task::spawn_blocking(move || store.erase_copies(generation)).await {
-            Ok(Ok(())) => shared.erasure_generation.store(generation, Ordering::Relaxed),
+            Ok(Ok(())) => *shared.erasure_generation.lock() = Some(generation),
             result => tracing::warn!(?result, "cannot clear the disk cache for a purge"),
         }
     }

@@ -76,8 +76,14 @@ pub async fn purge_history(
              A sealed database keeps the values, so then purge its successor and delete its prefix"
         )
     };
+    let to_unhashed =
+        |error: anyhow::Error| Incomplete::new(&error, "keys may remain unhashed until a new `slotdb purge`");
     // After an error, the wait for each node shows which of them has failed.
     while database.get_retention().await.is_ok_and(|status| status.erased_position < position) {
+        // A node of release 0.3.0 may lead a part of the purge, and be gone at its end.
+        if let Err(error @ Error::InvalidInput(_)) = database.check_purge(Some(position)).await {
+            return Err(to_unhashed(error.into()).into());
+        }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     let to_incomplete = |error: anyhow::Error| Incomplete::new(&error, &unfinished());
@@ -94,8 +100,7 @@ pub async fn purge_history(
     ensure!(absent_nodes.len() < addresses.len(), to_incomplete(anyhow!("no node has answered")));
     // A node of release 0.3.0 may have returned or taken over since the first check.
     let confirmed_nodes = addresses.iter().filter(|address| !absent_nodes.contains(address));
-    let result = check_nodes(confirmed_nodes, &options, Some(position)).await;
-    result.map_err(|error| Incomplete::new(&error, "keys may remain unhashed until a new `slotdb purge`"))?;
+    check_nodes(confirmed_nodes, &options, Some(position)).await.map_err(to_unhashed)?;
     let result = json!({ "position": position, "absent_nodes": absent_nodes });
     printer.print_item(&result, |_| format!("the history before position {position} is erased"))?;
     printer.flush()?;

@@ -96,6 +96,7 @@ pub async fn run_restore(args: RestoreArgs, source: &Source, printer: &mut Print
     let time = args.time.map(|time| LogPoint::Time(Timestamp(time.timestamp_millis().try_into().unwrap_or(0))));
     let point = args.position.map(|position| LogPoint::Position(Position(position))).or(time);
     let bucket = open_destination(args.destination, source)?;
+    bucket.refuse_directory_bucket().context("invalid --to")?;
     let restore = async |destination: &ObjectClient, on_progress: OnProgress<'_>| {
         Ok(restore_database(&source.client, destination, point, on_progress).await?)
     };

@@ -89,6 +89,18 @@ fn a_backup_and_a_database_of_an_earlier_format_are_not_sealed() {
 }
 
 #[test]
+fn a_restore_into_a_directory_bucket_is_refused_before_the_seal() {
+    let store = Store::start();
+    let node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "seats"]);
+    for flags in [&[][..], &["--seal-source"]] {
+        let arguments = [&["restore", "--to", "s3://next--az1--x-s3/live"], flags].concat();
+        store.run_command(LIVE, &arguments).expect_exit_code(1).expect_error("is a directory bucket");
+    }
+    put_row(&node, &["seats", "1", "1"]);
+}
+
+#[test]
 fn a_node_refuses_a_backup_of_an_earlier_format() {
     let (store, directory) = (Store::start(), get_fixture_directory(1).with_file_name("format-1-upgrade/backup"));
     store.upload_directory(&directory, &directory);

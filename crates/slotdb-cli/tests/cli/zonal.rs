@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use futures::TryStreamExt;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use slotdb_emulator::{Fault, FaultKind, Operation};
@@ -19,6 +20,13 @@ pub const BUCKET_NAMES: [&str; 3] = ["test--az1--x-s3", "test--az2--x-s3", "test
 
 pub fn create_zonal_flag() -> String {
     format!("--zonal-buckets={}", BUCKET_NAMES.map(|name| format!("s3://{name}/live")).join(","))
+}
+
+/// A scan of zonal buckets opens up to about 1,200 connections to an emulator, and all emulators share the descriptors
+/// of this process. These tests therefore run one at a time.
+fn start_exclusive_store() -> (MutexGuard<'static, ()>, Store) {
+    static LOCK: Mutex<()> = Mutex::new(());
+    (LOCK.lock(), Store::start())
 }
 
 fn start_node(store: &Store, arguments: &[&str]) -> Server {
@@ -82,7 +90,7 @@ fn count_objects_with(store: &Store, bucket_name: &str, text: &str) -> usize {
 
 #[test]
 fn invalid_settings_are_refused() {
-    let store = Store::start();
+    let (_lock, store) = start_exclusive_store();
     let run_node =
         |arguments: &[&str]| store.run_command(LIVE, &[&["serve", "--listen", "127.0.0.1:0"], arguments].concat());
     run_node(&["--zonal-buckets", "s3://a,s3://b"]).expect_error("takes 3 URLs");
@@ -106,7 +114,7 @@ fn invalid_settings_are_refused() {
 
 #[test]
 fn node_without_the_setting_recovers_zonal_commits_after_a_zone_is_lost() {
-    let store = Store::start();
+    let (_lock, store) = start_exclusive_store();
     kill_leader_before_its_regional_copy(&store);
     store.emulator.empty_bucket(BUCKET_NAMES[0]).unwrap();
     cut_off_buckets(&store, &[1]);
@@ -127,7 +135,7 @@ fn node_without_the_setting_recovers_zonal_commits_after_a_zone_is_lost() {
 
 #[test]
 fn status_and_metrics_show_a_lost_bucket() {
-    let store = Store::start();
+    let (_lock, store) = start_exclusive_store();
     let node = start_zonal_leader(&store, &["--zonal-write-quorum", "3"]);
     cut_off_buckets(&store, &[1]);
     wait_until("the status shows the lost bucket", || {
@@ -147,7 +155,7 @@ fn status_and_metrics_show_a_lost_bucket() {
 
 #[test]
 fn tools_find_the_commits_that_no_leader_has_copied() {
-    let store = Store::start();
+    let (_lock, store) = start_exclusive_store();
     kill_leader_before_its_regional_copy(&store);
     cut_off_buckets(&store, &[2]);
     let [backup, restored, from_backup, regional] =
@@ -176,8 +184,26 @@ fn tools_find_the_commits_that_no_leader_has_copied() {
 }
 
 #[test]
+fn regional_copy_has_no_insert_that_follows_an_omitted_commit() {
+    let (_lock, store) = start_exclusive_store();
+    let count_copied_inserts = |command, prefix: &str| {
+        let url = format!("s3://test/{prefix}-{command}");
+        store.run_command(LIVE, &[command, "--to", &url, "--regional-only"]).expect_exit_code(0);
+        let output = store.run_command(&url, &["verify", "--json"]).expect_exit_code(0);
+        output.parse_lines()[0]["inbox_object_count"].as_u64().unwrap()
+    };
+    run_client(&store.start_node(LIVE, "100"), &["create-table", "orders", "--direct"]);
+    store.write_inbox_object(1, "first", json!(1));
+    assert_eq!(["backup", "restore"].map(|command| count_copied_inserts(command, "regional")), [1, 1]);
+
+    kill_leader_before_its_regional_copy(&store);
+    store.write_inbox_object(2, "second", json!({"seat": 2}));
+    assert_eq!(["backup", "restore"].map(|command| count_copied_inserts(command, "zonal")), [0, 0]);
+}
+
+#[test]
 fn backup_after_an_interrupted_takeover_has_no_missing_slot() {
-    let store = Store::start();
+    let (_lock, store) = start_exclusive_store();
     kill_leader_before_its_regional_copy(&store);
     let last_path = store.list_paths("log").into_iter().max().unwrap();
     let last_number: u64 = last_path.trim_start_matches("log/").parse().unwrap();
@@ -192,7 +218,7 @@ fn backup_after_an_interrupted_takeover_has_no_missing_slot() {
 
 #[test]
 fn backup_of_a_running_database_needs_no_zonal_bucket() {
-    let store = Store::start();
+    let (_lock, store) = start_exclusive_store();
     let node = start_zonal_leader(&store, &[]);
     put_row(&node, &["seats", "1", "\"acknowledged\""]);
     let output = store.run_command(LIVE, &["backup", "--to", "s3://test/backup", "--json"]).expect_exit_code(0);
@@ -204,7 +230,7 @@ fn backup_of_a_running_database_needs_no_zonal_bucket() {
 
 #[test]
 fn seal_keeps_the_commits_of_a_dead_leader() {
-    let store = Store::start();
+    let (_lock, store) = start_exclusive_store();
     kill_leader_before_its_regional_copy(&store);
     cut_off_buckets(&store, &[0]);
     store.run_command(LIVE, &["seal", "--no-successor", "--yes"]).expect_exit_code(0);
@@ -215,7 +241,7 @@ fn seal_keeps_the_commits_of_a_dead_leader() {
 
 #[test]
 fn seal_of_a_running_cluster_keeps_every_acknowledged_write() {
-    let store = Store::start();
+    let (_lock, store) = start_exclusive_store();
     let leader = start_zonal_leader(&store, &[]);
     let _followers = [(); 2].map(|()| start_node(&store, &[&create_zonal_flag()]));
     let acknowledged_count = std::thread::scope(|scope| {
@@ -233,7 +259,7 @@ fn seal_of_a_running_cluster_keeps_every_acknowledged_write() {
 #[test]
 fn values_leave_each_zonal_bucket_after_the_setting_is_turned_off() {
     const SECRET: &str = "q7Zx9Kp2";
-    let store = Store::start();
+    let (_lock, store) = start_exclusive_store();
     let mut node = start_zonal_leader(&store, &[]);
     wait_until("every zonal bucket has the value", || {
         put_row(&node, &["seats", "1", &format!("\"{SECRET}\"")]);

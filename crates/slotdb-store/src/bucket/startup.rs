@@ -81,7 +81,7 @@ impl Bucket {
     }
 
     /// The collection of a database's garbage lists from a given key on, which a directory bucket does not implement.
-    pub(super) fn refuse_directory_bucket(&self) -> Result<(), BucketError> {
+    pub fn refuse_directory_bucket(&self) -> Result<(), BucketError> {
         match parse_bucket_url(self.get_url()) {
             Ok(url) if url.scheme == "s3" && parse_zone_id(&url.bucket_name).is_some() => {
                 Err(BucketError::DirectoryBucket(url.bucket_name))

@@ -31,7 +31,7 @@ use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_history::read_recorded_slot;
 
 use super::destination::{DATABASE_PATH, create_object};
-use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, list_inbox, read_inbox, reserve_names};
+use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, read_inbox, reserve_names};
 use super::time_lags::copy_lags;
 use super::verify::verify_copy;
 use crate::ObjectClient;
@@ -157,7 +157,7 @@ impl<'a> DatabaseCopy<'a> {
 
     /// Call it before reading the log; see [`read_inbox`].
     pub async fn copy_inbox(&self) -> Result<(), StorageError> {
-        let mut chunks = pin!(read_inbox(self.source, list_inbox(self.source).await?).chunks(CONCURRENT_INBOX_COPIES));
+        let mut chunks = pin!(read_inbox(self.source).chunks(CONCURRENT_INBOX_COPIES));
         while let Some(objects) = chunks.next().await {
             let reservations = self.reserve_inbox(objects.into_iter().collect::<Result<_, _>>()?).await?;
             self.require_ownership().await?;

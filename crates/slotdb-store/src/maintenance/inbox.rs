@@ -6,18 +6,22 @@
 //!
 //! A DELETE has no condition. So each copy gives the objects names of its own, which no late DELETE of another has.
 
+use std::collections::HashSet;
 use std::future::ready;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use slotdb_checkpoint::{CheckpointBucket, StorageError};
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::model::Submission;
 use slotdb_format::store::{INBOX_DIRECTORY, InboxName, ObjectName, PutCondition, StoredObject};
 use slotdb_format::stored::inbox::{decode_inbox_object, get_fold_order};
 
-use super::destination::create_object;
+use super::destination::{create_object, is_backup};
 use crate::ObjectClient;
+use crate::seal::{is_live_epoch_zonal, read_tail};
 
 pub(super) const CONCURRENT_INBOX_COPIES: usize = 64;
 
@@ -41,17 +45,40 @@ pub(super) async fn list_inbox(client: &ObjectClient) -> Result<Vec<InboxName>, 
     Ok(names)
 }
 
-/// Reads and checks the objects of `names` that still exist. A copy does so before it reads the log: an inbox object
-/// that disappears has been committed, so the log then has it.
-pub(super) fn read_inbox(
-    client: &ObjectClient,
-    names: Vec<InboxName>,
-) -> impl Stream<Item = Result<InboxObject, StorageError>> {
+/// Reads and checks the objects that have a submission. A copy does so before it reads the log: an inbox object that
+/// disappears has been committed, so the log then has it.
+///
+/// An increment may be writing the inbox of a backup, so one pass can find an object and miss an earlier one. A pass that
+/// finds nothing new shows that none was missed.
+pub(super) fn read_inbox(client: &ObjectClient) -> impl Stream<Item = Result<InboxObject, StorageError>> {
+    let found_names = Arc::new(Mutex::new(HashSet::new()));
+    let passes = stream::try_unfold((found_names, None), move |(found_names, previous_count)| async move {
+        let found_count = found_names.lock().len();
+        let is_done = match previous_count {
+            // An insert may depend on the zonal commits that this client omits.
+            None => client.is_regional_only && is_live_epoch_zonal(&read_tail(client, |_| false).await?),
+            Some(previous_count) => previous_count == found_count || !is_backup(client).await?,
+        };
+        if is_done {
+            return Ok::<_, StorageError>(None);
+        }
+        let mut names = list_inbox(client).await?;
+        names.retain(|name| !found_names.lock().contains(name));
+        let state = (found_names.clone(), Some(found_count));
+        Ok(Some((
+            read_objects(client, names).inspect_ok(move |object| _ = found_names.lock().insert(object.name)),
+            state,
+        )))
+    });
+    passes.try_flatten()
+}
+
+fn read_objects(client: &ObjectClient, names: Vec<InboxName>) -> impl Stream<Item = Result<InboxObject, StorageError>> {
     let read_object = async |name: InboxName| {
         let path = ObjectName::Inbox(name).to_string();
         let Some(StoredObject { bytes, .. }) = client.get_object(&path).await? else { return Ok(None) };
         match decode_inbox_object(&bytes) {
-            Ok(_) => Ok(Some(InboxObject { name, bytes })),
+            Ok(submissions) => Ok(submissions.iter().next().map(|_| InboxObject { name, bytes: bytes.clone() })),
             Err(source) => Err(StorageError::Damaged { path, source }),
         }
     };

@@ -15,6 +15,7 @@ use slotdb_checkpoint::{
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogHead;
 use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::stored::inbox::get_fold_order;
 use slotdb_history::{UncopiedBatches, read_recorded_slot, retry_if_collected};
 use slotdb_lsm::table::{TableInfo, TableName};
 
@@ -51,9 +52,11 @@ pub async fn extend_backup(
     let copy = &DatabaseCopy::resume(source, destination, floor_condition, copy_id, on_progress).await?;
     let old_tables = &RetainedTables::default().list_tables(destination, previous).await?;
     old_tables.keys().for_each(|name| copy.record_object(name.to_string(), 0));
-    // An object that has left the source's inbox since this listing is in the log that this run copies.
-    let old_names = list_inbox(destination).await?;
-    let inbox: Vec<InboxObject> = read_inbox(source, list_inbox(source).await?).try_collect().await?;
+    // An object that has left the source's inbox since this listing is in the log that this run copies, unless it omits
+    // zonal commits.
+    let old_names = if source.is_regional_only { Vec::new() } else { list_inbox(destination).await? };
+    let mut inbox: Vec<InboxObject> = read_inbox(source).try_collect().await?;
+    inbox.sort_by_key(|object| get_fold_order(object.name));
     // Earlier releases kept the source's names, and a concurrent restore may have listed only those.
     let unfolded_names: HashSet<_> =
         inbox.iter().flat_map(|object| [object.name, object.name.to_copied_name(copy_id)]).collect();

@@ -18,7 +18,7 @@ use slotdb_lsm::compaction::TreeConfig;
 use tokio::sync::OnceCell;
 
 use super::copy::{CopySummary, DatabaseCopy};
-use super::inbox::{list_inbox, read_inbox};
+use super::inbox::read_inbox;
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
 use super::time_lags::check_time;
@@ -73,7 +73,7 @@ pub async fn cut_over_database<E: From<StorageError>>(
     };
     // The second pass copies and verifies only the tables that have changed.
     copy.verify_record(&write_last_state().await?.0).await?;
-    read_inbox(source, list_inbox(source).await?).try_for_each(|_| ready(Ok(()))).await?;
+    read_inbox(source).try_for_each(|_| ready(Ok(()))).await?;
     seal_source().await?;
     copy.copy_inbox().await?;
     let (record, unconfirmed_after) = write_last_state().await?;

@@ -145,10 +145,11 @@ impl TableStore for UnopenedCache {
         self.client.put(name, chunks)
     }
 
-    fn erase_copies(&self, _generation: u64) -> io::Result<()> {
+    fn erase_copies(&self, generation: u64) -> io::Result<()> {
         let path = self.directory.join(FILE_NAME);
         // On a read-only file system, removing an absent file fails with another error than `NotFound`.
         match std::fs::metadata(&path) {
+            _ if generation == 0 => Ok(()),
             Ok(_) => std::fs::remove_file(path),
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => Ok(()),
             Err(error) => Err(error),

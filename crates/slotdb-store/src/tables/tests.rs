@@ -146,6 +146,25 @@ async fn the_disk_cache_is_erased_although_its_directory_was_deleted() {
     assert_eq!(read_range(&cache_without_bucket, 0..1000).await, Err(TableError::Missing(NAME)));
 }
 
+/// A restore of a backup that was taken during a purge repeats the generation of that purge.
+#[tokio::test]
+async fn the_disk_cache_is_erased_for_a_generation_that_an_earlier_database_had() {
+    let (client, directory) = (create_client(), tempfile::tempdir().unwrap());
+    let open_cache = |client| DiskCache::open(client, directory.path(), 1 << 20).unwrap();
+    open_cache(create_client()).erase_copies(2).unwrap();
+    let cache_directory = Some(directory.path().into());
+    let config = crate::StorageConfig { cache_directory, disk_cache_bytes: 1 << 20, ..Default::default() };
+    crate::CheckpointService::open(create_client(), config, drop).await.unwrap();
+    write_table(&client, 1000).await;
+    read_range(&open_cache(client), 0..1000).await.unwrap();
+
+    let cache_without_bucket = open_cache(create_client());
+    let wait_for_write = async { while read_range(&cache_without_bucket, 0..1000).await.is_err() {} };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_write).await.unwrap();
+    cache_without_bucket.erase_copies(2).unwrap();
+    assert_eq!(read_range(&cache_without_bucket, 0..1000).await, Err(TableError::Missing(NAME)));
+}
+
 fn flip_bits(path: &Path) {
     let mut bytes = std::fs::read(path).unwrap();
     bytes.iter_mut().step_by(10_001).for_each(|byte| *byte ^= 1);

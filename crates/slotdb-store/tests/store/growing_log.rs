@@ -6,7 +6,7 @@ use std::time::Duration;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use slotdb_checkpoint::CheckpointBucket;
+use slotdb_checkpoint::{CheckpointBucket, publish_record, read_newest};
 use slotdb_format::codec::FORMAT_VERSION;
 use slotdb_format::ids::{EpochId, NodeId, Position, SlotNumber};
 use slotdb_format::log::DatabaseSeal;
@@ -14,7 +14,7 @@ use slotdb_format::log::{Entry, EpochHeader, LogHead, SealedBatch, Slot};
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::time::Timestamp;
 use slotdb_store::maintenance::verify_database;
-use slotdb_store::{ObjectClient, find_log_goal, seal_database};
+use slotdb_store::{ObjectClient, check_sealable, find_log_goal, seal_database};
 
 const SLOT_INTERVAL: Duration = Duration::from_millis(5);
 /// At most 128 slots are read at once, so a reader gains nothing on the leader.
@@ -106,6 +106,20 @@ async fn only_a_batch_that_is_proven_to_be_new_is_a_goal() {
         _ = leader.write_slots(MAX_SLOT_COUNT) => panic!("the search has not ended"),
     };
     assert!((Position(3001)..=leader.head.position).contains(&position), "{position}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_is_sealable_before_the_first_checkpoint_after_its_upgrade() {
+    let mut leader = Leader::start().await;
+    let client = leader.create_distant_client();
+    let mut record = read_newest(&client).await.unwrap().record;
+    (record.number, record.cursor.window) = (record.number.next(), 1);
+    assert_eq!(record.cursor.get_claim_format_version(), Some(2));
+    publish_record(&client, record, PutCondition::CreateOnly).await.unwrap().unwrap();
+    tokio::select! {
+        result = check_sealable(&client) => assert_eq!(result.unwrap(), None),
+        _ = leader.write_slots(MAX_SLOT_COUNT) => panic!("the check has not ended"),
+    }
 }
 
 #[tokio::test(start_paused = true)]

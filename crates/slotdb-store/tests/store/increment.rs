@@ -6,9 +6,8 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use slotdb_checkpoint::{CheckpointRecord, Retention, get_checkpoint_path, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
-use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{CheckpointNumber, Position};
-use slotdb_format::model::{Operation, Submission};
+use slotdb_format::model::Operation;
 use slotdb_store::ObjectClient;
 use slotdb_store::maintenance::{LogPoint, back_up_database, extend_backup, restore_database, verify_database};
 
@@ -35,15 +34,14 @@ async fn create_source() -> TestDatabase {
 async fn increments_keep_every_position_restorable_after_the_source_has_given_it_up() {
     let (mut database, (store, backup)) = (create_source().await, create_destination());
     let first_position = back_up_database(&database.client, &backup, None, &drop).await.unwrap().first_position;
-    let inbox_object = encode_object(ObjectKind::Inbox, &Vec::<Submission>::new());
     for index in 0..20 {
         database.run_rounds(index % 3).await;
         database.write_batches(index % 2).await;
-        let inbox_path = format!("inbox/{:032}-{index:012}", 1);
-        database.store.put(&inbox_path.as_str().into(), inbox_object.clone().into()).await.unwrap();
+        let inbox_path = write_insert(&database.store, index as u64).await;
+        let inbox_bytes = database.store.head(&inbox_path.as_str().into()).await.unwrap().size;
         let summary = extend_backup(&database.client, &backup, &drop).await.unwrap();
         assert_eq!((summary.first_position, summary.last_position), (first_position, database.cursor.head.position));
-        assert!(index % 6 != 0 || summary.copied_bytes == inbox_object.len() as u64, "{summary:?} without a write");
+        assert!(index % 6 != 0 || summary.copied_bytes == inbox_bytes, "{summary:?} without a write");
         let [copied_path] = list_paths(&store, "inbox").await.try_into().unwrap();
         assert_eq!(parse_inbox_number(&copied_path), parse_inbox_number(&inbox_path));
         database.store.delete(&inbox_path.into()).await.unwrap();

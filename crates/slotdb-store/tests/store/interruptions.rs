@@ -281,6 +281,28 @@ async fn an_interrupted_increment_leaves_a_state_that_the_source_had() {
 }
 
 #[tokio::test]
+async fn a_restore_beside_an_increment_has_no_insert_without_the_earlier_ones() {
+    // More than a restore reads ahead of its writes.
+    const INSERT_COUNT: u64 = 200;
+    let (database, [store, restored]) = (create_source().await, [(); 2].map(|()| Arc::new(InMemory::new()) as Store));
+    let backup = ObjectClient::new(store.clone());
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    for number in 2..=INSERT_COUNT {
+        write_named_insert(&database.store, InboxName { node_id: NodeId(1), number }).await;
+    }
+    let extend = async |backup: &ObjectClient| extend_backup(&database.client, backup, &drop).await;
+    // It has reserved every name, and has written the first inserts.
+    let increment = InterruptedRun::start(&store, INSERT_COUNT as usize + 20, Interruption::Pause, extend).await;
+    let restore = async |destination: &ObjectClient| restore_database(&backup, destination, None, &drop).await;
+    let restore = InterruptedRun::start(&restored, 10, Interruption::Pause, restore).await;
+    for run in [increment, restore] {
+        run.unwrap().resume_run().await.unwrap().unwrap();
+    }
+    let (_, insert_numbers) = read_contents(&restored).await;
+    assert_eq!(insert_numbers, Vec::from_iter(1..=*insert_numbers.last().unwrap()));
+}
+
+#[tokio::test]
 async fn an_interrupted_increment_changes_nothing_for_an_older_copy_in_its_prefix() {
     let (mut database, older_store) = (create_source().await, Arc::new(InMemory::new()) as Store);
     let (source, older) = (database.client.clone(), ObjectClient::new(older_store.clone()));
