@@ -126,6 +126,24 @@ impl Access {
         }
     }
 
+    /// What both `self` and `other` permit.
+    pub(super) fn intersect_with(&self, other: &Self) -> Self {
+        let (name, mut rights) = match (self, other) {
+            (Self::AllTables(own), Self::AllTables(other)) => return Self::AllTables(*own.min(other)),
+            (Self::AllTables(_), Self::Named { .. }) => return other.intersect_with(self),
+            (Self::Named { name, rights }, _) => (name.clone(), Rights::clone(rights)),
+        };
+        let may_write = other.get_level() >= Permission::ReadWrite;
+        rights.may_resolve_keys &= may_write && other.check_key_resolution().is_ok();
+        rights.tables.retain(|table, operations| {
+            operations.retain(|operation| {
+                *operation == TableOperation::Read || may_write && other.check_table(table, *operation).is_ok()
+            });
+            other.may_read(table)
+        });
+        Self::Named { name, rights: Arc::new(rights) }
+    }
+
     pub fn may_read(&self, table: &str) -> bool {
         self.check_table(table, TableOperation::Read).is_ok()
     }

@@ -56,6 +56,7 @@ pub(super) fn list_peer_tokens(files: &Files, current: &Grants, errors: &mut Vec
 
 /// Applies two consecutive reads to `grants`, and returns the number of tokens that it has added and revoked.
 /// A token is added or removed once both agree on it, so a file that is being rewritten changes nothing.
+/// If its access matches neither read, it gets what both permit.
 pub(super) fn update_grants(grants: &mut Grants, previous: &Listing, latest: &Listing) -> (usize, usize) {
     let initial_count = grants.len();
     grants.retain(|hash, grant| {
@@ -66,8 +67,10 @@ pub(super) fn update_grants(grants: &mut Grants, previous: &Listing, latest: &Li
         is_listed
     });
     let retained_count = grants.len();
-    for (hash, access) in latest.iter().filter(|(hash, access)| previous.get(hash) == Some(access)) {
-        grants.entry(*hash).or_insert_with(|| access.clone().into());
+    for (hash, access) in latest {
+        if let Some(previous_access) = previous.get(hash) {
+            grants.entry(*hash).or_insert_with(|| access.intersect_with(previous_access).into());
+        }
     }
     (grants.len() - retained_count, initial_count - retained_count)
 }
@@ -131,4 +134,33 @@ fn list_remaining_tokens(
     let is_remaining = |hash: &TokenHash| hashes.as_ref().is_none_or(|hashes| hashes.contains(hash));
     let grants = current.iter().filter(|(hash, grant)| is_from_file(&grant.access) && is_remaining(hash));
     grants.map(|(hash, grant)| (*hash, grant.access.clone())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_that_both_reads_list_has_the_rights_on_which_they_agree() {
+        let parse_access = |tables: &str| Access::Named {
+            name: "app".into(),
+            rights: Arc::new(serde_json::from_str(&format!(r#"{{"tables":{{{tables}}}}}"#)).unwrap()),
+        };
+        let [read_only, read_write, admin] = Permission::ALL.map(Access::AllTables);
+        let insert = parse_access(r#""a":["insert"]"#);
+        let extended = parse_access(r#""a":["insert","update"],"b":[]"#);
+        for (previous, latest, expected) in [
+            (&insert, &extended, &insert),
+            (&extended, &parse_access(r#""a":["insert","delete"],"c":[]"#), &insert),
+            (&admin, &read_write, &read_write),
+            (&admin, &insert, &insert),
+            (&insert, &read_only, &parse_access(r#""a":[]"#)),
+        ] {
+            let (hash, initial) = (TokenHash::new("token"), Grant::from(parse_access("")));
+            let mut grants = Grants::from([(hash, initial.clone())]);
+            update_grants(&mut grants, &[(hash, previous.clone())].into(), &[(hash, latest.clone())].into());
+            assert_eq!(grants.get(&hash).map(|grant| &grant.access), Some(expected));
+            assert!(initial.revocation.is_cancelled());
+        }
+    }
 }
