@@ -91,6 +91,25 @@ async fn caller_that_does_not_read_holds_the_budget_until_it_is_disconnected() {
     wait_until_response(get_rows, 200).await;
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn caller_that_reads_slowly_gets_the_whole_response() {
+    let cluster = Cluster::start_with_options(|options| options.stall_timeout = Duration::from_secs(5)).await;
+    let value = format!("\"{}\"", "x".repeat(1_000_000));
+    expect_status(cluster.create_request(0, "PUT /v1/tables/t/rows/1").body(value.clone()), 200).await;
+    let body = format!(r#"{{"keys":[{}]}}"#, [r#"{"table":"t","key":1}"#; 8].join(","));
+    let head = "POST /v1/get HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n";
+    let mut stream = send_text(&cluster, &format!("{head}Content-Length: {}\r\n\r\n{body}", body.len())).await;
+    // At most 640 KiB in each `stall_timeout`, which is under a third of a full send buffer of 4 MiB.
+    let mut prefix = vec![0; 1 << 20];
+    for chunk in prefix.chunks_mut(64 << 10) {
+        stream.read_exact(chunk).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    let response = String::from_utf8(prefix).unwrap() + &read_until_closed(stream).await;
+    assert_eq!(response.matches(&value).count(), 8);
+}
+
 #[tokio::test]
 async fn abandoned_writes_fill_only_the_share_of_their_caller() {
     let cluster = Cluster::start_with_options(|options| options.max_buffered_bytes = 4 << 20).await;
