@@ -55,6 +55,9 @@ impl RefusalReason {
     /// Part of the text of [`Self::Unavailable`] for a request whose timeout no longer restarted for that reason.
     #[doc(hidden)]
     pub const INTERRUPTED_CAUSE: &str = "the connection failed repeatedly during a transfer";
+    /// Part of that text for a request that allows a slow download, if pings were answered for half of its timeout.
+    #[doc(hidden)]
+    pub const RESPONSIVE_CAUSE: &str = "the node has not responded, although it answered pings";
 
     /// The name by which clients in other languages identify the reason.
     pub fn get_code(&self) -> &'static str {

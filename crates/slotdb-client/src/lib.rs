@@ -44,6 +44,8 @@ pub use io::{
 };
 use link::Link;
 use log_only_ids::LogOnlyIds;
+#[doc(hidden)]
+pub use pending::MAX_INTERRUPTION_COUNT;
 use pending::{Body, PendingRequest, PendingRequests, PendingWrite, Phase};
 use placement::Relocation;
 pub use sequential_map::SequentialMap;
@@ -81,6 +83,8 @@ pub struct Client {
     last_position: Position,
     /// When a part of a response last arrived, or a part of a request reached the node.
     download_time: Instant,
+    /// The sum of the silences that have ended with an answered ping.
+    responsive_duration: Duration,
     outputs: VecDeque<ClientOutput>,
 }
 
@@ -101,6 +105,7 @@ impl Client {
             next_request_id: RequestId(0),
             last_position: Position(0),
             download_time: Instant::default(),
+            responsive_duration: Duration::ZERO,
             outputs: VecDeque::new(),
         }
     }
@@ -184,13 +189,14 @@ impl Client {
     pub fn allow_slow_download(&mut self, request_id: RequestId) {
         if let Some(request) = self.pending.get_mut(request_id) {
             request.download_timeout = Some(request.get_deadline() - request.start);
+            request.initial_responsive_duration = self.responsive_duration;
         }
     }
 
     /// Bytes have arrived that do not complete a response.
     pub fn handle_partial_response(&mut self, now: Instant) {
         self.download_time = now;
-        self.link.get_liveness().into_iter().for_each(|liveness| liveness.handle_partial_response(now));
+        self.link.get_liveness().into_iter().for_each(|liveness| liveness.record_transfer(now));
     }
 
     pub fn handle_connected(&mut self, now: Instant, connection_id: ConnectionId) {

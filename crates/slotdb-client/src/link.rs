@@ -18,7 +18,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(150);
 const PING_TIMEOUT: Duration = Duration::from_millis(50);
 /// Timeouts double up to these. A client of one node starts there, as it has no alternative.
 const MAX_CONNECT_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_mul(16);
-const MAX_PING_TIMEOUT: Duration = PING_TIMEOUT.saturating_mul(32);
+pub(super) const MAX_PING_TIMEOUT: Duration = PING_TIMEOUT.saturating_mul(32);
 const MAX_BACKOFF_DOUBLINGS: usize = 4;
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 /// How long a node that is being left may answer the requests in flight, which are otherwise ambiguous.
@@ -204,7 +204,6 @@ impl Link {
                 Some("the node was unavailable")
             }
             State::Open { liveness, .. } => {
-                let ping_timeout = liveness.get_download_duration().clamp(ping_timeout, MAX_PING_TIMEOUT);
                 (!liveness.check_responsive(now, ping_timeout)).then_some("the node stopped responding")
             }
         };

@@ -8,6 +8,8 @@ use std::time::Duration;
 use slotdb_format::latency::LatencyEstimator;
 use slotdb_format::time::Instant;
 
+use super::link::MAX_PING_TIMEOUT;
+
 /// Silence after which a ping is sent.
 const PING_DELAY: Duration = Duration::from_millis(50);
 /// A timer that fires later than this shows that the client was stalled.
@@ -28,8 +30,9 @@ pub(super) struct Liveness {
     ping_latency: LatencyEstimator,
     /// When the large requests sent so far should have reached the node.
     upload_end: Instant,
-    /// When the first and the latest part of an incomplete response arrived.
-    download_times: Option<(Instant, Instant)>,
+    /// When the first and the latest part of a message crossed the connection, in either direction, since a request
+    /// was last answered.
+    transfer_times: Option<(Instant, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,7 +52,7 @@ impl Liveness {
             round_trip: handshake_duration,
             ping_latency: LatencyEstimator::new(Duration::ZERO),
             upload_end,
-            download_times: None,
+            transfer_times: None,
         }
     }
 
@@ -59,6 +62,7 @@ impl Liveness {
             self.upload_end = (self.upload_end.max(now) + duration).min(now + MAX_UPLOAD_ALLOWANCE);
         }
         if matches!(self.ping_state, PingState::Idle) {
+            self.end_transfer();
             self.ping_state = PingState::Waiting { ping_deadline: now + PING_DELAY };
         }
     }
@@ -69,30 +73,35 @@ impl Liveness {
             if is_response_expected { PingState::Waiting { ping_deadline: now + PING_DELAY } } else { PingState::Idle };
     }
 
-    /// Returns whether a ping was unanswered.
-    pub fn handle_pong(&mut self, now: Instant) -> bool {
-        let Some(ping_time) = self.ping_time.take() else { return false };
+    /// Returns the length of the silence that the pong ends. `None` if it answers no ping, and so reports that a part of
+    /// a request has arrived.
+    pub fn handle_pong(&mut self, now: Instant) -> Option<Duration> {
+        let Some(ping_time) = self.ping_time.take() else {
+            self.record_transfer(now);
+            return None;
+        };
         let latest_round_trip = now - ping_time;
-        self.round_trip = self.round_trip.min(latest_round_trip);
-        self.ping_latency.record_sample(latest_round_trip - self.round_trip);
-        true
+        // During an upload the node may have sent this pong before it got the ping.
+        if self.transfer_times.is_none() {
+            self.round_trip = self.round_trip.min(latest_round_trip);
+        }
+        self.ping_latency.record_sample(latest_round_trip.saturating_sub(self.round_trip));
+        Some(PING_DELAY + latest_round_trip)
     }
 
-    pub fn handle_partial_response(&mut self, now: Instant) {
-        self.download_times.get_or_insert((now, now)).1 = now;
+    pub fn record_transfer(&mut self, now: Instant) {
+        self.transfer_times.get_or_insert((now, now)).1 = now;
     }
 
-    pub fn end_download(&mut self) {
-        self.download_times = None;
-    }
-
-    /// The time that another connection would need to receive as much of the incomplete response.
-    pub fn get_download_duration(&self) -> Duration {
-        self.download_times.map_or(Duration::ZERO, |(first, latest)| latest - first)
+    pub fn end_transfer(&mut self) {
+        self.transfer_times = None;
     }
 
     /// Returns `false` once a ping is unanswered for `ping_timeout` or twice the delay of recent pings, plus two round trips.
+    /// A transfer raises `ping_timeout` to the time that another connection would need to repeat it.
     pub fn check_responsive(&mut self, now: Instant, ping_timeout: Duration) -> bool {
+        let transfer_duration = self.transfer_times.map_or(Duration::ZERO, |(first, latest)| latest - first);
+        let ping_timeout = transfer_duration.clamp(ping_timeout, MAX_PING_TIMEOUT);
         match self.ping_state {
             _ if now < self.get_deadline() => {}
             PingState::Idle => {}

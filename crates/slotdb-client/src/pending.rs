@@ -18,7 +18,7 @@ use super::send_queue::SendQueue;
 
 /// A request's timeout restarts until more of its attempts than this have ended after a part of a message. It would
 /// otherwise never end on a link that fails during each download.
-const MAX_INTERRUPTION_COUNT: usize = 3;
+pub const MAX_INTERRUPTION_COUNT: usize = 3;
 
 pub(super) struct PendingRequest {
     pub body: Body,
@@ -34,6 +34,8 @@ pub(super) struct PendingRequest {
     /// When the last attempt was sent, if there is a `download_timeout`.
     attempt_time: Instant,
     interruption_count: usize,
+    /// The client's `responsive_duration` at `start`, if there is a `download_timeout`.
+    pub initial_responsive_duration: Duration,
 }
 
 pub(super) enum Body {
@@ -86,6 +88,7 @@ impl PendingRequest {
             download_timeout: None,
             attempt_time: Instant::NEVER,
             interruption_count: 0,
+            initial_responsive_duration: Duration::ZERO,
         }
     }
 

@@ -118,13 +118,15 @@ impl Client {
                 liveness.handle_activity(now, true);
                 match response {
                     ClientResponse::Pong => {
-                        if !liveness.handle_pong(now) {
-                            self.download_time = now;
-                        }
+                        let silence = liveness.handle_pong(now);
+                        self.record_pong(now, silence);
                     }
                     ClientResponse::Advice(Advice { placement: Placement::Leave, .. }) => self.close_secondary(),
                     ClientResponse::Advice(_) | ClientResponse::CreditLimit(_) => {}
-                    _ => return true,
+                    _ => {
+                        liveness.end_transfer();
+                        return true;
+                    }
                 }
                 false
             }

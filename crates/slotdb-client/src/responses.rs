@@ -25,6 +25,8 @@ impl Client {
         if !self.is_current(connection_id) && !self.handle_secondary_response(now, connection_id, &response) {
             return;
         }
+        let is_control_message =
+            matches!(response, ClientResponse::Pong | ClientResponse::Advice(_) | ClientResponse::CreditLimit(_));
         match response {
             ClientResponse::Advice(advice) => self.handle_advice(advice),
             ClientResponse::Stored { intent_id, table_id } => {
@@ -61,15 +63,25 @@ impl Client {
             ClientResponse::CreditLimit(limit) => {
                 self.pending.send_queue.credit_limit = limit.try_into().unwrap_or(usize::MAX)
             }
-            // A pong that answers no ping reports that a part of a request has arrived.
             ClientResponse::Pong => {
-                if self.link.get_liveness().is_some_and(|liveness| !liveness.handle_pong(now)) {
-                    self.download_time = now;
+                if let Some(liveness) = self.link.get_liveness() {
+                    let silence = liveness.handle_pong(now);
+                    self.record_pong(now, silence);
                 }
             }
         }
-        self.link.get_liveness().into_iter().for_each(Liveness::end_download);
+        if !is_control_message {
+            self.link.get_liveness().into_iter().for_each(Liveness::end_transfer);
+        }
         self.handle_progress(now, connection_id);
+    }
+
+    /// `silence` is the result of [`Liveness::handle_pong`].
+    pub(super) fn record_pong(&mut self, now: Instant, silence: Option<Duration>) {
+        match silence {
+            Some(silence) => self.responsive_duration += silence,
+            None => self.download_time = now,
+        }
     }
 
     fn handle_verdict(&mut self, intent_id: IntentId, verdict: &Verdict) {
@@ -191,11 +203,14 @@ impl Client {
     pub(super) fn expire_request(&mut self, now: Instant, request_id: RequestId) {
         let is_held_read = self.unfolded.cancel_read(request_id);
         let Some(request) = self.pending.get_mut(request_id) else { return };
+        let responsive_duration = self.responsive_duration - request.initial_responsive_duration;
+        let was_responsive = request.download_timeout.is_some_and(|timeout| responsive_duration >= timeout / 2);
         let cause = match (request.last_refusal.take(), self.link.get_last_failure(), &request.body) {
             (Some(ClientError::Refused(reason)), _, _) => reason.to_string(),
             (_, Some(failure), _) if request.is_past_interruption_limit() => {
                 format!("{}: {failure}", RefusalReason::INTERRUPTED_CAUSE)
             }
+            _ if was_responsive && request.is_in_flight() => RefusalReason::RESPONSIVE_CAUSE.to_owned(),
             (_, Some(failure), _) => failure.to_owned(),
             (_, _, body) if is_held_read || matches!(body, Body::WaitUntilFolded(_)) => {
                 "acknowledged inserts are not folded yet".to_owned()

@@ -1,6 +1,6 @@
 //! `slotdb restore-table`. The recovery test interrupts it and kills its leader.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 
 use serde_json::{Value, json};
@@ -114,6 +114,18 @@ fn an_index_whose_build_later_failed_does_not_stop_the_copy() {
 
 #[test]
 fn a_link_that_fails_during_each_page_ends_the_command() {
+    let output = restore_over_failing_link(true, 100);
+    output.expect_exit_code(4).expect_error("the connection failed repeatedly during a transfer");
+}
+
+#[test]
+fn a_link_that_becomes_silent_during_each_page_ends_the_command() {
+    restore_over_failing_link(false, 20).expect_exit_code(4).expect_error("is incomplete");
+}
+
+/// Each of the first `failure_count` connections is closed during a page if `is_closed`, and otherwise delivers
+/// nothing from the page on.
+fn restore_over_failing_link(is_closed: bool, failure_count: usize) -> Output {
     let store = Store::start();
     let node = store.start_node(LIVE, "100");
     run_client(&node, &["create-table", "rows"]);
@@ -123,19 +135,33 @@ fn a_link_that_fails_during_each_page_ends_the_command() {
     std::thread::spawn(move || {
         for (connection_index, client) in listener.incoming().enumerate() {
             // The link recovers after several timeouts, so that a command that repeats without limit succeeds.
-            let limit_bytes = if connection_index < 100 { 50_000 } else { u64::MAX };
+            let limit_bytes = if connection_index < failure_count { 50_000 } else { u64::MAX };
             let (client, Ok(node)) = (client.unwrap(), TcpStream::connect(&node_address)) else { return };
             for (source, mut destination, limit_bytes) in
                 [(client.try_clone().unwrap(), node.try_clone().unwrap(), u64::MAX), (node, client, limit_bytes)]
             {
                 std::thread::spawn(move || {
-                    _ = std::io::copy(&mut source.take(limit_bytes), &mut destination);
+                    _ = match is_closed || limit_bytes == u64::MAX {
+                        true => std::io::copy(&mut source.take(limit_bytes), &mut destination),
+                        false => copy_until_page(source, &destination),
+                    };
                     _ = destination.shutdown(Shutdown::Write);
                 });
             }
         }
     });
     let arguments = ["restore-table", "rows", "--as", "copy", "--at-position", &position];
-    let output = node.run_client(&[&arguments[..], &["--nodes", &relay_address, "--timeout-ms", "3000"]].concat());
-    output.expect_exit_code(4).expect_error("the connection failed repeatedly during a transfer");
+    node.run_client(&[&arguments[..], &["--nodes", &relay_address, "--timeout-ms", "3000"]].concat())
+}
+
+/// Discards everything from the first read that has a part of the row's value.
+fn copy_until_page(mut source: TcpStream, mut destination: &TcpStream) -> std::io::Result<u64> {
+    let mut buffer = [0; 16 << 10];
+    loop {
+        let byte_count = source.read(&mut buffer)?;
+        if byte_count == 0 || buffer[..byte_count].windows(16).any(|window| window == [b'x'; 16]) {
+            return std::io::copy(&mut source, &mut std::io::sink());
+        }
+        destination.write_all(&buffer[..byte_count])?;
+    }
 }

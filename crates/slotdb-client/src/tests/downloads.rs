@@ -124,3 +124,64 @@ fn an_upload_restarts_the_timeout_although_a_ping_precedes_each_pair_of_pongs() 
     }
     assert_eq!(scenario.get_result(started), None);
 }
+
+#[test]
+fn only_an_unanswered_long_upload_keeps_its_connection_during_a_short_silence() {
+    for (upload_seconds, is_answered, silence_ms, expected) in
+        [(0, false, 100, false), (2, false, 400, true), (2, true, 100, false), (5, false, 2000, false)]
+    {
+        let mut scenario = Scenario::new();
+        let (upload, _) = scenario.send_transaction();
+        scenario.send_transaction();
+        for _ in 0..upload_seconds * 25 {
+            scenario.advance_ms(40);
+            scenario.respond(ClientResponse::Pong);
+            scenario.respond(ClientResponse::Pong);
+        }
+        scenario.respond(ClientResponse::CreditLimit(1 << 20));
+        if is_answered {
+            scenario.commit_intent(upload, 1);
+        }
+        scenario.advance_ms(silence_ms);
+        assert_eq!(scenario.disconnected_ids.is_empty(), expected, "{upload_seconds} s, {silence_ms} ms");
+    }
+}
+
+#[test]
+fn an_upload_pong_does_not_shorten_the_round_trip() {
+    let mut scenario = Scenario { accepts_connections: false, ..Scenario::new() };
+    let upload = scenario.start_request(create_transaction(1));
+    scenario.advance_ms(140);
+    scenario.client.handle_connected(scenario.now, scenario.connection_id);
+    scenario.take_messages();
+    for interval_ms in [190, 51, 51] {
+        scenario.advance_ms(interval_ms);
+        scenario.respond(ClientResponse::Pong);
+        scenario.respond(ClientResponse::Pong);
+    }
+    scenario.commit_intent(upload, 1);
+    scenario.send_transaction();
+    scenario.advance_ms(190);
+    assert_eq!(scenario.disconnected_ids, []);
+}
+
+#[test]
+fn a_timeout_reports_answered_pings_only_if_they_cover_half_of_it() {
+    // A connection is reset every 2 s in both cases.
+    for (answered_step_count, expected) in [(1, false), (39, true)] {
+        let mut scenario = Scenario::new();
+        let started = scenario.start_read(true);
+        for step_index in 0..200 {
+            if step_index % 40 == 0 {
+                scenario.reset_connection();
+            }
+            scenario.take_messages();
+            scenario.advance_ms(50);
+            if scenario.take_messages().contains(&ClientRequest::Ping) && step_index % 40 < answered_step_count {
+                scenario.respond(ClientResponse::Pong);
+            }
+        }
+        let message = scenario.get_result(started).unwrap().as_ref().unwrap_err().to_string();
+        assert_eq!(message.contains(RefusalReason::RESPONSIVE_CAUSE), expected, "{message}");
+    }
+}

@@ -18,6 +18,7 @@ use slotdb::{
     Consistency, Database, Error, IndexDefinition, IndexInfo, KeyRange, Outcome, Page, Pages, Position, RefusalReason,
     Row, Scan, TableInfo, Value,
 };
+use slotdb_client::MAX_INTERRUPTION_COUNT;
 use slotdb_format::wire::Refusal;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -291,14 +292,17 @@ fn read_batches(database: &Database, pages: Pages) -> impl Stream<Item = Result<
 
 /// A node's replay of the log can outlast any timeout, and continues when its read is repeated.
 /// So `read` is repeated for as long as the nodes answer other reads, unless they refuse it twice in a row
-/// or the connection fails during each response.
+/// or the connection fails during each response. A pong cannot pass a response that is stuck on the link, so only
+/// a timeout with answered pings counts as a replay.
 async fn read_history<T>(database: &Database, mut read: impl AsyncFnMut() -> Result<T, Error>) -> Result<T, Error> {
     let (refusal_text, mut was_refused) = (Refusal::Unavailable(String::new()).to_string(), false);
+    let mut failure_count = 0;
     loop {
         let result = read().await;
         let Err(Error::Refused(RefusalReason::Unavailable(cause))) = &result else { return result };
         let is_refused = cause.contains(&refusal_text);
-        let is_interrupted = cause.contains(RefusalReason::INTERRUPTED_CAUSE);
+        failure_count = if cause.contains(RefusalReason::RESPONSIVE_CAUSE) { 0 } else { failure_count + 1 };
+        let is_interrupted = cause.contains(RefusalReason::INTERRUPTED_CAUSE) || failure_count > MAX_INTERRUPTION_COUNT;
         if is_interrupted || is_refused && was_refused || database.list_tables().await.is_err() {
             return result;
         }
