@@ -45,11 +45,13 @@ impl ConnectArgs {
     }
 
     /// Fails if [`Self::load_options`] would consume the pipe at `input_path`, which would then look empty.
+    /// `-` is standard input.
     pub fn check_input_pipe(&self, input_path: &Path) -> anyhow::Result<()> {
         let get_pipe_id = |path: &Path| {
             let metadata = path.metadata().ok().filter(|metadata| metadata.file_type().is_fifo())?;
             Some((metadata.dev(), metadata.ino()))
         };
+        let input_path = if input_path == Path::new("-") { Path::new("/dev/stdin") } else { input_path };
         let Some(input_id) = get_pipe_id(input_path) else { return Ok(()) };
         for (path, flag) in [(&self.token_file, "--token-file"), (&self.ca_certificate, "--ca-certificate")] {
             ensure!(path.as_deref().and_then(get_pipe_id) != Some(input_id), "{flag} and the input are the same pipe");

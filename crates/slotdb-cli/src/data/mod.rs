@@ -118,7 +118,21 @@ impl<T: clap::Args> Invocation<T> {
     }
 }
 
+impl DataCommand {
+    /// Lists every command that reads an input, for [`ConnectArgs::check_input_pipe`].
+    fn check_input_pipe(&self) -> anyhow::Result<()> {
+        let (connection, input_path) = match self {
+            Self::Put(Invocation { args, connection, .. }) if args.value == "-" => (connection, args.value.as_ref()),
+            Self::Transaction(Invocation { args, connection, .. }) => (connection, args.file.as_path()),
+            Self::Import(Invocation { args, connection, .. }) => (connection, args.source.get_path()),
+            _ => return Ok(()),
+        };
+        connection.check_input_pipe(input_path)
+    }
+}
+
 pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> {
+    command.check_input_pipe()?;
     match command {
         DataCommand::Tables(invocation) => invocation.run(schema::list_tables).await,
         DataCommand::CreateTable(invocation) => invocation.run_write(schema::create_table).await,
@@ -143,10 +157,7 @@ pub async fn run_data_command(command: DataCommand) -> anyhow::Result<ExitCode> 
         DataCommand::Transaction(invocation) => invocation.run_write(write::commit_transaction).await,
         DataCommand::Resolve(invocation) => invocation.run_write(write::resolve_outcome).await,
         DataCommand::LookupKey(invocation) => invocation.run_write(write::lookup_key).await,
-        DataCommand::Import(invocation) => {
-            invocation.connection.check_input_pipe(invocation.args.source.get_path())?;
-            invocation.run_write(transfer::import_rows).await
-        }
+        DataCommand::Import(invocation) => invocation.run_write(transfer::import_rows).await,
         DataCommand::Export(invocation) => invocation.run(transfer::export_rows).await,
         DataCommand::Status(Invocation { args, json, connection }) => {
             status::show_status(args, &connection, &mut Printer::new(json)).await

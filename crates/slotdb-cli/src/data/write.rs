@@ -22,7 +22,7 @@ pub struct PutArgs {
     row: RowArgs,
     /// JSON text, or - to read standard input.
     #[arg(allow_negative_numbers = true)]
-    value: String,
+    pub(super) value: String,
     /// Store the value as opaque bytes instead of JSON.
     #[arg(long)]
     bytes: bool,
@@ -95,7 +95,7 @@ impl GuardArgs {
 pub struct TransactionArgs {
     /// A JSON file with `checks`, `mutations` and optionally `idempotency_key`, or - for standard input.
     #[arg(default_value = "-")]
-    file: PathBuf,
+    pub(super) file: PathBuf,
 }
 
 #[derive(clap::Args)]

@@ -271,6 +271,16 @@ fn import_refuses_the_pipe_of_its_token() {
     }
 }
 
+#[test]
+fn put_and_transaction_refuse_the_pipe_of_their_token() {
+    for arguments in [&["put", "rows", "1", "-", "--bytes"][..], &["transaction"], &["transaction", "/dev/stdin"]] {
+        let mut command = create_command(arguments);
+        command.args(["--token-file", "/dev/stdin", "--nodes", "127.0.0.1:1", "--timeout-ms", "100"]);
+        let output = Output::collect(&mut command, b"");
+        output.expect_exit_code(1).expect_error("--token-file and the input are the same pipe");
+    }
+}
+
 #[tokio::test]
 async fn a_node_answers_while_the_tls_record_with_the_subscription_arrives_slowly() {
     let directory = tempfile::tempdir().unwrap();

@@ -38,7 +38,7 @@ pub struct SourceArgs {
 
 impl SourceArgs {
     pub fn get_path(&self) -> &Path {
-        if is_standard_stream(&self.file) { Path::new("/dev/stdin") } else { &self.file }
+        &self.file
     }
 }
 
