@@ -244,13 +244,13 @@ impl LogClock {
         self.reading.store_time = self.reading.store_time.add_offset_ms(drift_ms);
     }
 
-    /// Gives up the lead that log time has gained on the store's clock. If that is more than the skew and the
+    /// Gives up the lead that log time has gained on the store's clock. If that exceeds both the skew and the
     /// `max_drift` since the previous sample or vote, it is a step of that clock, and stays.
     fn limit_to_store_time(&mut self, max_drift: Duration) {
         let max_lead_ms = self.reading.log_time.get_offset_ms(self.reading.store_time);
         self.store_lag_ms = self.store_lag_ms.min(max_lead_ms.max(0));
         let drift_ms = max_lead_ms - self.store_uncertainty.as_millis() as i64 - self.store_lag_ms;
-        if drift_ms > MAX_CLOCK_SKEW_MS + max_drift.as_millis() as i64 {
+        if drift_ms > MAX_CLOCK_SKEW_MS.max(max_drift.as_millis() as i64) {
             self.accept_store_lag();
         } else {
             self.reading.log_time = self.reading.log_time.add_offset_ms(-drift_ms.max(0));
@@ -281,9 +281,8 @@ impl LogClock {
         let step_ms = get_common_offset_ms(wall_step_ms, store_step_ms);
         let log_time = self.get_time(now.instant).add_offset_ms(step_ms);
         let (interval, previous_wall_offset_ms) = (now.instant - self.read_at, get_wall_offset_ms(self.reading));
-        // A slow PUT in the previous sample may have hidden as much drift.
-        let max_drift = interval.min(now.instant - self.voted_at) / MAX_DRIFT_DIVISOR as u32
-            + self.store_uncertainty.saturating_sub(STORE_RESOLUTION);
+        // The width of the previous sample may have hidden as much drift.
+        let max_drift = interval.min(now.instant - self.voted_at) / MAX_DRIFT_DIVISOR as u32 + self.store_uncertainty;
         self.reading = ClockReading { log_time, wall_clock: now.wall_clock, store_time: modified_at };
         (self.read_at, self.sampled_at) = (now.instant, now.instant);
         self.store_uncertainty = STORE_RESOLUTION + sample_duration;

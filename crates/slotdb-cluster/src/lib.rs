@@ -217,7 +217,11 @@ impl Node {
         self.answer_committed();
         self.update_older_format();
         self.handle_reader_events(instant);
-        self.clock.record_head(now, self.get_log_head().time);
+        let head_time = self.get_log_head().time;
+        // A leader's own batches would undo each correction of its estimate that exceeds the skew.
+        if !matches!(&self.role, Role::Leader(leader) if leader.has_reached_time(head_time)) {
+            self.clock.record_head(now, head_time);
+        }
         let checkpoint_position = self.replica.state.get_checkpoint().cursor.head.position;
         if self.replica.install_offered_checkpoint(!matches!(self.role, Role::Leader(_)), &mut self.effects) {
             self.ingress.handle_skipped_entries(instant);

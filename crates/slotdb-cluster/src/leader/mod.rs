@@ -72,6 +72,8 @@ pub(super) struct Leader {
     barriers: Barriers,
     store_watch: StoreWatch,
     log_time: Timestamp,
+    /// The highest value that this node's estimate of log time has had in this term.
+    max_estimate: Timestamp,
     resume_record: ResumeRecord,
     pub clock_votes: ClockVotes,
     renew_lease_at: Instant,
@@ -103,6 +105,7 @@ impl Leader {
             isolation: Isolation::default(),
             barriers: Barriers::default(),
             log_time: Timestamp(0),
+            max_estimate: Timestamp(0),
             clock_votes: ClockVotes::default(),
             // Some stores refuse to overwrite an object more often.
             renew_lease_at: if plan.is_lease_won { now + RENEWAL_INTERVAL } else { now },
@@ -119,6 +122,10 @@ impl Leader {
 
     pub fn is_active(&self) -> bool {
         self.epoch.log.is_active()
+    }
+
+    pub fn has_reached_time(&self, time: Timestamp) -> bool {
+        time <= self.max_estimate
     }
 
     pub fn get_zonal_status(&self) -> Option<ZonalStatus> {
@@ -433,7 +440,8 @@ impl Leader {
         self.followers.run_due_work(now, timeouts, replica, effects);
         self.resume_record.run_due_work(now, replica.get_cursor().resume_slot, timeouts, effects);
         self.renew_lease(now, replica.get_cursor().resume_slot, clock.get_reading(now), timeouts, effects);
-        self.log_time = self.log_time.max(clock.get_time(now)).max(replica.get_cursor().head.time);
+        self.max_estimate = self.max_estimate.max(clock.get_time(now));
+        self.log_time = self.log_time.max(self.max_estimate).max(replica.get_cursor().head.time);
         self.fold.is_idle = self.is_idle(now);
         self.barriers.idle_probe_interval = self.fold.is_idle.then(|| self.get_idle_probe_interval(effects));
         let epoch = self.get_writer().and_then(ActiveEpoch::from_writer);

@@ -192,6 +192,39 @@ fn fast_single_node_follows_the_store_clock_again_after_an_outage() {
     assert!(lag_ms.abs() <= 2000, "lag_ms is {lag_ms}");
 }
 
+#[test]
+fn busy_fast_leader_gives_up_what_it_has_gained_during_slow_puts() {
+    for (node_count, delay_ms) in [(1, 1300), (1, 2000), (3, 2000)] {
+        let (mut simulation, rate) = WrongRate::start(node_count, NodeRole::Leader, 8);
+        for (delay_ms, duration) in [(delay_ms, 60 * SECOND), (0, 30 * SECOND)] {
+            let delay = NodeFault::DelayStore(Duration::from_millis(delay_ms));
+            simulation.inject_fault(Fault::Node(Target::AllNodes, delay));
+            let ends_at = simulation.get_time() + duration;
+            while simulation.get_time() < ends_at {
+                measure_lag_ms(&mut simulation);
+                rate.run_seconds(&mut simulation, 1);
+            }
+        }
+        let lag_ms = measure_lag_ms(&mut simulation);
+        assert!(lag_ms.abs() <= 2000, "{node_count} nodes, delay_ms is {delay_ms}: lag_ms is {lag_ms}");
+    }
+}
+
+#[test]
+fn busy_single_node_does_not_follow_a_step_of_the_store_clock_that_no_drift_explains() {
+    for seed in 0..20 {
+        let mut simulation = Simulation::new(Scenario::new_healthy(seed, 1));
+        simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+        simulation.run_for((10 + 7 * seed as u32) * SECOND).unwrap();
+        simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -3200 });
+        for _ in 0..200 {
+            simulation.run_for(SECOND / 20).unwrap();
+            let lag_ms = measure_lag_ms(&mut simulation);
+            assert!(lag_ms <= 2000, "seed {seed}: lag_ms is {lag_ms}");
+        }
+    }
+}
+
 /// A store with a slow clock gives the same readings, and the node has none until its lease is renewed.
 #[test]
 #[should_panic(expected = "log time leads")]
