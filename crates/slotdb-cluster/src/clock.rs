@@ -31,7 +31,7 @@ const SLEW_DIVISOR: i64 = 100;
 pub(super) const MAX_DRIFT_DIVISOR: i64 = 8;
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 /// For a leader without followers. The highest drift in this time plus the width of a sample is below `MAX_CLOCK_SKEW_MS`.
-const TIE_SAMPLE_INTERVAL: Duration = Duration::from_secs(4);
+pub(super) const TIE_SAMPLE_INTERVAL: Duration = Duration::from_secs(4);
 /// How often a follower asks for the leader's estimate. It discards an answer that takes longer.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -242,6 +242,37 @@ impl LogClock {
             self.reading.log_time = self.reading.log_time.add_offset_ms(drift_ms);
         }
         self.reading.store_time = self.reading.store_time.add_offset_ms(drift_ms);
+    }
+
+    pub fn get_sample_age(&self, now: Instant) -> Duration {
+        now - self.sampled_at
+    }
+
+    /// How far both `other_wall_clock` and the store's clock are ahead of log time at `now`. It is 0 if the
+    /// store admits this machine's wall clock, or if no drift within the skew explains the offset of log time.
+    pub fn get_confirmed_offset_ms(&self, now: Instant, other_wall_clock: RangeInclusive<Timestamp>) -> i64 {
+        let ClockReading { log_time, wall_clock, store_time } = self.get_reading(now);
+        let clamp_to_store = |time: Timestamp| time.clamp(store_time, store_time + self.store_uncertainty);
+        let store_offset_ms = clamp_to_store(log_time).get_offset_ms(log_time);
+        if clamp_to_store(wall_clock) == wall_clock || store_offset_ms.abs() > MAX_CLOCK_SKEW_MS {
+            return 0;
+        }
+        let other_time = log_time.clamp(*other_wall_clock.start(), *other_wall_clock.end());
+        let offset_ms = other_time.get_offset_ms(log_time);
+        if clamp_to_store(other_time) == other_time {
+            offset_ms
+        } else {
+            get_common_offset_ms(offset_ms, store_offset_ms)
+        }
+    }
+
+    /// `offset_ms` is a result of [`Self::get_confirmed_offset_ms`].
+    pub fn correct_inherited_drift(&mut self, offset_ms: i64) {
+        let log_time = self.reading.log_time;
+        if offset_ms > MAX_CLOCK_SKEW_MS {
+            self.lag = Some((Timestamp(0), log_time.add_offset_ms(offset_ms) + LAG_MARGIN));
+        }
+        self.reading.log_time = log_time.add_offset_ms(offset_ms.clamp(-MAX_CLOCK_SKEW_MS, MAX_CLOCK_SKEW_MS));
     }
 
     /// Gives up the lead that log time has gained on the store's clock. If that exceeds both the skew and the
@@ -578,6 +609,25 @@ mod tests {
             clock.record_sample(now, sent_at, ORIGIN.add_offset_ms(true_ms / 1000 * 1000), false);
             let lead_ms = clock.get_time(now.instant).get_offset_ms(ORIGIN) - true_ms;
             assert!(lead_ms <= 1000 + put_ms, "lead_ms is {lead_ms} at {true_ms}");
+        }
+    }
+
+    #[test]
+    fn inherited_drift_needs_the_store_and_another_machine() {
+        for (wall_ms, store_ms, other_wall_ms, expected_ms) in [
+            (1900, 0, 0, 0),
+            (0, 1900, 0, 0),
+            (0, -1900, 0, 0),
+            (0, 0, 900, 0),
+            (0, -1900, -1500, -1500),
+            (0, -1900, -DAY_MS, -900),
+            (0, -DAY_MS, -DAY_MS, 0),
+        ] {
+            let mut clock = start_clock(0, 0, Timestamp(0));
+            sample_clocks(&mut clock, [MINUTE_MS, MINUTE_MS + wall_ms, MINUTE_MS + store_ms]);
+            let other = create_now(MINUTE_MS, MINUTE_MS + other_wall_ms);
+            let offset_ms = clock.get_confirmed_offset_ms(other.instant, other.wall_clock..=other.wall_clock);
+            assert_eq!(offset_ms, expected_ms, "{wall_ms} {store_ms} {other_wall_ms}");
         }
     }
 

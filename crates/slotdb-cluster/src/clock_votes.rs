@@ -5,6 +5,8 @@
 //! median of the machines corrects log time if the store's clock admits it, and the store breaks a tie.
 //! While the store's clock cannot be read, the machines alone can slow log time, and the slower clock wins a tie.
 //!
+//! The votes measure the drift within one term. The followers' wall clocks show what earlier terms have left.
+//!
 //! Every drift is a range that covers the round trips of its readings, so delays cause no correction.
 
 use std::collections::BTreeMap;
@@ -14,7 +16,7 @@ use std::time::Duration;
 use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, Now, STORE_RESOLUTION, Timestamp};
 
 use crate::PeerLink;
-use crate::clock::{MAX_DRIFT_DIVISOR, SAMPLE_INTERVAL, get_common_offset_ms};
+use crate::clock::{LogClock, MAX_DRIFT_DIVISOR, SAMPLE_INTERVAL, TIE_SAMPLE_INTERVAL, get_common_offset_ms};
 
 /// A drift of this size makes the leader read the store's clock, which is when it corrects log time.
 const MAX_UNCHECKED_DRIFT_MS: i64 = MAX_CLOCK_SKEW_MS / 4;
@@ -82,17 +84,21 @@ pub(super) struct ClockVotes {
     unconfirmed_correction_ms: i64,
     /// The lower median after that sample, which the store's clock has overruled.
     overruled_median_ms: i64,
+    /// The latest reading of each follower's wall clock, with the time of its arrival and its round trip.
+    wall_clocks: BTreeMap<PeerLink, (Timestamp, Instant, Duration)>,
+    is_inherited_drift_checked: bool,
 }
 
 impl ClockVotes {
-    /// The follower's monotonic clock read `instant` at some moment since `requested_at`. Returns the correction of log time.
-    pub fn record_follower(&mut self, now: Now, link: PeerLink, requested_at: Instant, instant: Instant) -> i64 {
+    /// The follower's clocks read `clocks` at some moment since `requested_at`. Returns the correction of log time.
+    pub fn record_follower(&mut self, now: Now, link: PeerLink, requested_at: Instant, clocks: Now) -> i64 {
         let round_trip = now.instant - requested_at;
         if round_trip > MAX_CLOCK_SAMPLE_DURATION {
             return 0;
         }
         self.remove_stale_voters(now.instant);
-        let offsets = self.compute_offsets(now, convert_to_ms(instant), round_trip);
+        self.wall_clocks.insert(link, (clocks.wall_clock, now.instant, round_trip));
+        let offsets = self.compute_offsets(now, convert_to_ms(clocks.instant), round_trip);
         let mut new_voter = Voter::new(now.instant, offsets, self.unconfirmed_correction_ms);
         // A restarted follower has its machine's clock. With a new baseline, it would side with a wrong leader each time.
         let mut known_voters = self.followers.values().chain(&self.former_followers);
@@ -115,7 +121,7 @@ impl ClockVotes {
 
     pub fn needs_sample(&mut self, now: Instant) -> bool {
         self.remove_stale_voters(now);
-        self.store.is_none() && self.has_voters()
+        !self.is_inherited_drift_checked && self.has_voters()
             || self.get_medians_ms().iter().any(|median_ms| median_ms.abs() > MAX_UNCHECKED_DRIFT_MS)
     }
 
@@ -151,10 +157,34 @@ impl ClockVotes {
             .min(correction_ms.max(MAX_CLOCK_SKEW_MS / 2))
     }
 
+    /// Corrects `clock` at most once, and no later than the first sample with voters. Call it after each vote and sample.
+    pub fn check_inherited_drift(&mut self, now: Instant, clock: &mut LogClock) {
+        let sample_age = clock.get_sample_age(now);
+        if self.is_inherited_drift_checked || !self.has_voters() || sample_age > TIE_SAMPLE_INTERVAL {
+            return;
+        }
+        self.is_inherited_drift_checked = sample_age.is_zero();
+        let offsets_ms = self.wall_clocks.values().map(|&(wall_clock, read_at, round_trip)| {
+            let wall_clock = wall_clock + (now - read_at);
+            clock.get_confirmed_offset_ms(now, wall_clock..=wall_clock + round_trip)
+        });
+        let offset_ms = offsets_ms.reduce(get_common_offset_ms).unwrap_or(0);
+        if offset_ms.abs() > MAX_UNCHECKED_DRIFT_MS {
+            self.is_inherited_drift_checked = true;
+            clock.correct_inherited_drift(offset_ms);
+            // `offset_ms` includes the drift that the votes have measured so far.
+            for voter in self.followers.values_mut().chain(&mut self.former_followers).chain(&mut self.store) {
+                voter.baseline = voter.latest.subtract_ms(self.unconfirmed_correction_ms);
+            }
+            self.overruled_median_ms = 0;
+        }
+    }
+
     fn remove_stale_voters(&mut self, now: Instant) {
         let stale_voters = self.followers.extract_if(.., |_, voter| now - voter.read_at > MAX_CLOCK_SAMPLE_DURATION);
         self.former_followers.extend(stale_voters.map(|(_, voter)| voter));
         self.former_followers.retain(|voter| now - voter.read_at <= SAMPLE_INTERVAL);
+        self.wall_clocks.retain(|link, _| self.followers.contains_key(link));
     }
 
     /// The two middle votes of the machines, which are the same vote if their count is odd. The leader votes 0.

@@ -48,16 +48,18 @@ impl Node {
                     (Role::Leader(_), PeerLink::Inbound(_)) => {
                         self.effects.send(link, PeerMessage::RequestLogTime { requested_at: instant })
                     }
-                    (Role::Follower(_), PeerLink::Outbound(_)) => {
-                        self.effects.send(link, PeerMessage::ClockVote { requested_at, instant })
-                    }
+                    (Role::Follower(_), PeerLink::Outbound(_)) => self
+                        .effects
+                        .send(link, PeerMessage::ClockVote { requested_at, instant, wall_clock: now.wall_clock }),
                     _ => {}
                 }
             }
-            Input::Peer { link, message: PeerMessage::ClockVote { requested_at, instant } } => {
+            Input::Peer { link, message: PeerMessage::ClockVote { requested_at, instant, wall_clock } } => {
                 if let Role::Leader(leader) = &mut self.role {
-                    let drift_ms = leader.clock_votes.record_follower(now, link, requested_at, instant);
+                    let drift_ms =
+                        leader.clock_votes.record_follower(now, link, requested_at, Now { instant, wall_clock });
                     self.clock.record_vote(now.instant, drift_ms);
+                    leader.clock_votes.check_inherited_drift(now.instant, &mut self.clock);
                 }
             }
             Input::Peer { message: PeerMessage::LogTime { requested_at, time, store_time }, .. } => {

@@ -138,6 +138,7 @@ pub enum PeerMessage {
         requested_at: Instant,
         /// The follower's monotonic clock.
         instant: Instant,
+        wall_clock: Timestamp,
     },
 }
 

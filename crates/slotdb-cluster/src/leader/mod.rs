@@ -413,6 +413,7 @@ impl Leader {
                         object.modified_at,
                         self.clock_votes.has_voters(),
                     );
+                    self.clock_votes.check_inherited_drift(now, context.clock);
                 }
             }
             LeaderTag::ProbeStore => {}

@@ -252,10 +252,27 @@ fn known_issue_restart_after_a_slow_leader_without_the_lease_expires_rows_early(
     assert!(step_ms <= 2000, "log time steps by {step_ms} ms");
 }
 
-/// The vote starts anew with each leader, and corrects no drift below 500 ms.
+/// Restarts all nodes 30 times, the machine with the wrong rate first, and checks log time in each term.
+fn check_short_terms(node_count: usize, error_percent: i64, term_seconds: u32, downtime_seconds: u32) {
+    let (mut simulation, rate) = WrongRate::start(node_count, NodeRole::Leader, error_percent);
+    let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+    for term_index in 0..30 {
+        for index in 0..node_count {
+            let downtime = downtime_seconds * SECOND + if index == leader_index { SECOND / 10 } else { SECOND };
+            simulation
+                .inject_fault(Fault::Node(Target::Node(index), NodeFault::Kill { downtime, closes_sockets: true }));
+        }
+        rate.run_seconds(&mut simulation, downtime_seconds + term_seconds);
+        let lag_ms = measure_lag_ms(&mut simulation);
+        assert!(
+            lag_ms.abs() <= 2000,
+            "{node_count} nodes, {error_percent}%, term {term_index} of {term_seconds} s: lag_ms is {lag_ms}"
+        );
+    }
+}
+
 #[test]
-#[should_panic(expected = "log time leads")]
-fn known_issue_fast_leader_keeps_the_drift_of_each_short_term() {
+fn fast_leader_gives_up_the_drift_of_each_short_term() {
     let (mut simulation, rate) = WrongRate::start(3, NodeRole::Leader, 8);
     let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
     for _ in 0..30 {
@@ -268,6 +285,43 @@ fn known_issue_fast_leader_keeps_the_drift_of_each_short_term() {
     }
     let lag_ms = measure_lag_ms(&mut simulation);
     assert!(lag_ms >= -2000, "log time leads by {} ms", -lag_ms);
+}
+
+#[test]
+fn drift_does_not_add_up_over_restarts_of_a_cluster() {
+    for (node_count, error_percent, term_seconds, downtime_seconds) in
+        [(3, 8, 2, 0), (3, -8, 3, 0), (2, 8, 7, 0), (2, -8, 2, 0), (3, 8, 5, 10)]
+    {
+        check_short_terms(node_count, error_percent, term_seconds, downtime_seconds);
+    }
+}
+
+/// Each term ends before its first sample of the store's clock.
+#[test]
+#[should_panic(expected = "lag_ms is")]
+fn known_issue_drift_adds_up_over_restarts_of_a_fast_single_node() {
+    check_short_terms(1, 8, 3, 0);
+}
+
+#[test]
+fn restarts_of_a_single_node_do_not_take_a_step_of_the_store_clock_for_drift() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(1, 1));
+    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+    simulation.run_for(5 * SECOND).unwrap();
+    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -3500 });
+    for _ in 0..5 {
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Shutdown));
+        simulation.run_for(6 * SECOND).unwrap();
+        let lag_ms = measure_lag_ms(&mut simulation);
+        assert!(lag_ms <= 2000, "lag_ms is {lag_ms}");
+    }
+}
+
+/// The node counts the downtime before it has a follower. A store with a fast clock gives the same readings.
+#[test]
+#[should_panic(expected = "lag_ms is")]
+fn known_issue_slow_machine_that_starts_first_counts_too_little_downtime() {
+    check_short_terms(3, -8, 8, 60);
 }
 
 #[test]
