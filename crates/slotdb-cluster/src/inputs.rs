@@ -14,6 +14,7 @@ use crate::follower::FollowerEvent;
 use crate::io::{Input, OperationId, PeerLink};
 use crate::leader::LeaderContext;
 use crate::operation::{LeaseTag, Operation};
+use crate::store_access::is_probe_late;
 use crate::wire::{PeerMessage, STANDBY_PING_INTERVAL};
 use crate::write_runs::ReceivedSubmission;
 
@@ -220,7 +221,8 @@ impl Node {
             (Operation::CheckAccess { kind, sent_at }, role) => {
                 self.access_watch.handle_response(instant, kind, sent_at, &response);
                 if let Role::Leader(leader) = role {
-                    leader.record_access_probe(instant, kind, &response);
+                    let is_success = kind.is_success(&response) && !is_probe_late(instant - sent_at, &self.timeouts);
+                    leader.record_access_probe(instant, kind, is_success);
                 }
             }
             (Operation::CheckStore(tag), Role::Follower(follower)) => {

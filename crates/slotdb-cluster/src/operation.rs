@@ -53,7 +53,10 @@ pub(crate) enum LeaderTag {
     ProbeStore,
     RecordResumeSlot(SlotNumber),
     /// Follows a failed request of that kind.
-    ProbeKind(ProbeKind),
+    ProbeKind {
+        kind: ProbeKind,
+        sent_at: Instant,
+    },
     RenewLease {
         sent_at: Instant,
     },

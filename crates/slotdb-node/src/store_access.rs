@@ -41,10 +41,13 @@ impl StoreAccess {
     /// Awaits `read`, which cannot be refused. The node checks its access while that is slow.
     pub async fn watch_read<T>(&self, read: impl Future<Output = T>) -> T {
         let mut read = std::pin::pin!(read);
-        tokio::select! {
-            biased;
-            result = &mut read => result,
-            () = self.wait_for_loss() => read.await,
+        loop {
+            tokio::select! {
+                biased;
+                result = &mut read => return result,
+                // The loss may end while `read` is still stalled.
+                () = self.wait_for_loss() => {}
+            }
         }
     }
 
@@ -56,6 +59,22 @@ impl StoreAccess {
                 return;
             }
             self.is_check_requested.store(true, Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_read_requests_a_check_again_after_a_loss_has_ended() {
+        let access = StoreAccess::default();
+        let mut read = std::pin::pin!(access.watch_read(std::future::pending::<()>()));
+        for are_tables_lost in [false, true, false] {
+            access.are_tables_lost.store(are_tables_lost, Relaxed);
+            tokio::time::timeout(SLOW_READ_DURATION * 2, &mut read).await.unwrap_err();
+            assert_eq!(access.is_check_requested.swap(false, Relaxed), !are_tables_lost);
         }
     }
 }

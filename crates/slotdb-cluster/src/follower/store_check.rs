@@ -16,7 +16,7 @@ use crate::effects::Effects;
 use crate::operation::{CheckTag, Operation};
 use crate::probes::ProbeKind;
 use crate::store_access::{
-    LeaderFault, get_failure_timeout, get_kind_probe_interval, get_probe_delay, get_probe_interval,
+    LeaderFault, get_failure_timeout, get_kind_probe_interval, get_probe_delay, get_probe_interval, get_probe_timeout,
 };
 use crate::timeouts::Timeouts;
 use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, Heartbeat};
@@ -28,6 +28,9 @@ const ROUND_PROBE_COUNT: usize = 8;
 const HISTORY_LENGTH: usize = 4 * ROUND_PROBE_COUNT;
 /// The highest chance that a leader with the follower's share of failures has failed for the whole test.
 const MAX_FALSE_ALARM_PROBABILITY: f64 = 1e-6;
+/// A share of failures above zero is used only after this many successes. The leader retries many times during a round
+/// that times out, which would multiply the error of a share that comes from one or two successes.
+const MIN_SUCCESS_COUNT: usize = 5;
 /// The interval after a round with an error doubles for each failed round before it, up to this many times. A sporadic
 /// error then delays the test little, and a failing store gets few requests.
 const MAX_INTERVAL_DOUBLINGS: u32 = 4;
@@ -54,7 +57,7 @@ impl CheckPlan {
         // With every kind that writes need, two nodes that each lack another one do not replace each other in turn.
         let create_kind_plan = |other_kinds: &[ProbeKind]| Self {
             kinds: [&[SlotPut, SlotGet, FloorGet, InboxList, InboxGet, TableGet], other_kinds].concat(),
-            round_timeout: commit_timeout * 4,
+            round_timeout: get_probe_timeout(timeouts),
             min_duration: get_failure_timeout(timeouts),
             retry_interval: get_kind_probe_interval(timeouts),
         };
@@ -70,7 +73,7 @@ impl CheckPlan {
             LeaderFault::Stalled if heartbeat.stall >= commit_timeout => Self {
                 kinds: vec![SlotPut, SlotGet, FloorGet],
                 // The leader may only be slow, and this node must then be faster.
-                round_timeout: (heartbeat.stall / 2).min(commit_timeout * 4),
+                round_timeout: (heartbeat.stall / 2).min(get_probe_timeout(timeouts)),
                 min_duration: commit_timeout,
                 retry_interval: commit_timeout,
             },
@@ -103,6 +106,8 @@ struct StoreCheck {
     failed_round_count: u32,
     /// Whether each of the latest probes of a kind has failed, newest first.
     failures: BTreeMap<ProbeKind, VecDeque<bool>>,
+    /// Of the successful probes.
+    longest_latency: Duration,
     /// From the end of the round in which the last kind has had its first success since an outage.
     working_period: Option<WorkingPeriod>,
 }
@@ -124,7 +129,9 @@ impl StoreCheck {
         period.retry_count +=
             (end - std::mem::replace(&mut period.counted_until, end)).div_duration_f64(plan.retry_interval);
         let get_share = |failures: &VecDeque<bool>| {
-            failures.iter().filter(|has_failed| **has_failed).count() as f64 / failures.len() as f64
+            let failure_count = failures.iter().filter(|has_failed| **has_failed).count();
+            let is_known = failure_count == 0 || failures.len() - failure_count >= MIN_SUCCESS_COUNT;
+            if is_known { failure_count as f64 / failures.len() as f64 } else { 1.0 }
         };
         let shares = plan.kinds.iter().map(|kind| self.failures.get(kind).map_or(1.0, get_share));
         end - period.started_at >= plan.min_duration
@@ -181,8 +188,14 @@ impl StoreChecks {
             let check = self.0.entry(fault).or_insert(StoreCheck { next_round_at, ..StoreCheck::default() });
             if let Some(Round { started_at, unanswered_count, .. }) = check.round {
                 let error_interval = get_kind_probe_interval(timeouts) * (1 << check.failed_round_count);
-                let timeout =
-                    plan.round_timeout.min(if unanswered_count == 0 { error_interval } else { Duration::MAX });
+                let timeout = plan.round_timeout.min(if unanswered_count == 0 {
+                    error_interval
+                } else if fault >= LeaderFault::Blocked && check.working_period.is_some() {
+                    // Each kind has had an answer, so a sporadic stall delays the test little more than an error.
+                    check.longest_latency * 2 + error_interval
+                } else {
+                    Duration::MAX
+                });
                 if effects.poll_deadline(now, started_at + timeout) {
                     check.finish_round(now);
                     check.next_round_at = started_at + timeout * (rank + 1);
@@ -217,6 +230,9 @@ impl StoreChecks {
         let Some(round) = check.round.as_mut().filter(|round| round.started_at == tag.round_started_at) else { return };
         let (kind, missing_count) = &mut round.probes[tag.probe_index];
         *missing_count = missing_count.saturating_sub(usize::from(kind.is_success(response)));
+        if kind.is_success(response) {
+            check.longest_latency = check.longest_latency.max(now - round.started_at);
+        }
         round.unanswered_count = round.unanswered_count.saturating_sub(1);
         if round.probes.iter().all(|(_, missing_count)| *missing_count == 0) {
             check.finish_round(now);

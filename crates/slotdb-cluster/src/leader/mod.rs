@@ -42,7 +42,7 @@ use super::effects::Effects;
 use super::follower::TakeoverPlan;
 use super::leader_view::{LeaderHealth, LeaderView};
 use super::replica::Replica;
-use super::store_access::is_log_writable;
+use super::store_access::{is_log_writable, is_probe_late};
 use super::timeouts::Timeouts;
 use super::{NodeConfig, OperationId, Output, PeerLink};
 use crate::operation::{FoldTag, LeaderTag, Operation, SearchTag};
@@ -150,9 +150,9 @@ impl Leader {
     }
 
     /// Takes the result of one of the node's own probes. A leader that cannot open checkpoints releases no memory.
-    pub fn record_access_probe(&mut self, now: Instant, kind: ProbeKind, response: &StoreResponse) {
+    pub fn record_access_probe(&mut self, now: Instant, kind: ProbeKind, is_success: bool) {
         if matches!(kind, ProbeKind::FloorGet | ProbeKind::TableGet) {
-            self.store_watch.record_result(now, kind, kind.is_success(response));
+            self.store_watch.record_result(now, kind, is_success);
         }
     }
 
@@ -352,7 +352,7 @@ impl Leader {
     ) -> Result<Option<WriterEvent>, LogError> {
         let now = context.now.instant;
         // A fold's DELETE is answered like a PUT. The epoch watches its zonal buckets itself.
-        if !matches!(tag, LeaderTag::Fold(_) | LeaderTag::ProbeKind(_) | LeaderTag::Epoch(EpochTag::Zonal(_)))
+        if !matches!(tag, LeaderTag::Fold(_) | LeaderTag::ProbeKind { .. } | LeaderTag::Epoch(EpochTag::Zonal(_)))
             && self.store_watch.record_response(now, &response) >= context.timeouts.get_commit_timeout()
         {
             self.epoch.log.cancel_backoff();
@@ -384,7 +384,9 @@ impl Leader {
                 kind.into_iter().for_each(|kind| self.store_watch.record_result(now, kind, kind.is_success(&response)));
                 self.fold.handle_response(now, tag, response, &mut self.scheduler);
             }
-            LeaderTag::ProbeKind(kind) => self.store_watch.record_result(now, kind, kind.is_success(&response)),
+            // A late answer ends no failure. It starts none either, since a later probe may have succeeded.
+            LeaderTag::ProbeKind { sent_at, .. } if is_probe_late(now - sent_at, context.timeouts) => {}
+            LeaderTag::ProbeKind { kind, .. } => self.store_watch.record_result(now, kind, kind.is_success(&response)),
             LeaderTag::RenewLease { sent_at } => {
                 let is_renewed = response == StoreResponse::Done;
                 self.is_lease_idle &= is_renewed;

@@ -89,10 +89,12 @@ impl StoreWatch {
         }
     }
 
-    /// A loss has already lasted the failure timeout. It starts the frequent probes that the followers' test assumes.
+    /// The frequent probes that the followers' test assumes run for as long as the loss lasts. A new loss has already
+    /// lasted the failure timeout, and an answered probe restarts that timeout.
     pub fn record_table_access(&mut self, now: Instant, are_tables_lost: bool) {
-        if !std::mem::replace(&mut self.are_tables_lost, are_tables_lost) && are_tables_lost {
-            let failing = FailingKind { failed_at: Instant(0), probed_at: now };
+        let were_tables_lost = std::mem::replace(&mut self.are_tables_lost, are_tables_lost);
+        if are_tables_lost {
+            let failing = FailingKind { failed_at: if were_tables_lost { now } else { Instant(0) }, probed_at: now };
             self.failing_kinds.entry(ProbeKind::TableGet).or_insert(failing);
         }
     }
@@ -107,7 +109,9 @@ impl StoreWatch {
         for (&kind, failing) in &mut self.failing_kinds {
             if effects.poll_deadline(now, failing.probed_at + get_kind_probe_interval(timeouts)) {
                 failing.probed_at = now;
-                effects.start_probe(kind, node_id, cursor, || Operation::Lead(LeaderTag::ProbeKind(kind)));
+                effects.start_probe(kind, node_id, cursor, || {
+                    Operation::Lead(LeaderTag::ProbeKind { kind, sent_at: now })
+                });
             }
         }
         let Some(started_at) = self.silence.get_start() else {

@@ -52,6 +52,8 @@ pub struct RequestFaults {
     pub failure_counts: BTreeMap<String, u64>,
     /// Each node's requests get an error if their [`describe_request`] starts with the text.
     pub node_faults: Vec<(usize, &'static str)>,
+    /// The delay of a node's requests with that [`describe_request`], and the percentage of them that it applies to.
+    pub node_delays: BTreeMap<(usize, &'static str), (Duration, u8)>,
     replaced_results: Vec<(StoreCallId, CommandResult)>,
     /// Each is sent with the first command at or after its time.
     late_commands: Vec<(Instant, StoreCallId, Command)>,
@@ -95,6 +97,9 @@ impl RequestFaults {
         for (_, call_id, command) in self.late_commands.extract_if(.., |(time, ..)| *time <= now) {
             store.send_command(call_id, (command, RetryPolicy::SingleAttempt), queue, random);
         }
+        if let Some(delay) = self.draw_delay(call_id.node_index, &command, random) {
+            return store.delay_command(call_id, command, delay, queue);
+        }
         let Some(failure) = self.draw_failure(call_id.node_index, &command, random) else {
             return store.send_command(call_id, (command, retry_policy), queue, random);
         };
@@ -120,6 +125,13 @@ impl RequestFaults {
             let call_id = StoreCallId { number: u64::MAX, ..call_id };
             self.late_commands.push((now + random.draw_duration(0..=5000), call_id, command));
         }
+    }
+
+    fn draw_delay(&self, node_index: usize, command: &Command, random: &mut Random) -> Option<Duration> {
+        let mut delays = self.node_delays.iter();
+        let (_, (delay, percentage)) =
+            delays.find(|((index, kind), _)| *index == node_index && describe_request(command) == *kind)?;
+        random.draw_bool(f64::from(*percentage) / 100.0).then_some(*delay)
     }
 
     fn draw_failure(&mut self, node_index: usize, command: &Command, random: &mut Random) -> Option<RequestFailure> {

@@ -131,6 +131,17 @@ impl Store {
         }
     }
 
+    /// Applies `command` after `delay`.
+    pub fn delay_command(
+        &self,
+        call_id: StoreCallId,
+        command: Command,
+        delay: Duration,
+        queue: &mut EventQueue<Event>,
+    ) {
+        queue.schedule_after(delay, Event::ApplyCommand(StoreCall { call_id: Some(call_id), command }));
+    }
+
     pub fn apply_command(
         &mut self,
         call: StoreCall,

@@ -87,6 +87,12 @@ impl Machine {
         Some(self.process.as_ref()?.node.as_ref()?.get_status(self.clock.read(true_time)))
     }
 
+    pub fn request_access_check(&mut self) {
+        if let Some(node) = self.process.as_mut().and_then(|process| process.node.as_mut()) {
+            node.request_access_check();
+        }
+    }
+
     pub fn get_role(&self, true_time: Instant) -> Option<NodeRole> {
         Some(self.get_status(true_time)?.role)
     }

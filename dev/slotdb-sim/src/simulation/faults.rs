@@ -54,6 +54,12 @@ pub enum NodeFault {
     LosePuts,
     /// Requests of one kind, such as `GET` or `LIST inbox`, get an error until [`Fault::ReconnectStore`].
     FailRequests(&'static str),
+    /// That percentage of the requests of `kind` take `delay` longer. It replaces an earlier delay of `kind`.
+    DelayRequests {
+        kind: &'static str,
+        delay: Duration,
+        percentage: u8,
+    },
     /// Each command starts this much later, as behind a saturated network link.
     DelayStore(Duration),
     SetWallClockOffset {
@@ -281,6 +287,7 @@ impl Simulation {
             }
             Fault::ReconnectStore => {
                 self.context.environment.request_faults.node_faults.clear();
+                self.context.environment.request_faults.node_delays.clear();
                 let store = &mut self.context.environment.store;
                 store.disconnected_nodes.clear();
                 store.reply_losing_nodes.clear();
@@ -344,6 +351,9 @@ impl Simulation {
             NodeFault::LosePutReplies => _ = context.environment.store.reply_losing_nodes.insert(node_index),
             NodeFault::LosePuts => _ = context.environment.store.put_losing_nodes.insert(node_index),
             NodeFault::FailRequests(kind) => context.environment.request_faults.node_faults.push((node_index, kind)),
+            NodeFault::DelayRequests { kind, delay, percentage } => {
+                context.environment.request_faults.node_delays.insert((node_index, kind), (delay, percentage));
+            }
             NodeFault::DelayStore(delay) => _ = context.environment.store.link_delays.insert(node_index, delay),
             NodeFault::SetWallClockOffset { offset_ms } => {
                 context.oracle.time_model.record_wrong_clock(ClockId::Wall(node_index));

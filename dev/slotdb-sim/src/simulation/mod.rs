@@ -250,6 +250,11 @@ impl Simulation {
         Statistics { simulated_ms: self.get_time().0 / 1000, ..self.context.oracle.statistics }
     }
 
+    /// The real driver does this while a read takes long.
+    pub fn request_access_check(&mut self, node_index: usize) {
+        self.machines[node_index].request_access_check();
+    }
+
     /// The nodes that consider themselves to have `role`.
     pub fn get_node_status(&self, node_index: usize) -> Option<slotdb_format::wire::NodeStatus> {
         self.machines[node_index].get_status(self.get_time())

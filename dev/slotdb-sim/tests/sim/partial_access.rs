@@ -167,6 +167,93 @@ fn gets_of_tables_that_mostly_fail_for_every_node_depose_nobody() {
     }
 }
 
+fn delay_table_gets(simulation: &mut Simulation, target: Target, delay_ms: u64, percentage: u8) {
+    let delay = Duration::from_millis(delay_ms);
+    simulation.inject_fault(Fault::Node(target, NodeFault::DelayRequests { kind: "GET tables", delay, percentage }));
+}
+
+/// Runs for `duration_ms`, during which the node's driver reports a slow load.
+fn run_with_slow_load(simulation: &mut Simulation, node_index: usize, duration_ms: u64) {
+    for _ in 0..duration_ms / 50 {
+        simulation.request_access_check(node_index);
+        simulation.run_for(Duration::from_millis(50)).unwrap();
+    }
+}
+
+/// The offsets cover the interval between the probes of the leader's own check.
+#[test]
+fn leader_without_the_tables_is_replaced_after_one_answered_probe() {
+    for (seed, offset_ms) in (0..).zip((0..1000).step_by(100)) {
+        let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+        delay_table_gets(&mut simulation, Target::AllNodes, 600_000, 100);
+        run_with_slow_load(&mut simulation, leader_index, 5000 + offset_ms);
+        for percentage in [0, 100] {
+            delay_table_gets(&mut simulation, Target::Node(leader_index), 600_000, percentage);
+            run_with_slow_load(&mut simulation, leader_index, 250);
+        }
+        for offset in [1, 2] {
+            delay_table_gets(&mut simulation, Target::Node((leader_index + offset) % 3), 0, 0);
+        }
+        run_with_slow_load(&mut simulation, leader_index, 5000);
+        assert_eq!(simulation.get_statistics().epoch_count, 2, "offset of {offset_ms} ms");
+    }
+}
+
+#[test]
+fn leader_whose_gets_of_tables_become_slow_in_steps_is_replaced() {
+    for seed in 0..SEED_COUNT {
+        for delays_ms in [&[1700, 3200, 6000][..], &[1500, 2800], &[2500]] {
+            let (mut simulation, leader_index) = start_loaded_cluster(seed, [0.0, 0.1][seed as usize % 2]);
+            for delay_ms in delays_ms {
+                delay_table_gets(&mut simulation, Target::Node(leader_index), *delay_ms, 100);
+                run_with_slow_load(&mut simulation, leader_index, 10_000);
+            }
+            assert_eq!(simulation.get_statistics().epoch_count, 2, "{delays_ms:?}, seed {seed}");
+        }
+    }
+}
+
+/// The delays pass the timeout of a probe in both directions.
+#[test]
+fn gets_of_tables_that_are_slow_for_every_node_depose_nobody() {
+    for seed in 0..SEED_COUNT {
+        let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+        let steps_ms = (0..22).map(|step| 1500 + 50 * step);
+        for delay_ms in steps_ms.clone().chain([6000]).chain(steps_ms.rev()).chain([6000, 1000, 6000, 0]) {
+            delay_table_gets(&mut simulation, Target::AllNodes, delay_ms, 100);
+            run_with_slow_load(&mut simulation, leader_index, 10_000);
+            assert_eq!(simulation.get_statistics().epoch_count, 1, "{delay_ms} ms, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn gets_of_tables_that_are_mostly_slow_for_every_node_depose_nobody() {
+    let mut takeovers = Vec::new();
+    for (delay_ms, percentage) in [(3000, 50), (3000, 80), (3000, 95), (30_000, 80), (30_000, 95)] {
+        for seed in 0..10 {
+            let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+            delay_table_gets(&mut simulation, Target::AllNodes, delay_ms, percentage);
+            run_with_slow_load(&mut simulation, leader_index, 120_000);
+            if simulation.get_statistics().epoch_count > 1 {
+                takeovers.push((delay_ms, percentage, seed));
+            }
+        }
+    }
+    assert_eq!(takeovers, []);
+}
+
+#[test]
+fn leader_without_the_tables_is_replaced_among_sporadic_stalls() {
+    for seed in 0..10 {
+        let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+        delay_table_gets(&mut simulation, Target::AllNodes, 30_000, 20);
+        delay_table_gets(&mut simulation, Target::Node(leader_index), 30_000, 100);
+        run_with_slow_load(&mut simulation, leader_index, 9000);
+        assert_eq!(simulation.get_statistics().epoch_count, 2, "seed {seed}");
+    }
+}
+
 #[test]
 fn leader_that_loses_the_store_is_replaced_among_sporadic_errors() {
     for seed in 0..10 {
