@@ -4,10 +4,9 @@
 //! from before the hashing pass, or the base of a purge. So an expiry under either name removes the key's earlier
 //! record and time under both, and the result does not depend on which keys a checkpoint has hashed.
 
-use std::collections::HashMap;
-
 use bytes::Bytes;
 use slotdb_format::block::RowBlock;
+use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::KeyRange;
