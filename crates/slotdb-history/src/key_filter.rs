@@ -4,8 +4,8 @@ use bytes::Bytes;
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::model::{KeyRange, Name, Query};
 use slotdb_lsm::get_successor;
-use slotdb_txn::Catalog;
 use slotdb_txn::keyspace::{CONFLICTS, IDEMPOTENCY_KEYS};
+use slotdb_txn::{Catalog, create_hashed_key};
 
 /// Sorted ranges that do not overlap. `None` is a whole keyspace.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,10 +27,12 @@ impl KeyFilter {
                 add_range(table, index.as_ref(), Some(range.clone()));
                 index.iter().for_each(|_| add_range(table, None, None));
             }
-            // A rejection shows a row of any table.
-            Query::KeyVerdict { .. } => {
-                catalog.list_tables().iter().for_each(|table| add_range(&table.name, None, None));
-                ranges.push((IDEMPOTENCY_KEYS, None));
+            // Only the verdict names the row that a rejection shows; see `with_row`.
+            Query::KeyVerdict { idempotency_key } => {
+                let key = Bytes::copy_from_slice(idempotency_key.as_bytes());
+                // An entry may expire the key by its hash.
+                let hashed_key = create_hashed_key(IDEMPOTENCY_KEYS, &key).key;
+                ranges.extend([key, hashed_key].map(|key| (IDEMPOTENCY_KEYS, Some(create_single_range(&key)))));
             }
             Query::Conflicts { .. } => ranges.push((CONFLICTS, None)),
             Query::Tables
@@ -51,6 +53,12 @@ impl KeyFilter {
     ) -> Self {
         let ranges = keys.map(|(keyspace, key)| (keyspace, create_single_range(key))).chain(index_range);
         Self::from_ranges(ranges.map(|(keyspace, range)| (keyspace, Some(range))).collect())
+    }
+
+    /// Adds the row `key` of `table`, unless `catalog` lacks that table.
+    pub fn with_row(mut self, table: &Name, key: &Bytes, catalog: &Catalog) -> Self {
+        self.0.extend(catalog.find_keyspace(table, None).map(|keyspace| (keyspace, Some(create_single_range(key)))));
+        Self::from_ranges(self.0)
     }
 
     /// The same keyspaces, whole.

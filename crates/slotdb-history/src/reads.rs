@@ -7,7 +7,9 @@ use std::sync::Arc;
 use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedTables, StorageError};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead, LogPoint};
-use slotdb_format::model::{Consistency, InvalidInput, KeyRange, Query, QueryResult, ReadRequest, ReadResponse};
+use slotdb_format::model::{
+    Consistency, InvalidInput, KeyRange, Outcome, Query, QueryResult, ReadRequest, ReadResponse,
+};
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::table::TableCache;
@@ -130,9 +132,24 @@ impl<B: HistoryBucket> History<B> {
         let point = get_start_point(request)?;
         let read = |snapshot, scan_range| execute_query(snapshot, scan_range, request);
         match self.read_at(point, |catalog| select_keys(query, catalog), read).await? {
-            Some(response) => Ok(response),
+            Some(response) => self.read_rejected_row(request, response).await,
             None => self.read_index_page(point, request).await?.ok_or_else(|| self.create_size_error()),
         }
+    }
+
+    /// If `response` is an idempotency key's rejection, repeats `request` on a replay that has the rejected row too.
+    async fn read_rejected_row(
+        &self,
+        request: &ReadRequest,
+        response: ReadResponse,
+    ) -> Result<ReadResponse, RequestError> {
+        let QueryResult::KeyVerdict { verdict: Some(verdict), .. } = &response.result else { return Ok(response) };
+        let Outcome::Rejected(check) = &verdict.outcome else { return Ok(response) };
+        let select = |catalog: &Catalog| {
+            (KeyFilter::new(&request.query, catalog).with_row(&check.table, check.key.as_bytes(), catalog), None)
+        };
+        let read = |snapshot, _| execute_query(snapshot, None, request);
+        self.read_at(get_start_point(request)?, select, read).await?.ok_or_else(|| self.create_size_error())
     }
 
     /// Completes the `page` of the watch `query`.

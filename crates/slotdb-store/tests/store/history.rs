@@ -277,6 +277,50 @@ fn create_histories(database: &TestDatabase) -> [History<ObjectClient>; 2] {
 }
 
 #[tokio::test]
+async fn a_key_is_looked_up_although_the_changed_rows_pass_the_limit_of_a_replay() {
+    use slotdb_format::model::{Mutation, MutationKind, Outcome, Transaction, Value};
+
+    let value = Value::from(serde_json::json!(1));
+    let create_write = |kind, idempotency_key: &str| {
+        let mutations = vec![Mutation { table: "seats".into(), key: 1_i64.into(), kind }];
+        Operation::Transaction(Transaction {
+            mutations,
+            idempotency_key: Some(idempotency_key.into()),
+            checks: Vec::new(),
+        })
+    };
+    let mut database = TestDatabase::create().await;
+    database.commit_operation(Operation::CreateTable { name: "seats".into(), options: TableOptions::default() }).await;
+    for key in ["created", "rejected"] {
+        database.commit_operation(create_write(MutationKind::Create { value: value.clone(), ttl_ms: None }, key)).await;
+    }
+    database.write_batches(100).await;
+    for index in 0..100 {
+        let kind = MutationKind::Create { value: value.clone(), ttl_ms: None };
+        database.commit_operation(create_write(kind, &format!("unrelated-{index}"))).await;
+    }
+    let before_deletion = database.cursor.head.position;
+    database.commit_operation(create_write(MutationKind::Delete, "deleted")).await;
+    for history in create_histories(&database) {
+        for (position, expected_value) in [(before_deletion, Some(&value)), (database.cursor.head.position, None)] {
+            let read_outcome = async |key: &str| {
+                let request = create_request(
+                    Query::KeyVerdict { idempotency_key: key.into() },
+                    Consistency::AtPosition(position),
+                );
+                let result = history.execute_read(&request).await.unwrap().result;
+                let QueryResult::KeyVerdict { verdict, .. } = result else { panic!("expected a verdict") };
+                verdict.map(|verdict| verdict.outcome)
+            };
+            assert_eq!(read_outcome("created").await, Some(Outcome::Committed));
+            assert_eq!(read_outcome("absent").await, None);
+            let Some(Outcome::Rejected(check)) = read_outcome("rejected").await else { panic!("expected a rejection") };
+            assert_eq!(check.row.as_ref().map(|row| &row.value), expected_value);
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_index_is_scanned_although_the_changed_rows_pass_the_limit_of_a_replay() {
     let mut database = TestDatabase::create().await;
     let operation = Operation::CreateIndex {
