@@ -255,6 +255,17 @@ fn leader_without_the_tables_is_replaced_among_sporadic_stalls() {
 }
 
 #[test]
+#[should_panic(expected = "the leader is kept")]
+fn known_issue_leader_whose_gets_of_tables_mostly_stall_is_replaced_late() {
+    for seed in 0..10 {
+        let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+        delay_table_gets(&mut simulation, Target::Node(leader_index), 30_000, 80);
+        run_with_slow_load(&mut simulation, leader_index, 9000);
+        assert_eq!(simulation.get_statistics().epoch_count, 2, "the leader is kept with seed {seed}");
+    }
+}
+
+#[test]
 fn leader_that_loses_the_store_is_replaced_among_sporadic_errors() {
     for seed in 0..10 {
         let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
