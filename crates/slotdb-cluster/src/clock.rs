@@ -52,6 +52,8 @@ pub(super) struct LogClock {
     is_unanchored: bool,
     /// The log time of the latest reading that showed no lag.
     accurate_until: Timestamp,
+    /// `accurate_until` at the last answer of a leader. A slow machine alone sees its lag late.
+    confirmed_until: Timestamp,
     /// The real times of a lag that both other clocks have confirmed, until `take_lag`.
     lag: Option<(Timestamp, Timestamp)>,
     /// The part of the lead of log time on the store's clock that no drift of this machine explains.
@@ -78,6 +80,7 @@ impl LogClock {
             is_awaiting_lease: false,
             is_unanchored: true,
             accurate_until: Timestamp(0),
+            confirmed_until: Timestamp(0),
             lag: None,
             store_lag_ms: 0,
             voted_at: now.instant,
@@ -220,6 +223,7 @@ impl LogClock {
                     Duration::from_millis(latest_time.0.saturating_sub(earliest_time.0)) + round_trip;
             }
             self.record_accuracy(self.reading);
+            self.confirmed_until = self.accurate_until;
         }
     }
 
@@ -270,7 +274,7 @@ impl LogClock {
     pub fn correct_inherited_drift(&mut self, offset_ms: i64) {
         let log_time = self.reading.log_time;
         if offset_ms > MAX_CLOCK_SKEW_MS {
-            self.lag = Some((Timestamp(0), log_time.add_offset_ms(offset_ms) + LAG_MARGIN));
+            self.lag = Some((self.confirmed_until, log_time.add_offset_ms(offset_ms) + LAG_MARGIN));
         }
         self.reading.log_time = log_time.add_offset_ms(offset_ms.clamp(-MAX_CLOCK_SKEW_MS, MAX_CLOCK_SKEW_MS));
     }
@@ -629,6 +633,20 @@ mod tests {
             let offset_ms = clock.get_confirmed_offset_ms(other.instant, other.wall_clock..=other.wall_clock);
             assert_eq!(offset_ms, expected_ms, "{wall_ms} {store_ms} {other_wall_ms}");
         }
+    }
+
+    #[test]
+    fn lag_that_a_follower_shows_starts_at_the_last_time_from_a_leader() {
+        let (leader, mut clock) = (start_clock(0, 0, Timestamp(0)), start_clock(0, 0, Timestamp(0)));
+        let now = create_now(MINUTE_MS, MINUTE_MS);
+        let PeerMessage::LogTime { time, store_time, .. } = leader.answer_request(now.instant, now.instant) else {
+            unreachable!()
+        };
+        clock.record_leader_time(now, now.instant, time, store_time);
+        clock.start_leading();
+        sample_clocks(&mut clock, [2 * MINUTE_MS, 2 * MINUTE_MS, 2 * MINUTE_MS + 1500]);
+        clock.correct_inherited_drift(2100);
+        assert_eq!(*clock.take_lag().unwrap().start(), time);
     }
 
     #[test]

@@ -90,11 +90,14 @@ pub(super) struct ClockVotes {
 }
 
 impl ClockVotes {
-    /// The follower's clocks read `clocks` at some moment since `requested_at`. Returns the correction of log time.
-    pub fn record_follower(&mut self, now: Now, link: PeerLink, requested_at: Instant, clocks: Now) -> i64 {
+    /// The follower's clocks read `clocks` at some moment since `requested_at`. Returns the correction of log time,
+    /// or `None` if the reading is no vote.
+    pub fn record_follower(&mut self, now: Now, link: PeerLink, requested_at: Instant, clocks: Now) -> Option<i64> {
         let round_trip = now.instant - requested_at;
-        if round_trip > MAX_CLOCK_SAMPLE_DURATION {
-            return 0;
+        // Another machine matches only while it has neither another origin nor a drift.
+        let is_own_machine = (requested_at..=now.instant).contains(&clocks.instant);
+        if round_trip > MAX_CLOCK_SAMPLE_DURATION || is_own_machine {
+            return None;
         }
         self.remove_stale_voters(now.instant);
         self.wall_clocks.insert(link, (clocks.wall_clock, now.instant, round_trip));
@@ -112,7 +115,7 @@ impl ClockVotes {
         let drift_ms = self.get_medians_ms()[0] - self.overruled_median_ms - self.unconfirmed_correction_ms;
         let correction_ms = (drift_ms + MAX_UNCHECKED_DRIFT_MS).clamp(-max_drift_ms, 0);
         self.unconfirmed_correction_ms += correction_ms;
-        correction_ms
+        Some(correction_ms)
     }
 
     pub fn has_voters(&self) -> bool {
@@ -189,7 +192,13 @@ impl ClockVotes {
 
     /// The two middle votes of the machines, which are the same vote if their count is odd. The leader votes 0.
     fn get_medians_ms(&self) -> [i64; 2] {
-        let mut votes_ms = Vec::from_iter(self.followers.values().map(Voter::get_vote_ms).chain([0]));
+        let is_latest_of_machine = |(link, voter): &(&PeerLink, &Voter)| {
+            !self.followers.iter().any(|(other_link, other)| {
+                (other.read_at, other_link) > (voter.read_at, *link) && voter.is_same_clock(other.read_at, other.latest)
+            })
+        };
+        let machines = self.followers.iter().filter(is_latest_of_machine);
+        let mut votes_ms = Vec::from_iter(machines.map(|(_, voter)| voter.get_vote_ms()).chain([0]));
         votes_ms.sort_unstable();
         [votes_ms[(votes_ms.len() - 1) / 2], votes_ms[votes_ms.len() / 2]]
     }
@@ -205,4 +214,35 @@ impl ClockVotes {
 
 fn convert_to_ms(instant: Instant) -> i64 {
     (instant - Instant(0)).as_millis() as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::ids::ConnectionId;
+
+    use super::*;
+
+    /// A machine is the origin and the rate in percent of its monotonic clock. The first is the leader's.
+    fn collect_votes(machines: &[(u64, u64)]) -> ClockVotes {
+        let mut votes = ClockVotes::default();
+        for second in 0..=10 {
+            for (index, machine) in (0..).zip(machines).skip(1) {
+                let read_clocks = |(origin_ms, rate): (u64, u64)| {
+                    let elapsed_ms = (second * 1000 + index * 100) * rate / 100;
+                    Now { instant: Instant((origin_ms + elapsed_ms) * 1000), wall_clock: Timestamp(elapsed_ms) }
+                };
+                let now = read_clocks(machines[0]);
+                votes.record_follower(now, PeerLink::Inbound(ConnectionId(index)), now.instant, read_clocks(*machine));
+            }
+        }
+        votes
+    }
+
+    #[test]
+    fn nodes_of_one_machine_have_one_vote() {
+        let [fast, right, other] = [(0, 108), (50_000, 100), (90_000, 100)];
+        assert!(!collect_votes(&[fast, fast]).has_voters());
+        assert_eq!(collect_votes(&[fast, fast, right]).get_medians_ms(), [-800 + ROUNDING_ERROR_MS, 0]);
+        assert_eq!(collect_votes(&[right, fast, fast, fast, other]).get_medians_ms(), [0, 0]);
+    }
 }

@@ -56,9 +56,10 @@ impl Node {
                 }
             }
             Input::Peer { link, message: PeerMessage::ClockVote { requested_at, instant, wall_clock } } => {
-                if let Role::Leader(leader) = &mut self.role {
-                    let drift_ms =
-                        leader.clock_votes.record_follower(now, link, requested_at, Now { instant, wall_clock });
+                if let Role::Leader(leader) = &mut self.role
+                    && let Some(drift_ms) =
+                        leader.clock_votes.record_follower(now, link, requested_at, Now { instant, wall_clock })
+                {
                     self.clock.record_vote(now.instant, drift_ms);
                     leader.clock_votes.check_inherited_drift(now.instant, &mut self.clock);
                 }

@@ -364,6 +364,23 @@ fn known_issue_single_node_with_a_slow_clock_expires_rows_late() {
 }
 
 #[test]
+#[should_panic(expected = "log time lags")]
+fn known_issue_failovers_of_two_nodes_adopt_the_drift_of_a_slow_store_clock() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 2));
+    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+    for second in 1..=100 {
+        simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -80 * second });
+        if second % 15 == 0 {
+            let kill = NodeFault::Kill { downtime: 2 * SECOND, closes_sockets: true };
+            simulation.inject_fault(Fault::Node(Target::Leaders, kill));
+        }
+        simulation.run_for(SECOND).unwrap();
+    }
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(lag_ms <= 2000, "log time lags by {lag_ms} ms");
+}
+
+#[test]
 fn restart_on_the_same_machine_counts_the_downtime_after_a_backward_step_of_the_store_clock() {
     for seed in 0..5 {
         let mut simulation = Simulation::new(Scenario::new_healthy(seed, 1));
