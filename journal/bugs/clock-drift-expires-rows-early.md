@@ -17,8 +17,9 @@ The first fix also made a leader follow a step of the store's clock by -7 s once
 **Rejected.** Giving a new follower the others' vote: on two nodes it lost the drift of each downtime, and left half of the error. Letting two followers advance log time without the store: both can run on one fast machine. Holding writes until the first sample after an outage: a
 failing lease would then stop a working log.
 
-**What remains.** A fast machine that can read no other clock gains on real time, and nothing shows it (`known_issue_fast_single_node_without_the_lease_expires_rows_early`).
-Advancing at the lowest possible rate meanwhile would make right clocks lag after every outage. `open.md` has three more cases, by the `timers` tester, with a fix left to try.
+**What remains.** A fast machine that can read no other clock gains on real time, and nothing shows it (`known_issue_fast_single_node_without_any_get_expires_rows_early`).
+Advancing at the lowest possible rate meanwhile would make right clocks lag after every outage. Three more cases, by the `timers` tester, are in `own-batches-undo-clock-correction.md`,
+which also lowers the limit below, `drift-adds-up-over-restarts.md` and `unrecorded-lag-selects-later-writes.md`.
 
 **Tests.** `fast_single_node_follows_the_store_clock_again_after_an_outage`, `fast_follower_without_peer_links_takes_over_at_the_time_of_the_leader`,
 `slow_leader_closes_the_drift_of_an_outage_without_a_step`, `wrong_leader_is_outvoted_while_a_follower_keeps_restarting`,

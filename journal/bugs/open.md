@@ -11,7 +11,7 @@ The README lists them for users. Each was found by the tester, a model, that its
 | `records/fast_single_node_after_outage`, during the outage; a slow clock without a third vote; a backward step while all machines reboot, or below an eighth of the downtime | No other clock can be read, or the readings fit two different faults | None is possible without stopping writes; see `clock-drift-expires-rows-early.md` and `fast-machine-clock-expires-rows-early.md` |
 | `core_fixes/failover_without_listings_stops_all_writes`, if the leader dies before it closes `direct-path` | Only a listing shows that the log lacks no confirmed insert | Inbox names that a successor can read with GETs; see `failover-without-listings-stops-all-writes.md` |
 | `timers/fast_leader_gains_with_each_restart`, with a single node | Each term ends before its first sample | A limit at start-up failed; see `drift-adds-up-over-restarts.md`. Sample at the first renewal |
-| `timers/unrecorded_lag_selects_later_writes` | The restart continues from the last lease, which precedes the slow leader's lag | Sample the store's clock from another object. An attempt with a probe beside the slots removed the lag, but a leftover probe failed the `Erasure` check. The last slot's modification time cannot serve: a late PUT with right clocks gives the same one |
+| `timers/unrecorded_lag_selects_later_writes`, if all GETs and the lease's PUTs fail until the restart | The lag is in no object, and a late PUT of the last slot with right clocks leaves the same ones | Put the followers' vote into the log, once no node of 0.3.0 can follow it; see `unrecorded-lag-selects-later-writes.md` |
 | A lead of `histories`, without a script: 80 to 90% of the leader's GETs of tables stall | Each answered probe ends the failure. The takeover came after 22 and 21 s, in one run each | Report the share of failures, and let followers compare it with theirs |
 | `terms/failovers_adopt_outvoted_store_clock` | The new leader samples the store before the other node has rejoined, and gives up a lead of up to 2 s that both had confirmed | Let followers copy the confirmed lead. A limit by the time since the last vote was not built: a fast leader would keep up to 500 ms at each loss of its follower |
 | `operator/old_node_without_store_blocks_successor`, with two linked nodes | It looks like an outage during which a node starts with a wrong bucket | None is possible; the refusal names the remedies |

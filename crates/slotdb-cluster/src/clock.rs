@@ -118,7 +118,7 @@ impl LogClock {
     pub fn record_lease_response(&mut self, now: Now, sent_at: Instant, response: &StoreResponse) {
         match response {
             StoreResponse::Found(object) => {
-                let reading = decode_clock_reading(&object.bytes);
+                let reading = decode_clock_reading(&object.bytes).map(|reading| limit_lag(reading, object.modified_at));
                 self.record_lease(now, reading, decode_renewed_at(&object.bytes));
                 if let Some(reading) = reading {
                     self.limit_to_lease(now.instant, sent_at, reading, object.modified_at);
@@ -435,6 +435,11 @@ impl LogClock {
     fn get_wall_step_ms(&self, now: Now) -> i64 {
         now.wall_clock.get_offset_ms(self.reading.wall_clock + (now.instant - self.read_at))
     }
+}
+
+/// The lag in a lease may rest on the vote of a fast follower. It counts as far as the lease's `modified_at` confirms it.
+fn limit_lag(reading: ClockReading, modified_at: Timestamp) -> ClockReading {
+    ClockReading { store_time: reading.store_time.min(modified_at.max(reading.log_time)), ..reading }
 }
 
 fn get_wall_offset_ms(reading: ClockReading) -> i64 {

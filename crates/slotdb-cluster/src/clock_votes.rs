@@ -84,6 +84,7 @@ pub(super) struct ClockVotes {
     unconfirmed_correction_ms: i64,
     /// The lower median after that sample, which the store's clock has overruled.
     overruled_median_ms: i64,
+    overruled_upper_median_ms: i64,
     /// The latest reading of each follower's wall clock, with the time of its arrival and its round trip.
     wall_clocks: BTreeMap<PeerLink, (Timestamp, Instant, Duration)>,
     is_inherited_drift_checked: bool,
@@ -122,6 +123,12 @@ impl ClockVotes {
         !self.followers.is_empty()
     }
 
+    /// How far half of the machines have gained on this one without a sample to confirm it, or 0 within the skew.
+    pub fn get_unconfirmed_lag_ms(&self) -> i64 {
+        let lag_ms = self.get_medians_ms()[1] - self.overruled_upper_median_ms.max(0);
+        if lag_ms > MAX_CLOCK_SKEW_MS { lag_ms } else { 0 }
+    }
+
     pub fn needs_sample(&mut self, now: Instant) -> bool {
         self.remove_stale_voters(now);
         !self.is_inherited_drift_checked && self.has_voters()
@@ -154,7 +161,7 @@ impl ClockVotes {
                 voter.baseline = voter.latest;
             }
         }
-        self.overruled_median_ms = self.get_medians_ms()[0];
+        [self.overruled_median_ms, self.overruled_upper_median_ms] = self.get_medians_ms();
         // A step forward shortens the TTL of live rows, so `LogClock` closes the rest of a large refuted correction slowly.
         (correction_ms - std::mem::take(&mut self.unconfirmed_correction_ms))
             .min(correction_ms.max(MAX_CLOCK_SKEW_MS / 2))
@@ -179,7 +186,7 @@ impl ClockVotes {
             for voter in self.followers.values_mut().chain(&mut self.former_followers).chain(&mut self.store) {
                 voter.baseline = voter.latest.subtract_ms(self.unconfirmed_correction_ms);
             }
-            self.overruled_median_ms = 0;
+            (self.overruled_median_ms, self.overruled_upper_median_ms) = (0, 0);
         }
     }
 

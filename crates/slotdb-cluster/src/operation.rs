@@ -1,7 +1,7 @@
 //! The purpose of each store request and load in flight, by which its result finds the component that started it.
 
 use slotdb_format::ids::{IntentId, SlotNumber};
-use slotdb_format::store::InboxName;
+use slotdb_format::store::{InboxName, ObjectName};
 use slotdb_format::stored::abort_list::AbortList;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_log::{EpochTag, ReaderTag};
@@ -64,6 +64,15 @@ pub(crate) enum LeaderTag {
     SampleClock {
         sent_at: Instant,
     },
+    ProbeClock(ClockProbeTag),
+}
+
+/// `sent_at` is when the PUT was sent.
+#[derive(Clone, Copy)]
+pub(crate) enum ClockProbeTag {
+    Put { name: ObjectName, sent_at: Instant },
+    Get { name: ObjectName, sent_at: Instant },
+    Delete,
 }
 
 #[derive(Clone, Copy)]

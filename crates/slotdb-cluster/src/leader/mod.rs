@@ -2,6 +2,7 @@
 
 mod announcer;
 mod barriers;
+mod clock_probe;
 mod credits;
 mod epoch;
 mod fold;
@@ -22,12 +23,13 @@ use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::CompressedEntries;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
-use slotdb_format::stored::lease::{ClockReading, IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
+use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::{Instant, Now, Timestamp};
 use slotdb_log::{EpochEvent, EpochTag, HedgeDelays, LogError, LogWriter, MAX_LINK_DELAY, WriterEvent, ZonalStatus};
 use slotdb_txn::scheduler::Report;
 
 use self::barriers::Barriers;
+use self::clock_probe::ClockProbe;
 use self::credits::{CreditControl, LoadSample};
 use self::epoch::LeaderEpoch;
 use self::fold::{ActiveEpoch, FoldTask};
@@ -76,6 +78,7 @@ pub(super) struct Leader {
     max_estimate: Timestamp,
     resume_record: ResumeRecord,
     pub clock_votes: ClockVotes,
+    clock_probe: ClockProbe,
     renew_lease_at: Instant,
     /// The latest lease that was sent has [`Lease::is_idle`] set, and its PUT has not failed.
     is_lease_idle: bool,
@@ -107,6 +110,7 @@ impl Leader {
             log_time: Timestamp(0),
             max_estimate: Timestamp(0),
             clock_votes: ClockVotes::default(),
+            clock_probe: ClockProbe::default(),
             // Some stores refuse to overwrite an object more often.
             renew_lease_at: if plan.is_lease_won { now + RENEWAL_INTERVAL } else { now },
             is_lease_idle: false,
@@ -351,9 +355,14 @@ impl Leader {
         context: LeaderContext<'_>,
     ) -> Result<Option<WriterEvent>, LogError> {
         let now = context.now.instant;
-        // A fold's DELETE is answered like a PUT. The epoch watches its zonal buckets itself.
-        if !matches!(tag, LeaderTag::Fold(_) | LeaderTag::ProbeKind { .. } | LeaderTag::Epoch(EpochTag::Zonal(_)))
-            && self.store_watch.record_response(now, &response) >= context.timeouts.get_commit_timeout()
+        // A DELETE is answered like a PUT. The epoch watches its zonal buckets itself.
+        if !matches!(
+            tag,
+            LeaderTag::Fold(_)
+                | LeaderTag::ProbeKind { .. }
+                | LeaderTag::ProbeClock(_)
+                | LeaderTag::Epoch(EpochTag::Zonal(_))
+        ) && self.store_watch.record_response(now, &response) >= context.timeouts.get_commit_timeout()
         {
             self.epoch.log.cancel_backoff();
         }
@@ -392,35 +401,39 @@ impl Leader {
                 self.is_lease_idle &= is_renewed;
                 self.renew_lease_at =
                     now + if is_renewed { RENEWAL_INTERVAL } else { context.timeouts.get_store_timeout() };
-                if is_renewed
-                    && (self.clock_votes.needs_sample(now)
-                        || context.clock.needs_sample(context.now, self.clock_votes.has_voters()))
-                {
+                if is_renewed && self.needs_clock_sample(context.now, context.clock) {
                     context.effects.start_store_request(
                         Operation::Lead(LeaderTag::SampleClock { sent_at }),
                         StoreRequest::Get(ObjectName::Lease),
                     );
+                } else if is_renewed {
+                    self.clock_probe.record_renewal_success(now, sent_at);
                 }
             }
             LeaderTag::SampleClock { sent_at } => {
                 if let StoreResponse::Found(object) = response {
-                    context.clock.correct_drift(self.clock_votes.record_sample(
-                        context.now,
-                        sent_at,
-                        object.modified_at,
-                    ));
-                    context.clock.record_sample(
-                        context.now,
-                        sent_at,
-                        object.modified_at,
-                        self.clock_votes.has_voters(),
-                    );
-                    self.clock_votes.check_inherited_drift(now, context.clock);
+                    self.clock_probe.record_renewal_success(now, sent_at);
+                    self.record_clock_sample(context.now, sent_at, object.modified_at, context.clock);
+                }
+            }
+            LeaderTag::ProbeClock(tag) => {
+                if let Some((sent_at, modified_at)) = ClockProbe::handle_response(tag, &response, context.effects) {
+                    self.record_clock_sample(context.now, sent_at, modified_at, context.clock);
                 }
             }
             LeaderTag::ProbeStore => {}
         }
         Ok(None)
+    }
+
+    fn needs_clock_sample(&mut self, now: Now, clock: &LogClock) -> bool {
+        self.clock_votes.needs_sample(now.instant) || clock.needs_sample(now, self.clock_votes.has_voters())
+    }
+
+    fn record_clock_sample(&mut self, now: Now, sent_at: Instant, modified_at: Timestamp, clock: &mut LogClock) {
+        clock.correct_drift(self.clock_votes.record_sample(now, sent_at, modified_at));
+        clock.record_sample(now, sent_at, modified_at, self.clock_votes.has_voters());
+        self.clock_votes.check_inherited_drift(now.instant, clock);
     }
 
     fn apply_committed(&mut self, context: LeaderContext<'_>) {
@@ -442,7 +455,7 @@ impl Leader {
         self.epoch.run_due_work(now, replica, &mut self.scheduler)?;
         self.followers.run_due_work(now, timeouts, replica, effects);
         self.resume_record.run_due_work(now, replica.get_cursor().resume_slot, timeouts, effects);
-        self.renew_lease(now, replica.get_cursor().resume_slot, clock.get_reading(now), timeouts, effects);
+        self.renew_lease(clocks, replica.get_cursor().resume_slot, clock, timeouts, effects);
         self.max_estimate = self.max_estimate.max(clock.get_time(now));
         self.log_time = self.log_time.max(self.max_estimate).max(replica.get_cursor().head.time);
         self.fold.is_idle = self.is_idle(now);
@@ -517,12 +530,13 @@ impl Leader {
     /// A leader that commits nothing lets its lease expire.
     fn renew_lease(
         &mut self,
-        now: Instant,
+        clocks: Now,
         resume_slot: SlotNumber,
-        reading: ClockReading,
+        clock: &LogClock,
         timeouts: &Timeouts,
         effects: &mut Effects,
     ) {
+        let now = clocks.instant;
         let is_idle = self.is_idle(now) && self.followers.has_several_ranked(now);
         let extension =
             if is_idle && self.is_lease_idle { IDLE_RENEWAL_INTERVAL - RENEWAL_INTERVAL } else { Duration::ZERO };
@@ -541,10 +555,16 @@ impl Leader {
                 is_idle,
             };
             self.is_lease_idle = is_idle;
+            let mut reading = clock.get_reading(now);
+            // A restart would otherwise count the lag of a slow machine as downtime.
+            reading.store_time = reading.store_time.add_offset_ms(self.clock_votes.get_unconfirmed_lag_ms());
             effects.start_store_request(
                 Operation::Lead(LeaderTag::RenewLease { sent_at: now }),
                 lease.to_request(PutCondition::Overwrite, Some(reading)),
             );
+            if self.clock_probe.record_renewal_start() && self.needs_clock_sample(clocks, clock) {
+                ClockProbe::start_probe(now, self.config.node_id, resume_slot, effects);
+            }
         }
     }
 

@@ -75,7 +75,11 @@ struct WrongRate {
 
 impl WrongRate {
     fn start(node_count: usize, role: NodeRole, error_percent: i64) -> (Simulation, Self) {
-        let mut simulation = Simulation::new(Scenario::new_healthy(0, node_count));
+        Self::start_scenario(Scenario::new_healthy(0, node_count), role, error_percent)
+    }
+
+    fn start_scenario(scenario: Scenario, role: NodeRole, error_percent: i64) -> (Simulation, Self) {
+        let mut simulation = Simulation::new(scenario);
         simulation.run_scripts(0..1, |_| create_schema()).unwrap();
         simulation.run_for(3 * SECOND).unwrap();
         let (target, started_at) = (Target::Node(simulation.list_nodes(role)[0]), simulation.get_time());
@@ -107,7 +111,7 @@ fn check_wrong_clock_rate(node_count: usize, role: NodeRole, error_percent: i64)
 #[test]
 fn fast_leader_is_outvoted_while_it_cannot_read_the_store_clock() {
     for node_count in [2, 3] {
-        for fault in [NodeFault::LosePuts, NodeFault::FailRequests("GET lease")] {
+        for fault in [NodeFault::LosePuts, NodeFault::FailRequests("GET lease"), NodeFault::FailRequests("GET")] {
             let (mut simulation, rate) = WrongRate::start(node_count, NodeRole::Leader, 8);
             simulation.inject_fault(Fault::Node(Target::AllNodes, fault));
             rate.run_seconds(&mut simulation, 90);
@@ -121,9 +125,9 @@ fn fast_leader_is_outvoted_while_it_cannot_read_the_store_clock() {
 
 #[test]
 fn slow_follower_does_not_move_log_time_forward_after_an_outage() {
-    for node_count in [2, 3] {
+    for (node_count, failing_kind) in [(2, "GET lease"), (3, "GET lease"), (2, "GET"), (3, "GET")] {
         let (mut simulation, rate) = WrongRate::start(node_count, NodeRole::Follower, -8);
-        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("GET lease")));
+        fail_requests(&mut simulation, &[failing_kind]);
         rate.run_seconds(&mut simulation, 90);
         let earlier_lag_ms = measure_lag_ms(&mut simulation);
         simulation.inject_fault(Fault::ReconnectStore);
@@ -225,31 +229,94 @@ fn busy_single_node_does_not_follow_a_step_of_the_store_clock_that_no_drift_expl
     }
 }
 
-/// A store with a slow clock gives the same readings, and the node has none until its lease is renewed.
-#[test]
-#[should_panic(expected = "log time leads")]
-fn known_issue_fast_single_node_without_the_lease_expires_rows_early() {
-    let (mut simulation, rate) = WrongRate::start(1, NodeRole::Leader, 8);
-    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("GET lease")));
-    rate.run_seconds(&mut simulation, 60);
-    let lag_ms = measure_lag_ms(&mut simulation);
-    assert!(lag_ms >= -2000, "log time leads by {} ms", -lag_ms);
+fn fail_requests(simulation: &mut Simulation, request_kinds: &[&'static str]) {
+    for kind in request_kinds {
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests(kind)));
+    }
 }
 
-/// The restart continues from the last lease, which precedes the lag.
+fn check_fast_single_node(failing_kinds: &[&'static str]) {
+    let (mut simulation, rate) = WrongRate::start(1, NodeRole::Leader, 8);
+    fail_requests(&mut simulation, failing_kinds);
+    rate.run_seconds(&mut simulation, 60);
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(lag_ms >= -2000, "{failing_kinds:?}: log time leads by {} ms", -lag_ms);
+}
+
 #[test]
-#[should_panic(expected = "log time steps")]
-fn known_issue_restart_after_a_slow_leader_without_the_lease_expires_rows_early() {
-    let (mut simulation, rate) = WrongRate::start(3, NodeRole::Leader, -8);
-    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("GET lease")));
-    rate.run_seconds(&mut simulation, 70);
+fn fast_single_node_without_the_lease_expires_no_row_early() {
+    check_fast_single_node(&["GET lease"]);
+    check_fast_single_node(&["PUT lease"]);
+}
+
+/// The node can read no other clock.
+#[test]
+#[should_panic(expected = "log time leads")]
+fn known_issue_fast_single_node_without_any_get_expires_rows_early() {
+    check_fast_single_node(&["GET"]);
+}
+
+/// A slow leader commits a write after `failing_kinds` have failed for 70 s, and all nodes restart with right clocks.
+fn check_restart_after_slow_leader(failing_kinds: &[&'static str]) {
+    let mut scenario = Scenario::new_healthy(0, 3);
+    scenario.nodes.iter_mut().for_each(|node| node.retention.default_ms = 3_600_000);
+    let (mut simulation, rate) = WrongRate::start_scenario(scenario, NodeRole::Leader, -8);
+    fail_requests(&mut simulation, failing_kinds);
+    rate.run_seconds(&mut simulation, 67);
+    let earlier_time = get_true_timestamp(simulation.get_time());
+    rate.run_seconds(&mut simulation, 3);
     let earlier_lag_ms = measure_lag_ms(&mut simulation);
+    let write_time = simulation.get_oracle().get_log_time();
     simulation.inject_fault(Fault::Node(rate.target, NodeFault::SetWallClockOffset { offset_ms: 0 }));
     kill_all_nodes(&mut simulation, SECOND);
     simulation.inject_fault(Fault::ReconnectStore);
     simulation.run_for(10 * SECOND).unwrap();
     let step_ms = earlier_lag_ms - measure_lag_ms(&mut simulation);
-    assert!(step_ms <= 2000, "log time steps by {step_ms} ms");
+    simulation.inject_fault(Fault::Node(rate.target, NodeFault::SetClockRate { rate_ppm: 1_000_000 }));
+    // A lag closes at 1%, and reads as of a time wait until then.
+    simulation.run_for(600 * SECOND).unwrap();
+    simulation.run_scripts(0..1, |_| vec![read_hold(Consistency::AtTime(earlier_time))]).unwrap();
+    let has_later_write = simulation.get_statistics().read_count > 0 && write_time <= earlier_time;
+    assert!(!has_later_write, "{failing_kinds:?}: a time selects a write that started 3 s later; step_ms is {step_ms}");
+    assert!(step_ms <= 2000, "{failing_kinds:?}: log time steps by {step_ms} ms");
+}
+
+#[test]
+fn restart_after_a_slow_leader_that_cannot_read_the_lease_selects_no_later_write() {
+    check_restart_after_slow_leader(&["GET lease"]);
+}
+
+#[test]
+fn restart_after_a_slow_leader_that_cannot_write_the_lease_selects_no_later_write() {
+    check_restart_after_slow_leader(&["PUT lease"]);
+    check_restart_after_slow_leader(&["PUT lease", "GET lease"]);
+}
+
+#[test]
+fn restart_after_a_slow_leader_without_any_get_selects_no_later_write() {
+    check_restart_after_slow_leader(&["GET"]);
+}
+
+/// With right clocks, a last slot whose PUT has landed late leaves the same objects.
+#[test]
+#[should_panic(expected = "a time selects a write")]
+fn known_issue_restart_after_a_slow_leader_without_any_get_or_lease_renewal_selects_a_later_write() {
+    check_restart_after_slow_leader(&["GET", "PUT lease"]);
+}
+
+#[test]
+fn vote_of_a_fast_follower_in_the_lease_does_not_shorten_the_downtime() {
+    for second_count in [20, 27, 35, 70] {
+        let (mut simulation, rate) = WrongRate::start(2, NodeRole::Follower, 8);
+        fail_requests(&mut simulation, &["GET"]);
+        rate.run_seconds(&mut simulation, second_count);
+        simulation.inject_fault(Fault::Node(rate.target, NodeFault::SetWallClockOffset { offset_ms: 0 }));
+        reboot_all_machines(&mut simulation, 10 * SECOND);
+        simulation.inject_fault(Fault::ReconnectStore);
+        simulation.run_for(5 * SECOND).unwrap();
+        let lag_ms = measure_lag_ms(&mut simulation);
+        assert!(lag_ms <= 100, "second_count is {second_count}: lag_ms is {lag_ms}");
+    }
 }
 
 /// Restarts all nodes 30 times, the machine with the wrong rate first, and checks log time in each term.
@@ -343,17 +410,19 @@ fn fast_follower_without_peer_links_takes_over_at_the_time_of_the_leader() {
 
 #[test]
 fn slow_leader_closes_the_drift_of_an_outage_without_a_step() {
-    let (mut simulation, rate) = WrongRate::start(3, NodeRole::Leader, -8);
-    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("GET lease")));
-    rate.run_seconds(&mut simulation, 70);
-    let earlier_lag_ms = measure_lag_ms(&mut simulation);
-    simulation.inject_fault(Fault::ReconnectStore);
-    rate.run_seconds(&mut simulation, 20);
-    let lag_ms = measure_lag_ms(&mut simulation);
-    assert!(earlier_lag_ms - lag_ms <= 2000, "lag_ms went from {earlier_lag_ms} to {lag_ms}");
-    rate.run_seconds(&mut simulation, 700);
-    let lag_ms = measure_lag_ms(&mut simulation);
-    assert!(lag_ms.abs() <= 2000, "lag_ms is {lag_ms}");
+    for failing_kind in ["GET lease", "GET"] {
+        let (mut simulation, rate) = WrongRate::start(3, NodeRole::Leader, -8);
+        fail_requests(&mut simulation, &[failing_kind]);
+        rate.run_seconds(&mut simulation, 70);
+        let earlier_lag_ms = measure_lag_ms(&mut simulation);
+        simulation.inject_fault(Fault::ReconnectStore);
+        rate.run_seconds(&mut simulation, 20);
+        let lag_ms = measure_lag_ms(&mut simulation);
+        assert!(earlier_lag_ms - lag_ms <= 2000, "lag_ms went from {earlier_lag_ms} to {lag_ms}");
+        rate.run_seconds(&mut simulation, 700);
+        let lag_ms = measure_lag_ms(&mut simulation);
+        assert!(lag_ms.abs() <= 2000, "lag_ms is {lag_ms}");
+    }
 }
 
 /// No follower breaks the tie. A store with a fast clock gives the same readings.
