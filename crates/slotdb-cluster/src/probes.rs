@@ -5,7 +5,7 @@ use slotdb_format::log::{LogCursor, Slot};
 use slotdb_format::store::{InboxName, ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse};
 
 /// Several packets, since a path may drop only full ones.
-static SLOT_PROBE_PAYLOAD: [u8; 4096] = [0; 4096];
+pub(crate) static SLOT_PROBE_PAYLOAD: [u8; 4096] = [0; 4096];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ProbeKind {

@@ -8,6 +8,7 @@ use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, Timestamp};
 
 use crate::effects::Effects;
 use crate::operation::{ClockProbeTag, LeaderTag, Operation};
+use crate::probes::SLOT_PROBE_PAYLOAD;
 
 #[derive(Default)]
 pub(super) struct ClockProbe {
@@ -27,7 +28,9 @@ impl ClockProbe {
 
     pub fn start_probe(now: Instant, node_id: NodeId, resume_slot: SlotNumber, effects: &mut Effects) {
         let name = ObjectName::SlotProbe(resume_slot, node_id, effects.allocate_operation_id().0);
-        let request = StoreRequest::Put { name, chunks: Vec::new(), condition: PutCondition::CreateOnly };
+        // The DELETE may fail or never be sent, and the collector keeps every object that is no larger than a fence.
+        let chunks = vec![SLOT_PROBE_PAYLOAD[..].into()];
+        let request = StoreRequest::Put { name, chunks, condition: PutCondition::CreateOnly };
         start_request(ClockProbeTag::Put { name, sent_at: now }, request, effects);
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use slotdb_client::Request;
+use slotdb_format::ids::Position;
 use slotdb_format::model::{Consistency, MutationKind, Query};
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::NodeRole;
@@ -247,6 +248,21 @@ fn check_fast_single_node(failing_kinds: &[&'static str]) {
 fn fast_single_node_without_the_lease_expires_no_row_early() {
     check_fast_single_node(&["GET lease"]);
     check_fast_single_node(&["PUT lease"]);
+}
+
+#[test]
+fn clock_probes_of_a_killed_leader_are_collected_without_a_further_write() {
+    let late_put = NodeFault::DelayRequests { kind: "PUT log", delay: 5 * SECOND, percentage: 100 };
+    for fault in [NodeFault::FailRequests("DELETE"), NodeFault::LosePutReplies, late_put] {
+        let (mut simulation, rate) = WrongRate::start(1, NodeRole::Leader, 0);
+        fail_requests(&mut simulation, &["GET lease"]);
+        simulation.inject_fault(Fault::Node(Target::AllNodes, fault));
+        rate.run_seconds(&mut simulation, 20);
+        kill_all_nodes(&mut simulation, SECOND);
+        simulation.inject_fault(Fault::ReconnectStore);
+        simulation.run_for(10 * SECOND).unwrap();
+        simulation.check_erasure(Position(0)).unwrap_or_else(|violation| panic!("{fault:?}: {violation:?}"));
+    }
 }
 
 /// The node can read no other clock.
