@@ -14,6 +14,10 @@ retries of the leader, weighed by a share of failures from very few samples. A k
 slowed a takeover while 20% of the followers' GETs stalled: the 90th percentile of 40 runs rose from 6.0 to 8.4 s. A follower now ends a stalled round after twice its slowest
 answer plus the interval between probes, which gives 4.0 s.
 
+The `terms` tester, a model, then showed that a pause of a follower lengthened only that follower's probe timeout, so shared slowness deposed the leader
+(`terms/paused_follower_deposes_leader_on_slow_store`). That timeout now depends on the heartbeat alone
+(`pauses_of_a_follower_depose_nobody_while_gets_of_tables_are_slow_for_every_node`).
+
 **Test.** `partial_access::leader_whose_gets_of_tables_become_slow_in_steps_is_replaced` in `slotdb-sim`. The three tests after it cover shared slowness and sporadic stalls.
 
 **Cost.** While those GETs take over 17 store timeouts for every node, the leader and its followers keep probing, as they do for shared errors.

@@ -8,6 +8,7 @@ Found by the `migrations` tester, a model: `migrations/regional_restore_has_orde
 
 **Fix.** `read_inbox` returns nothing if its client omits zonal commits and the log ends in a zonal epoch. The copy is then the state at its last position. This covers `backup`
 and increments, and such an increment deletes no inbox object. Selecting objects by their reservation time would keep a few more, but the objects of 0.3.0 have none.
+At first `verify` skipped the inbox too, as the `commands` tester, a model, found (`commands/regional_verify_skips_inbox`); it now reads every object.
 
 **Test.** `regional_copy_has_no_insert_that_follows_an_omitted_commit`.
 

@@ -54,15 +54,15 @@ pub(crate) fn get_failure_timeout(timeouts: &Timeouts) -> Duration {
     get_kind_probe_interval(timeouts) * 3 + timeouts.get_store_timeout() + timeouts.get_detection_delay()
 }
 
-/// A follower's probe that takes longer has failed.
+/// A follower's probe that takes longer has failed. It has no part that the leader does not know, such as the follower's stalls.
 pub(crate) fn get_probe_timeout(timeouts: &Timeouts) -> Duration {
-    timeouts.get_commit_timeout() * 4
+    timeouts.get_store_timeout() * 16
 }
 
 /// Whether a leader's probe with that `latency` would have failed for a follower. The margin of one store timeout keeps
 /// a latency that all nodes share from failing only the leader's probes.
 pub(crate) fn is_probe_late(latency: Duration, timeouts: &Timeouts) -> bool {
-    latency > get_probe_timeout(timeouts) + timeouts.get_store_timeout()
+    latency > get_probe_timeout(timeouts) + timeouts.get_store_timeout() + timeouts.get_detection_delay() * 4
 }
 
 /// Measures how long the store has answered none of a series of requests.

@@ -18,5 +18,6 @@ mod metrics;
 mod representation;
 mod request_log;
 mod server;
+mod socket;
 
 pub use server::{HttpOptions, HttpServer};

@@ -34,6 +34,7 @@ use crate::endpoints::create_router;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::request_log::{LoggedRequest, RequestLog};
+use crate::socket::EagerWriteStream;
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -41,9 +42,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the request line and the headers.
 const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
-/// Bounds the bytes that the kernel holds for a connection and has not sent yet.
-#[cfg(target_os = "linux")]
-const MAX_UNSENT_BYTES: u32 = 16 << 10;
 const MONITORING_PATHS: [&str; 3] = ["/healthz", "/readyz", "/metrics"];
 
 #[derive(Clone, Debug)]
@@ -185,11 +183,11 @@ async fn answer_overflow_request(
 
 async fn serve_socket(context: &Context, router: Router, reached_limit: Option<ReachedLimit>, stream: TcpStream) {
     let _ = stream.set_nodelay(true);
-    // The write timeout measures the wait for writability. By default that lasts until a third of the send buffer,
-    // over 1 MiB, has been read.
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
     let caller = (stream.peer_addr().ok().map(|address| address.ip()), reached_limit);
+    // Below TLS, whose writes can stay pending although the socket has taken bytes.
+    let mut stream = TimeoutStream::new(EagerWriteStream(stream));
+    stream.set_write_timeout(Some(context.stall_timeout));
+    let stream = Box::pin(stream);
     let Some(security) = context.node.get_security() else {
         return serve_stream(context, router, caller, stream).await;
     };
@@ -207,8 +205,6 @@ async fn serve_stream(
     (source_address, reached_limit): (Option<IpAddr>, Option<ReachedLimit>),
     stream: impl AsyncRead + AsyncWrite + Send + 'static,
 ) {
-    let mut stream = TimeoutStream::new(stream);
-    stream.set_write_timeout(Some(context.stall_timeout));
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(source_address);

@@ -90,19 +90,14 @@ impl Cluster {
         serde_json::from_str(&self.run_status(token_name, &["--json"])).unwrap()
     }
 
+    /// Waits for two successive reports with writes and with one finding for each of `expected`, which is its cause and
+    /// a part of its message. Other processes can starve a node for a while, and that is then reported too.
     #[track_caller]
     fn expect_diagnosis(&self, expected: &[(&str, &str)]) -> Value {
-        self.expect_diagnosis_with(|_| expected)
-    }
-
-    /// Waits for two successive reports with writes and with one finding for each expected pair of a cause and a part
-    /// of its message. Other processes can starve a node for a while, and that is then reported too.
-    #[track_caller]
-    fn expect_diagnosis_with<'a>(&self, get_expected: impl Fn(&Value) -> &'a [(&'a str, &'a str)]) -> Value {
         let (deadline, mut match_count) = (Instant::now() + Duration::from_secs(120), 0);
         loop {
             let status = self.read_status("admin");
-            let (findings, expected) = (status["diagnosis"].as_array().unwrap(), get_expected(&status));
+            let findings = status["diagnosis"].as_array().unwrap();
             let is_expected = |(finding, (cause, text)): (&Value, &(&str, &str))| {
                 finding["cause"] == *cause && finding["message"].as_str().unwrap().contains(text)
             };
@@ -189,14 +184,7 @@ fn status_names_each_of_five_causes_and_none_in_a_healthy_cluster() {
         let key = rand::random_range(0..CUSTOMER_COUNT);
         commit_transaction(database.transaction().set_field("customers", key, "has_ticket", true))
     });
-    let status = cluster.expect_diagnosis_with(|status| {
-        // Cost includes time. A client is costly from 262 us for each request, which a load takes on a busy machine.
-        let get_rate = |name: &str| status["activity"]["clients"][0][name].as_f64().unwrap_or(0.0);
-        match get_rate("cost_bytes_per_second") / get_rate("writes_per_second") >= 65_536.0 {
-            true => &[("cold_cache", "is cold"), ("costly_client", r#"with the token "admin""#)],
-            false => &[("cold_cache", "is cold")],
-        }
-    });
+    let status = cluster.expect_diagnosis(&[("cold_cache", "is cold")]);
     assert!(status["activity"]["write_stages"]["load_ms"].as_f64() > Some(0.0), "{status:#}");
     drop(workload);
 

@@ -199,6 +199,10 @@ fn regional_copy_has_no_insert_that_follows_an_omitted_commit() {
     kill_leader_before_its_regional_copy(&store);
     store.write_inbox_object(2, "second", json!({"seat": 2}));
     assert_eq!(["backup", "restore"].map(|command| count_copied_inserts(command, "zonal")), [0, 0]);
+
+    store.write_object(&store.list_paths("inbox")[0], b"damaged".to_vec());
+    let output = store.run_command(LIVE, &["verify", "--regional-only"]);
+    assert!(output.exit_code != Some(0) && output.stdout.contains("inbox/"), "{output:?}");
 }
 
 #[test]

@@ -73,7 +73,7 @@ impl CheckPlan {
             LeaderFault::Stalled if heartbeat.stall >= commit_timeout => Self {
                 kinds: vec![SlotPut, SlotGet, FloorGet],
                 // The leader may only be slow, and this node must then be faster.
-                round_timeout: (heartbeat.stall / 2).min(get_probe_timeout(timeouts)),
+                round_timeout: (heartbeat.stall / 2).min(commit_timeout * 4),
                 min_duration: commit_timeout,
                 retry_interval: commit_timeout,
             },

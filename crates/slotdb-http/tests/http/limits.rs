@@ -93,6 +93,18 @@ async fn caller_that_does_not_read_holds_the_budget_until_it_is_disconnected() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
+async fn response_that_fits_the_send_buffer_outlasts_the_stall_timeout() {
+    let cluster = Cluster::start_with_options(|options| options.stall_timeout = Duration::from_secs(3)).await;
+    let value = format!("\"{}\"", "x".repeat(300_000));
+    expect_status(cluster.create_request(0, "PUT /v1/tables/t/rows/1").body(value.clone()), 200).await;
+    let request = "GET /v1/tables/t/rows/1 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+    let stream = send_text(&cluster, request).await;
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    assert!(read_until_closed(stream).await.contains(&value));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
 async fn caller_that_reads_slowly_gets_the_whole_response() {
     let cluster = Cluster::start_with_options(|options| options.stall_timeout = Duration::from_secs(5)).await;
     let value = format!("\"{}\"", "x".repeat(1_000_000));

@@ -73,7 +73,10 @@ pub(super) fn read_inbox(client: &ObjectClient) -> impl Stream<Item = Result<Inb
     passes.try_flatten()
 }
 
-fn read_objects(client: &ObjectClient, names: Vec<InboxName>) -> impl Stream<Item = Result<InboxObject, StorageError>> {
+pub(super) fn read_objects(
+    client: &ObjectClient,
+    names: Vec<InboxName>,
+) -> impl Stream<Item = Result<InboxObject, StorageError>> {
     let read_object = async |name: InboxName| {
         let path = ObjectName::Inbox(name).to_string();
         let Some(StoredObject { bytes, .. }) = client.get_object(&path).await? else { return Ok(None) };

@@ -20,7 +20,7 @@ use slotdb_history::{read_recorded_slot, retry_if_collected};
 use slotdb_lsm::table::{TableInfo, verify_table};
 use tokio::sync::Mutex;
 
-use super::inbox::read_inbox;
+use super::inbox::{list_inbox, read_objects};
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
 use super::time_lags::verify_lags;
@@ -206,7 +206,7 @@ fn verify_tables(
 }
 
 async fn verify_inbox(client: &ObjectClient, report: &mut VerifyReport) -> Result<(), StorageError> {
-    let mut objects = pin!(read_inbox(client));
+    let mut objects = pin!(read_objects(client, list_inbox(client).await?));
     while let Some(result) = objects.next().await {
         report.record_result(result)?;
         report.inbox_object_count += 1;

@@ -255,6 +255,36 @@ fn leader_without_the_tables_is_replaced_among_sporadic_stalls() {
 }
 
 #[test]
+fn pauses_of_a_follower_depose_nobody_while_gets_of_tables_are_slow_for_every_node() {
+    for seed in 0..SEED_COUNT {
+        let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+        delay_table_gets(&mut simulation, Target::AllNodes, 3000, 100);
+        for _ in 0..5 {
+            simulation.inject_fault(Fault::Node(Target::Node((leader_index + 1) % 3), NodeFault::Pause(SECOND / 4)));
+            run_with_slow_load(&mut simulation, leader_index, 20_000);
+        }
+        assert_eq!(simulation.get_statistics().epoch_count, 1, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the leader is kept")]
+fn known_issue_leader_with_slow_gets_of_tables_is_kept_while_all_puts_are_slow() {
+    let (mut simulation, leader_index) = start_loaded_cluster(0, 0.0);
+    for delay_ms in (50..=600).step_by(50) {
+        let fault =
+            NodeFault::DelayRequests { kind: "PUT log", delay: Duration::from_millis(delay_ms), percentage: 100 };
+        simulation.inject_fault(Fault::Node(Target::AllNodes, fault));
+        let deletion = create_transaction(Vec::new(), vec![create_mutation(SEATS, (9, 0), MutationKind::Delete)]);
+        simulation.run_scripts(0..1, |_| vec![deletion.clone(); 20]).unwrap();
+    }
+    assert_eq!(simulation.get_statistics().epoch_count, 1);
+    delay_table_gets(&mut simulation, Target::Node(leader_index), 6000, 100);
+    run_with_slow_load(&mut simulation, leader_index, 60_000);
+    assert_eq!(simulation.get_statistics().epoch_count, 2, "the leader is kept");
+}
+
+#[test]
 #[should_panic(expected = "the leader is kept")]
 fn known_issue_leader_whose_gets_of_tables_mostly_stall_is_replaced_late() {
     for seed in 0..10 {

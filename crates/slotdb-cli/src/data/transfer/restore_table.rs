@@ -299,7 +299,12 @@ async fn read_history<T>(database: &Database, mut read: impl AsyncFnMut() -> Res
     let mut failure_count = 0;
     loop {
         let result = read().await;
-        let Err(Error::Refused(RefusalReason::Unavailable(cause))) = &result else { return result };
+        let cause = match &result {
+            Err(Error::Refused(RefusalReason::Unavailable(cause))) => cause,
+            // This is also the node's answer if its own timer for the read expires before the client's.
+            Err(Error::Refused(RefusalReason::Overloaded)) => RefusalReason::RESPONSIVE_CAUSE,
+            _ => return result,
+        };
         let is_refused = cause.contains(&refusal_text);
         failure_count = if cause.contains(RefusalReason::RESPONSIVE_CAUSE) { 0 } else { failure_count + 1 };
         let is_interrupted = cause.contains(RefusalReason::INTERRUPTED_CAUSE) || failure_count > MAX_INTERRUPTION_COUNT;
@@ -314,6 +319,13 @@ async fn read_history<T>(database: &Database, mut read: impl AsyncFnMut() -> Res
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn read_is_repeated_after_the_timeout_of_its_node() {
+        let database = Database::open("memory").await.unwrap();
+        let mut refusals = (0..10).map(|_| Error::Refused(RefusalReason::Overloaded));
+        assert_eq!(read_history(&database, async || refusals.next().map_or(Ok(7), Err)).await.unwrap(), 7);
+    }
 
     #[test]
     fn json_that_only_format_1_accepted_keeps_its_text_as_bytes() {
