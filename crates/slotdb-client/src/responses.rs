@@ -80,7 +80,8 @@ impl Client {
     pub(super) fn record_pong(&mut self, now: Instant, silence: Option<Duration>) {
         match silence {
             Some(silence) => self.responsive_duration += silence,
-            None => self.download_time = now,
+            // The end of the current connection would also end an upload on the draining one.
+            None => self.handle_partial_response(now),
         }
     }
 

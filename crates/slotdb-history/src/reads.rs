@@ -100,7 +100,7 @@ impl<B: HistoryBucket> History<B> {
         if self.source.get_newest().find_checkpoint(point).is_ok_and(|start| start.cursor.head.time > expiry_time) {
             return Ok(());
         }
-        let oldest = self.find_oldest_head(expiry_time, head).await?;
+        let oldest = self.find_oldest_head(expiry_time, head).await.map_err(|error| classify_error(request, error))?;
         match point.is_at_or_after(&oldest) {
             true => Ok(()),
             false => Err(Refusal::NotRetained { oldest_position: oldest.position }.into()),
@@ -121,6 +121,10 @@ impl<B: HistoryBucket> History<B> {
     }
 
     pub async fn execute_read(&self, request: &ReadRequest) -> Result<ReadResponse, RequestError> {
+        self.attempt_read(request).await.map_err(|error| classify_error(request, error))
+    }
+
+    async fn attempt_read(&self, request: &ReadRequest) -> Result<ReadResponse, RequestError> {
         let query = &request.query;
         if let Some(after) = query.get_watch_position() {
             let page = read_changes(&self.source, query, after, self.step_bytes).await.map_err(to_request_error)??;
@@ -310,6 +314,18 @@ impl<B: HistoryBucket> History<B> {
                 _ => return result,
             }
         }
+    }
+}
+
+/// A scan may start before the position of `request`. If only that start has been given up, a retry succeeds.
+fn classify_error(request: &ReadRequest, error: RequestError) -> RequestError {
+    match (&error, get_start_point(request)) {
+        (RequestError::Refused(Refusal::NotRetained { oldest_position }), Ok(LogPoint::Position(position)))
+            if position >= *oldest_position =>
+        {
+            Refusal::Unavailable(format!("garbage collection has overtaken the replay to position {position}")).into()
+        }
+        _ => error,
     }
 }
 

@@ -150,3 +150,21 @@ fn upload_on_the_old_node_keeps_its_connection_during_a_short_silence() {
     }
     assert_eq!(scenario.disconnected_ids, []);
 }
+
+#[test]
+fn upload_on_the_old_node_keeps_both_connections_while_their_link_stalls() {
+    let mut scenario = Scenario::new();
+    scenario.send_transaction();
+    scenario.advise(Placement::Move);
+    scenario.answer_probe(Placement::Join);
+    for step_index in 0..60 {
+        scenario.advance_ms(40);
+        if step_index < 50 {
+            scenario.client.handle_response(scenario.now, FIRST_ID, ClientResponse::Pong);
+            if scenario.take_messages().contains(&ClientRequest::Ping) {
+                scenario.respond(ClientResponse::Pong);
+            }
+        }
+    }
+    assert_eq!(scenario.disconnected_ids, []);
+}

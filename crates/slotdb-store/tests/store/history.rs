@@ -1,7 +1,9 @@
 //! The checkpoint service: following checkpoints and reading the past.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use slotdb_checkpoint::read_newest;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, StorageProfile};
 use slotdb_format::ids::Position;
@@ -372,4 +374,26 @@ async fn a_watch_has_previous_rows_although_the_changed_rows_pass_the_limit_of_a
     }
     assert!(results[0].iter().filter(|change| change.previous.is_some()).count() > 20);
     assert_eq!(results[0], results[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_is_not_refused_for_good_when_only_the_start_of_its_scan_is_given_up() {
+    const ROUND_COUNT: usize = 20;
+    let (mut reference, mut database) = (TestDatabase::create().await, TestDatabase::create().await);
+    reference.run_rounds(1 + ROUND_COUNT).await;
+    database.run_rounds(1).await;
+    let throttle = ThrottleConfig { wait_get_per_call: Duration::from_secs(1), ..ThrottleConfig::default() };
+    let client = ObjectClient::new(Arc::new(ThrottledStore::new(database.store.clone(), throttle)));
+    let history = History::new(client.clone(), create_table_cache(client, &StorageConfig::default()), 1 << 20);
+    let after = Position(reference.cursor.head.position.0 - 1);
+    let query = Query::Changes { table: TABLE.into(), range: KeyRange::all(), after };
+    let request = create_request(query, Consistency::Local);
+
+    // By then the read has the floor and the checkpoint.
+    let mut read = Box::pin(history.execute_read(&request));
+    tokio::time::timeout(Duration::from_millis(2500), &mut read).await.unwrap_err();
+    database.run_rounds(ROUND_COUNT).await;
+    let result = read.await;
+    assert!(matches!(result, Err(RequestError::Refused(Refusal::Unavailable(_)))), "{result:?}");
+    assert_eq!(history.execute_read(&request).await.unwrap().position, after.next());
 }
