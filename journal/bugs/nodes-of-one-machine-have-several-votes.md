@@ -6,7 +6,8 @@ Found by the `terms` tester, a model: `terms/nodes_on_one_machine_outvote_right_
 
 **Cause.** The vote counted links. A follower on the leader's machine also turned off the limit to the store's clock.
 
-**Fix.** A reading within the leader's own round trip is no vote, and followers with one monotonic clock count once. Machines that match by chance separate as soon as one drifts.
+**Fix.** A reading within the leader's own round trip is no vote, and followers with one monotonic clock count once. Both comparisons allow 100 ms.
+Without that, the fix did nothing on real processes, whose origins differ by up to 10 ms, as the `samples` tester, a model, showed (`samples/follower_on_leader_machine_still_votes`).
 
 **Test.** `nodes_of_one_machine_have_one_vote`.
 

@@ -22,6 +22,8 @@ use crate::clock::{LogClock, MAX_DRIFT_DIVISOR, SAMPLE_INTERVAL, TIE_SAMPLE_INTE
 const MAX_UNCHECKED_DRIFT_MS: i64 = MAX_CLOCK_SKEW_MS / 4;
 /// Both readings of both clocks are rounded down to a millisecond.
 const ROUNDING_ERROR_MS: i64 = 2;
+/// Each process of a machine takes its origin from an uptime that is rounded to 10 ms, and may be preempted meanwhile.
+const ORIGIN_ERROR_MS: i64 = 100;
 
 /// How far a voter's clock was ahead of each of the leader's corrected clocks, from an arbitrary origin.
 #[derive(Clone, Copy)]
@@ -62,7 +64,7 @@ impl Voter {
     /// Whether a drift since the latest reading explains `offsets`.
     fn is_same_clock(&self, now: Instant, offsets: Offsets) -> bool {
         let max_drift_ms = (now - self.read_at).as_millis() as i64 / MAX_DRIFT_DIVISOR;
-        let uncertainty_ms = self.latest.uncertainty_ms + offsets.uncertainty_ms + ROUNDING_ERROR_MS;
+        let uncertainty_ms = self.latest.uncertainty_ms + offsets.uncertainty_ms + ORIGIN_ERROR_MS;
         (offsets.monotonic_ms - self.latest.monotonic_ms).abs() <= max_drift_ms + uncertainty_ms
     }
 
@@ -95,8 +97,9 @@ impl ClockVotes {
     /// or `None` if the reading is no vote.
     pub fn record_follower(&mut self, now: Now, link: PeerLink, requested_at: Instant, clocks: Now) -> Option<i64> {
         let round_trip = now.instant - requested_at;
-        // Another machine matches only while it has neither another origin nor a drift.
-        let is_own_machine = (requested_at..=now.instant).contains(&clocks.instant);
+        let own_readings_ms =
+            convert_to_ms(requested_at) - ORIGIN_ERROR_MS..=convert_to_ms(now.instant) + ORIGIN_ERROR_MS;
+        let is_own_machine = own_readings_ms.contains(&convert_to_ms(clocks.instant));
         if round_trip > MAX_CLOCK_SAMPLE_DURATION || is_own_machine {
             return None;
         }
@@ -248,7 +251,8 @@ mod tests {
     #[test]
     fn nodes_of_one_machine_have_one_vote() {
         let [fast, right, other] = [(0, 108), (50_000, 100), (90_000, 100)];
-        assert!(!collect_votes(&[fast, fast]).has_voters());
+        assert!(!collect_votes(&[fast, fast, (9, 108)]).has_voters());
+        assert!(!collect_votes(&[(9, 108), fast]).has_voters());
         assert_eq!(collect_votes(&[fast, fast, right]).get_medians_ms(), [-800 + ROUNDING_ERROR_MS, 0]);
         assert_eq!(collect_votes(&[right, fast, fast, fast, other]).get_medians_ms(), [0, 0]);
     }
