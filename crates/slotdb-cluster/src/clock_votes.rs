@@ -116,6 +116,10 @@ impl ClockVotes {
         // A suspended follower loses more time than any wrong rate explains.
         let max_drift_ms = (now.instant - voter.read_at).as_millis() as i64 / MAX_DRIFT_DIVISOR;
         (voter.latest, voter.read_at) = (offsets, now.instant);
+        let baseline = voter.baseline;
+        for voter in self.followers.values_mut().filter(|voter| voter.is_same_clock(now.instant, offsets)) {
+            (voter.baseline, voter.latest) = (baseline, offsets);
+        }
         let drift_ms = self.get_medians_ms()[0] - self.overruled_median_ms - self.unconfirmed_correction_ms;
         let correction_ms = (drift_ms + MAX_UNCHECKED_DRIFT_MS).clamp(-max_drift_ms, 0);
         self.unconfirmed_correction_ms += correction_ms;
@@ -246,6 +250,14 @@ mod tests {
             }
         }
         votes
+    }
+
+    /// A sample resets each baseline by its own vote, so unequal votes would make that of the machine alternate.
+    #[test]
+    fn nodes_of_one_machine_have_equal_votes() {
+        let votes = collect_votes(&[(0, 100), (50_000, 92), (50_009, 92)]);
+        let votes_ms = Vec::from_iter(votes.followers.values().map(Voter::get_vote_ms));
+        assert_eq!(votes_ms[0], votes_ms[1]);
     }
 
     #[test]

@@ -298,6 +298,23 @@ fn check_restart_after_slow_leader(failing_kinds: &[&'static str]) {
 }
 
 #[test]
+#[should_panic(expected = "log time lags")]
+fn known_issue_restart_of_an_idle_slow_leader_without_the_lease_discards_its_corrections() {
+    let (mut simulation, rate) = WrongRate::start(3, NodeRole::Leader, -8);
+    fail_requests(&mut simulation, &["PUT lease"]);
+    rate.run_seconds(&mut simulation, 80);
+    for node_index in simulation.list_nodes(NodeRole::Follower) {
+        let kill = NodeFault::Kill { downtime: 5 * SECOND, closes_sockets: true };
+        simulation.inject_fault(Fault::Node(Target::Node(node_index), kill));
+    }
+    simulation.inject_fault(Fault::Node(rate.target, NodeFault::Kill { downtime: SECOND, closes_sockets: true }));
+    simulation.inject_fault(Fault::ReconnectStore);
+    rate.run_seconds(&mut simulation, 10);
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(lag_ms <= 2000, "log time lags by {lag_ms} ms");
+}
+
+#[test]
 fn restart_after_a_slow_leader_that_cannot_read_the_lease_selects_no_later_write() {
     check_restart_after_slow_leader(&["GET lease"]);
 }
