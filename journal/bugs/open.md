@@ -16,7 +16,7 @@ The README lists them for users. Each was found by the tester, a model, that its
 | `terms/failovers_adopt_outvoted_store_clock` | The new leader samples the store before the other node has rejoined, and gives up a lead of up to 2 s that both had confirmed | Let followers copy the confirmed lead. A limit by the time since the last vote was not built: a fast leader would keep up to 500 ms at each loss of its follower |
 | `terms/slow_reading_leader_is_kept_on_slow_store` | A GET is late only after 17 store timeouts, which measure PUTs | Report the latency, and let followers compare it with theirs |
 | `samples/restart_discards_probe_corrections` | The restart counts the whole age of the stale lease as downtime, by the slower clock | Write the corrected time to the log while the lease fails |
-| `slotdb-audit run --storage-profile slow`, seeds 91001 and 91100: stalls of 6.5 to 7.3 s beside a healthy node | In the second run, followers waited 5.7 s for a candidate with 30% of its requests delayed by 6 s. The first was not analysed | Let followers compare a candidate's stall with their own probes sooner |
+| `slotdb-audit run --storage-profile slow`: 7 of 20 runs on a loaded machine stalled for 6.5 to 8.8 s beside a healthy node; the limit is 6 s | With seed 91100, followers waited 5.7 s for a candidate with 30% of its requests delayed by 6 s. The others were not analysed. A simulation with constant latencies did not show it | Let followers compare a candidate's stall with their own probes sooner |
 | `operator/old_node_without_store_blocks_successor`, with two linked nodes | It looks like an outage during which a node starts with a wrong bucket | None is possible; the refusal names the remedies |
 | `purges/partial_purge_keeps_key_text` | The key's expiry is an entry after the position, which the hash chain protects, and has its text | Always log the hash, once no node of 0.3.0 can follow the log; see `partial-purge-keeps-key-text.md` |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |

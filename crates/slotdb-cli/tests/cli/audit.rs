@@ -34,6 +34,14 @@ fn promises_hold_under_overload_through_every_interface() {
     assert!(report.event_counts.contains_key("http_responses"), "no HTTP request was answered:\n{report}");
 }
 
+#[test]
+#[ignore = "expected to fail, but depends on timing and takes minutes"]
+fn known_issue_faults_on_a_slow_store_stall_writes_for_over_6_s() {
+    for seed in [91001, 91100, 91200, 91201, 91202, 91203] {
+        check_run(&format!("--storage-profile slow --seed {seed}"));
+    }
+}
+
 fn check_run(options: &str) -> Report {
     let arguments = ["audit", env!("CARGO_BIN_EXE_slotdb")].into_iter().chain(options.split_whitespace());
     let directory = tempfile::tempdir().unwrap();

@@ -267,9 +267,10 @@ fn pauses_of_a_follower_depose_nobody_while_gets_of_tables_are_slow_for_every_no
     }
 }
 
-/// Every node's PUTs of the log take 600 ms longer.
-fn start_cluster_with_slow_puts(seed: u64) -> (Simulation, usize) {
-    let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
+#[test]
+#[should_panic(expected = "the leader is kept")]
+fn known_issue_leader_with_slow_gets_of_tables_is_kept_while_all_puts_are_slow() {
+    let (mut simulation, leader_index) = start_loaded_cluster(0, 0.0);
     for delay_ms in (50..=600).step_by(50) {
         let fault =
             NodeFault::DelayRequests { kind: "PUT log", delay: Duration::from_millis(delay_ms), percentage: 100 };
@@ -278,31 +279,6 @@ fn start_cluster_with_slow_puts(seed: u64) -> (Simulation, usize) {
         simulation.run_scripts(0..1, |_| vec![deletion.clone(); 20]).unwrap();
     }
     assert_eq!(simulation.get_statistics().epoch_count, 1);
-    (simulation, leader_index)
-}
-
-#[test]
-#[should_panic(expected = "the failover takes")]
-fn known_issue_candidate_with_stalled_requests_is_awaited_while_all_puts_are_slow() {
-    for (seed, offset) in (0..10).flat_map(|seed| [(seed, 1), (seed, 2)]) {
-        let (mut simulation, leader_index) = start_cluster_with_slow_puts(seed);
-        for kind in ["PUT log", "GET log", "GET floor"] {
-            let fault = NodeFault::DelayRequests { kind, delay: 6 * SECOND, percentage: 30 };
-            simulation.inject_fault(Fault::Node(Target::Node((leader_index + offset) % 3), fault));
-        }
-        simulation.inject_fault(Fault::Node(Target::Node(leader_index), KILL));
-        let killed_at = simulation.get_time();
-        let deletion = create_transaction(Vec::new(), vec![create_mutation(SEATS, (9, 0), MutationKind::Delete)]);
-        simulation.run_scripts(0..1, |_| vec![deletion.clone()]).unwrap();
-        let duration = simulation.get_time() - killed_at;
-        assert!(duration <= 6 * SECOND, "the failover takes {duration:?} with seed {seed}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the leader is kept")]
-fn known_issue_leader_with_slow_gets_of_tables_is_kept_while_all_puts_are_slow() {
-    let (mut simulation, leader_index) = start_cluster_with_slow_puts(0);
     delay_table_gets(&mut simulation, Target::Node(leader_index), 6000, 100);
     run_with_slow_load(&mut simulation, leader_index, 60_000);
     assert_eq!(simulation.get_statistics().epoch_count, 2, "the leader is kept");
