@@ -51,7 +51,15 @@ impl ArchiveStore for ObjectClient {
 impl HistoryBucket for ObjectClient {
     fn start_get(&self, path: String) -> BoxFuture<'static, Result<Option<StoredObject>, StorageError>> {
         let client = self.clone();
-        async move { client.get_object(&path).await }.boxed()
+        let read = {
+            let client = self.clone();
+            async move {
+                let _permit = client.scan_permits.acquire().await;
+                client.get_object(&path).await
+            }
+        };
+        // A task releases the permit even if the scan is not polled.
+        async move { client.run_request(read).await }.boxed()
     }
 
     fn start_zonal_get(&self, name: ObjectName) -> BoxFuture<'static, StoreResponse> {

@@ -21,7 +21,7 @@ use slotdb_format::store::{
     INBOX_DIRECTORY, ObjectName, PutCondition, StoreRequest, StoreResponse, StoredObject, ZONAL_BUCKET_DIRECTORY,
 };
 use tokio::runtime::Handle;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -38,12 +38,15 @@ use crate::{Bucket, BucketError};
 /// Some stores accept one write a second to one object.
 const FLOOR_INTERVAL: Duration = Duration::from_secs(1);
 const ABORT_LIST_DIRECTORY: &str = "aborts";
+/// For all scans of the log together. Each GET needs a connection, and hundreds of reads may scan at once.
+const MAX_SCAN_REQUESTS: usize = 512;
 
 #[derive(Clone, Debug)]
 pub struct ObjectClient {
     store: Arc<dyn ObjectStore>,
     runtime: Handle,
     read_budgets: Arc<ReadBudgets>,
+    pub(crate) scan_permits: Arc<Semaphore>,
     hedger: Arc<GetHedger>,
     rate_limits: Arc<RateLimits>,
     pub(crate) counters: Arc<RequestCounters>,
@@ -62,6 +65,7 @@ impl ObjectClient {
             store,
             runtime: Handle::current(),
             read_budgets: Arc::default(),
+            scan_permits: Arc::new(Semaphore::new(MAX_SCAN_REQUESTS)),
             hedger: Arc::default(),
             rate_limits: Arc::default(),
             counters: Arc::default(),
@@ -154,7 +158,7 @@ impl ObjectClient {
         .await
     }
 
-    async fn run_request<T: Send + 'static>(
+    pub(crate) async fn run_request<T: Send + 'static>(
         &self,
         request: impl Future<Output = Result<T, StorageError>> + Send + 'static,
     ) -> Result<T, StorageError> {

@@ -12,7 +12,7 @@ use slotdb_format::model::{
 };
 use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
-use slotdb_history::History;
+use slotdb_history::{History, HistoryBucket};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_store::maintenance::back_up_database;
 use slotdb_store::{Bucket, BucketOptions, CheckpointService, ObjectClient, StorageConfig, create_table_cache};
@@ -396,4 +396,14 @@ async fn a_watch_is_not_refused_for_good_when_only_the_start_of_its_scan_is_give
     let result = read.await;
     assert!(matches!(result, Err(RequestError::Refused(Refusal::Unavailable(_)))), "{result:?}");
     assert_eq!(history.execute_read(&request).await.unwrap().position, after.next());
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_scans_of_the_log_share_a_limit_of_requests() {
+    let throttle = ThrottleConfig { wait_get_per_call: Duration::from_secs(1), ..ThrottleConfig::default() };
+    let client = ObjectClient::new(Arc::new(ThrottledStore::new(TestDatabase::create().await.store, throttle)));
+    let started_at = tokio::time::Instant::now();
+    let reads = (0..2000).map(|number| client.clone().start_get(format!("log/{number:020}")));
+    futures::future::try_join_all(reads).await.unwrap();
+    assert_eq!(started_at.elapsed().as_secs(), 4);
 }
