@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use slotdb::json::{JsonBound, JsonKey, JsonMutationResult, JsonTransaction, JsonVerdict};
+use slotdb::json::{FromObject, JsonBound, JsonKey, JsonMutationResult, JsonTransaction, JsonVerdict};
 use slotdb::limits::{MAX_FRAME_BYTES, MAX_VALUE_BYTES};
 use slotdb::model::{Mutation, MutationKind, RangeDeletion, Transaction};
 use slotdb::{Database, Key, KeyPart, KeyRange, MutationResult, Position, Scan, TransactionBuilder, Value, WriteId};
@@ -229,7 +229,7 @@ pub async fn commit_transaction(
     database: &Database,
     printer: &mut Printer,
 ) -> anyhow::Result<ExitCode> {
-    let transaction: JsonTransaction =
+    let FromObject::<JsonTransaction>(transaction) =
         serde_json::from_slice(&read_input(&args.file, MAX_FRAME_BYTES)?).context("invalid transaction")?;
     print_verdict(transaction.into_builder(database).context("invalid transaction")?.commit().await?, printer)
 }

@@ -26,6 +26,13 @@ fn run_transaction(server: &Server, transaction: &Value) -> Output {
 }
 
 #[test]
+fn a_transaction_that_is_an_array_is_refused() {
+    let (server, _directory) = start_database();
+    let mutation = json!({ "op": "put", "table": "t", "key": 1, "value": 1 });
+    run_transaction(&server, &json!([[], [], [mutation], null])).expect_error("expected a JSON object");
+}
+
+#[test]
 fn keys_and_values_round_trip() {
     let (server, _directory) = start_database();
     for (argument, key) in [

@@ -3,8 +3,8 @@
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use slotdb::json::{
-    JsonBound, JsonConflict, JsonKey, JsonObject, JsonRow, append_array, encode_range_token, estimate_row_bytes,
-    write_page_fields,
+    FromObject, JsonBound, JsonConflict, JsonKey, JsonObject, JsonRow, append_array, encode_range_token,
+    estimate_row_bytes, write_page_fields,
 };
 use slotdb::limits::MAX_PAGE_ROWS;
 use slotdb::model::{Name, Query, QueryResult};
@@ -19,7 +19,7 @@ const DEFAULT_PAGE_ROWS: u32 = 1000;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct GetBody {
-    keys: Vec<RowAddress>,
+    keys: Vec<FromObject<RowAddress>>,
 }
 
 #[derive(Deserialize)]
@@ -54,7 +54,7 @@ pub async fn get_row(call: Call) -> CallResult {
 
 pub async fn get_rows(call: Call) -> CallResult {
     let collect_keys =
-        |body: GetBody| Ok(body.keys.into_iter().map(|address| (address.table, address.key.0)).collect());
+        |body: GetBody| Ok(body.keys.into_iter().map(|FromObject(address)| (address.table, address.key.0)).collect());
     let keys = call.convert_body(collect_keys).await?;
     let response = call.get_database()?.query(Query::Get { keys }).await?;
     let QueryResult::Rows(rows) = response.result else { return Err(create_mismatch_error()) };

@@ -38,6 +38,24 @@ async fn surplus_body_or_null_bound_changes_nothing() {
 }
 
 #[tokio::test]
+async fn array_in_place_of_an_object_is_refused() {
+    let cluster = Cluster::start().await;
+    expect_status(cluster.create_request(0, "PUT /v1/tables/holds"), 200).await;
+    let allocate = |range| json!({ "op": "allocate", "table": "holds", "pool": "t", "value": 1, "ranges": [range] });
+    for (request_line, body) in [
+        ("POST /v1/transactions", json!({ "mutations": [allocate(json!([43, "VIP"]))] })),
+        ("POST /v1/transactions", json!({ "mutations": [allocate(json!([]))] })),
+        ("POST /v1/transactions", json!({ "mutations": [["delete", "t", 7]] })),
+        ("POST /v1/transactions", json!({ "checks": [["t", 7, "absent", null, null]] })),
+        ("POST /v1/get", json!({ "keys": [["t", 7]] })),
+        ("GET /v1/watch?tables=[[%22t%22,43,%22VIP%22]]", json!({})),
+    ] {
+        let error = expect_status(cluster.create_request(0, request_line).json(&body), 400).await;
+        assert!(error["message"].as_str().unwrap().contains("expected a JSON object"), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn caller_that_sends_its_whole_body_first_reads_the_refusal() {
     let cluster = Cluster::start().await;
     let address = cluster.servers[0].get_url().replace("http://", "");

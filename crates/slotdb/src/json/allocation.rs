@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{JsonKey, deserialize_present};
+use super::{FromObject, JsonKey, deserialize_present};
 use crate::{InvalidInput, KeyRange, MutationResult, create_key_range};
 
 /// The keys under `prefix`, from `start`, inclusive, to `end`, exclusive.
@@ -37,9 +37,9 @@ impl From<MutationResult> for JsonMutationResult {
 /// Converts the fields `prefix` and `ranges`. There is no default, because a forgotten prefix would take any key of the pool.
 pub(super) fn parse_ranges(
     prefix: Option<JsonKey>,
-    ranges: Option<Vec<JsonRange>>,
+    ranges: Option<Vec<FromObject<JsonRange>>>,
 ) -> Result<Vec<KeyRange>, InvalidInput> {
-    let convert_range = |JsonRange { prefix, start, end }| {
+    let convert_range = |FromObject(JsonRange { prefix, start, end })| {
         let [prefix, start, end] = [prefix, start, end].map(|bound| bound.map(|JsonKey(key)| key));
         create_key_range(prefix, start, end)
     };

@@ -5,6 +5,7 @@
 
 mod allocation;
 mod key;
+mod object;
 mod page;
 mod results;
 mod transaction;
@@ -13,6 +14,7 @@ mod writer;
 
 pub use allocation::JsonMutationResult;
 pub use key::{JsonBound, JsonKey};
+pub use object::FromObject;
 pub use page::{JsonPage, write_page_fields};
 pub use results::{JsonConflict, JsonFailedCheck, JsonRow, JsonValue, JsonVerdict, estimate_row_bytes};
 pub use transaction::{JsonTransaction, deserialize_present, parse_update_fields, parse_value_fields};

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer};
 
 use super::allocation::{JsonRange, parse_ranges};
-use super::{JsonKey, JsonMembers, JsonText, decode_base64, decode_range_token};
+use super::{FromObject, JsonKey, JsonMembers, JsonText, decode_base64, decode_range_token};
 use crate::model::{FieldUpdate, MutationKind, Name, RangeDeletion};
 use crate::{
     Allocation, Check, Comparison, Condition, Database, InvalidInput, Key, Position, TransactionBuilder, Value,
@@ -18,19 +18,19 @@ use crate::{
 #[serde(deny_unknown_fields)]
 pub struct JsonTransaction {
     #[serde(default)]
-    checks: Vec<JsonCheck>,
+    checks: Vec<FromObject<JsonCheck>>,
     /// Tokens from scans; each requires that the scanned range is unchanged.
     #[serde(default)]
     range_checks: Vec<String>,
     #[serde(default)]
-    mutations: Vec<JsonMutation>,
+    mutations: Vec<FromObject<JsonMutation>>,
     pub idempotency_key: Option<String>,
 }
 
 impl JsonTransaction {
     pub fn into_builder(self, database: &Database) -> Result<TransactionBuilder, InvalidInput> {
         let mut builder = database.transaction();
-        for (index, mut check) in self.checks.into_iter().enumerate() {
+        for (index, FromObject(mut check)) in self.checks.into_iter().enumerate() {
             let condition = check.take_condition().map_err(|error| prefix_error("checks", index, &error))?;
             builder = builder.add_check(Check::Row { table: check.table, key: check.key.0, condition });
         }
@@ -38,7 +38,7 @@ impl JsonTransaction {
             let check = decode_range_token(token).map_err(|error| prefix_error("range_checks", index, &error))?;
             builder = builder.add_check(check);
         }
-        for (index, mut mutation) in self.mutations.into_iter().enumerate() {
+        for (index, FromObject(mut mutation)) in self.mutations.into_iter().enumerate() {
             let (key, kind) = mutation.take_fields().map_err(|error| prefix_error("mutations", index, &error))?;
             builder = builder.add_mutation(&mutation.table, key, kind);
         }
@@ -125,7 +125,7 @@ struct JsonMutation {
     end: Option<JsonKey>,
     #[serde(default, deserialize_with = "deserialize_present")]
     limit: Option<u32>,
-    ranges: Option<Vec<JsonRange>>,
+    ranges: Option<Vec<FromObject<JsonRange>>>,
     #[serde(default, deserialize_with = "deserialize_present")]
     count: Option<u32>,
     adjacent: Option<bool>,

@@ -4,7 +4,9 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, de};
 
-use super::{JsonKey, JsonObject, JsonRow, JsonText, JsonValue, ObjectWriter, append_array, deserialize_present};
+use super::{
+    FromObject, JsonKey, JsonObject, JsonRow, JsonText, JsonValue, ObjectWriter, append_array, deserialize_present,
+};
 use crate::model::Name;
 use crate::{InvalidInput, KeyRange, Position, TableChangeKind, TableChangeSet, WatchOptions, create_key_range};
 
@@ -13,7 +15,7 @@ use crate::{InvalidInput, KeyRange, Position, TableChangeKind, TableChangeSet, W
 pub struct JsonWatchRanges(pub WatchOptions);
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "a table's name, or an object with table, prefix, start and end")]
+#[serde(deny_unknown_fields)]
 struct TableRange {
     table: Name,
     #[serde(default, deserialize_with = "deserialize_present")]
@@ -30,7 +32,7 @@ impl<'de> Deserialize<'de> for JsonWatchRanges {
             if json.get().starts_with('"') {
                 return Ok(options.table(&serde_json::from_str::<Name>(json.get())?, KeyRange::all()));
             }
-            let TableRange { table, prefix, start, end } = serde_json::from_str(json.get())?;
+            let FromObject(TableRange { table, prefix, start, end }) = serde_json::from_str(json.get())?;
             let [prefix, start, end] = [prefix, start, end].map(|key| Some(key?.0));
             serde_json::Result::Ok(options.table(&table, create_key_range(prefix, start, end)))
         };
@@ -43,7 +45,8 @@ impl FromStr for JsonWatchRanges {
     type Err = InvalidInput;
 
     fn from_str(text: &str) -> Result<Self, InvalidInput> {
-        serde_json::from_str(text).map_err(|error| InvalidInput(format!("expected a JSON array of tables: {error}")))
+        serde_json::from_str(text)
+            .map_err(|error| InvalidInput(format!("expected a JSON array of tables, each a name or a range: {error}")))
     }
 }
 
