@@ -13,9 +13,9 @@ use slotdb_store::maintenance::{
 };
 use slotdb_store::{Bucket, ObjectClient, check_sealable};
 
+use super::Source;
 use super::seal::{confirm_seal, seal_source};
 use super::verify::describe_unconfirmed;
-use super::{Source, require_database};
 use crate::bucket_args::BucketArgs;
 use crate::confirmation::ConfirmationArgs;
 use crate::data::output::{Incomplete, Printer};
@@ -89,7 +89,7 @@ pub async fn run_backup(args: BackupArgs, source: &Source, printer: &mut Printer
             false => back_up_database(&source.client, destination, history_start, on_progress).await?,
         })
     });
-    print_summary(&bucket, printer, summary.await?).await
+    print_summary(&bucket, printer, summary.await?)
 }
 
 pub async fn run_restore(args: RestoreArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
@@ -101,7 +101,7 @@ pub async fn run_restore(args: RestoreArgs, source: &Source, printer: &mut Print
         Ok(restore_database(&source.client, destination, point, on_progress).await?)
     };
     if !args.seal_source {
-        return print_summary(&bucket, printer, run_copy(&bucket, restore).await?).await;
+        return print_summary(&bucket, printer, run_copy(&bucket, restore).await?);
     }
     confirm_seal(&args.confirmation, source).await?;
     // A seal cannot be undone, so whatever can fail is tried before it.
@@ -112,10 +112,10 @@ pub async fn run_restore(args: RestoreArgs, source: &Source, printer: &mut Print
         bail!("the earlier seal cannot be changed: {seal}; {SEALED_SOURCE}");
     }
     if point.is_none() {
-        return print_summary(&bucket, printer, cut_over(source, &bucket, successor).await?).await;
+        return print_summary(&bucket, printer, cut_over(source, &bucket, successor).await?);
     }
     let summary = run_copy(&bucket, restore).await.context(UNCHANGED_SOURCE)?;
-    let exit_code = print_summary(&bucket, printer, summary).await?;
+    let exit_code = print_summary(&bucket, printer, summary)?;
     let advice = "the copy is complete, but the source may not be sealed; run `slotdb seal`";
     seal_source(source, successor).await.map_err(|error| Incomplete::new(&error, advice))?;
     Ok(exit_code)
@@ -157,10 +157,9 @@ async fn run_copy(
     result
 }
 
-async fn print_summary(bucket: &Bucket, printer: &mut Printer, summary: CopySummary) -> anyhow::Result<ExitCode> {
-    let database_id = require_database(bucket, None).await?.to_string();
+fn print_summary(bucket: &Bucket, printer: &mut Printer, summary: CopySummary) -> anyhow::Result<ExitCode> {
     let summary = JsonSummary {
-        database_id,
+        database_id: summary.database_id.to_string(),
         first_position: summary.first_position,
         last_position: summary.last_position,
         source_position: summary.source_position,

@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 use serde_json::json;
 use slotdb_checkpoint::{CheckpointBucket, get_checkpoint_path, read_newest};
+use slotdb_emulator::{Fault, FaultKind, Operation};
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::model::Submission;
 
@@ -68,6 +69,31 @@ fn a_cut_over_of_a_source_with_another_successor_says_how_to_continue() {
     store.run_command(LIVE, &["seal", "--successor", "s3://test/interrupted"]).expect_exit_code(0);
     store.run_command(LIVE, &["restore", "--to", COPY, "--seal-source"]).expect_error("without --seal-source");
     store.run_command(LIVE, &["restore", "--to", COPY]).expect_exit_code(0);
+}
+
+#[test]
+fn a_cut_over_needs_no_request_after_its_last_put() {
+    let store = Store::start();
+    run_client(&store.start_node(LIVE, "100"), &["create-table", "seats"]);
+    let hold_put = |key_substring: &str| {
+        let fault = Fault::new(FaultKind::Hold).with_operation(Operation::Put).with_key_substring(key_substring);
+        store.emulator.add_fault(fault).unwrap()
+    };
+    let wait_until_blocked = |fault_id| {
+        wait_until("the PUT is held", || store.emulator.get_fault_status(fault_id).unwrap().blocked_count > 0);
+    };
+    let checkpoint_fault = hold_put("copy/checkpoints/");
+    let command = store.create_command(LIVE, &["restore", "--to", COPY, "--seal-source", "--json"]).spawn().unwrap();
+    wait_until_blocked(checkpoint_fault);
+    let floor_fault = hold_put("copy/floor");
+    store.emulator.remove_fault(checkpoint_fault).unwrap();
+    wait_until_blocked(floor_fault);
+    store.emulator.add_fault(Fault::new(FaultKind::SlowDown).with_operation(Operation::Get)).unwrap();
+    store.emulator.remove_fault(floor_fault).unwrap();
+    let summary = Output::from(command.wait_with_output().unwrap()).expect_exit_code(0).parse_lines().remove(0);
+
+    store.emulator.clear_faults();
+    store.run_command(COPY, &["verify", "--database-id", summary["database_id"].as_str().unwrap()]).expect_exit_code(0);
 }
 
 #[test]

@@ -44,6 +44,8 @@ const MAX_NUMBER_GAP: u64 = 1 << 44;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopySummary {
+    /// The id of the copy, which differs from the source's.
+    pub database_id: DatabaseId,
     /// The copy can be read and restored at every position from this one to `last_position`.
     pub first_position: Position,
     pub last_position: Position,
@@ -245,6 +247,7 @@ impl<'a> DatabaseCopy<'a> {
         let (first_position, last_position) =
             (record.get_oldest_head().position, record.history.archive.get_end().unwrap_or(cursor.head).position);
         Ok(CopySummary {
+            database_id: self.copy_id,
             first_position,
             last_position,
             source_position: last_position,
