@@ -38,7 +38,7 @@ pub use collect_zonal::{ZonalCollector, is_full_listing_due};
 pub use engine::{Engine, REPLAY_STEP_BYTES};
 pub use ports::{ArchiveStore, CheckpointBucket, ListedObject, StorageError};
 pub use publish::{Publication, publish_own_record, publish_record};
-pub use read::{Newest, read_checkpoint_before, read_floor, read_newest, read_retained, require_floor};
+pub use read::{Newest, read_checkpoint_before, read_floor, read_newest, read_record, read_retained, require_floor};
 pub use record::{CheckpointRecord, EngineState, INCOMPLETE_COPY};
 pub use retained::{
     CHECKPOINT_DIRECTORY, PurgeProgress, PurgeStage, RetainedCheckpoint, RetainedHistory, UnarchivedLog,

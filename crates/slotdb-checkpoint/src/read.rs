@@ -108,7 +108,8 @@ pub async fn read_floor(bucket: &impl CheckpointBucket) -> Result<(Floor, PutCon
     }
 }
 
-pub(crate) async fn read_record(
+/// The checkpoint may be unpublished or a stray.
+pub async fn read_record(
     bucket: &impl CheckpointBucket,
     number: CheckpointNumber,
 ) -> Result<CheckpointRecord, StorageError> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use slotdb_checkpoint::{
     ArchiveReader, ArchiveScan, BatchFilter, CheckpointBucket, CheckpointRecord, RetainedCheckpoint, StorageError,
-    TableName, read_newest, read_retained, require_floor,
+    TableName, read_floor, read_newest, read_record, read_retained, require_floor,
 };
 use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::Position;
@@ -55,12 +55,14 @@ pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, Stor
     let positions = retry_if_collected(client, |newest| verify_log(client, newest)).await;
     let (log_positions, unconfirmed_after) = report.record_result(positions)?.unzip();
     (report.log_positions, report.unconfirmed_after) = (log_positions, unconfirmed_after.flatten());
-    let progress = &Mutex::new((&mut report, HashSet::new()));
+    let mut verified_tables = HashSet::new();
+    let progress = &Mutex::new((&mut report, &mut verified_tables));
     retry_with_older_checkpoints(client, |newest, choice| async move {
         let (report, verified_tables) = &mut *progress.lock().await;
         verify_checkpoints(client, newest, choice, report, verified_tables).await
     })
     .await?;
+    report.record_result(verify_next_checkpoint(client, &mut verified_tables).await)?;
     for name in [ObjectName::Lease, ObjectName::ResumeSlot] {
         report.record_result(read_recorded_slot(client, name).await)?;
     }
@@ -71,7 +73,22 @@ pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, Stor
     Ok(report)
 }
 
-/// Checks what the unpublished `record` of a copy refers to, except for `verified_tables`, which it extends.
+/// Checks the checkpoint after the floor's, if it exists. Its writer may have died, and nodes can publish no other.
+async fn verify_next_checkpoint(
+    client: &ObjectClient,
+    verified_tables: &mut HashSet<TableName>,
+) -> Result<(), StorageError> {
+    let (floor, _) = read_floor(client).await?;
+    let result = match read_record(client, floor.checkpoint_number.next()).await {
+        Err(StorageError::Missing { .. }) => return Ok(()),
+        Err(error) => Err(error),
+        Ok(record) => verify_copy(client, &record, verified_tables).await,
+    };
+    // Once the floor has moved, garbage collection may delete these objects.
+    if result.is_err() && read_floor(client).await?.0 != floor { Ok(()) } else { result }
+}
+
+/// Checks what the unpublished `record` refers to, except for `verified_tables`, which it extends.
 pub(super) async fn verify_copy(
     client: &ObjectClient,
     record: &CheckpointRecord,

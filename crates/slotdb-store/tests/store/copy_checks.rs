@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
-use slotdb_checkpoint::{Collector, INCOMPLETE_COPY, Newest, Retention, publish_record, read_newest};
+use slotdb_checkpoint::{CheckpointBucket, Collector, INCOMPLETE_COPY, Newest, Retention, publish_record, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig};
 use slotdb_format::ids::Position;
 use slotdb_format::log::Floor;
@@ -285,6 +285,24 @@ async fn an_object_that_a_later_checkpoint_needs_is_missing_and_not_collected() 
         Err::<(), _>(missing.clone())
     };
     assert_eq!(retry_if_collected(&client, attempt).await, Err(missing.clone()));
+}
+
+#[tokio::test]
+async fn verification_names_the_damaged_objects_of_a_checkpoint_without_its_floor() {
+    let (mut database, _) = create_source().await;
+    let floor = database.client.get_object("floor").await.unwrap().unwrap();
+    let published_paths = list_paths(&database.store, "").await;
+    database.publish_through(&database.client.clone()).await.unwrap();
+    database.store.put(&"floor".into(), floor.bytes.into()).await.unwrap();
+    for directory in ["checkpoints", "tables", "archive"] {
+        assert_eq!(verify_database(&database.client).await.unwrap().problems, []);
+        let mut paths = list_paths(&database.store, directory).await.into_iter();
+        let path = paths.find(|path| !published_paths.contains(path)).unwrap();
+        database.flip_bit(&path, 20).await;
+        let problems = verify_database(&database.client).await.unwrap().problems;
+        assert!(problems.len() == 1 && problems[0].to_string().contains(&path), "{path}: {problems:?}");
+        database.flip_bit(&path, 20).await;
+    }
 }
 
 #[tokio::test]
