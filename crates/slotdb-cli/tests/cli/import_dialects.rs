@@ -76,6 +76,10 @@ fn ambiguous_cell_names_its_line_and_the_option_that_gives_the_right_value() {
     for (input, expected_message) in [
         ("id,n\r\n4.00638E+12,a\r\n", "line 2: column \"id\": \"4.00638E+12\" may be a long integer"),
         ("id,n\n\"1\",a\n", "line 2: column \"id\": the key cell \"1\" may be an integer or a string"),
+        ("id,n\n1e+05,a\n", "the key cell \"1e+05\" may be an integer or a string"),
+        ("id,n\n1,a\n4.00638e+12,a\n", "the key cell \"4.00638e+12\" may be an integer or a string"),
+        ("id,a,b\n1,x,y\nid,b,A\n2,y,x\n", "line 3: this may be a record, or the header in another"),
+        ("\"id\",\"a\"\n1,\"x\"\n\"a\",\"id\"\n\"x\",2\n", "line 3: this may be a record, or the header in another"),
         ("ID,Id\n1,2\n", "\"id\" fits several of the columns"),
     ] {
         fixture.run_with_input("import t - --key id --format csv", input.as_bytes()).expect_error(expected_message);

@@ -152,7 +152,8 @@ impl Header {
         self.compare_cells(record, |text, name| text == name)
     }
 
-    /// Fails if `record`, which does not equal the header, has its several names in another letter case and no quotes.
+    /// Fails if `record`, which does not equal the header, has its several names in another order, or in another letter
+    /// case and without quotes.
     pub fn check_distinct(&self, record: &Record) -> anyhow::Result<()> {
         ensure!(
             self.cells.len() == 1
@@ -160,7 +161,20 @@ impl Header {
                 || !self.compare_cells(record, str::eq_ignore_ascii_case),
             "this may be a record, or the header in another letter case; quote a cell of a record, or remove a header"
         );
+        ensure!(
+            !self.has_reordered_names(record),
+            "this may be a record, or the header in another order; import each part of a joined file by itself"
+        );
         Ok(())
+    }
+
+    fn has_reordered_names(&self, record: &Record) -> bool {
+        let names = || self.cells.iter().map(|(text, _)| text.trim()).filter(|name| !name.is_empty());
+        let texts = || record.iter_cells().map(|cell| cell.text.trim()).filter(|text| !text.is_empty());
+        names().all(|name| texts().any(|text| text.eq_ignore_ascii_case(name)))
+            && names().count() > 1
+            && names().count() == texts().count()
+            && !self.compare_cells(record, str::eq_ignore_ascii_case)
     }
 
     fn compare_cells(&self, record: &Record, is_match: impl Fn(&str, &str) -> bool) -> bool {
