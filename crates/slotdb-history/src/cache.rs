@@ -43,8 +43,13 @@ impl<T> RecentItems<T> {
     }
 
     pub fn evict_unused(&self, now: Instant) {
-        let is_unused =
-            |(used_at, _): &mut (Option<Instant>, _)| now - *used_at.get_or_insert(now) >= MAX_UNUSED_DURATION;
+        self.evict_unused_except(now, |_| false);
+    }
+
+    pub fn evict_unused_except(&self, now: Instant, is_in_use: impl Fn(&T) -> bool) {
+        let is_unused = |(used_at, item): &mut (Option<Instant>, Arc<T>)| {
+            !is_in_use(item) && now - *used_at.get_or_insert(now) >= MAX_UNUSED_DURATION
+        };
         let _evicted: Vec<_> = self.0.lock().extract_if(.., is_unused).collect();
     }
 }

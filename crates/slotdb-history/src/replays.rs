@@ -4,6 +4,9 @@
 //! reads. The archive's index finds those, so the writes of other tables cost nothing. A replay is kept and extended,
 //! so the pages of a scan or of a watch share one, and a cancelled read keeps its progress.
 //! A read whose replay grows too large keeps only the last write of each key, and a scan of a table is then answered in parts.
+//!
+//! One large replay or part grows at a time. It keeps the permit for that after its read is cancelled, and no other read
+//! evicts it, so a read that is repeated finishes.
 
 use std::sync::Arc;
 
@@ -17,7 +20,7 @@ use slotdb_format::time::Instant;
 use slotdb_lsm::table::TableCache;
 use slotdb_txn::keyspace::CATALOG;
 use slotdb_txn::{Catalog, PartialState, Snapshot};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::cache::RecentItems;
 use crate::key_filter::KeyFilter;
@@ -25,10 +28,9 @@ use crate::ports::HistoryBucket;
 use crate::scan_part::{ScanPart, TableScan};
 use crate::source::HistorySource;
 
-/// The most recently used replay is kept even if it is larger.
-const MAX_CACHED_BYTES: usize = 512 << 20;
-/// One replay at a time grows past this size. A shorter log is replayed for whole tables, which more reads can share.
+/// A shorter log is replayed for whole tables, which more reads can share.
 const MAX_SMALL_BYTES: usize = 64 << 20;
+/// A replay is large above a sixteenth of this size. The cache keeps one large replay, and half of this size beside it.
 const MAX_REPLAY_BYTES: usize = 1 << 30;
 /// Each has at most half the size of a replay.
 const MAX_SCAN_PARTS: usize = 2;
@@ -40,7 +42,7 @@ pub(crate) struct Replays {
     scan_parts: RecentItems<ScanPart>,
     /// The selections that have passed the size limit at a position. A repeated read does not try them again.
     oversized: RecentItems<(Position, KeyFilter)>,
-    large_replay_permit: Semaphore,
+    large_replay_permit: Arc<Semaphore>,
     pub max_replay_bytes: usize,
 }
 
@@ -85,6 +87,13 @@ struct Replay {
     state: tokio::sync::Mutex<PartialState>,
     /// The end of the replayed log, and the size of the state.
     progress: Mutex<(LogHead, usize)>,
+    permit: Mutex<Option<OwnedSemaphorePermit>>,
+}
+
+impl Replay {
+    fn is_in_use(&self) -> bool {
+        self.state.try_lock().is_err()
+    }
 }
 
 impl Replays {
@@ -95,7 +104,7 @@ impl Replays {
             replays: RecentItems::new(),
             scan_parts: RecentItems::new(),
             oversized: RecentItems::new(),
-            large_replay_permit: Semaphore::new(1),
+            large_replay_permit: Arc::new(Semaphore::new(1)),
             max_replay_bytes: MAX_REPLAY_BYTES,
         }
     }
@@ -120,24 +129,30 @@ impl Replays {
         let is_index = scan.as_ref().is_some_and(|scan| scan.is_index);
         let max_bytes = self.max_replay_bytes / if is_index { 4 } else { 2 };
         let has_start = |part: &ScanPart| part.has_start(&filter, scan.as_ref(), resolved.head.position);
+        let mut permit = None;
         if !is_index
             && self.scan_parts.find_item(has_start).is_none()
-            && let Some(snapshot) = self.replay_log(source, (&newest, checkpoint), &resolved, &filter).await?
+            && let Some(snapshot) =
+                self.replay_log(source, (&newest, checkpoint), &resolved, &filter, &mut permit).await?
         {
             return Ok(Some(snapshot));
         }
         // A part that another scan has started may come to end before the range of this one.
         loop {
-            let part = match self.scan_parts.find_item(has_start) {
-                Some(part) => part,
-                None => {
+            let part = match (self.scan_parts.find_item(has_start), permit.take()) {
+                (Some(part), _) => part,
+                (None, permit) => {
+                    let permit = if let Some(permit) = permit { permit } else { self.acquire_permit().await };
                     let state = self.open_state(source, checkpoint).await?;
-                    let part = ScanPart::new(checkpoint, state, (filter.clone(), scan.clone()), resolved.head);
+                    let part = ScanPart::new(checkpoint, state, (filter.clone(), scan.clone()), resolved.head, permit);
                     self.scan_parts.find_item(has_start).unwrap_or_else(|| self.insert_part(part))
                 }
             };
-            let Some(snapshot) = part.create_snapshot(source, resolved.catalog.clone(), max_bytes).await? else {
+            let result = part.create_snapshot(source, resolved.catalog.clone(), max_bytes).await;
+            if !matches!(result, Ok(Some(_)) | Err(StorageError::Unavailable(_))) {
                 self.scan_parts.evict_items(|other| std::ptr::eq(other, &*part));
+            }
+            let Some(snapshot) = result? else {
                 if part.filter != filter {
                     continue;
                 }
@@ -193,13 +208,14 @@ impl Replays {
         Ok(PartialState::new(record.to_checkpoint(record.open_reader(&self.cache)?)))
     }
 
-    /// `None` if even a replay of only `filter` passes the size limit.
+    /// `None` if even a replay of only `filter` passes the size limit. Its permit is then left in `permit`.
     async fn replay_log<B: HistoryBucket>(
         &self,
         source: &HistorySource<B>,
         (newest, checkpoint): (&CheckpointRecord, RetainedCheckpoint),
         resolved: &ResolvedPoint,
         filter: &KeyFilter,
+        permit: &mut Option<OwnedSemaphorePermit>,
     ) -> Result<Option<PastSnapshot>, StorageError> {
         let head = resolved.head;
         let is_minimal = |replay: &Replay| replay.checkpoint == checkpoint && replay.filter == *filter;
@@ -218,13 +234,20 @@ impl Replays {
                     let state = self.open_state(source, checkpoint).await?.into();
                     let is_short = measure_interval(newest, &checkpoint) <= MAX_SMALL_BYTES as u64;
                     let filter = if is_shared && is_short { filter.clone().widen() } else { filter.clone() };
-                    let replay =
-                        Replay { checkpoint, filter, state, progress: Mutex::new((checkpoint.cursor.head, 0)) };
+                    let progress = Mutex::new((checkpoint.cursor.head, 0));
+                    let replay = Replay { checkpoint, filter, state, progress, permit: Mutex::new(None) };
                     self.replays.find_item(is_usable).unwrap_or_else(|| self.replays.insert_item(replay))
                 }
             };
             let mut state = replay.state.lock().await;
-            if self.extend_replay(source, &replay, &mut state, head).await? {
+            let mut has_head = replay.progress.lock().0.position >= head.position;
+            let mut own_permit = None;
+            if !has_head {
+                let result = self.extend_replay(source, &replay, &mut state, head).await;
+                own_permit = replay.permit.lock().take();
+                has_head = result?;
+            }
+            if has_head {
                 let end = replay.progress.lock().0;
                 let head = if is_planted(PlantedBug::HistoryReadsEndOfReplay) { end } else { head };
                 let snapshot = state.to_snapshot(head, resolved.catalog.clone());
@@ -232,6 +255,7 @@ impl Replays {
             }
             self.replays.evict_items(|other| std::ptr::eq(other, &*replay));
             if is_minimal(&replay) {
+                *permit = own_permit;
                 return Ok(None);
             }
             is_shared = false;
@@ -247,8 +271,8 @@ impl Replays {
 
     pub fn evict_unused(&self, now: Instant) {
         self.points.evict_unused(now);
-        self.replays.evict_unused(now);
-        self.scan_parts.evict_unused(now);
+        self.replays.evict_unused_except(now, Replay::is_in_use);
+        self.scan_parts.evict_unused_except(now, ScanPart::is_in_use);
         self.oversized.evict_unused(now);
     }
 
@@ -261,20 +285,20 @@ impl Replays {
         end: LogHead,
     ) -> Result<bool, StorageError> {
         let (start, keyspaces) = (replay.progress.lock().0, replay.filter.list_keyspaces());
-        if start.position >= end.position || keyspaces.is_empty() {
+        if keyspaces.is_empty() {
             return Ok(true);
         }
         let end = Some(LogPoint::Position(end.position));
         let mut scanner =
             source.create_scanner(start, BatchFilter { keyspaces: Some(keyspaces), end, ..Default::default() });
-        let mut large_permit = None;
         while state.get_memory_bytes() <= self.max_replay_bytes
             && let Some(batch) = scanner.read_batch().await?
         {
             state.apply_entries(&batch.batch, |keyspace, key| replay.filter.contains_key(keyspace, key));
             *replay.progress.lock() = (batch.get_head(), state.get_memory_bytes());
-            if large_permit.is_none() && state.get_memory_bytes() > MAX_SMALL_BYTES {
-                large_permit = Some(self.large_replay_permit.acquire().await);
+            if self.is_large(state.get_memory_bytes()) && replay.permit.lock().is_none() {
+                let permit = self.acquire_permit().await;
+                *replay.permit.lock() = Some(permit);
                 self.limit_memory();
             }
             tokio::task::coop::consume_budget().await;
@@ -283,11 +307,23 @@ impl Replays {
         Ok(scanner.has_reached_end())
     }
 
+    async fn acquire_permit(&self) -> OwnedSemaphorePermit {
+        self.large_replay_permit.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    fn is_large(&self, byte_count: usize) -> bool {
+        byte_count > self.max_replay_bytes / 16
+    }
+
+    /// Exempts the replay that has the permit, or the most recently used large one if the permit is free.
     fn limit_memory(&self) {
-        let mut total_bytes = 0;
+        let (mut total_bytes, mut may_exempt) = (0, self.large_replay_permit.available_permits() > 0);
         self.replays.evict_items(|replay| {
-            let (is_first, byte_count) = (total_bytes == 0, replay.progress.lock().1);
-            let is_evicted = !is_first && total_bytes + byte_count > MAX_CACHED_BYTES;
+            let byte_count = replay.progress.lock().1;
+            if replay.permit.lock().is_some() || (self.is_large(byte_count) && std::mem::take(&mut may_exempt)) {
+                return false;
+            }
+            let is_evicted = !replay.is_in_use() && total_bytes + byte_count > self.max_replay_bytes / 2;
             total_bytes += if is_evicted { 0 } else { byte_count };
             is_evicted
         });

@@ -13,6 +13,7 @@ use slotdb_format::log::{Batch, Effect, Entry, LogHead, LogPoint, StateKey};
 use slotdb_format::model::KeyRange;
 use slotdb_lsm::get_successor;
 use slotdb_txn::{Catalog, PartialState, Snapshot};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::key_filter::KeyFilter;
 use crate::ports::HistoryBucket;
@@ -47,6 +48,8 @@ struct Progress {
     byte_count: usize,
     /// Takes `writes` once they are complete.
     state: PartialState,
+    /// Keeps other large states from growing until `writes` are complete.
+    permit: Option<OwnedSemaphorePermit>,
 }
 
 impl ScanPart {
@@ -56,8 +59,15 @@ impl ScanPart {
         state: PartialState,
         (filter, scan): (KeyFilter, Option<TableScan>),
         head: LogHead,
+        permit: OwnedSemaphorePermit,
     ) -> Self {
-        let progress = Progress { head: checkpoint.cursor.head, writes: BTreeMap::new(), byte_count: 0, state };
+        let progress = Progress {
+            head: checkpoint.cursor.head,
+            writes: BTreeMap::new(),
+            byte_count: 0,
+            state,
+            permit: Some(permit),
+        };
         Self { checkpoint, filter, head, scan: scan.into(), progress: progress.into() }
     }
 
@@ -73,6 +83,10 @@ impl ScanPart {
                 (None, None) => self.filter.covers(filter),
                 _ => false,
             }
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.progress.try_lock().is_err()
     }
 
     pub fn get_range(&self) -> Option<KeyRange> {
@@ -102,6 +116,7 @@ impl ScanPart {
             scanner.require_end()?;
             progress.head = self.head;
             progress.move_writes_to_state();
+            progress.permit = None;
         }
         Ok(Some(progress.state.to_snapshot(self.head, catalog)))
     }

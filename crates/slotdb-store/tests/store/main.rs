@@ -11,6 +11,7 @@ mod history;
 mod increment;
 mod interrupting_store;
 mod interruptions;
+mod large_replays;
 mod log_end;
 mod maintenance;
 mod protocol;

@@ -1,0 +1,132 @@
+//! Reads of history whose replays compete for memory.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use slotdb_checkpoint::Retention;
+use slotdb_format::ids::Position;
+use slotdb_format::model::{
+    Consistency, Mutation, MutationKind, Operation, Query, QueryResult, TableOptions, Transaction,
+};
+use slotdb_history::History;
+use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
+use tokio::time::{Instant, advance, sleep, timeout};
+
+use crate::database::{RETENTION, TABLE, TestDatabase, create_checkpointer};
+use crate::history::create_request;
+
+const POSITION: u64 = 12_000;
+
+struct Fixture {
+    database: TestDatabase,
+    history: History<ObjectClient>,
+}
+
+impl Fixture {
+    async fn create(max_replay_bytes: usize) -> &'static Self {
+        let mut database = TestDatabase::create().await;
+        let options = TableOptions::default();
+        database.commit_operation(Operation::CreateTable { name: "other".into(), options }).await;
+        let kind = MutationKind::Put { value: serde_json::json!(1).into(), ttl_ms: None };
+        let mutations = vec![Mutation { table: "other".into(), key: 0.into(), kind }];
+        database.commit_operation(Operation::Transaction(Transaction { mutations, ..Default::default() })).await;
+        database.write_batches(4000).await;
+        let retention = Retention { default_ms: 1 << 40, ..RETENTION };
+        database.checkpointer = create_checkpointer(&database.client, Default::default(), retention);
+        database.publish_and_collect().await;
+        // Replays yield after a fixed number of batches, so this makes their work take time.
+        tokio::spawn(async {
+            loop {
+                advance(Duration::from_secs(3)).await;
+            }
+        });
+        let client = database.client.clone();
+        let cache = create_table_cache(client.clone(), &StorageConfig::default());
+        let history = History::new(client, cache, 1).with_max_replay_bytes(max_replay_bytes);
+        Box::leak(Box::new(Self { database, history }))
+    }
+
+    async fn execute_get(&self, keys: &[(&str, i64)], position: u64) -> QueryResult {
+        let query = Query::Get { keys: keys.iter().map(|(table, key)| ((*table).into(), (*key).into())).collect() };
+        let request = create_request(query, Consistency::AtPosition(Position(position)));
+        self.history.execute_read(&request).await.unwrap().result
+    }
+
+    /// Returns the duration of one replay of the cached archive, and evicts that replay.
+    async fn measure_replay(&'static self) -> Duration {
+        let mut duration = Duration::ZERO;
+        for _ in 0..2 {
+            let start = Instant::now();
+            tokio::spawn(self.check_row(0, POSITION)).await.unwrap();
+            duration = start.elapsed();
+            self.history.evict_unused();
+            sleep(Duration::from_secs(30)).await;
+            self.history.evict_unused();
+        }
+        duration
+    }
+
+    async fn check_row(&self, key: i64, position: u64) {
+        let QueryResult::Rows(rows) = self.execute_get(&[(TABLE, key)], position).await else {
+            panic!("expected rows")
+        };
+        assert_eq!(rows[0].as_ref().map(|row| &row.value), self.database.history[position as usize].get(&key.into()));
+    }
+
+    async fn check_row_with_retries(&self, key: i64, position: u64, attempt_timeout: Duration) {
+        for _ in 0..60 {
+            if timeout(attempt_timeout, self.check_row(key, position)).await.is_ok() {
+                return;
+            }
+        }
+        panic!("60 reads of key {key} have timed out");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn oversized_reads_build_their_states_one_at_a_time() {
+    let fixture = Fixture::create(2000).await;
+    let replay_duration = fixture.measure_replay().await;
+    let start_read = |key| tokio::spawn(fixture.check_row(key, POSITION).map(|()| Instant::now()));
+    let mut ends = try_join_all((0..4).map(start_read)).await.unwrap();
+    ends.sort();
+    assert!(ends.windows(2).all(|pair| pair[1] - pair[0] > replay_duration / 2), "{ends:?}, {replay_duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_oversized_reads_finish_when_they_are_repeated() {
+    let fixture = Fixture::create(2000).await;
+    let attempt_timeout = fixture.measure_replay().await / 3;
+    let start_read = |key| tokio::spawn(fixture.check_row_with_retries(key, POSITION, attempt_timeout));
+    try_join_all((0..4).map(start_read)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_reads_keep_the_progress_of_a_large_one() {
+    let fixture = Fixture::create(2_100_000).await;
+    let attempt_timeout = fixture.measure_replay().await / 4;
+    tokio::spawn(async {
+        for position in 3.. {
+            fixture.execute_get(&[("other", 0)], position).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+    });
+    tokio::spawn(fixture.check_row_with_retries(0, POSITION, attempt_timeout)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_replay_is_not_evicted_as_unused() {
+    for max_replay_bytes in [2000, 2_100_000] {
+        let fixture = Fixture::create(max_replay_bytes).await;
+        let attempt_timeout = fixture.measure_replay().await * 2 / 3;
+        assert!(attempt_timeout > Duration::from_secs(40));
+        tokio::spawn(async {
+            loop {
+                fixture.history.evict_unused();
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+        tokio::spawn(fixture.check_row_with_retries(0, POSITION, attempt_timeout)).await.unwrap();
+    }
+}
