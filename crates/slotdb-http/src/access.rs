@@ -31,11 +31,11 @@ pub fn check_access(
     }
 }
 
-/// Ends a response of unknown length, such as a watch, when its token is revoked.
-pub fn end_on_revocation(response: Response, Grant { revocation, .. }: Grant) -> Response {
+/// Ends a response of unknown length, such as a watch, when its token is removed or loses a right.
+pub fn end_on_revocation(response: Response, Grant { rights_loss, .. }: Grant) -> Response {
     match response.body().size_hint().exact() {
         None => response.map(|body| {
-            Body::from_stream(body.into_data_stream().take_until(revocation.child_token().cancelled_owned()))
+            Body::from_stream(body.into_data_stream().take_until(rights_loss.child_token().cancelled_owned()))
         }),
         Some(_) => response,
     }

@@ -3,7 +3,8 @@
 //! A node shares its capacity by connection and by writer, so a client for each caller keeps one caller's
 //! flood or costly requests from filling or delaying the queue of another. A caller is a source address,
 //! with the address that a proxy appended to `X-Forwarded-For`. The callers of each token are hashed to a fixed
-//! number of shares. A share's client has the rights of its token, and the node disconnects it when that is revoked.
+//! number of shares. A share's client has the rights of its token, and is replaced when those change. The node
+//! disconnects it only when the token loses a right, so its running requests survive a gain.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -105,7 +106,8 @@ impl Callers {
 
     fn create_share(&self, key: ShareKey, grant: &Grant, label: Arc<ClientLabel>, first_address_hash: u64) -> Share {
         let [request_budget, response_budget, write_budget] = self.budgets.each_ref().map(ByteBudget::create_share);
-        let node = self.node.with_local_access(grant.clone()).with_local_label(label.clone());
+        let local_grant = Grant { revocation: grant.rights_loss.clone(), ..grant.clone() };
+        let node = self.node.with_local_access(local_grant).with_local_label(label.clone());
         let caller = Arc::new(Caller {
             database: Database::from_node(node, ConnectOptions::default()),
             request_budget,

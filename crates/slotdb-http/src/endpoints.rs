@@ -130,9 +130,9 @@ async fn run_endpoint(context: Arc<Context>, endpoint: &Endpoint, request: Reque
     let grant = check_access(context.node.get_security(), endpoint.permission, request.headers())?;
     let ((parts, body), stall_timeout) = (request.into_parts(), context.stall_timeout);
     let mut body = body.into_data_stream();
-    // From here on, a revocation disconnects the caller's client, which reports a write in flight as unknown.
+    // From here on, a loss of rights disconnects the caller's client, which reports a write in flight as unknown.
     let admission = admit_request(context, endpoint, parts, &mut body, &grant);
-    let call = grant.revocation.run_until_cancelled(admission).await.ok_or_else(create_invalid_token_error)?;
+    let call = grant.rights_loss.run_until_cancelled(admission).await.ok_or_else(create_invalid_token_error)?;
     let call = call.inspect_err(|error| {
         if !error.is_request_timeout() {
             discard_body(body, stall_timeout);

@@ -77,3 +77,25 @@ async fn removal_ends_open_http_requests() {
         assert!([401, 403].contains(&status), "{status}");
     }
 }
+
+#[tokio::test]
+async fn open_http_requests_survive_added_rights_and_end_at_a_later_loss() {
+    let node = SecureNode::start(&["partner --allow own=write"]).await;
+    let (directory, admin) = (node.get_directory(), node.connect("admin").await);
+    let token = read_token(directory, "partner");
+    let send_read = |path: &str| tokio::spawn(node.create_request(&token, "GET", path).send());
+    let [short_read, long_read] = [1000, 1_000_000].map(|distance| {
+        let min_position = admin.get_last_position().0 + distance;
+        send_read(&format!("/v1/tables/own/rows?min_position={min_position}&timeout_ms=3600000"))
+    });
+    let may_read_other = async || send_read("/v1/tables/other/rows").await.unwrap().unwrap().status().is_success();
+    assert!(!may_read_other().await);
+
+    add_token(directory, &["partner", "--allow", "own=write", "--allow", "other=read"]);
+    wait_until("the token has the added right", may_read_other).await;
+    join_all((0..1000).map(|key| admin.transaction().put("own", key, json!({})).commit())).await;
+    assert_eq!(short_read.await.unwrap().unwrap().status(), 200);
+
+    add_token(directory, &["partner", "--replace-rights", "--allow", "other=read"]);
+    assert_eq!(long_read.await.unwrap().unwrap().status(), 403);
+}

@@ -60,7 +60,7 @@ enum CloseReason {
 }
 
 pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant: Grant, label: Arc<ClientLabel>) {
-    let Grant { access, owner, granted_at, revocation } = grant;
+    let Grant { access, owner, granted_at, revocation, .. } = grant;
     let (meter, response_meter) = context.statistics.create_meters(label);
     let connection_id = context.allocate_connection_id();
     let filter = NamedFilter::for_access(context, connection_id, &access, owner);

@@ -126,6 +126,15 @@ impl Access {
         }
     }
 
+    /// Whether `other` permits nothing beyond `self`.
+    pub(super) fn includes(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::AllTables(permission), _) => *permission >= other.get_level(),
+            (Self::Named { rights, .. }, Self::Named { rights: other, .. }) => rights.includes(other),
+            (Self::Named { .. }, Self::AllTables(_)) => false,
+        }
+    }
+
     /// What both `self` and `other` permit.
     pub(super) fn intersect_with(&self, other: &Self) -> Self {
         let (name, mut rights) = match (self, other) {

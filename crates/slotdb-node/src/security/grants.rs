@@ -23,11 +23,14 @@ pub struct Grant {
     pub granted_at: Instant,
     /// Cancelled when the token is removed or `access` changes.
     pub revocation: CancellationToken,
+    /// Cancelled when the token is removed or loses a right, also if it has gained others since this grant.
+    pub rights_loss: CancellationToken,
 }
 
 impl From<Access> for Grant {
     fn from(access: Access) -> Self {
-        Self { access, owner: None, granted_at: Instant::now(), revocation: CancellationToken::new() }
+        let (revocation, rights_loss) = Default::default();
+        Self { access, owner: None, granted_at: Instant::now(), revocation, rights_loss }
     }
 }
 
@@ -58,21 +61,24 @@ pub(super) fn list_peer_tokens(files: &Files, current: &Grants, errors: &mut Vec
 /// A token is added or removed once both agree on it, so a file that is being rewritten changes nothing.
 /// If its access matches neither read, it gets what both permit.
 pub(super) fn update_grants(grants: &mut Grants, previous: &Listing, latest: &Listing) -> (usize, usize) {
-    let initial_count = grants.len();
-    grants.retain(|hash, grant| {
-        let is_listed = [previous, latest].iter().any(|listing| listing.get(hash) == Some(&grant.access));
-        if !is_listed {
-            grant.revocation.cancel();
-        }
-        is_listed
-    });
+    let is_unlisted = |hash: &TokenHash, grant: &mut Grant| {
+        [previous, latest].iter().all(|listing| listing.get(hash) != Some(&grant.access))
+    };
+    let revoked_grants = Vec::from_iter(grants.extract_if(is_unlisted));
     let retained_count = grants.len();
     for (hash, access) in latest {
         if let Some(previous_access) = previous.get(hash) {
             grants.entry(*hash).or_insert_with(|| access.intersect_with(previous_access).into());
         }
     }
-    (grants.len() - retained_count, initial_count - retained_count)
+    for (hash, revoked) in &revoked_grants {
+        revoked.revocation.cancel();
+        match grants.get_mut(hash).filter(|grant| grant.access.includes(&revoked.access)) {
+            Some(grant) => grant.rights_loss = revoked.rights_loss.clone(),
+            None => revoked.rights_loss.cancel(),
+        }
+    }
+    (grants.len() - retained_count, revoked_grants.len())
 }
 
 pub(super) fn read_tokens(files: &Files, file_name: &str) -> Result<Vec<String>, String> {
