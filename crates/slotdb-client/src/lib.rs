@@ -53,10 +53,10 @@ use slotdb_format::codec::get_encoded_size;
 use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, Sequence};
 use slotdb_format::limits::{MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS};
 use slotdb_format::model::{
-    Consistency, Intent, InvalidInput, Operation, ReadRequest, ReadTimeouts, Route, Submission, Transaction,
+    Consistency, Intent, InvalidInput, Operation, Query, ReadRequest, ReadTimeouts, Route, Submission, Transaction,
 };
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientRequest, WriteLimit, get_timeout_ms};
+use slotdb_format::wire::{ClientRequest, Refusal, WriteLimit, get_timeout_ms};
 use slotdb_format::writer_day::WriterOwner;
 use unfolded::UnfoldedInserts;
 pub use write_id::WriteId;
@@ -404,7 +404,21 @@ impl Client {
         let (is_stored, size_bytes) = (pending.is_stored(), pending.size_bytes);
         let read_timeouts = pending.get_read_timeouts(now, self.link.get_node_count());
         let is_denied = matches!(pending.last_refusal, Some(ClientError::Refused(RefusalReason::PermissionDenied(_))));
+        let is_resolve_denial = |error: &mut ClientError| matches!(error, ClientError::Refused(RefusalReason::PermissionDenied(cause)) if cause.ends_with(Refusal::ID_RESOLUTION_CAUSE));
+        // Each denial causes one lookup, because the next node may be of a release that cannot decode it.
+        let needs_lookup = is_stored && pending.last_refusal.take_if(is_resolve_denial).is_some();
         match &mut pending.body {
+            // The token has lost every write right.
+            Body::Write(write) if needs_lookup => {
+                let request = ReadRequest {
+                    query: Query::IsDecided { intent_id: write.submission.intent.id },
+                    consistency: Consistency::Local,
+                    min_position: Position(0),
+                    unfolded: Vec::new(),
+                    timeouts: ReadTimeouts { total: DEFAULT_TIMEOUT, ..ReadTimeouts::default() },
+                };
+                (ClientRequest::Read { request_id, request }, 0)
+            }
             // The token has lost its right to the table. A resolve needs none, and never aborts a stored insert.
             Body::Write(write) if is_stored && is_denied => {
                 let submission = Submission { unfolded: Vec::new(), intent: create_abort(write.submission.intent.id) };

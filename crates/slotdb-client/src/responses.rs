@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, IntentId, KeyspaceId, RequestId};
-use slotdb_format::model::{Intent, Operation, Outcome, ReadResponse, Route, Verdict};
+use slotdb_format::model::{Intent, Operation, Outcome, QueryResult, ReadResponse, Route, Verdict};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
@@ -43,7 +43,7 @@ impl Client {
             ClientResponse::SubmitFailed { intent_id, error } => {
                 self.for_each_request(intent_id, |client, request_id| client.handle_refusal(now, request_id, &error));
             }
-            ClientResponse::Read { request_id, result: Ok(response) } => self.handle_read(request_id, response),
+            ClientResponse::Read { request_id, result: Ok(response) } => self.handle_read(now, request_id, response),
             ClientResponse::Read { request_id, result: Err(error) } => self.handle_refusal(now, request_id, &error),
             ClientResponse::Status { request_id, status } => {
                 if self.remove_request(request_id).is_some() {
@@ -124,10 +124,18 @@ impl Client {
         }
     }
 
-    fn handle_read(&mut self, request_id: RequestId, response: ReadResponse) {
-        if let Some(PendingRequest { body: Body::Read { request, .. }, .. }) = self.remove_request(request_id) {
+    fn handle_read(&mut self, now: Instant, request_id: RequestId, response: ReadResponse) {
+        let is_lookup = self.pending.get_mut(request_id).is_some_and(|request| request.is_stored());
+        if is_lookup && response.result != QueryResult::IsDecided(true) {
+            self.pending.set_phase(request_id, Phase::Delayed(now + RETRY_DELAY));
+        } else if let Some(PendingRequest { body, .. }) = self.remove_request(request_id) {
             self.advance_last_position(response.position);
-            self.complete_request(request_id, Reply::Read { response, unfolded: request.unfolded });
+            match body {
+                Body::Read { request, .. } => {
+                    self.complete_request(request_id, Reply::Read { response, unfolded: request.unfolded })
+                }
+                _ => self.complete_fold_waiters(),
+            }
         }
     }
 

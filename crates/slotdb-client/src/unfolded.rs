@@ -162,6 +162,7 @@ impl UnfoldedInserts {
                 .collect(),
             Query::Tables
             | Query::IndexBuilds
+            | Query::IsDecided { .. }
             | Query::Retention
             | Query::TableCreation { .. }
             | Query::Conflicts { .. }

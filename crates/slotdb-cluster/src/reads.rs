@@ -334,6 +334,9 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
             _ => Plan::Execute(state.get_snapshot()),
         };
     }
+    if matches!(request.query, Query::IsDecided { intent_id } if state.is_decided_in_memory(intent_id)) {
+        return Plan::Respond(QueryResult::IsDecided(true));
+    }
     if let Query::Results { position, ref idempotency_key } = request.query {
         let purge = check_purge(Position(position.0.saturating_sub(1)));
         return match replica.find_results(position, idempotency_key.as_deref()) {

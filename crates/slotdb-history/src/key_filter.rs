@@ -37,6 +37,7 @@ impl KeyFilter {
             Query::Conflicts { .. } => ranges.push((CONFLICTS, None)),
             Query::Tables
             | Query::IndexBuilds
+            | Query::IsDecided { .. }
             | Query::Retention
             | Query::TableCreation { .. }
             | Query::Results { .. }

@@ -216,6 +216,11 @@ impl State {
         status.map_err(|Deferred| loader.into_request(&stack.checkpoint))
     }
 
+    /// Whether an entry has the intent. After `false`, only the checkpoint can have it.
+    pub fn is_decided_in_memory(&self, intent_id: IntentId) -> bool {
+        self.writers.is_decided(intent_id)
+    }
+
     /// Whether no further id of the writer may be aborted. Valid after `get_intent_status` has returned `NotApplied`.
     pub fn is_writer_record_full(&self, intent_id: IntentId) -> bool {
         self.writers.is_record_full(intent_id.writer_id)

@@ -61,8 +61,8 @@ impl WriteSummary {
             | Query::Retention
             | Query::TableCreation { .. }
             | Query::Results { .. } => return Ok(false),
-            // A summary omits the keyspace of idempotency keys.
-            Query::KeyVerdict { .. } => return Ok(true),
+            // A summary omits the keyspace of idempotency keys, and the writers.
+            Query::KeyVerdict { .. } | Query::IsDecided { .. } => return Ok(true),
             Query::Conflicts { .. } => return Ok(self.keyspaces.contains_key(&CONFLICTS)),
             Query::Get { keys } => {
                 return keys.iter().try_fold(false, |is_affected, (table, key)| {

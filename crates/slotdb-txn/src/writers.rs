@@ -12,11 +12,12 @@ use slotdb_format::ids::{IntentId, Position, Sequence, WriterId};
 use slotdb_format::log::Batch;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
+use slotdb_lsm::LoadError;
 
-use super::Checkpoint;
 use super::keyspace::create_writer_key;
 use super::load::{Deferred, Loader};
 use super::writer_record::{IntentStatus, WriterRecord};
+use super::{Checkpoint, Snapshot};
 
 /// A record that a checkpoint covers leaves memory after this much log time without use, or at
 /// once while there are more than [`MAX_CACHED_WRITERS`].
@@ -115,6 +116,13 @@ impl WriterRecords {
         })
     }
 
+    /// `false` also if only the checkpoint has the intent.
+    pub fn is_decided(&self, IntentId { writer_id, sequence }: IntentId) -> bool {
+        self.writers
+            .get(&writer_id)
+            .is_some_and(|writer| writer.record.get_status(sequence) != IntentStatus::NotApplied)
+    }
+
     pub fn is_record_full(&self, writer_id: WriterId) -> bool {
         self.writers.get(&writer_id).is_some_and(|writer| writer.record.is_full())
     }
@@ -137,6 +145,16 @@ impl WriterRecords {
         let idle_ms = if self.writers.len() > MAX_CACHED_WRITERS { 0 } else { WRITER_IDLE_MS };
         self.writers
             .retain(|_, writer| writer.last_position > covered_position || time.0 - writer.last_time.0 < idle_ms);
+    }
+}
+
+impl Snapshot {
+    /// A snapshot has no later writer records; see [`crate::State::is_decided_in_memory`]. A retired id counts as decided.
+    pub(super) async fn is_decided_in_checkpoint(&self, intent_id: IntentId) -> Result<bool, LoadError> {
+        let stored = self.stack.checkpoint.reader.get(&create_writer_key(intent_id.writer_id)).await?;
+        let record = stored.map(|stored| WriterRecord::decode(&stored.value)).unwrap_or_default();
+        Ok(record.get_status(intent_id.sequence) != IntentStatus::NotApplied
+            || self.catalog.is_writer_retired(intent_id.writer_id))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use serde_json::json;
-use slotdb::model::{Insert, Intent, Mutation, MutationKind, Operation, Query, Transaction};
+use slotdb::model::{Insert, Intent, Mutation, MutationKind, Operation, Query, QueryResult, Transaction};
 use slotdb::{Consistency, Error, IntentId, KeyRange, Outcome, RefusalReason, TableOptions, WriteId};
 use slotdb_emulator::{Fault, FaultKind};
 use slotdb_format::ids::{Sequence, WriterId};
@@ -153,6 +153,24 @@ async fn denial_of_an_attached_insert_has_the_cause_that_clients_compare() {
         format!("{response:?}").contains(&format!("PermissionDenied(\"{}", Refusal::INSERT_CAUSE_PREFIX)),
         "{response:?}"
     );
+}
+
+#[tokio::test]
+async fn token_without_any_write_right_looks_up_only_its_own_ids() {
+    let node = SecureNode::start(&["shop --allow own=write"]).await;
+    let (shop, admin) = (node.connect("shop").await, node.connect("admin").await);
+    let own_id = shop.submit(create_increment("own")).await.intent_id.unwrap();
+    let foreign_id = admin.submit(create_increment("own")).await.intent_id.unwrap();
+    add_token(node.get_directory(), &["shop", "--replace-rights", "--allow", "own=read"]);
+    wait_until("the token may not resolve", async || is_denied(&shop.resolve_intent(own_id).await)).await;
+    assert!(shop.resolve_intent(own_id).await.unwrap_err().to_string().ends_with(Refusal::ID_RESOLUTION_CAUSE));
+
+    for (intent_id, expected) in [(own_id, true), (IntentId { sequence: own_id.sequence.next(), ..own_id }, false)] {
+        assert_eq!(shop.query(Query::IsDecided { intent_id }).await.unwrap().result, QueryResult::IsDecided(expected));
+    }
+    for intent_id in [foreign_id, create_untagged_id(0)] {
+        assert!(is_denied(&shop.query(Query::IsDecided { intent_id }).await));
+    }
 }
 
 #[tokio::test]

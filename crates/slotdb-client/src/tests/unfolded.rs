@@ -1,7 +1,7 @@
 //! Read-your-writes for inserts that the direct path has acknowledged.
 
 use slotdb_format::ids::KeyspaceId;
-use slotdb_format::model::KeyRange;
+use slotdb_format::model::{KeyRange, QueryResult, ReadResponse};
 
 use super::*;
 
@@ -69,18 +69,29 @@ fn stored_insert_that_is_no_longer_permitted_is_resolved_and_blocks_no_write() {
 }
 
 #[test]
-#[should_panic(expected = "the read is still held")]
-fn known_issue_stored_insert_of_a_token_without_any_write_right_holds_snapshot_reads() {
+fn stored_insert_of_a_token_without_any_write_right_holds_snapshot_reads_only_until_its_fold() {
     let mut scenario = Scenario::new();
     let insert = scenario.store_insert("orders", 1);
-    for cause in ["writes", "resolving an outcome"] {
-        scenario.refuse_intent(insert, Refusal::PermissionDenied(cause.to_owned()));
-        scenario.advance_ms(50);
-    }
     let (query, consistency) = (Query::Get { keys: vec![("other".into(), 2.into())] }, Consistency::StrongSnapshot);
     scenario.start_request(Request::Read { query, consistency, min_position: Position(0), unfolded: None });
-    let is_sent = scenario.take_messages().iter().any(|message| matches!(message, ClientRequest::Read { .. }));
-    assert!(is_sent, "the read is still held");
+    let take_reads = |scenario: &mut Scenario| {
+        scenario.advance_ms(50);
+        let to_read = |message| if let ClientRequest::Read { request, .. } = message { Some(request) } else { None };
+        Vec::from_iter(scenario.take_messages().into_iter().filter_map(to_read))
+    };
+    for is_decided in [false, true] {
+        // The second cause is that of release 0.3.0, which would close the connection at a lookup.
+        for cause in ["writes", "resolving an outcome", Refusal::ID_RESOLUTION_CAUSE] {
+            assert_eq!(take_reads(&mut scenario), []);
+            scenario.refuse_intent(insert, Refusal::PermissionDenied(cause.to_owned()));
+        }
+        let queries = Vec::from_iter(take_reads(&mut scenario).into_iter().map(|request| request.query));
+        assert_eq!(queries, [Query::IsDecided { intent_id: insert.intent_id.unwrap() }]);
+        let result = QueryResult::IsDecided(is_decided);
+        let response = ReadResponse { position: Position(7), time: Default::default(), result };
+        scenario.respond(ClientResponse::Read { request_id: insert.request_id, result: Ok(response) });
+    }
+    assert_eq!(Vec::from_iter(take_reads(&mut scenario).iter().map(|request| request.min_position)), [Position(7)]);
 }
 
 #[test]

@@ -102,6 +102,11 @@ pub enum Query {
     Retention,
     /// The indexes that are being built or wait for that.
     IndexBuilds,
+    /// Whether no entry after the response's position can apply the intent. Unlike a resolve, it logs nothing.
+    /// Only a node that has sent `Refusal::ID_RESOLUTION_CAUSE` is known to decode it.
+    IsDecided {
+        intent_id: IntentId,
+    },
 }
 
 impl Query {
@@ -193,6 +198,7 @@ pub enum QueryResult {
     Results(Vec<MutationResult>),
     Retention(Box<RetentionStatus>),
     IndexBuilds(Vec<IndexBuildInfo>),
+    IsDecided(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

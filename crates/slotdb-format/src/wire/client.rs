@@ -199,6 +199,8 @@ pub enum Refusal {
 impl Refusal {
     /// The cause in `PermissionDenied` for a token that may resolve no idempotency key. Clients compare it.
     pub const KEY_RESOLUTION_CAUSE: &str = "resolving idempotency keys";
+    /// The cause in `PermissionDenied` for a token that may resolve no id. Release 0.3.0 sends another. Clients compare it.
+    pub const ID_RESOLUTION_CAUSE: &str = "resolving an outcome by its id";
     /// Starts the cause in `PermissionDenied` for a token that may write, but not insert into a table. Clients compare it.
     pub const INSERT_CAUSE_PREFIX: &str = "the operation insert";
     /// The cause in `PermissionDenied` for an id that is decided, but whose verdict the token may not read.

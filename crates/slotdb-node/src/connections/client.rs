@@ -284,6 +284,7 @@ impl ClientConnection<'_> {
 
     fn check_read(&mut self, request: &ReadRequest) -> Result<(), RequestError> {
         self.access.check_query(&request.query).map_err(Refusal::PermissionDenied)?;
+        self.filter.iter().try_for_each(|filter| filter.check_id_lookup(&request.query))?;
         request.validate()?;
         // In an older state, a name in the token's rights may belong to a table that was dropped before the grant.
         self.unconfirmed_grant_at.take_if(|granted_at| self.context.reads.was_fresh_at(*granted_at));

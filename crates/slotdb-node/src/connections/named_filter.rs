@@ -74,6 +74,20 @@ impl NamedFilter {
         })
     }
 
+    /// Refuses `query` if it looks up an id without this token's tag.
+    pub fn check_id_lookup(&self, query: &Query) -> Result<(), Refusal> {
+        match query {
+            Query::IsDecided { intent_id } if !self.owns_id(*intent_id) => {
+                Err(Refusal::PermissionDenied("looking up an id that its clients did not create".to_owned()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn owns_id(&self, intent_id: IntentId) -> bool {
+        intent_id.is_tagged() && self.owner.is_some_and(|owner| owner.owns(intent_id.writer_id))
+    }
+
     /// Called once a read is admitted, and before it is dispatched.
     pub fn record_read(&self, request_id: RequestId, request: &ReadRequest) {
         let is_past = matches!(request.consistency, Consistency::AtPosition(_) | Consistency::AtTime(_));
@@ -164,10 +178,9 @@ impl NamedFilter {
         let RepeatedVerdict { is_resolve, batch } = repeat;
         let (intent_id, position, result) = match &response {
             ClientResponse::Decided { intent_id, verdict } if matches!(verdict.outcome, Outcome::Invalid(_)) => {
-                let is_own = read_entry_id(&self.context, verdict.position, batch).await?.is_some_and(|entry_id| {
-                    entry_id.writer_id == intent_id.writer_id
-                        || entry_id.is_tagged() && self.owner.is_some_and(|owner| owner.owns(entry_id.writer_id))
-                });
+                let is_own = read_entry_id(&self.context, verdict.position, batch)
+                    .await?
+                    .is_some_and(|entry_id| entry_id.writer_id == intent_id.writer_id || self.owns_id(entry_id));
                 return Ok(if is_own { response } else { *hide_cause(&response) });
             }
             ClientResponse::Decided { intent_id, verdict } => {

@@ -168,7 +168,7 @@ impl Access {
                 self.check_table(&insert.table, TableOperation::Insert)
             }
             // The connection checks whether a named token owns the id.
-            Operation::Abort => self.check_level(Permission::ReadWrite, "resolving an outcome"),
+            Operation::Abort => self.check_level(Permission::ReadWrite, Refusal::ID_RESOLUTION_CAUSE),
             Operation::ResolveKey(_) => {
                 self.check_level(Permission::ReadWrite, "resolving an outcome")?;
                 self.check_key_resolution()
@@ -199,6 +199,8 @@ impl Access {
             }
             Query::KeyVerdict { .. } | Query::Results { .. } => self.check_key_resolution(),
             Query::Tables | Query::IndexBuilds | Query::Retention | Query::TableCreation { .. } => Ok(()),
+            // The connection checks whether a named token owns the id.
+            Query::IsDecided { .. } => Ok(()),
             // Only the probes have this limit.
             Query::Conflicts { limit: 0, .. } => Ok(()),
             Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".to_owned()),

@@ -133,6 +133,7 @@ impl Tables {
             Query::Results { .. }
             | Query::Tables
             | Query::IndexBuilds
+            | Query::IsDecided { .. }
             | Query::Retention
             | Query::TableCreation { .. }
             | Query::Changes { .. }
