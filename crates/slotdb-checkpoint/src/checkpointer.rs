@@ -97,6 +97,7 @@ impl Checkpointer {
         let mut history = parent.history.clone();
         history.checkpoints.push(parent.to_retained());
         history.log_bytes += sum_log_bytes(&batches);
+        history.purge.restart_if_unhashed(&parent, &self.engine).await?;
         history.purge.observe_collection(self.collected.purge_position);
         history.purge.start_purge(catalog.get_purge_position(), self.failed_purge_position);
         let history_ms = self.retention.get_history_ms(&catalog);

@@ -55,6 +55,21 @@ impl PurgeProgress {
         }
     }
 
+    /// Returns to the first stage if release 0.3.0, which hashes no keys, has left it in `parent` or before.
+    pub(crate) async fn restart_if_unhashed(
+        &mut self,
+        parent: &CheckpointRecord,
+        engine: &Engine,
+    ) -> Result<(), StorageError> {
+        if self.needs_source() {
+            let checkpoint = engine.open_checkpoint(parent)?;
+            if checkpoint.read_hashed_position().await? < checkpoint.read_hashing_request().await?.min(self.position) {
+                self.stage = PurgeStage::Sweeping;
+            }
+        }
+        Ok(())
+    }
+
     /// The time up to which all garbage is due for compaction.
     pub(crate) fn get_erased_time(&self) -> Option<Timestamp> {
         if let PurgeStage::Compacting(time) = self.stage { Some(time) } else { None }

@@ -163,6 +163,7 @@ impl UnfoldedInserts {
             Query::Tables
             | Query::IndexBuilds
             | Query::IsDecided { .. }
+            | Query::KeyErasure { .. }
             | Query::Retention
             | Query::TableCreation { .. }
             | Query::Conflicts { .. }

@@ -346,9 +346,10 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
             _ => Plan::ReadHistory,
         };
     }
+    let describes_history = matches!(request.query, Query::Retention | Query::KeyErasure { .. });
     match request.consistency {
         _ if read.needs_barrier => Plan::Wait(STALE),
-        _ if request.query == Query::Retention && state.get_position() >= request.min_position => Plan::ReadHistory,
+        _ if describes_history && state.get_position() >= request.min_position => Plan::ReadHistory,
         Consistency::AtPosition(position) if position <= state.get_position() => plan_at(Some(position)),
         Consistency::AtPosition(_) => Plan::Wait(BEHIND),
         _ if state.get_position() < request.min_position => Plan::Wait(BEHIND),

@@ -38,6 +38,7 @@ impl KeyFilter {
             Query::Tables
             | Query::IndexBuilds
             | Query::IsDecided { .. }
+            | Query::KeyErasure { .. }
             | Query::Retention
             | Query::TableCreation { .. }
             | Query::Results { .. }

@@ -14,7 +14,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_lsm::table::TableCache;
 use slotdb_lsm::{ScanRequest, get_successor};
-use slotdb_txn::{Catalog, ChangePage, Snapshot, find_key_results};
+use slotdb_txn::{Catalog, ChangePage, Snapshot, check_key_erasure, find_key_results};
 
 use crate::changes::read_changes;
 use crate::key_filter::KeyFilter;
@@ -248,6 +248,22 @@ impl<B: HistoryBucket> History<B> {
             Ok((newest, HistorySize { archive_bytes, table_bytes: tables.values().sum() }))
         })
         .await
+    }
+
+    /// Answers `Query::KeyErasure`. The client repeats it if a checkpoint is collected meanwhile.
+    pub async fn check_key_erasure(&self, position: Position) -> Result<ReadResponse, RequestError> {
+        let open_checkpoints = async {
+            let newest = self.source.refresh_newest().await?;
+            let oldest = self.source.read_record(newest.iter_retained().next().expect("it retains itself")).await?;
+            let open_checkpoint = |record: &CheckpointRecord| {
+                record.open_reader(&self.replays.cache).map(|reader| record.to_checkpoint(reader))
+            };
+            Ok((open_checkpoint(&oldest)?, open_checkpoint(&newest)?))
+        };
+        let (oldest, newest) = open_checkpoints.await.map_err(to_request_error)?;
+        check_key_erasure(&oldest, &newest, position).await?;
+        let LogHead { position, time, .. } = newest.cursor.head;
+        Ok(ReadResponse { position, time, result: QueryResult::KeyErasure })
     }
 
     /// Only the log entry has the results of its mutations, so they are retained as long as that is.

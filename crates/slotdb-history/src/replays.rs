@@ -36,7 +36,7 @@ const MAX_REPLAY_BYTES: usize = 1 << 30;
 const MAX_SCAN_PARTS: usize = 2;
 
 pub(crate) struct Replays {
-    cache: Arc<TableCache>,
+    pub cache: Arc<TableCache>,
     points: RecentItems<ResolvedPoint>,
     replays: RecentItems<Replay>,
     scan_parts: RecentItems<ScanPart>,

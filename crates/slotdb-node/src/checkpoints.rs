@@ -57,6 +57,7 @@ impl Checkpoints {
             let read = async {
                 let result = match request.query {
                     Query::Retention => service.read_retention(&end).await,
+                    Query::KeyErasure { position } => service.check_key_erasure(position).await,
                     _ => service.read_retained_history(request, &end).await,
                 };
                 EncodedResponse::new(request_id, result)

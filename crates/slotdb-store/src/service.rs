@@ -209,6 +209,11 @@ impl CheckpointService {
         self.shared.history.read_catalog(position).await
     }
 
+    /// Answers `Query::KeyErasure`.
+    pub async fn check_key_erasure(&self, position: Position) -> Result<ReadResponse, RequestError> {
+        self.shared.history.check_key_erasure(position).await
+    }
+
     /// Answers `Query::Retention` for a node whose log has `end`.
     pub async fn read_retention(&self, end: &LogEnd) -> Result<ReadResponse, RequestError> {
         let result = self.shared.history.measure_size().await;

@@ -17,7 +17,7 @@ use super::Catalog;
 use super::base_reads::load_records;
 use super::erasure::{ERASED_KEYSPACES, erase_copies};
 use super::expired_keys::ExpiredKeys;
-use super::hashing_pass::{HashingStep, hash_keys};
+use super::hashing_pass::{HashingStep, end_text_expiries, hash_keys};
 use super::keyspace::{IDEMPOTENCY_KEY_TIMES, create_writer_key};
 use super::sweep::{SweepStep, sweep_records};
 use super::writer_record::WriterRecord;
@@ -91,7 +91,8 @@ pub struct CheckpointChanges {
     pub is_sweep_pending: bool,
     /// If set, the sweep has finished its part of the purges up to this position.
     pub swept_position: Option<Position>,
-    /// The changes store a hashed key, so this and every later checkpoint needs [`Checkpoint::with_hashed_keys`].
+    /// The changes store a hashed key or permit hashed expiries, so this and every later checkpoint needs
+    /// [`Checkpoint::with_hashed_keys`].
     pub has_hashed_keys: bool,
 }
 
@@ -125,7 +126,12 @@ pub async fn collect_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> 
     let expired_keys = ExpiredKeys::new(&batches, catalog);
     let erased_changes = erase_logged_copies(&batches, catalog, &expired_keys);
     let added_bytes = layers.iter().map(|layer| layer.get_memory_bytes()).sum();
-    let hashing = hash_keys(base, catalog, base.read_hashing_request().await?, added_bytes).await?;
+    let requested_position = base.read_hashing_request().await?;
+    let mut hashing = hash_keys(base, catalog, requested_position, added_bytes).await?;
+    if let Some(change) = end_text_expiries(base, catalog, requested_position).await? {
+        hashing.changes.push(change);
+        hashing.has_hashed_keys = true;
+    }
 
     let mut changes = CheckpointChanges::from_steps(base, sweep, hashing);
     changes.sources.push(Box::new(expired_keys.collect_removals(base, catalog).await?));

@@ -1,7 +1,7 @@
 //! Applies the expiry of an idempotency key to both its names: the text and the [hash](crate::hashed_keys).
 //!
-//! An entry has the name that the leader's checkpoint had. A replay may start from a checkpoint that has the other: one
-//! from before the hashing pass, or the base of a purge. So an expiry under either name removes the key's earlier
+//! An entry has the text until the first purge, and the hash after it. A checkpoint may have the other name: no purge
+//! has passed the key, or it is a purge's base. So an expiry under either name removes the key's earlier
 //! record and time under both, and the result does not depend on which keys a checkpoint has hashed.
 
 use bytes::Bytes;
@@ -92,11 +92,11 @@ impl ExpiredKeys {
     }
 }
 
-fn to_hashed_name(name: &[u8]) -> Bytes {
+pub(super) fn to_hashed_name(name: &[u8]) -> Bytes {
     if is_hashed_key(name) { Bytes::copy_from_slice(name) } else { create_hashed_key(IDEMPOTENCY_KEYS, name).key }
 }
 
 /// The end of the range tombstone over the consumed times.
-fn find_deleted_key(catalog: &Catalog) -> Option<Bytes> {
+pub(super) fn find_deleted_key(catalog: &Catalog) -> Option<Bytes> {
     Some(catalog.get_range_tombstones().find_covering((IDEMPOTENCY_KEY_TIMES, &[]))?.end.key.clone())
 }

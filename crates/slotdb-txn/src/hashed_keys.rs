@@ -2,7 +2,7 @@
 //!
 //! Such a record must still answer for its key, so it cannot be removed. Only a checkpoint stores it under the hash,
 //! and [`HashedKeyReader`] finds it there. Entries and memory layers name it by its key, except when an idempotency
-//! key expires: the leader then knows only the hash, and logs a tombstone under that, which no checkpoint stores.
+//! key expires after any purge: the leader then logs a tombstone under the hash, which no checkpoint stores.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use sha2::{Digest, Sha256};
 use slotdb_format::block::{BlockSlice, Record, RecordHeader};
-use slotdb_format::ids::KeyspaceId;
+use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::StateKey;
 use slotdb_lsm::table::ReadPriority;
 use slotdb_lsm::{BaseReader, LoadError, ScanRequest, SharedBase};
@@ -33,7 +33,7 @@ pub(super) fn is_hashed_key(key: &[u8]) -> bool {
     key.first() == Some(&HASH_TAG)
 }
 
-/// `record` is stored for `idempotency_key`. Returns it unless a later entry has expired it by its hash.
+/// `record` is the verdict or the time of `idempotency_key`. Returns it unless a later entry has expired it by its hash.
 /// `get_logged` reads the entries that are in memory.
 pub(super) fn filter_expired_key(
     catalog: &Catalog,
@@ -42,7 +42,7 @@ pub(super) fn filter_expired_key(
     get_logged: impl FnOnce(&StateKey) -> Option<Record>,
 ) -> Option<Record> {
     record.filter(|record| {
-        record.version > catalog.get_purge_position()
+        catalog.get_purge_position() == Position(0)
             || get_logged(&create_hashed_key(IDEMPOTENCY_KEYS, idempotency_key))
                 .is_none_or(|tombstone| tombstone.version < record.version)
     })

@@ -26,6 +26,9 @@ use crate::{Catalog, Checkpoint, Snapshot};
 const REQUEST_KEY: StateKey = StateKey { keyspace: KEY_HASHING, key: Bytes::from_static(&[0]) };
 /// Holds the [`HashingProgress`].
 const PROGRESS_KEY: StateKey = StateKey { keyspace: KEY_HASHING, key: Bytes::from_static(&[1]) };
+/// Holds a position after which no entry expires an idempotency key by its text. Only a checkpoint that release 0.3.0
+/// cannot open has it, so it permits the leader to expire every key by its hash.
+const TEXT_EXPIRY_KEY: StateKey = StateKey { keyspace: KEY_HASHING, key: Bytes::from_static(&[2]) };
 /// What one step writes, and the least that it may read. Each counts an entry as its size plus an overhead.
 const MAX_STEP_BYTES: usize = 64 << 20;
 const READ_OVERHEAD_BYTES: usize = 32;
@@ -63,6 +66,17 @@ impl Checkpoint {
     pub async fn read_hashing_request(&self) -> Result<Position, LoadError> {
         Ok(decode_request(self.reader.get(&REQUEST_KEY).await?))
     }
+
+    /// The position up to which every key is hashed.
+    pub async fn read_hashed_position(&self) -> Result<Position, LoadError> {
+        Ok(decode_progress(self.reader.get(&PROGRESS_KEY).await?).finished_position)
+    }
+
+    /// No entry between the result and this checkpoint expires an idempotency key by its text.
+    pub(super) async fn read_text_expiry_position(&self) -> Result<Position, LoadError> {
+        let stored = self.reader.get(&TEXT_EXPIRY_KEY).await?;
+        Ok(stored.map_or(get_last_expiry_position(&self.catalog), |record| decode_stored_value(&record.value)))
+    }
 }
 
 impl Snapshot {
@@ -73,10 +87,39 @@ impl Snapshot {
 
     /// The position up to which keys are or will be hashed. The base of a purge may precede the request.
     pub(super) async fn read_hashing_target(&self) -> Result<Position, LoadError> {
-        let stored = self.get_record(&PROGRESS_KEY).await?;
-        let progress: HashingProgress = stored.map(|record| decode_stored_value(&record.value)).unwrap_or_default();
+        let progress = decode_progress(self.get_record(&PROGRESS_KEY).await?);
         Ok(self.read_hashing_request().await?.max(progress.finished_position))
     }
+
+    /// Whether the checkpoint has the result of [`end_text_expiries`].
+    pub(super) async fn permits_hashed_expiries(&self) -> Result<bool, LoadError> {
+        Ok(self.get_record(&TEXT_EXPIRY_KEY).await?.is_some())
+    }
+}
+
+/// The change that stores [`TEXT_EXPIRY_KEY`] in the checkpoint after `base`, which has `catalog`. It is due once
+/// `base` has a `requested_position` and keys expire. A later purge cannot rewrite the expiries after its position.
+pub(super) async fn end_text_expiries(
+    base: &Checkpoint,
+    catalog: &Catalog,
+    requested_position: Position,
+) -> Result<Option<Change>, LoadError> {
+    let is_due = requested_position > Position(0)
+        && catalog.get_idempotency_key_retention_ms().is_some()
+        && base.reader.get(&TEXT_EXPIRY_KEY).await?.is_none();
+    Ok(is_due.then(|| {
+        let value = encode_stored_value(&get_last_expiry_position(catalog));
+        (TEXT_EXPIRY_KEY, Some(Record { version: base.get_position(), value }))
+    }))
+}
+
+fn get_last_expiry_position(catalog: &Catalog) -> Position {
+    let tombstone = catalog.get_range_tombstones().find_covering((IDEMPOTENCY_KEY_TIMES, &[]));
+    tombstone.map_or(Position(0), |tombstone| tombstone.position)
+}
+
+fn decode_progress(record: Option<Record>) -> HashingProgress {
+    record.map(|record| decode_stored_value(&record.value)).unwrap_or_default()
 }
 
 fn decode_request(record: Option<Record>) -> Position {
@@ -94,8 +137,7 @@ pub(super) async fn hash_keys(
     if requested_position == Position(0) {
         return Ok(HashingStep::default());
     }
-    let stored = base.reader.get(&PROGRESS_KEY).await?;
-    let mut progress: HashingProgress = stored.map(|record| decode_stored_value(&record.value)).unwrap_or_default();
+    let mut progress = decode_progress(base.reader.get(&PROGRESS_KEY).await?);
     if progress.finished_position >= requested_position {
         return Ok(HashingStep::default());
     }

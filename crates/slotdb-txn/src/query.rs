@@ -65,7 +65,9 @@ impl Snapshot {
             }
             Query::KeyVerdict { idempotency_key } => self.find_key_verdict(idempotency_key).await?,
             Query::Results { .. } => return Err(InvalidInput::new("results cannot be read from a snapshot").into()),
-            Query::Retention => return Err(InvalidInput::new("the retention cannot be read from a snapshot").into()),
+            Query::Retention | Query::KeyErasure { .. } => {
+                return Err(InvalidInput::new("the retention cannot be read from a snapshot").into());
+            }
             Query::IsDecided { intent_id } => QueryResult::IsDecided(self.is_decided_in_checkpoint(*intent_id).await?),
             Query::Tables => QueryResult::Tables(self.catalog.list_tables()),
             Query::IndexBuilds => QueryResult::IndexBuilds(self.catalog.list_index_builds()),

@@ -58,6 +58,7 @@ impl WriteSummary {
         let (keyspace, range) = match query {
             Query::Tables
             | Query::IndexBuilds
+            | Query::KeyErasure { .. }
             | Query::Retention
             | Query::TableCreation { .. }
             | Query::Results { .. } => return Ok(false),

@@ -9,7 +9,8 @@ use chrono::{DateTime, SecondsFormat};
 use futures::future::{join_all, try_join_all};
 use indicatif::HumanBytes;
 use serde_json::json;
-use slotdb::{ConnectOptions, Database, Error, Position, RefusalReason, RetentionStatus};
+use slotdb::model::Query;
+use slotdb::{ConnectOptions, Consistency, Database, Error, Position, RefusalReason, RetentionStatus};
 
 use super::NoArgs;
 use super::connect::ConnectArgs;
@@ -101,6 +102,15 @@ pub async fn purge_history(
     // A node of release 0.3.0 may have returned or taken over since the first check.
     let confirmed_nodes = addresses.iter().filter(|address| !absent_nodes.contains(address));
     check_nodes(confirmed_nodes, &options, Some(position)).await.map_err(to_unhashed)?;
+    database.with_consistency(Consistency::Local).query(Query::KeyErasure { position }).await.map_err(|error| {
+        match error {
+            Error::InvalidInput(cause) => Incomplete::new(
+                &anyhow!(cause.0),
+                &format!("the values and conflicts before position {position} are erased"),
+            ),
+            error => to_incomplete(error.into()),
+        }
+    })?;
     let result = json!({ "position": position, "absent_nodes": absent_nodes });
     printer.print_item(&result, |_| format!("the history before position {position} is erased"))?;
     printer.flush()?;

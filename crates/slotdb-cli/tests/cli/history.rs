@@ -178,6 +178,25 @@ fn a_purge_erases_every_bucket_and_cache_and_survives_a_killed_leader() {
 }
 
 #[test]
+fn a_purge_at_an_earlier_position_succeeds_only_without_the_text_of_an_expired_key() {
+    let store = Store::start();
+    let flags = ["bench", "node", "--listen", "127.0.0.1:0", "--layer-age-ms", "100"];
+    let node = Server::start(&mut store.create_command(LIVE, &flags));
+    run_client(&node, &["set-retention", "--idempotency-key-seconds", "1"]);
+    let key = create_secret("idempotency");
+    let use_and_expire_key = || {
+        let verdict = commit_transaction(&node, &json!({ "idempotency_key": key, "mutations": [] }));
+        let database = store.runtime.block_on(slotdb::Database::connect([&node.addresses])).unwrap();
+        wait_until("the key has expired", || store.runtime.block_on(database.lookup_key(&key)).unwrap().is_none());
+        verdict["position"].to_string()
+    };
+    let output = node.run_client(&["purge", "--before-position", &use_and_expire_key()]).expect_exit_code(4);
+    output.expect_error("has the text of idempotency keys in their expiries; a purge before position");
+    run_client(&node, &["purge", "--before-position", &use_and_expire_key()]);
+    assert_eq!(read_objects(&store, LIVE).0, BTreeSet::new());
+}
+
+#[test]
 fn a_purge_fails_while_a_running_node_cannot_confirm_it() {
     let store = Store::start();
     let start_node = |access_key_id: &str| {

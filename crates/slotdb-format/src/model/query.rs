@@ -107,6 +107,11 @@ pub enum Query {
     IsDecided {
         intent_id: IntentId,
     },
+    /// Invalid if the history may have the text of a key from up to `position`, whose purge has finished. No snapshot
+    /// answers it. Only a node that accepts [`Self::create_purge_probe`] decodes it.
+    KeyErasure {
+        position: Position,
+    },
 }
 
 impl Query {
@@ -199,6 +204,7 @@ pub enum QueryResult {
     Retention(Box<RetentionStatus>),
     IndexBuilds(Vec<IndexBuildInfo>),
     IsDecided(bool),
+    KeyErasure,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

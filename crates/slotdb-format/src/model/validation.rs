@@ -124,7 +124,7 @@ impl ReadRequest {
                 idempotency_key.as_deref().map_or(Ok(()), validate_idempotency_key)
             }
             Query::KeyVerdict { idempotency_key } => validate_idempotency_key(idempotency_key),
-            Query::Retention | Query::IndexBuilds | Query::IsDecided { .. } => Ok(()),
+            Query::Retention | Query::IndexBuilds | Query::IsDecided { .. } | Query::KeyErasure { .. } => Ok(()),
             Query::TableCreation { table } => validate_table_name(table),
             query if *query == Query::FEATURE_PROBE || query.get_probed_purge_position().is_some() => Ok(()),
             Query::Conflicts { limit, .. } => {

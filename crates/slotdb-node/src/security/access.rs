@@ -201,6 +201,7 @@ impl Access {
             Query::Tables | Query::IndexBuilds | Query::Retention | Query::TableCreation { .. } => Ok(()),
             // The connection checks whether a named token owns the id.
             Query::IsDecided { .. } => Ok(()),
+            Query::KeyErasure { .. } => Err("purges".to_owned()),
             // Only the probes have this limit.
             Query::Conflicts { limit: 0, .. } => Ok(()),
             Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".to_owned()),

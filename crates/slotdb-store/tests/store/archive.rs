@@ -6,8 +6,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use object_store::ObjectStore;
 use slotdb_checkpoint::{
-    CheckpointBucket, CheckpointRecord, PurgeStage, Retention, UnarchivedLog, decode_block, get_checkpoint_path,
-    read_newest, read_retained,
+    CheckpointBucket, CheckpointRecord, Newest, PurgeProgress, PurgeStage, Retention, UnarchivedLog, decode_block,
+    get_checkpoint_path, publish_record, read_newest, read_retained,
 };
 use slotdb_format::codec::get_format_version;
 use slotdb_format::ids::{NodeId, Position};
@@ -264,6 +264,33 @@ async fn a_purge_at_an_earlier_position_hashes_the_keys_of_its_base_and_only_tha
         assert!(
             matches!(result, QueryResult::KeyVerdict { verdict: Some(verdict), .. } if verdict.position == position)
         );
+    }
+}
+
+#[tokio::test]
+async fn a_purge_that_an_earlier_release_has_advanced_hashes_its_keys_or_fails_its_check() {
+    for is_finished in [false, true] {
+        let mut database = create_database(4).await;
+        let transaction = Transaction { idempotency_key: Some("erased-key".into()), ..Transaction::default() };
+        database.commit_operation(Operation::Transaction(transaction)).await;
+        database.commit_operation(Operation::Purge { position: None }).await;
+        let position = database.cursor.head.position;
+        database.run_rounds(1).await;
+        // Release 0.3.0 passes the stages without hashing.
+        let Newest { mut record, floor_condition } = read_newest(&database.client).await.unwrap();
+        record.history.checkpoints.push(record.to_retained());
+        record.number = record.number.next();
+        record.history.purge = match is_finished {
+            true => PurgeProgress { position, stage: PurgeStage::Finished, finished_position: position },
+            false => PurgeProgress { stage: PurgeStage::Rebasing(position), ..record.history.purge },
+        };
+        publish_record(&database.client, record, floor_condition).await.unwrap().unwrap();
+
+        run_purge(&mut database, position, 0).await;
+        let has_text = decode_objects(&database.client, &database.store).await.contains("erased-key");
+        let result = open_history(&database.client).check_key_erasure(position).await;
+        assert_eq!((has_text, matches!(result, Err(RequestError::Invalid(_)))), (is_finished, is_finished));
+        assert_eq!(result.is_err(), is_finished);
     }
 }
 

@@ -21,6 +21,7 @@ use slotdb_txn::*;
 #[derive(Clone, Default)]
 pub struct UncachedBase {
     pub records: BTreeMap<StateKey, Record>,
+    pub has_hashed_keys: bool,
 }
 
 const BLOCK_RECORDS: usize = 3;
@@ -48,6 +49,7 @@ impl UncachedBase {
         let catalog: Arc<Catalog> = Arc::new(decode_value(&encode_value(catalog)).unwrap());
         let tombstones = catalog.get_range_tombstones();
         self.records.retain(|key, record| !tombstones.is_deleted((key.keyspace, &key.key), record.version));
+        self.has_hashed_keys |= changes.has_hashed_keys;
         let reader = Arc::new(self.clone());
         Checkpoint { cursor, catalog, reader, next_due_at: None }.with_hashed_keys()
     }

@@ -11,7 +11,8 @@ use slotdb_format::model::*;
 use slotdb_lsm::RangeTombstone;
 use slotdb_txn::keyspace::{IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KEY_HASHING, RANGE_TOMBSTONES};
 use slotdb_txn::{
-    Checkpoint, DirectAdmission, KeyProbe, State, collect_changes, collect_sweep_changes, create_hashed_key,
+    Checkpoint, DirectAdmission, KeyProbe, State, check_key_erasure, collect_changes, collect_sweep_changes,
+    create_hashed_key,
 };
 
 use crate::harness::*;
@@ -302,6 +303,9 @@ fn every_replay_across_a_hashing_checkpoint_has_the_idempotency_keys_of_the_lead
     run_purge(&mut database);
     database.time.0 += 100;
     expire_and_reuse(&mut database, &keys[0]);
+    // No purge has passed this use, so only its expiry has the hash.
+    database.time.0 += 100;
+    expire_and_reuse(&mut database, &keys[0]);
     expected_versions.dedup();
 
     let (batches, empty) =
@@ -356,14 +360,75 @@ fn an_expiry_of_an_earlier_release_removes_the_hashed_time_from_the_base_of_a_pu
 }
 
 #[test]
-#[should_panic(expected = "the remaining history has the key's text")]
-fn known_issue_a_purge_at_an_earlier_position_keeps_the_text_of_a_key_that_expired_since() {
+fn keys_from_after_a_purge_expire_once_and_without_their_text() {
+    for has_checkpoint in [false, true] {
+        let mut database = TestDatabase::new();
+        database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+        run_purge(&mut database);
+        let keys = Vec::from_iter((0..10).map(|number| format!("erased-{number}")));
+        database.commit(put_with_key("a-reused", 1));
+        keys.iter().for_each(|key| _ = database.commit(put_with_key(key, 1)));
+        let position = database.state.get_position();
+        write_checkpoints(&mut database, usize::from(has_checkpoint));
+        database.time.0 += 100;
+        while look_up_key(&database, "a-reused").is_some() {
+            database.run_background_step();
+            database.commit_all();
+        }
+        let reused = database.execute(put_with_key("a-reused", 2));
+        assert!(reused.outcome == Outcome::Committed && look_up_key(&database, &keys[9]).is_some());
+        // The successor starts within the time that the keys share.
+        database.replace_leader();
+        database.finish_background_work();
+        assert!(!is_text_logged_after(&database, position, "erased"), "the remaining history has the key's text");
+        for _ in 0..2 {
+            assert_eq!(look_up_key(&database, "a-reused").as_ref(), Some(&reused));
+            assert!(keys.iter().all(|key| look_up_key(&database, key).is_none()));
+            write_checkpoints(&mut database, 1);
+        }
+        assert!(!is_text_stored(&database, "erased"));
+    }
+}
+
+/// That release would take a key for unexpired after an expiry by its hash.
+#[test]
+fn no_key_expires_after_a_purge_until_the_earlier_release_cannot_open_the_checkpoint() {
     let mut database = TestDatabase::new();
     database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
-    let position = database.commit(put_with_key("erased", 1));
+    database.commit(Operation::Purge { position: None });
+    database.commit(put_with_key("later", 1));
     database.time.0 += 100;
-    database.finish_background_work();
-    database.commit(Operation::Purge { position: Some(position) });
-    write_checkpoints(&mut database, 2);
-    assert!(!is_text_logged_after(&database, position, "erased"), "the remaining history has the key's text");
+    for is_expired in [false, true] {
+        write_checkpoints(&mut database, 1);
+        database.finish_background_work();
+        assert_eq!(
+            (database.base.has_hashed_keys, look_up_key(&database, "later").is_none()),
+            (is_expired, is_expired)
+        );
+    }
+}
+
+#[test]
+fn the_check_of_a_purge_names_the_last_expiry_that_has_the_text_of_an_earlier_key() {
+    let mut database = TestDatabase::new();
+    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+    let mut batch_counts = vec![database.committed.len()];
+    for key in ["first", "second"] {
+        database.commit(put_with_key(key, 1));
+        batch_counts.push(database.committed.len());
+        database.time.0 += 100;
+        database.finish_background_work();
+        batch_counts.push(database.committed.len());
+        run_purge(&mut database);
+    }
+    let check_purge = |batch_count: usize| {
+        let empty = Replay { base: UncachedBase::default(), checkpoint: Checkpoint::empty() };
+        let oldest = empty.apply_batches(&database.committed[..batch_count]).hash_keys().checkpoint;
+        block_on(check_key_erasure(&oldest, database.state.get_checkpoint(), oldest.cursor.head.position))
+    };
+    let results = Vec::from_iter(batch_counts.into_iter().map(check_purge));
+    assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, false, true, true, true]);
+    let expiry_position = (1..).map(Position).find(|position| !is_text_logged_after(&database, *position, "first"));
+    let expected = format!("a purge before position {},", expiry_position.unwrap());
+    assert!(format!("{:?}", results[1]).contains(&expected), "{:?}", results[1]);
 }

@@ -134,6 +134,7 @@ impl Tables {
             | Query::Tables
             | Query::IndexBuilds
             | Query::IsDecided { .. }
+            | Query::KeyErasure { .. }
             | Query::Retention
             | Query::TableCreation { .. }
             | Query::Changes { .. }

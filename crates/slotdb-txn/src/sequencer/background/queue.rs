@@ -7,7 +7,8 @@
 //! The queue keeps a lower bound of its earliest time, so nothing is read until a key may be due.
 //!
 //! No entry after a purge may have the text of an idempotency key from before it. So the queue waits at such a key until
-//! a checkpoint has [hashed](crate::hashed_keys) it, and its range tombstone ends at a time alone.
+//! a checkpoint has [hashed](crate::hashed_keys) it, and its range tombstone ends at a time alone. The next purge may
+//! name any position, so later keys expire by their hashes too.
 
 use std::collections::VecDeque;
 
@@ -21,7 +22,8 @@ use slotdb_lsm::{LoadError, RangeTombstone, ScanRequest, break_if, get_successor
 
 use super::expiry::ExpiredRows;
 use super::pipeline::{JobBudget, Pipeline};
-use crate::hashed_keys::is_hashed_key;
+use crate::expired_keys::to_hashed_name;
+use crate::hashed_keys::{filter_expired_key, is_hashed_key};
 use crate::keyspace::{EXPIRIES, IDEMPOTENCY_KEYS, create_ordered_key, get_key_time, split_ordered_key};
 use crate::{Catalog, LoadRequest, Snapshot};
 
@@ -187,6 +189,8 @@ async fn prepare_chunks(
         true => Position(0),
         false => snapshot.read_hashing_request().await?,
     };
+    let logs_hashes = hashed_position > Position(0);
+    let is_text_blocked = logs_hashes && !snapshot.permits_hashed_expiries().await?;
     let (mut scanner, mut budget, mut chunks) =
         (snapshot.create_scanner(&request), JobBudget::new(&snapshot), Vec::new());
     loop {
@@ -207,15 +211,23 @@ async fn prepare_chunks(
             if keyspace == EXPIRIES {
                 expired_rows.add_row(&key, &mut budget);
             } else {
-                let idempotency_key = split_ordered_key(&key).1;
-                let value = is_hashed_key(&idempotency_key).then_some(StoredValue::Tombstone);
-                if value.is_none() && record.version <= hashed_position {
-                    unhashed_key = Some(key);
-                    return break_if(true);
+                let (time, mut name) = split_ordered_key(&key);
+                if logs_hashes && !is_hashed_key(&name) {
+                    if is_text_blocked || record.version <= hashed_position {
+                        unhashed_key = Some(key);
+                        return break_if(true);
+                    }
+                    // A time that an earlier leader has consumed keeps its text until the next checkpoint.
+                    let get_logged = |key: &StateKey| snapshot.get_from_memory(key).flatten();
+                    if filter_expired_key(&snapshot.catalog, &name, Some(record), get_logged).is_none() {
+                        return break_if(budget.is_chunk_full());
+                    }
+                    name = to_hashed_name(&name);
                 }
-                budget.add_effects(1, key.len());
-                effects.push(Effect { key: StateKey { keyspace: IDEMPOTENCY_KEYS, key: idempotency_key }, value });
-                consumed_times.push(key);
+                let value = is_hashed_key(&name).then_some(StoredValue::Tombstone);
+                budget.add_effects(1, TIME_BYTES + name.len());
+                consumed_times.push(create_ordered_key(time, &name));
+                effects.push(Effect { key: StateKey { keyspace: IDEMPOTENCY_KEYS, key: name }, value });
             }
             has_consumed_keys = true;
             break_if(budget.is_chunk_full())
