@@ -429,6 +429,9 @@ fn the_check_of_a_purge_names_the_last_expiry_that_has_the_text_of_an_earlier_ke
     let results = Vec::from_iter(batch_counts.into_iter().map(check_purge));
     assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, false, true, true, true]);
     let expiry_position = (1..).map(Position).find(|position| !is_text_logged_after(&database, *position, "first"));
+    let stored = &database.base.records[&StateKey { keyspace: KEY_HASHING, key: vec![2].into() }].value;
+    let value = Value::Bytes(encode_value(&expiry_position.unwrap()).into());
+    assert_eq!(*stored, StoredValue::Live { value, expires_at: None }, "the stored format has changed");
     let expected = format!("a purge before position {},", expiry_position.unwrap());
     assert!(format!("{:?}", results[1]).contains(&expected), "{:?}", results[1]);
 }
