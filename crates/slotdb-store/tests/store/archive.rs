@@ -286,6 +286,10 @@ async fn a_purge_that_an_earlier_release_has_advanced_hashes_its_keys_or_fails_i
         };
         publish_record(&database.client, record, floor_condition).await.unwrap().unwrap();
 
+        // The checkpoints up to here have the text, and only thinning would remove them after the stage `Rebasing`.
+        database.run_rounds(1).await;
+        let stage = read_record(&database).await.history.purge.stage;
+        assert_eq!(matches!(stage, PurgeStage::Compacting(_)), !is_finished, "{stage:?}");
         run_purge(&mut database, position, 0).await;
         let has_text = decode_objects(&database.client, &database.store).await.contains("erased-key");
         let result = open_history(&database.client).check_key_erasure(position).await;
