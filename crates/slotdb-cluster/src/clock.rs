@@ -3,7 +3,8 @@
 //! Log time advances by the monotonic clock, and departs from that only as far as the wall clock and
 //! the store's clock both do. No single wrong clock therefore expires rows early or stops expiry.
 //! A machine whose two clocks both run at a wrong rate is outvoted in [`crate::clock_votes`].
-//! A leader without followers has no third vote, and follows the slower of its machine and the store.
+//! A leader without followers has no third vote, and follows the slower of its machine and the store,
+//! but not below a time that the wall clocks of two machines have confirmed.
 //! Followers copy the leader's estimate, and the lease carries it across a restart of all nodes.
 //! A node that copies a log time also copies a lower reading of the store's clock. That log time may already lack a
 //! backward step of the store's clock, and a restart from a reading before the step would miss it again.
@@ -60,6 +61,8 @@ pub(super) struct LogClock {
     store_lag_ms: i64,
     /// When a follower last voted on this machine's rate.
     voted_at: Instant,
+    /// The lower of this machine's wall clock and another machine's, and when both had reached it.
+    min_real_time: (Timestamp, Instant),
     /// The drift of this machine that log time has yet to close.
     deferred_drift_ms: i64,
     /// The log time in the latest lease that was read, and when that request was sent and answered.
@@ -84,6 +87,7 @@ impl LogClock {
             lag: None,
             store_lag_ms: 0,
             voted_at: now.instant,
+            min_real_time: (Timestamp(0), now.instant),
             deferred_drift_ms: 0,
             last_lease: None,
         };
@@ -238,6 +242,17 @@ impl LogClock {
         self.correct_drift(drift_ms);
     }
 
+    /// Another machine's wall clock has reached `wall_clock`.
+    pub fn record_other_wall_clock(&mut self, now: Now, wall_clock: Timestamp) {
+        self.min_real_time = (wall_clock.min(now.wall_clock), now.instant);
+    }
+
+    /// A lower bound on the real time at `now`, whichever clock is wrong.
+    fn get_min_real_time(&self, now: Instant) -> Timestamp {
+        let (time, elapsed) = (self.min_real_time.0, now - self.min_real_time.1);
+        time + (elapsed - elapsed / MAX_DRIFT_DIVISOR as u32)
+    }
+
     /// Other clocks have gained `drift_ms` on both clocks of this machine.
     pub fn correct_drift(&mut self, drift_ms: i64) {
         if drift_ms > MAX_CLOCK_SKEW_MS {
@@ -288,7 +303,8 @@ impl LogClock {
         if drift_ms > MAX_CLOCK_SKEW_MS.max(max_drift.as_millis() as i64) {
             self.accept_store_lag();
         } else {
-            self.reading.log_time = self.reading.log_time.add_offset_ms(-drift_ms.max(0));
+            let unconfirmed_ms = self.reading.log_time.get_offset_ms(self.get_min_real_time(self.read_at));
+            self.reading.log_time = self.reading.log_time.add_offset_ms(-drift_ms.min(unconfirmed_ms).max(0));
         }
     }
 

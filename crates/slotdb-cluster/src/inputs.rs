@@ -61,7 +61,14 @@ impl Node {
                         leader.clock_votes.record_follower(now, link, requested_at, Now { instant, wall_clock })
                 {
                     self.clock.record_vote(now.instant, drift_ms);
+                    self.clock.record_other_wall_clock(now, wall_clock);
                     leader.clock_votes.check_inherited_drift(now.instant, &mut self.clock);
+                    if let PeerLink::Inbound(_) = link {
+                        let (requested_at, Now { instant, wall_clock }) = (instant, now);
+                        self.effects.send(link, PeerMessage::ClockVote { requested_at, instant, wall_clock });
+                    }
+                } else if let PeerLink::Outbound(_) = link {
+                    self.clock.record_other_wall_clock(now, wall_clock);
                 }
             }
             Input::Peer { message: PeerMessage::LogTime { requested_at, time, store_time }, .. } => {

@@ -134,9 +134,10 @@ pub enum PeerMessage {
     /// Only for a leader with [`RESERVATIONS_FLAG`].
     ReportAccess(AccessReport),
     /// Answers a `RequestLogTime` from the leader, which a leader of an earlier release never sends.
+    /// The leader answers with its own clocks, but only to a follower on another machine.
     ClockVote {
         requested_at: Instant,
-        /// The follower's monotonic clock.
+        /// The sender's monotonic clock.
         instant: Instant,
         wall_clock: Timestamp,
     },

@@ -466,8 +466,7 @@ fn known_issue_single_node_with_a_slow_clock_expires_rows_late() {
 }
 
 #[test]
-#[should_panic(expected = "log time lags")]
-fn known_issue_failovers_of_two_nodes_adopt_the_drift_of_a_slow_store_clock() {
+fn failovers_of_two_nodes_do_not_adopt_the_drift_of_a_slow_store_clock() {
     let mut simulation = Simulation::new(Scenario::new_healthy(0, 2));
     simulation.run_scripts(0..1, |_| create_schema()).unwrap();
     for second in 1..=100 {
