@@ -16,7 +16,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use slotdb_format::store::StoreResponse;
-use slotdb_format::stored::lease::{ClockReading, decode_clock_reading, decode_renewed_at};
+use slotdb_format::stored::lease::{ClockReading, decode_clock_reading, decode_renewed_at, has_store_limit_flag};
 use slotdb_format::stored::time_lags::LAG_MARGIN;
 use slotdb_format::time::{
     Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, Now, STORE_RESOLUTION, StoreClockSample, Timestamp,
@@ -107,6 +107,11 @@ impl LogClock {
         self.is_provisional
     }
 
+    /// Whether log time keeps a lead on the store's clock as an error of that clock.
+    pub fn is_store_lagging(&self) -> bool {
+        self.store_lag_ms > MAX_CLOCK_SKEW_MS
+    }
+
     /// The latest reading, advanced to `now` by the monotonic clock.
     pub fn get_reading(&self, now: Instant) -> ClockReading {
         let wall_clock = self.reading.wall_clock + (now - self.read_at);
@@ -123,8 +128,13 @@ impl LogClock {
         match response {
             StoreResponse::Found(object) => {
                 let reading = decode_clock_reading(&object.bytes).map(|reading| limit_lag(reading, object.modified_at));
-                self.record_lease(now, reading, decode_renewed_at(&object.bytes));
+                let is_first = self.is_provisional || self.is_awaiting_lease;
+                let renewed_at = decode_renewed_at(&object.bytes);
+                self.record_lease(now, reading, renewed_at);
                 if let Some(reading) = reading {
+                    if is_first && renewed_at.is_some_and(has_store_limit_flag) {
+                        self.limit_resumed_time(reading.log_time, object.modified_at);
+                    }
                     self.limit_to_lease(now.instant, sent_at, reading, object.modified_at);
                 }
             }
@@ -150,6 +160,21 @@ impl LogClock {
                 (self.reading.store_time, self.store_uncertainty) = (store_time, max_uncertainty);
             }
             self.correct_offset(Duration::ZERO, get_wall_offset_ms(previous));
+        }
+    }
+
+    /// Does what the next sample of a leader without voters would have done, so that its drift does not add up over
+    /// restarts. Its lease of `lease_time` is a sample too, which shows a step however slow the start-up probe was.
+    fn limit_resumed_time(&mut self, lease_time: Timestamp, modified_at: Timestamp) {
+        let ClockReading { log_time, store_time, .. } = self.reading;
+        let max_lead_ms = log_time.get_offset_ms(store_time);
+        let lease_lead_ms = lease_time.get_offset_ms(modified_at + STORE_RESOLUTION);
+        let lead_ms = lease_lead_ms.clamp(max_lead_ms - self.store_uncertainty.as_millis() as i64, max_lead_ms);
+        let max_drift_ms =
+            lease_time.get_offset_ms(modified_at) + log_time.get_offset_ms(lease_time) / MAX_DRIFT_DIVISOR;
+        if lease_lead_ms <= MAX_CLOCK_SKEW_MS {
+            let drift_ms = if lead_ms <= max_drift_ms { lead_ms } else { lease_lead_ms };
+            self.reading.log_time = log_time.add_offset_ms(-drift_ms.max(0));
         }
     }
 

@@ -23,7 +23,7 @@ use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::CompressedEntries;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
-use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL};
+use slotdb_format::stored::lease::{IDLE_RENEWAL_INTERVAL, Lease, RENEWAL_INTERVAL, set_store_limit_flag};
 use slotdb_format::time::{Instant, Now, Timestamp};
 use slotdb_log::{EpochEvent, EpochTag, HedgeDelays, LogError, LogWriter, MAX_LINK_DELAY, WriterEvent, ZonalStatus};
 use slotdb_txn::scheduler::Report;
@@ -549,7 +549,7 @@ impl Leader {
             let lease = Lease {
                 node_id: self.config.node_id,
                 address: self.config.address.clone(),
-                renewed_at: now,
+                renewed_at: set_store_limit_flag(now, !self.clock_votes.has_voters() && !clock.is_store_lagging()),
                 has_followers,
                 resume_slot,
                 is_idle,

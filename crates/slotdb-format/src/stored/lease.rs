@@ -22,7 +22,7 @@ pub const IDLE_RENEWAL_INTERVAL: Duration = RENEWAL_INTERVAL.saturating_mul(3);
 pub struct Lease {
     pub node_id: NodeId,
     pub address: String,
-    /// The holder's monotonic clock. It makes each renewal a different object.
+    /// The holder's monotonic clock. It makes each renewal a different object. See also [`set_store_limit_flag`].
     pub renewed_at: Instant,
     pub has_followers: bool,
     /// Every lower slot had landed. It tells slots that were deleted from outside from the end of the log.
@@ -68,6 +68,17 @@ pub fn decode_clock_reading(bytes: &[u8]) -> Option<ClockReading> {
 /// The holder's monotonic clock when it wrote the lease object in `bytes`.
 pub fn decode_renewed_at(bytes: &[u8]) -> Option<Instant> {
     Some(decode_body(bytes).ok()?.0.renewed_at)
+}
+
+/// The `renewed_at` of a renewal at `now`. Its lowest bit says that the holder limits log time to the store's clock,
+/// because release 0.3.0 cannot decode another field.
+pub fn set_store_limit_flag(now: Instant, is_limited_to_store: bool) -> Instant {
+    Instant(now.0 & !1 | u64::from(is_limited_to_store))
+}
+
+/// The result is arbitrary for the lease of a candidate or of release 0.3.0.
+pub fn has_store_limit_flag(renewed_at: Instant) -> bool {
+    renewed_at.0 & 1 == 1
 }
 
 fn decode_body(bytes: &[u8]) -> Result<(Lease, Option<ClockReading>), DecodeError> {

@@ -398,9 +398,10 @@ fn drift_does_not_add_up_over_restarts_of_a_cluster() {
 
 /// Each term ends before its first sample of the store's clock.
 #[test]
-#[should_panic(expected = "lag_ms is")]
-fn known_issue_drift_adds_up_over_restarts_of_a_fast_single_node() {
-    check_short_terms(1, 8, 3, 0);
+fn drift_does_not_add_up_over_restarts_of_a_fast_single_node() {
+    for term_seconds in [3, 2, 1] {
+        check_short_terms(1, 8, term_seconds, 0);
+    }
 }
 
 #[test]
