@@ -219,7 +219,9 @@ impl Node {
             (Operation::WriteReserved { request_number }, _) => {
                 self.ingress.handle_reserved_put(request_number, &response)
             }
-            (Operation::ReadTimeLags, _) => self.reads.handle_lag_response(instant, response, &mut self.effects),
+            (Operation::ReadTimeLags { sent_at }, _) => {
+                self.reads.handle_lag_response(instant, sent_at, response, &mut self.effects)
+            }
             (Operation::Retire(tag), _) => {
                 self.ingress.retirements.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }

@@ -20,15 +20,17 @@ pub(super) struct LagRecord {
     /// Every range that this node has read or seen. GETs overlap, so the latest answer may be the oldest.
     lags: TimeLags,
     valid_until: Instant,
+    /// When the latest GET that has been answered was sent. A pause can delay an answer by any time.
+    sent_at: Instant,
     next_request_at: Instant,
     is_requested: bool,
     unsaved: TimeLags,
 }
 
 impl LagRecord {
-    /// `None` requests the object.
-    pub fn get_lags(&mut self, now: Instant) -> Option<&TimeLags> {
-        let lags = (now < self.valid_until).then_some(&self.lags);
+    /// The lags for a read that arrived at `received_at`. `None` requests the object.
+    pub fn get_lags(&mut self, now: Instant, received_at: Instant) -> Option<&TimeLags> {
+        let lags = (now < self.valid_until && received_at < self.sent_at + REQUEST_INTERVAL).then_some(&self.lags);
         self.is_requested |= lags.is_none();
         lags
     }
@@ -42,11 +44,18 @@ impl LagRecord {
         let is_needed = self.is_requested || self.unsaved != TimeLags::default();
         if is_needed && effects.poll_deadline(now, self.next_request_at) {
             self.next_request_at = now + REQUEST_INTERVAL;
-            effects.start_store_request(Operation::ReadTimeLags, StoreRequest::Get(ObjectName::TimeLags));
+            effects
+                .start_store_request(Operation::ReadTimeLags { sent_at: now }, StoreRequest::Get(ObjectName::TimeLags));
         }
     }
 
-    pub fn handle_get_response(&mut self, now: Instant, response: StoreResponse, effects: &mut Effects) {
+    pub fn handle_get_response(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        response: StoreResponse,
+        effects: &mut Effects,
+    ) {
         self.is_requested = false;
         let object = match response {
             StoreResponse::Found(object) => Some(object),
@@ -64,6 +73,19 @@ impl LagRecord {
             effects.start_store_request(Operation::WriteTimeLags, request);
         }
         self.lags = std::mem::take(&mut self.lags).with_ranges(lags.into_ranges());
-        self.valid_until = now + REQUEST_INTERVAL;
+        (self.valid_until, self.sent_at) = (now + REQUEST_INTERVAL, self.sent_at.max(sent_at));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_answer_serves_the_read_that_requested_it_and_no_later_one() {
+        let (mut record, sent_at, now) = (LagRecord::default(), Instant(1_000_000), Instant(600_000_000));
+        record.handle_get_response(now, sent_at, StoreResponse::NotFound, &mut Effects::default());
+        assert!(record.get_lags(now, sent_at).is_some());
+        assert!(record.get_lags(now, now).is_none());
     }
 }

@@ -20,7 +20,9 @@ pub(crate) enum Operation {
     },
     LoadForIngress(IntentId),
     LoadWriterRecords,
-    ReadTimeLags,
+    ReadTimeLags {
+        sent_at: Instant,
+    },
     WriteTimeLags,
     /// A probe of this node's own access to the store.
     CheckAccess {

@@ -113,7 +113,7 @@ impl Reads {
         let may_wait = wait < get_max_wait(&read);
         let mut plan = plan_read((now, clock), &read, may_wait, replica);
         if let (Consistency::AtTime(time), Plan::Execute(_) | Plan::ReadHistory) = (read.request.consistency, &plan) {
-            plan = match self.lag_record.get_lags(now).map(|lags| lags.check_time(time)) {
+            plan = match self.lag_record.get_lags(now, read.received_at).map(|lags| lags.check_time(time)) {
                 Some(Ok(())) => plan,
                 Some(Err(message)) => Plan::Reject(InvalidInput(message)),
                 None => Plan::Wait("it has not read the object time-lags"),
@@ -163,8 +163,14 @@ impl Reads {
         }
     }
 
-    pub fn handle_lag_response(&mut self, now: Instant, response: StoreResponse, effects: &mut Effects) {
-        self.lag_record.handle_get_response(now, response, effects);
+    pub fn handle_lag_response(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        response: StoreResponse,
+        effects: &mut Effects,
+    ) {
+        self.lag_record.handle_get_response(now, sent_at, response, effects);
         self.last_scan = None;
     }
 
