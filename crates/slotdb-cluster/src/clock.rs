@@ -15,8 +15,10 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use slotdb_format::store::StoreResponse;
-use slotdb_format::stored::lease::{ClockReading, decode_clock_reading, decode_renewed_at, has_store_limit_flag};
+use slotdb_format::store::{StoreResponse, StoredObject};
+use slotdb_format::stored::lease::{
+    ClockReading, decode_clock_reading, decode_renewed_at, has_store_limit_flag, select_latest_reading,
+};
 use slotdb_format::stored::time_lags::LAG_MARGIN;
 use slotdb_format::time::{
     Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, Now, STORE_RESOLUTION, StoreClockSample, Timestamp,
@@ -124,18 +126,26 @@ impl LogClock {
     }
 
     /// The first lease that is found sets the estimate, and later ones limit it. The GET was sent at `sent_at`.
-    pub fn record_lease_response(&mut self, now: Now, sent_at: Instant, response: &StoreResponse) {
+    /// `clock_reading` is the object of that name, which replaces a first lease that is older.
+    pub fn record_lease_response(
+        &mut self,
+        now: Now,
+        sent_at: Instant,
+        response: &StoreResponse,
+        clock_reading: Option<&StoredObject>,
+    ) {
         match response {
-            StoreResponse::Found(object) => {
-                let reading = decode_clock_reading(&object.bytes).map(|reading| limit_lag(reading, object.modified_at));
-                let is_first = self.is_provisional || self.is_awaiting_lease;
-                let renewed_at = decode_renewed_at(&object.bytes);
-                self.record_lease(now, reading, renewed_at);
-                if let Some(reading) = reading {
-                    if is_first && renewed_at.is_some_and(has_store_limit_flag) {
+            StoreResponse::Found(lease) => {
+                if self.is_provisional || self.is_awaiting_lease {
+                    let object = select_latest_reading(lease, clock_reading);
+                    let (reading, renewed_at) = (decode_limited_reading(object), decode_renewed_at(&object.bytes));
+                    self.record_lease(now, reading, renewed_at);
+                    if let Some(reading) = reading.filter(|_| renewed_at.is_some_and(has_store_limit_flag)) {
                         self.limit_resumed_time(reading.log_time, object.modified_at);
                     }
-                    self.limit_to_lease(now.instant, sent_at, reading, object.modified_at);
+                }
+                if let Some(reading) = decode_limited_reading(lease) {
+                    self.limit_to_lease(now.instant, sent_at, reading, lease.modified_at);
                 }
             }
             StoreResponse::NotFound => self.is_awaiting_lease |= std::mem::take(&mut self.is_provisional),
@@ -479,8 +489,9 @@ impl LogClock {
 }
 
 /// The lag in a lease may rest on the vote of a fast follower. It counts as far as the lease's `modified_at` confirms it.
-fn limit_lag(reading: ClockReading, modified_at: Timestamp) -> ClockReading {
-    ClockReading { store_time: reading.store_time.min(modified_at.max(reading.log_time)), ..reading }
+fn decode_limited_reading(lease: &StoredObject) -> Option<ClockReading> {
+    let reading = decode_clock_reading(&lease.bytes)?;
+    Some(ClockReading { store_time: reading.store_time.min(lease.modified_at.max(reading.log_time)), ..reading })
 }
 
 fn get_wall_offset_ms(reading: ClockReading) -> i64 {
@@ -549,7 +560,7 @@ mod tests {
         let (now, reading) = (create_now(0, 0), start_clock(0, 0, Timestamp(0)).reading);
         for (has_led, expected_ms) in [(false, 0), (true, DAY_MS)] {
             let mut clock = start_clock(0, DAY_MS, Timestamp(0));
-            clock.record_lease_response(now, now.instant, &StoreResponse::NotFound);
+            clock.record_lease_response(now, now.instant, &StoreResponse::NotFound, None);
             assert!(!clock.is_provisional());
             if has_led {
                 clock.start_leading();
@@ -791,7 +802,7 @@ mod tests {
         for (wall_ms, store_ms) in [(0, DAY_MS), (0, -DAY_MS), (DAY_MS, 0), (-DAY_MS, 0)] {
             let now = create_now(0, MINUTE_MS + wall_ms);
             let mut clock = start_clock(MINUTE_MS + wall_ms, MINUTE_MS + store_ms, Timestamp(0));
-            clock.record_lease_response(now, now.instant, &StoreResponse::NotFound);
+            clock.record_lease_response(now, now.instant, &StoreResponse::NotFound, None);
             clock.record_head(now, ORIGIN);
             assert_eq!(clock.get_time(now.instant), ORIGIN.add_offset_ms(MINUTE_MS), "{wall_ms} {store_ms}");
         }

@@ -210,7 +210,7 @@ impl Node {
         }
         let instant = now.instant;
         if let Operation::Lease(LeaseTag::Read { sent_at }) = operation {
-            self.clock.record_lease_response(now, sent_at, &response);
+            self.clock.record_lease_response(now, sent_at, &response, self.clock_reading.as_ref());
         }
         match (operation, &mut self.role) {
             (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,

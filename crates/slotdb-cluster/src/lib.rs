@@ -57,6 +57,7 @@ use std::time::Duration;
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::{LogHead, Slot};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::store::StoredObject;
 use slotdb_format::time::{Instant, Now};
 use slotdb_log::{LogError, ReaderEvent, WriterEvent};
 use slotdb_txn::Checkpoint;
@@ -107,6 +108,7 @@ pub struct Node {
     advisor: Advisor,
     reads: Reads,
     clock: LogClock,
+    clock_reading: Option<StoredObject>,
     timeouts: Timeouts,
     older_format: Option<OlderFormat>,
     seal_wait: SealWait,
@@ -125,6 +127,7 @@ impl Node {
             due_at: now.instant,
             role: Role::Follower(Box::new(Follower::new(now.instant, &config))),
             clock: LogClock::new(now, config.store_clock, checkpoint.cursor.head.time),
+            clock_reading: None,
             replica: Replica::new(now.instant, config.tuning.clone(), checkpoint),
             ingress: Ingress::new(&config),
             advisor: Advisor::default(),
@@ -147,6 +150,11 @@ impl Node {
     /// driver calls this at start-up with `decode_complete_below` of the lease.
     pub fn expect_slots_below(&mut self, slot_number: SlotNumber) {
         self.replica.reader.tail.expect_slots_below(slot_number);
+    }
+
+    /// The driver calls this at start-up with the object `clock-reading`.
+    pub fn set_clock_reading(&mut self, object: Option<StoredObject>) {
+        self.clock_reading = object;
     }
 
     pub fn handle_input(&mut self, now: Now, input: Input) {

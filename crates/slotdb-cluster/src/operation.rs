@@ -75,6 +75,7 @@ pub(crate) enum ClockProbeTag {
     Put { name: ObjectName, sent_at: Instant },
     Get { name: ObjectName, sent_at: Instant },
     Delete,
+    WriteReading,
 }
 
 #[derive(Clone, Copy)]

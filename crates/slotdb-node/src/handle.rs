@@ -10,6 +10,7 @@ use slotdb_format::ids::{DatabaseId, NodeId};
 use slotdb_format::wire::{FlowStatus, NodeStatus, ZonalNodeStatus};
 use slotdb_format::writer_day::WriterOwner;
 use slotdb_net::NetError;
+use slotdb_store::maintenance::read_clock_reading;
 use slotdb_store::{BucketError, ObjectClient, read_complete_below};
 use tokio::io::DuplexStream;
 use tokio::sync::oneshot;
@@ -63,9 +64,11 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
     let cancel_on_error = context.cancellation.clone().drop_guard();
     let read_lease = async {
         let client = ObjectClient::new(bucket.get_object_store());
-        read_complete_below(&client).await.map_err(|error| NodeError::from_bucket(&bucket, &error))
+        tokio::try_join!(read_complete_below(&client), read_clock_reading(&client))
+            .map_err(|error| NodeError::from_bucket(&bucket, &error))
     };
-    let ((checkpoints, checkpoint), complete_below) = tokio::try_join!(Checkpoints::open(&context), read_lease)?;
+    let ((checkpoints, checkpoint), (complete_below, clock_reading)) =
+        tokio::try_join!(Checkpoints::open(&context), read_lease)?;
     // Binding late makes a starting node refuse connections, so clients and peers do not wait for it.
     let (listener, address) = {
         let _runtime = context.runtimes.client.enter();
@@ -92,6 +95,7 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
         let run_reactor = AssertUnwindSafe(|| {
             let mut node = Node::new(clock.get_now(), config, checkpoint);
             node.expect_slots_below(complete_below);
+            node.set_clock_reading(clock_reading);
             Reactor::new(thread_context.clone(), clock, node, checkpoints).run();
         });
         if std::panic::catch_unwind(run_reactor).is_err() {

@@ -1,9 +1,11 @@
 //! Reads the store's clock from a probe object while the leader cannot write or read its lease.
 //!
 //! Commits do not wait for the lease, so a wrong clock rate would otherwise go into the log unchecked.
+//! Meanwhile the object `clock-reading` takes the lease's reading, which a restart needs to keep the corrections.
 
 use slotdb_format::ids::{NodeId, SlotNumber};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::stored::lease::{ClockReading, Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, Timestamp};
 
 use crate::effects::Effects;
@@ -14,6 +16,7 @@ use crate::probes::SLOT_PROBE_PAYLOAD;
 pub(super) struct ClockProbe {
     /// The latest renewal of the lease, or the sample that it had to give, has not succeeded.
     is_renewal_incomplete: bool,
+    next_write_at: Instant,
 }
 
 impl ClockProbe {
@@ -24,6 +27,15 @@ impl ClockProbe {
 
     pub fn record_renewal_success(&mut self, now: Instant, sent_at: Instant) {
         self.is_renewal_incomplete &= now - sent_at > MAX_CLOCK_SAMPLE_DURATION;
+    }
+
+    pub fn write_reading(&mut self, now: Instant, lease: &Lease, reading: ClockReading, effects: &mut Effects) {
+        if now >= self.next_write_at {
+            self.next_write_at = now + RENEWAL_INTERVAL;
+            let (name, chunks) = (ObjectName::ClockReading, vec![lease.encode(Some(reading))]);
+            let request = StoreRequest::Put { name, chunks, condition: PutCondition::Overwrite };
+            start_request(ClockProbeTag::WriteReading, request, effects);
+        }
     }
 
     pub fn start_probe(now: Instant, node_id: NodeId, resume_slot: SlotNumber, effects: &mut Effects) {
@@ -50,7 +62,7 @@ impl ClockProbe {
                     return Some((sent_at, object.modified_at));
                 }
             }
-            ClockProbeTag::Put { .. } | ClockProbeTag::Delete => {}
+            ClockProbeTag::Put { .. } | ClockProbeTag::Delete | ClockProbeTag::WriteReading => {}
         }
         None
     }

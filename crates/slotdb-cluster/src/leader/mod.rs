@@ -555,14 +555,19 @@ impl Leader {
                 is_idle,
             };
             self.is_lease_idle = is_idle;
-            let mut reading = clock.get_reading(now);
+            let (mut reading, lag_ms) = (clock.get_reading(now), self.clock_votes.get_unconfirmed_lag_ms());
             // A restart would otherwise count the lag of a slow machine as downtime.
-            reading.store_time = reading.store_time.add_offset_ms(self.clock_votes.get_unconfirmed_lag_ms());
+            reading.store_time = reading.store_time.add_offset_ms(lag_ms);
             effects.start_store_request(
                 Operation::Lead(LeaderTag::RenewLease { sent_at: now }),
                 lease.to_request(PutCondition::Overwrite, Some(reading)),
             );
-            if self.clock_probe.record_renewal_start() && self.needs_clock_sample(clocks, clock) {
+            let is_renewal_incomplete = self.clock_probe.record_renewal_start();
+            // Without GETs, only a commit causes a renewal, so the first one with a lag may be the last.
+            if is_renewal_incomplete || lag_ms > 0 {
+                self.clock_probe.write_reading(now, &lease, reading, effects);
+            }
+            if is_renewal_incomplete && self.needs_clock_sample(clocks, clock) {
                 ClockProbe::start_probe(now, self.config.node_id, resume_slot, effects);
             }
         }

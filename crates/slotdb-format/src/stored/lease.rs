@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::codec::{DecodeError, FORMAT_VERSION, ObjectKind, decode_object, encode_object, get_format_version};
 use crate::ids::{NodeId, SlotNumber};
 use crate::log::LogCursor;
-use crate::store::{ObjectName, PutCondition, StoreRequest};
+use crate::store::{ObjectName, PutCondition, StoreRequest, StoredObject};
 use crate::time::{Instant, MAX_CLOCK_SKEW_MS, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,21 @@ pub fn encode_lease_without_holder(resume_slot: SlotNumber, source_lease: Option
 /// The reading from which log time continues after a restart of all nodes.
 pub fn decode_clock_reading(bytes: &[u8]) -> Option<ClockReading> {
     decode_body(bytes).ok()?.1
+}
+
+/// Of the objects `lease` and `clock-reading`, the one with the later reading. `lease` if either has none.
+pub fn select_latest_reading<'a>(lease: &'a StoredObject, clock_reading: Option<&'a StoredObject>) -> &'a StoredObject {
+    let is_later = |other: &&StoredObject| match (decode_body(&lease.bytes), decode_body(&other.bytes)) {
+        (Ok((first, Some(_))), Ok((second, Some(_)))) if first.node_id == second.node_id => {
+            second.renewed_at > first.renewed_at
+        }
+        // A late PUT or a step of the store's clock would defeat the first comparison alone, and a correction the second.
+        (Ok((_, Some(first))), Ok((_, Some(second)))) => {
+            other.modified_at >= lease.modified_at && second.log_time > first.log_time
+        }
+        _ => false,
+    };
+    clock_reading.filter(is_later).unwrap_or(lease)
 }
 
 /// The holder's monotonic clock when it wrote the lease object in `bytes`.
@@ -121,5 +136,34 @@ impl Lease {
 
     pub fn encode(&self, reading: Option<ClockReading>) -> Bytes {
         encode_object(ObjectKind::Lease, &(self, reading, self.is_idle))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_object([node_id, renewed_at, log_time, modified_at]: [u64; 4]) -> StoredObject {
+        let (node_id, renewed_at) = (NodeId(node_id.into()), Instant(renewed_at));
+        let lease = Lease { node_id, renewed_at, ..Lease::new_without_holder(SlotNumber(0)) };
+        let bytes = lease.encode(Some(ClockReading { log_time: Timestamp(log_time), ..ClockReading::default() }));
+        StoredObject { bytes, version: Default::default(), modified_at: Timestamp(modified_at) }
+    }
+
+    #[test]
+    fn clock_reading_replaces_only_an_earlier_lease() {
+        let lease = create_object([1, 5, 5, 5]);
+        for (fields, is_later) in [
+            ([1, 6, 4, 4], true),
+            ([1, 4, 6, 6], false),
+            ([2, 4, 6, 6], true),
+            ([2, 6, 4, 6], false),
+            ([2, 6, 6, 4], false),
+        ] {
+            let other = create_object(fields);
+            assert_eq!(*select_latest_reading(&lease, Some(&other)) == other, is_later, "{fields:?}");
+        }
+        let damaged = StoredObject { bytes: "damaged".into(), ..create_object([1, 6, 6, 6]) };
+        assert_eq!(*select_latest_reading(&lease, Some(&damaged)), lease);
     }
 }

@@ -32,7 +32,7 @@ use slotdb_history::read_recorded_slot;
 
 use super::destination::{DATABASE_PATH, create_object};
 use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, read_inbox, reserve_names};
-use super::time_lags::copy_lags;
+use super::time_lags::{copy_lags, read_latest_lease};
 use super::verify::verify_copy;
 use crate::ObjectClient;
 
@@ -222,7 +222,7 @@ impl<'a> DatabaseCopy<'a> {
 
     /// The copy's lease, which keeps log time from jumping to real time. Also copies the lags that it no longer shows.
     pub async fn create_lease(&self) -> Result<Bytes, StorageError> {
-        let source_lease = self.source.get_object(&ObjectName::Lease.to_string()).await?;
+        let source_lease = read_latest_lease(self.source).await?;
         copy_lags(self.source, self.destination).await?;
         Ok(encode_lease_without_holder(SlotNumber(0), source_lease.as_ref().map(|object| &object.bytes[..])))
     }

@@ -19,4 +19,5 @@ pub use increment::extend_backup;
 pub use log::{LogEntry, scan_log};
 pub use restore::{cut_over_database, restore_database};
 pub use slotdb_format::log::LogPoint;
+pub use time_lags::read_clock_reading;
 pub use verify::{VerifyReport, verify_database};

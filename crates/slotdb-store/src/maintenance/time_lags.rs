@@ -1,16 +1,27 @@
 //! The times that a restore must refuse, and their transfer to a copy.
 
 use slotdb_checkpoint::{CheckpointBucket, StorageError};
-use slotdb_format::store::{ObjectName, PutCondition};
-use slotdb_format::stored::lease::decode_clock_reading;
+use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
+use slotdb_format::stored::lease::{decode_clock_reading, select_latest_reading};
 use slotdb_format::stored::time_lags::TimeLags;
 use slotdb_format::time::{MAX_CLOCK_SKEW_MS, Timestamp};
 
 use crate::ObjectClient;
 
+pub async fn read_clock_reading(client: &ObjectClient) -> Result<Option<StoredObject>, StorageError> {
+    client.get_object(&ObjectName::ClockReading.to_string()).await
+}
+
+/// The lease, or `clock-reading` if that is later.
+pub(super) async fn read_latest_lease(client: &ObjectClient) -> Result<Option<StoredObject>, StorageError> {
+    let path = ObjectName::Lease.to_string();
+    let (lease, clock_reading) = futures::try_join!(client.get_object(&path), read_clock_reading(client))?;
+    Ok(lease.map(|lease| select_latest_reading(&lease, clock_reading.as_ref()).clone()))
+}
+
 /// Fails if `time` could select a write of `source` that started after it.
 pub(super) async fn check_time(source: &ObjectClient, time: Timestamp) -> Result<(), StorageError> {
-    let lease = source.get_object(&ObjectName::Lease.to_string()).await?;
+    let lease = read_latest_lease(source).await?;
     if lease.and_then(|lease| decode_clock_reading(&lease.bytes)).is_some_and(|reading| reading.may_lag()) {
         return Err(StorageError::InvalidArgument(format!(
             "time {} ms could select a later write, because the last leader's clock or the store's was more than \

@@ -63,7 +63,7 @@ pub async fn verify_database(client: &ObjectClient) -> Result<VerifyReport, Stor
     })
     .await?;
     report.record_result(verify_next_checkpoint(client, &mut verified_tables).await)?;
-    for name in [ObjectName::Lease, ObjectName::ResumeSlot] {
+    for name in [ObjectName::Lease, ObjectName::ResumeSlot, ObjectName::ClockReading] {
         report.record_result(read_recorded_slot(client, name).await)?;
     }
     report.record_result(verify_lags(client).await)?;

@@ -14,7 +14,7 @@ use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind};
 use slotdb_format::ids::{CheckpointNumber, IntentId, Position, Sequence};
 use slotdb_format::log::{DatabaseSeal, Slot};
 use slotdb_format::store::ObjectName;
-use slotdb_format::stored::lease::encode_lease_without_holder;
+use slotdb_format::stored::lease::{ClockReading, Lease, encode_lease_without_holder};
 use slotdb_format::stored::time_lags::TimeLags;
 use slotdb_format::time::Timestamp;
 use slotdb_store::maintenance::{
@@ -114,6 +114,27 @@ async fn restore_refuses_a_time_within_a_recorded_lag_also_from_a_backup() {
     assert!(restore_time(&database.client, time).await.unwrap_err().to_string().contains("could select a later write"));
     let problems = verify_database(&database.client).await.unwrap().problems;
     assert!(matches!(&problems[..], [StorageError::Damaged { path, .. }] if path == "time-lags"), "{problems:?}");
+}
+
+#[tokio::test]
+async fn restore_refuses_a_time_while_only_the_clock_reading_shows_a_lag_also_from_a_backup() {
+    let mut database = TestDatabase::create().await;
+    database.write_batches(2).await;
+    let time = database.cursor.head.time;
+    database.write_batches(3).await;
+    let mut lease = Lease::new_without_holder(database.cursor.resume_slot);
+    lease.node_id.0 = 1;
+    for (path, lag_ms) in [("lease", 0), ("clock-reading", 5000)] {
+        lease.renewed_at.0 += 1_000_000;
+        let reading = ClockReading { log_time: time, wall_clock: time, store_time: time.add_offset_ms(lag_ms) };
+        database.store.put(&path.into(), lease.encode(Some(reading)).into()).await.unwrap();
+    }
+    let backup = create_destination().1;
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    for source in [&database.client, &backup] {
+        let result = restore_database(source, &create_destination().1, Some(LogPoint::Time(time)), &drop).await;
+        assert!(result.unwrap_err().to_string().contains("could select a later write"));
+    }
 }
 
 #[tokio::test]

@@ -155,6 +155,10 @@ impl Bucket {
         old_objects.iter().filter(|(path, _)| !self.objects.contains_key(path)).count()
     }
 
+    pub fn get_object(&self, path: &str) -> Option<&StoredObject> {
+        self.objects.get(path)
+    }
+
     pub fn get_bytes(&self, path: &str) -> Option<&Bytes> {
         self.objects.get(path).map(|object| &object.bytes)
     }

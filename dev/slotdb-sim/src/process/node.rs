@@ -306,7 +306,9 @@ impl Machine {
                     let lease = context.environment.store.bucket.get_bytes(&ObjectName::Lease.to_string());
                     let renewed_at = lease.and_then(|bytes| decode_renewed_at(bytes));
                     context.oracle.time_model.record_node_start(true_time, self.index, config.store_clock, renewed_at);
-                    process.node = Some(Box::new(Node::new(now, config, checkpoint)));
+                    let node = process.node.insert(Box::new(Node::new(now, config, checkpoint)));
+                    let path = ObjectName::ClockReading.to_string();
+                    node.set_clock_reading(context.environment.store.bucket.get_object(&path).cloned());
                 }
                 (None, _) => unreachable!("only a checkpoint is opened before the node starts"),
             }

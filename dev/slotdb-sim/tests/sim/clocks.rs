@@ -298,8 +298,7 @@ fn check_restart_after_slow_leader(failing_kinds: &[&'static str]) {
 }
 
 #[test]
-#[should_panic(expected = "log time lags")]
-fn known_issue_restart_of_an_idle_slow_leader_without_the_lease_discards_its_corrections() {
+fn restart_of_an_idle_slow_leader_without_the_lease_keeps_its_corrections() {
     let (mut simulation, rate) = WrongRate::start(3, NodeRole::Leader, -8);
     fail_requests(&mut simulation, &["PUT lease"]);
     rate.run_seconds(&mut simulation, 80);
@@ -330,11 +329,16 @@ fn restart_after_a_slow_leader_without_any_get_selects_no_later_write() {
     check_restart_after_slow_leader(&["GET"]);
 }
 
+#[test]
+fn restart_after_a_slow_leader_without_any_get_or_lease_renewal_selects_no_later_write() {
+    check_restart_after_slow_leader(&["GET", "PUT lease"]);
+}
+
 /// With right clocks, a last slot whose PUT has landed late leaves the same objects.
 #[test]
 #[should_panic(expected = "a time selects a write")]
-fn known_issue_restart_after_a_slow_leader_without_any_get_or_lease_renewal_selects_a_later_write() {
-    check_restart_after_slow_leader(&["GET", "PUT lease"]);
+fn known_issue_restart_after_a_slow_leader_that_can_only_write_slots_selects_a_later_write() {
+    check_restart_after_slow_leader(&["GET", "PUT lease", "PUT clock-reading"]);
 }
 
 #[test]
