@@ -15,13 +15,15 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use slotdb_format::ids::NodeId;
 use slotdb_format::store::{StoreResponse, StoredObject};
 use slotdb_format::stored::lease::{
-    ClockReading, decode_clock_reading, decode_renewed_at, has_store_limit_flag, select_latest_reading,
+    ClockReading, decode_clock_reading, decode_holder, decode_renewed_at, has_store_limit_flag, select_latest_reading,
 };
 use slotdb_format::stored::time_lags::LAG_MARGIN;
 use slotdb_format::time::{
-    Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, Now, STORE_RESOLUTION, StoreClockSample, Timestamp,
+    Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, MAX_DRIFT_DIVISOR, Now, STORE_RESOLUTION, StoreClockSample,
+    Timestamp,
 };
 
 use crate::wire::PeerMessage;
@@ -30,8 +32,6 @@ use crate::wire::PeerMessage;
 /// the wall clock has gained on it since the previous reading, because that shortens the TTL of every live row.
 /// It closes the rest by 1 ms in this many, which bounds the error of a TTL meanwhile.
 const SLEW_DIVISOR: i64 = 100;
-/// A monotonic clock is wrong by less than 1 ms in this many. Linux limits the adjustment of its rate to 10%.
-pub(super) const MAX_DRIFT_DIVISOR: i64 = 8;
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
 /// For a leader without followers. The highest drift in this time plus the width of a sample is below `MAX_CLOCK_SKEW_MS`.
 pub(super) const TIE_SAMPLE_INTERVAL: Duration = Duration::from_secs(4);
@@ -57,8 +57,10 @@ pub(super) struct LogClock {
     accurate_until: Timestamp,
     /// `accurate_until` at the last answer of a leader. A slow machine alone sees its lag late.
     confirmed_until: Timestamp,
-    /// The real times of a lag that both other clocks have confirmed, until `take_lag`.
+    /// The real times of a lag that both other clocks have confirmed, or that no reading excludes, until `take_lag`.
     lag: Option<(Timestamp, Timestamp)>,
+    /// The log time of the latest stored reading, while no leader has confirmed the estimate.
+    recorded_until: Option<Timestamp>,
     /// The part of the lead of log time on the store's clock that no drift of this machine explains.
     store_lag_ms: i64,
     /// When a follower last voted on this machine's rate.
@@ -87,6 +89,7 @@ impl LogClock {
             accurate_until: Timestamp(0),
             confirmed_until: Timestamp(0),
             lag: None,
+            recorded_until: None,
             store_lag_ms: 0,
             voted_at: now.instant,
             min_real_time: (Timestamp(0), now.instant),
@@ -153,10 +156,21 @@ impl LogClock {
         }
     }
 
+    /// `response` answers a GET of the lease. The lease that this node has won says nothing about earlier leaders.
+    pub fn extend_recorded_time(&mut self, response: &StoreResponse, own_node_id: NodeId) {
+        if let (StoreResponse::Found(lease), Some(time)) = (response, &mut self.recorded_until)
+            && decode_holder(&lease.bytes) != Some(own_node_id)
+            && let Some(reading) = decode_clock_reading(&lease.bytes)
+        {
+            *time = reading.log_time.max(*time);
+        }
+    }
+
     fn record_lease(&mut self, now: Now, previous: Option<ClockReading>, renewed_at: Option<Instant>) {
         let is_first = std::mem::take(&mut self.is_provisional) | std::mem::take(&mut self.is_awaiting_lease);
         if let (true, Some(previous)) = (is_first, previous) {
             self.record_accuracy(previous);
+            self.recorded_until = Some(previous.log_time);
             self.set_time(now, previous.log_time);
             self.resume_from(
                 previous,
@@ -207,6 +221,15 @@ impl LogClock {
     pub fn start_leading(&mut self) {
         (self.is_awaiting_lease, self.is_unanchored, self.deferred_drift_ms) = (false, false, 0);
         self.accept_store_lag();
+    }
+
+    /// `head_time` is that of the previous leaders' last batch. Past their last reading, nothing shows whether they lagged.
+    pub fn check_inherited_head(&mut self, head_time: Timestamp) {
+        let Some(start) = self.recorded_until.take() else { return };
+        let max_lag_ms = head_time.get_offset_ms(start) / MAX_DRIFT_DIVISOR;
+        if max_lag_ms > MAX_CLOCK_SKEW_MS {
+            self.lag = Some((start, head_time.add_offset_ms(max_lag_ms)));
+        }
     }
 
     /// Continues from `head_time`, the time of the last committed batch, if the estimate is well behind it.
@@ -262,7 +285,7 @@ impl LogClock {
                     Duration::from_millis(latest_time.0.saturating_sub(earliest_time.0)) + round_trip;
             }
             self.record_accuracy(self.reading);
-            self.confirmed_until = self.accurate_until;
+            (self.confirmed_until, self.recorded_until) = (self.accurate_until, None);
         }
     }
 

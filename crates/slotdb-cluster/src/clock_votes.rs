@@ -13,10 +13,12 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, Now, STORE_RESOLUTION, Timestamp};
+use slotdb_format::time::{
+    Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, MAX_DRIFT_DIVISOR, Now, STORE_RESOLUTION, Timestamp,
+};
 
 use crate::PeerLink;
-use crate::clock::{LogClock, MAX_DRIFT_DIVISOR, SAMPLE_INTERVAL, TIE_SAMPLE_INTERVAL, get_common_offset_ms};
+use crate::clock::{LogClock, SAMPLE_INTERVAL, TIE_SAMPLE_INTERVAL, get_common_offset_ms};
 
 /// A drift of this size makes the leader read the store's clock, which is when it corrects log time.
 const MAX_UNCHECKED_DRIFT_MS: i64 = MAX_CLOCK_SKEW_MS / 4;

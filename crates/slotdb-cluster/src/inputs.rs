@@ -211,6 +211,7 @@ impl Node {
         let instant = now.instant;
         if let Operation::Lease(LeaseTag::Read { sent_at }) = operation {
             self.clock.record_lease_response(now, sent_at, &response, self.clock_reading.as_ref());
+            self.clock.extend_recorded_time(&response, self.config.node_id);
         }
         match (operation, &mut self.role) {
             (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,

@@ -11,6 +11,8 @@ pub const MAX_CLOCK_SAMPLE_DURATION: Duration = Duration::from_secs(3);
 pub const STORE_RESOLUTION: Duration = Duration::from_secs(1);
 /// Clocks that differ by at most this much agree.
 pub const MAX_CLOCK_SKEW_MS: i64 = 2000;
+/// A monotonic clock is wrong by less than 1 ms in this many. Linux limits the adjustment of its rate to 10%.
+pub const MAX_DRIFT_DIVISOR: i64 = 8;
 
 /// A reading of one process's monotonic clock, in microseconds since an arbitrary origin.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -80,6 +80,11 @@ pub fn select_latest_reading<'a>(lease: &'a StoredObject, clock_reading: Option<
     clock_reading.filter(is_later).unwrap_or(lease)
 }
 
+/// `None` for a damaged lease, and for that of a copy.
+pub fn decode_holder(bytes: &[u8]) -> Option<NodeId> {
+    Some(decode_body(bytes).ok()?.0.node_id).filter(|node_id| *node_id != NodeId(0))
+}
+
 /// The holder's monotonic clock when it wrote the lease object in `bytes`.
 pub fn decode_renewed_at(bytes: &[u8]) -> Option<Instant> {
     Some(decode_body(bytes).ok()?.0.renewed_at)

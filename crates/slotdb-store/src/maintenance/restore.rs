@@ -21,7 +21,7 @@ use super::copy::{CopySummary, DatabaseCopy};
 use super::inbox::read_inbox;
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
-use super::time_lags::check_time;
+use super::time_lags::{check_time, check_time_is_recorded};
 use crate::{ObjectClient, StorageConfig, create_table_cache, start_engine};
 
 /// Positions stay below this, so that JavaScript and JSON tools read them exactly.
@@ -132,6 +132,10 @@ async fn write_state<'a, 'b: 'a>(
         && batches.is_empty()
     {
         return Err(StorageError::InvalidArgument(format!("time {} ms is before the first entry of the log", time.0)));
+    }
+    // The error for a time after the end of the log takes precedence.
+    if let Some(LogPoint::Time(time)) = point {
+        check_time_is_recorded(source, time).await?;
     }
     start_copy.await?.copy_tables(&record).await?;
 

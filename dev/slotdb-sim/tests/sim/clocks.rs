@@ -273,7 +273,8 @@ fn known_issue_fast_single_node_without_any_get_expires_rows_early() {
 }
 
 /// A slow leader commits a write after `failing_kinds` have failed for 70 s, and all nodes restart with right clocks.
-fn check_restart_after_slow_leader(failing_kinds: &[&'static str]) {
+/// Checks that no earlier time selects that write, and returns the step of log time in ms.
+fn restart_after_slow_leader(failing_kinds: &[&'static str]) -> i64 {
     let mut scenario = Scenario::new_healthy(0, 3);
     scenario.nodes.iter_mut().for_each(|node| node.retention.default_ms = 3_600_000);
     let (mut simulation, rate) = WrongRate::start_scenario(scenario, NodeRole::Leader, -8);
@@ -294,6 +295,11 @@ fn check_restart_after_slow_leader(failing_kinds: &[&'static str]) {
     simulation.run_scripts(0..1, |_| vec![read_hold(Consistency::AtTime(earlier_time))]).unwrap();
     let has_later_write = simulation.get_statistics().read_count > 0 && write_time <= earlier_time;
     assert!(!has_later_write, "{failing_kinds:?}: a time selects a write that started 3 s later; step_ms is {step_ms}");
+    step_ms
+}
+
+fn check_restart_after_slow_leader(failing_kinds: &[&'static str]) {
+    let step_ms = restart_after_slow_leader(failing_kinds);
     assert!(step_ms <= 2000, "{failing_kinds:?}: log time steps by {step_ms} ms");
 }
 
@@ -334,10 +340,15 @@ fn restart_after_a_slow_leader_without_any_get_or_lease_renewal_selects_no_later
     check_restart_after_slow_leader(&["GET", "PUT lease"]);
 }
 
+#[test]
+fn restart_after_a_slow_leader_without_any_stored_reading_selects_no_later_write() {
+    restart_after_slow_leader(&["GET", "PUT lease", "PUT clock-reading"]);
+}
+
 /// With right clocks, a last slot whose PUT has landed late leaves the same objects.
 #[test]
-#[should_panic(expected = "a time selects a write")]
-fn known_issue_restart_after_a_slow_leader_that_can_only_write_slots_selects_a_later_write() {
+#[should_panic(expected = "log time steps")]
+fn known_issue_restart_after_a_slow_leader_without_any_stored_reading_expires_rows_early() {
     check_restart_after_slow_leader(&["GET", "PUT lease", "PUT clock-reading"]);
 }
 
