@@ -21,7 +21,7 @@ The comparison therefore starts with the first vote, and uses the sample of the 
 
 **Tried and failed.** Limiting log time to the store's clock at the start of a single node kept it within 1.2 s without a downtime. But the node then followed a step of the store's clock by -3.5 s,
 with a lag of 2.6 s instead of 0.7 s, also if the limit required the whole range of the probe to admit a drift (`restarts_of_a_single_node_do_not_take_a_step_of_the_store_clock_for_drift`).
-A single node therefore still gains (`known_issue_drift_adds_up_over_restarts_of_a_fast_single_node`).
+A single node is fixed in `fast-single-node-gains-with-each-restart.md`.
 
 **Not built.** Keeping the store's vote in the lease: 0.3.0 cannot decode a longer lease, and that vote alone cannot tell a fast leader from a slow store.
 

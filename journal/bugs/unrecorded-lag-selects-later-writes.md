@@ -20,8 +20,7 @@ A collector of 0.3.0 deletes only the probes beside slots of its live epoch; the
 and a PUT that landed late, as across a pause. The first needs a downtime that is 5 s shorter than the second, so the rule would delay expiry and refuse times with right clocks.
 Rewriting `resume-slot` for a sample was not chosen, because a deposed leader would lower that record.
 
-**What remains.** If all GETs and the lease's PUTs fail until the restart, while slots are still written, nothing holds the vote
-(`known_issue_restart_after_a_slow_leader_without_any_get_or_lease_renewal_selects_a_later_write`). The only object that is certain to land is the slot, and nodes of 0.3.0 could not decode a vote in it.
+**What remained.** If all GETs and the lease's PUTs failed until the restart, nothing held the vote; see `restart-resumes-from-stale-lease.md`.
 
 **Test.** `restart_after_a_slow_leader_that_cannot_read_the_lease_selects_no_later_write`, which has the faults and the limit of the former expected failure;
 `restart_after_a_slow_leader_that_cannot_write_the_lease_selects_no_later_write`; `restart_after_a_slow_leader_without_any_get_selects_no_later_write`;
