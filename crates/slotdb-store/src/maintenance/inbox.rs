@@ -6,7 +6,7 @@
 //!
 //! A DELETE has no condition. So each copy gives the objects names of its own, which no late DELETE of another has.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::future::ready;
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use slotdb_format::model::Submission;
 use slotdb_format::store::{INBOX_DIRECTORY, InboxName, ObjectName, PutCondition, StoredObject};
 use slotdb_format::stored::inbox::{decode_inbox_object, get_fold_order};
 
-use super::destination::{create_object, is_backup};
+use super::destination::create_object;
 use crate::ObjectClient;
 use crate::seal::{is_live_epoch_zonal, read_tail};
 
@@ -48,29 +48,55 @@ pub(super) async fn list_inbox(client: &ObjectClient) -> Result<Vec<InboxName>, 
 /// Reads and checks the objects that have a submission. A copy does so before it reads the log: an inbox object that
 /// disappears has been committed, so the log then has it.
 ///
-/// An increment may be writing the inbox of a backup, so one pass can find an object and miss an earlier one. A pass that
-/// finds nothing new shows that none was missed.
+/// A pass is not a snapshot: while nodes or an increment write the inbox, it can find an object and miss an earlier one.
+/// Each further pass reads the possible predecessors of the found objects, and one that finds none shows that none was missed.
 pub(super) fn read_inbox(client: &ObjectClient) -> impl Stream<Item = Result<InboxObject, StorageError>> {
-    let found_names = Arc::new(Mutex::new(HashSet::new()));
+    let found_names = Arc::new(Mutex::new(Vec::new()));
     let passes = stream::try_unfold((found_names, None), move |(found_names, previous_count)| async move {
         let found_count = found_names.lock().len();
         let is_done = match previous_count {
-            // An insert may depend on the zonal commits that this client omits.
-            None => client.is_regional_only && is_live_epoch_zonal(&read_tail(client, |_| false).await?),
-            Some(previous_count) => previous_count == found_count || !is_backup(client).await?,
+            // An insert may depend on the omitted commits.
+            None => may_omit_commits(client).await?,
+            Some(previous_count) => previous_count == found_count,
         };
         if is_done {
             return Ok::<_, StorageError>(None);
         }
         let mut names = list_inbox(client).await?;
-        names.retain(|name| !found_names.lock().contains(name));
+        if let Some(previous_count) = previous_count {
+            retain_predecessors(&mut names, &found_names.lock(), previous_count);
+        }
         let state = (found_names.clone(), Some(found_count));
-        Ok(Some((
-            read_objects(client, names).inspect_ok(move |object| _ = found_names.lock().insert(object.name)),
-            state,
-        )))
+        Ok(Some((read_objects(client, names).inspect_ok(move |object| found_names.lock().push(object.name)), state)))
     });
     passes.try_flatten()
+}
+
+/// Keeps the `listed_names` that are not in `found_names` and may precede one of those. The last pass has appended to
+/// `found_names` from `last_pass_index` on. Later writes get higher numbers, so the passes end under continuous inserts.
+///
+/// A found object that is no longer listed is in the log with its predecessors. So are the acknowledged inserts of the
+/// terms before that of a reserved object.
+fn retain_predecessors(listed_names: &mut Vec<InboxName>, found_names: &[InboxName], last_pass_index: usize) {
+    // An unreserved object may follow any reserved one that was stored before its pass ended.
+    let needs_all_reserved = found_names[last_pass_index..].iter().any(|name| !name.is_reserved());
+    let found_names: HashSet<_> = found_names.iter().collect();
+    let get_term = |name: &InboxName| name.is_reserved().then_some(name.node_id);
+    // In fold order, the last number of each term is its highest.
+    let max_numbers: HashMap<_, _> = listed_names
+        .iter()
+        .filter(|name| found_names.contains(name))
+        .map(|name| (get_term(name), name.number))
+        .collect();
+    listed_names.retain(|name| {
+        let has_found_successor = max_numbers.get(&get_term(name)).is_some_and(|number| name.number <= *number);
+        !found_names.contains(name) && (has_found_successor || needs_all_reserved && name.is_reserved())
+    });
+}
+
+/// Whether a later scan of the log by `client` can lack a commit that preceded the call.
+pub(super) async fn may_omit_commits(client: &ObjectClient) -> Result<bool, StorageError> {
+    Ok(client.is_regional_only && is_live_epoch_zonal(&read_tail(client, |_| false).await?))
 }
 
 pub(super) fn read_objects(

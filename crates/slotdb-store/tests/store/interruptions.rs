@@ -75,7 +75,7 @@ pub async fn write_insert(store: &Store, number: u64) -> String {
     write_named_insert(store, InboxName { node_id: NodeId(u128::from(100 - number)), number }).await
 }
 
-async fn write_named_insert(store: &Store, name: InboxName) -> String {
+pub async fn write_named_insert(store: &Store, name: InboxName) -> String {
     let id = IntentId { writer_id: WriterId(1), sequence: Sequence(name.number) };
     let insert = Insert { table: "orders".into(), table_id: None, key: 1.into(), value: vec![1].into() };
     let intent = Intent { id, settled_below: Sequence(0), operation: Operation::Insert(insert) };

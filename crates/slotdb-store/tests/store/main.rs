@@ -6,6 +6,7 @@ mod copy_checks;
 mod counting_store;
 mod database;
 mod erasure;
+mod growing_inbox;
 mod growing_log;
 mod history;
 mod increment;
