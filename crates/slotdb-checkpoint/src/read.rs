@@ -108,7 +108,7 @@ pub async fn read_floor(bucket: &impl CheckpointBucket) -> Result<(Floor, PutCon
     }
 }
 
-/// The checkpoint may be unpublished or a stray.
+/// The object of `number` may be unpublished, or a stray.
 pub async fn read_record(
     bucket: &impl CheckpointBucket,
     number: CheckpointNumber,

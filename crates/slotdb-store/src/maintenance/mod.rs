@@ -3,6 +3,7 @@
 mod backup;
 mod copy;
 mod destination;
+mod fallback;
 mod inbox;
 mod increment;
 mod log;

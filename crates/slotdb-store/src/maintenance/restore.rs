@@ -18,6 +18,7 @@ use slotdb_lsm::compaction::TreeConfig;
 use tokio::sync::OnceCell;
 
 use super::copy::{CopySummary, DatabaseCopy};
+use super::fallback::read_fallback_checkpoint;
 use super::inbox::read_inbox;
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
@@ -42,15 +43,21 @@ pub async fn restore_database(
     let copy = OnceCell::new();
     let start_copy = || copy.get_or_try_init(|| DatabaseCopy::start(source, destination, on_progress));
     // A source that cannot be read is refused before anything is written.
-    let progress = read_newest(source).await?.record.history.purge;
+    let (newest, is_fallback) = match read_newest(source).await {
+        Ok(newest) => (newest.record, false),
+        Err(error) => (read_fallback_checkpoint(source, error).await?, true),
+    };
+    let progress = newest.history.purge;
     if point.is_none() {
         start_copy().await?.copy_inbox().await?;
     }
-    // Another attempt starts from another checkpoint before `point`, if one is retained.
-    let (record, unconfirmed_after) = retry_with_older_checkpoints(source, |newest, choice| {
-        write_state(source, destination, newest, choice, point, progress, start_copy())
-    })
-    .await?;
+    let attempt = |newest, choice| write_state(source, destination, newest, choice, point, progress, start_copy());
+    let (record, unconfirmed_after) = match is_fallback {
+        // No checkpoint follows a damaged one.
+        true => attempt(newest, CheckpointChoice::LATEST).await?,
+        // Another attempt starts from another checkpoint before `point`, if one is retained.
+        false => retry_with_older_checkpoints(source, attempt).await?,
+    };
     let copy = copy.into_inner().expect("a successful attempt has started the copy");
     finish_restore(&copy, record, unconfirmed_after).await
 }

@@ -4,6 +4,7 @@ mod archive;
 mod cache_stress;
 mod copy_checks;
 mod counting_store;
+mod damaged_checkpoint;
 mod database;
 mod erasure;
 mod growing_inbox;
