@@ -26,7 +26,7 @@ pub use config::StorageConfig;
 pub use history::{HistoryScanner, LogScanner, recover_state};
 pub use log_goal::find_log_goal;
 pub use object_client::ObjectClient;
-pub use seal::{check_sealable, seal_database};
+pub use seal::{check_sealable, seal_database, validate_seal};
 pub use service::{CheckpointService, LogEnd};
 pub use sizes::estimate_sizes;
 pub use slotdb_checkpoint::StorageError;

@@ -33,11 +33,7 @@ pub async fn seal_database(
     client: &ObjectClient,
     seal: &DatabaseSeal,
 ) -> Result<(DatabaseSeal, Position), StorageError> {
-    if let Some(successor) = seal.successor.as_ref().filter(|successor| successor.len() > MAX_SUCCESSOR_BYTES) {
-        let message =
-            format!("the successor has {} bytes, but at most {MAX_SUCCESSOR_BYTES} are allowed", successor.len());
-        return Err(StorageError::InvalidArgument(message));
-    }
+    validate_seal(seal)?;
     // A database that cannot be read is left unchanged.
     check_sealable(client).await?;
     close_direct_path(client).await?;
@@ -68,6 +64,16 @@ pub async fn seal_database(
     )))
 }
 
+/// Fails if no database can have `seal`. Sends no request.
+pub fn validate_seal(seal: &DatabaseSeal) -> Result<(), StorageError> {
+    if let Some(successor) = seal.successor.as_ref().filter(|successor| successor.len() > MAX_SUCCESSOR_BYTES) {
+        let message =
+            format!("the successor has {} bytes, but at most {MAX_SUCCESSOR_BYTES} are allowed", successor.len());
+        return Err(StorageError::InvalidArgument(message));
+    }
+    Ok(())
+}
+
 /// Fails if the database cannot be sealed, and returns the seal that it has. It writes nothing.
 pub async fn check_sealable(client: &ObjectClient) -> Result<Option<DatabaseSeal>, StorageError> {
     require_floor(client).await?;
@@ -80,6 +86,7 @@ pub async fn check_sealable(client: &ObjectClient) -> Result<Option<DatabaseSeal
              first, or stop them all and restore without a seal"
         )));
     }
+    prepare_closing_request(client).await?;
     Ok(seal)
 }
 
@@ -118,17 +125,21 @@ pub(crate) fn is_live_epoch_zonal(tail: &LogTail) -> bool {
 /// A node reads the abort list between storing an insert and acknowledging it. So every insert that is
 /// acknowledged was in the inbox before this returns.
 async fn close_direct_path(client: &ObjectClient) -> Result<(), StorageError> {
-    loop {
-        let object_count = count_abort_lists(client).await?;
-        let path = ObjectName::AbortList(object_count.saturating_sub(1)).to_string();
-        let latest = if object_count == 0 { None } else { client.get_object(&path).await? };
-        if object_count > 0 && latest.is_none() {
-            return Err(StorageError::Missing { path });
-        }
-        let request = create_closing_request(object_count, latest.as_ref());
-        let Some(request) = request.map_err(|source| StorageError::Damaged { path, source })? else { return Ok(()) };
+    while let Some(request) = prepare_closing_request(client).await? {
         execute_request(client, request).await?;
     }
+    Ok(())
+}
+
+/// Reads the abort list. Returns the PUT that closes the direct path, or `None` if it is closed.
+async fn prepare_closing_request(client: &ObjectClient) -> Result<Option<StoreRequest>, StorageError> {
+    let object_count = count_abort_lists(client).await?;
+    let path = ObjectName::AbortList(object_count.saturating_sub(1)).to_string();
+    let latest = if object_count == 0 { None } else { client.get_object(&path).await? };
+    if object_count > 0 && latest.is_none() {
+        return Err(StorageError::Missing { path });
+    }
+    create_closing_request(object_count, latest.as_ref()).map_err(|source| StorageError::Damaged { path, source })
 }
 
 /// The objects of the abort list are numbered from 0 without gaps, and are never deleted.

@@ -7,11 +7,11 @@ use serde::Serialize;
 use slotdb::Position;
 use slotdb_format::log::DatabaseSeal;
 use slotdb_store::maintenance::{PrefixKind, classify_prefix};
-use slotdb_store::seal_database;
+use slotdb_store::{StorageError, check_sealable, seal_database, validate_seal};
 
 use super::{Source, require_database};
 use crate::confirmation::ConfirmationArgs;
-use crate::data::output::Printer;
+use crate::data::output::{Incomplete, Printer};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("succession").required(true).args(["successor", "no_successor"]))]
@@ -34,7 +34,14 @@ struct JsonSummary {
 
 pub async fn run_seal(args: SealArgs, source: &Source, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     confirm_seal(&args.confirmation, source).await?;
-    let last_position = seal_source(source, args.successor.clone()).await?;
+    validate_seal(&DatabaseSeal { successor: args.successor.clone() })?;
+    check_sealable(&source.client).await?;
+    // Any later storage error can follow a write that has landed.
+    let last_position =
+        seal_source(source, args.successor.clone()).await.map_err(|error| match error.is::<StorageError>() {
+            true => Incomplete::new(&error, "the database may be sealed; run the command again").into(),
+            false => error,
+        })?;
     printer.print_item(&JsonSummary { last_position, successor: args.successor }, |summary| {
         format!("{} is sealed after position {}", source.args.bucket, summary.last_position)
     })?;

@@ -6,6 +6,7 @@ use slotdb_checkpoint::{CheckpointBucket, get_checkpoint_path, read_newest};
 use slotdb_emulator::{Fault, FaultKind, Operation};
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::model::Submission;
+use slotdb_format::store::ObjectName;
 
 use crate::process::{Output, create_command};
 use crate::store::*;
@@ -196,4 +197,28 @@ fn verify_names_each_kind_of_object_unless_a_node_works_without_it() {
             assert!(stdout.contains(path) || stderr.contains(path), "{path}: {stdout}{stderr}");
         }
     }
+}
+
+#[test]
+fn a_damaged_abort_list_fails_a_cut_over_before_its_copy() {
+    let store = Store::start();
+    run_client(&store.start_node(LIVE, "100"), &["create-table", "seats"]);
+    let path = ObjectName::AbortList(0).to_string();
+    store.write_object(&path, b"damaged".to_vec());
+    store.run_command(LIVE, &["seal", "--no-successor"]).expect_exit_code(1).expect_error(&path);
+    store.run_command(LIVE, &["restore", "--to", COPY, "--seal-source"]).expect_exit_code(1).expect_error(&path);
+    store.run_command(LIVE, &["restore", "--to", COPY]).expect_exit_code(0);
+}
+
+#[test]
+fn a_seal_that_fails_after_its_first_write_exits_with_4() {
+    let store = Store::start();
+    run_client(&store.start_node(LIVE, "100"), &["create-table", "seats"]);
+    store.run_command(LIVE, &["seal", "--successor", &"x".repeat(2049)]).expect_exit_code(1);
+    let fault = Fault::new(FaultKind::ErrorAfterApply).with_key_substring("live/log/");
+    store.emulator.add_fault(fault).unwrap();
+    store.run_command(LIVE, &["seal", "--no-successor"]).expect_exit_code(4).expect_error("may be sealed");
+    store.emulator.clear_faults();
+    store.run_command(LIVE, &["seal", "--no-successor"]).expect_exit_code(0);
+    store.run_command(LIVE, &["seal", "--successor", COPY]).expect_exit_code(1);
 }
