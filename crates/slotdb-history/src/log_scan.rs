@@ -22,6 +22,9 @@ type Response = (ReaderTag, ObjectName, Result<StoreResponse, StorageError>);
 /// A leader copies zonal commits to the regional log ten times a second, and a successor takes over within a second.
 /// A scan that finds no new batch and no zonal slot for this long has no leader, or reaches too few zonal buckets.
 const ZONAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most that one pass over the regional log counts towards [`ZONAL_TIMEOUT`]. A zonal scan needs the regional bucket to
+/// find the zonal ones and to verify its result, so a regional outage shows nothing about them or about the leader.
+const MAX_COUNTED_PASS_DURATION: Duration = Duration::from_secs(1);
 
 /// One step of [`read_slot_step`] ends at either limit, so that it delays its checkpoint by about a second.
 const MAX_STEP_BATCHES: usize = 4096;
@@ -73,6 +76,23 @@ pub async fn read_slot_step(client: &impl HistoryBucket, unarchived: UnarchivedL
         batches.push((&sealed).into());
     }
     Ok(SlotStep { start: unarchived.start, batches, end: scanner.get_cursor() })
+}
+
+/// The time that counts towards [`ZONAL_TIMEOUT`]. It advances only when a pass reaches the end of the regional log.
+struct ZonalTimer {
+    elapsed: Duration,
+    updated_at: Instant,
+}
+
+impl ZonalTimer {
+    fn new(now: Instant) -> Self {
+        Self { elapsed: Duration::ZERO, updated_at: now }
+    }
+
+    fn record_pass(&mut self, now: Instant) {
+        self.elapsed += (now - self.updated_at).min(MAX_COUNTED_PASS_DURATION);
+        self.updated_at = now;
+    }
 }
 
 /// Reads the committed batches after a cursor. Damage is reported after every batch that precedes
@@ -132,7 +152,7 @@ impl<B: HistoryBucket> LogScanner<B> {
             self.reader.tail.expect_slots_below(read_complete_below(&self.client).await?);
             self.has_read_lease = true;
         }
-        let mut zonal_deadline = Instant::NEVER;
+        let mut zonal_timer: Option<ZonalTimer> = None;
         loop {
             if let Some((_, remaining_batches)) = &mut self.zonal_run {
                 return remaining_batches.pop_front().map(decode_zonal_batch).transpose();
@@ -151,19 +171,22 @@ impl<B: HistoryBucket> LogScanner<B> {
                 self.is_awaiting_copy = false;
                 self.reader.start_round(self.get_now());
             }
-            if self.get_now() >= zonal_deadline {
+            if zonal_timer.as_ref().is_some_and(|timer| timer.elapsed >= ZONAL_TIMEOUT) {
                 self.stop_waiting_for_copy()?;
                 continue;
             }
             let has_zonal_request = self.start_requests();
             if has_zonal_request || self.is_awaiting_copy {
-                zonal_deadline = zonal_deadline.min(self.get_now() + ZONAL_TIMEOUT);
+                zonal_timer.get_or_insert_with(|| ZonalTimer::new(self.get_now()));
             }
             if self.wait_for_response().await? {
-                zonal_deadline = self.get_now() + ZONAL_TIMEOUT;
+                zonal_timer = Some(ZonalTimer::new(self.get_now()));
             }
             while let Some(event) = self.reader.poll_event() {
                 match event {
+                    ReaderEvent::ReachedEnd { .. } => {
+                        zonal_timer.iter_mut().for_each(|timer| timer.record_pass(self.get_now()))
+                    }
                     ReaderEvent::Current { .. } => self.is_current = true,
                     ReaderEvent::AwaitingCopy => self.is_awaiting_copy = true,
                     ReaderEvent::BelowFloor => {

@@ -221,6 +221,25 @@ fn backup_after_an_interrupted_takeover_has_no_missing_slot() {
 }
 
 #[test]
+fn regional_outage_does_not_count_towards_the_zonal_timeout() {
+    let (_lock, store) = start_exclusive_store();
+    kill_leader_before_its_regional_copy(&store);
+    // The outage starts during the GET of a zonal slot, or of the URL of a zonal bucket.
+    for key_substring in ["zonal/", "zonal-buckets/"] {
+        let fault = Fault::new(FaultKind::Hang).with_key_substring(key_substring).with_operation(Operation::Get);
+        let fault_id = store.emulator.add_fault(fault).unwrap();
+        let url = format!("s3://test/restored-{}", key_substring.len());
+        let command = store.create_command(LIVE, &["restore", "--to", &url]).spawn().unwrap();
+        wait_until("the zonal scan starts", || store.emulator.get_fault_status(fault_id).unwrap().injected_count > 0);
+        store.emulator.add_fault(Fault::new(FaultKind::SlowDown).with_bucket("test")).unwrap();
+        store.emulator.remove_fault(fault_id).unwrap();
+        std::thread::sleep(std::time::Duration::from_secs(6));
+        store.emulator.clear_faults();
+        Output::from(command.wait_with_output().unwrap()).expect_exit_code(0);
+    }
+}
+
+#[test]
 fn backup_of_a_running_database_needs_no_zonal_bucket() {
     let (_lock, store) = start_exclusive_store();
     let node = start_zonal_leader(&store, &[]);
