@@ -206,6 +206,29 @@ fn regional_copy_has_no_insert_that_follows_an_omitted_commit() {
 }
 
 #[test]
+fn regional_increment_deletes_a_folded_insert_unless_it_omits_commits() {
+    let (_lock, store) = start_exclusive_store();
+    let count_inserts_after_increment = || {
+        let url = "s3://test/backup";
+        store.run_command(LIVE, &["backup", "--to", url, "--incremental", "--regional-only"]).expect_exit_code(0);
+        store.run_command(url, &["verify", "--json"]).expect_exit_code(0).parse_lines()[0]["inbox_object_count"].take()
+    };
+    run_client(&store.start_node(LIVE, "100"), &["create-table", "orders", "--direct"]);
+    store.write_inbox_object(1, "first", json!(1));
+    assert_eq!(count_inserts_after_increment(), 1);
+    let node = store.start_node(LIVE, "100");
+    store.wait_for_fold();
+    drop(node);
+    assert_eq!(count_inserts_after_increment(), 0);
+
+    store.write_inbox_object(2, "second", json!(2));
+    assert_eq!(count_inserts_after_increment(), 1);
+    let _node = start_zonal_leader(&store, &[]);
+    store.wait_for_fold();
+    assert_eq!(count_inserts_after_increment(), 1);
+}
+
+#[test]
 fn backup_after_an_interrupted_takeover_has_no_missing_slot() {
     let (_lock, store) = start_exclusive_store();
     kill_leader_before_its_regional_copy(&store);

@@ -22,7 +22,7 @@ use slotdb_lsm::table::{TableInfo, TableName};
 use super::backup::copy_log;
 use super::copy::{CopySummary, DatabaseCopy};
 use super::destination::{is_backup, read_copy_id, require_finished_copy};
-use super::inbox::{InboxObject, list_inbox, read_inbox};
+use super::inbox::{InboxObject, list_inbox, may_omit_commits, read_inbox};
 use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
 use super::scan::create_scanner;
 use crate::ObjectClient;
@@ -54,13 +54,14 @@ pub async fn extend_backup(
     old_tables.keys().for_each(|name| copy.record_object(name.to_string(), 0));
     // An object that has left the source's inbox since this listing is in the log that this run copies, unless it omits
     // zonal commits.
-    let old_names = if source.is_regional_only { Vec::new() } else { list_inbox(destination).await? };
+    let old_names = list_inbox(destination).await?;
     let mut inbox: Vec<InboxObject> = read_inbox(source).try_collect().await?;
     inbox.sort_by_key(|object| get_fold_order(object.name));
     // Earlier releases kept the source's names, and a concurrent restore may have listed only those.
     let unfolded_names: HashSet<_> =
-        inbox.iter().flat_map(|object| [object.name, object.name.to_copied_name(copy_id)]).collect();
-    let obsolete_names = old_names.into_iter().filter(|name| !unfolded_names.contains(name));
+        list_inbox(source).await?.into_iter().flat_map(|name| [name, name.to_copied_name(copy_id)]).collect();
+    let has_all_folds = !may_omit_commits(source).await?;
+    let obsolete_names = old_names.into_iter().filter(|name| has_all_folds && !unfolded_names.contains(name));
     let mut obsolete_paths: Vec<_> = obsolete_names.map(|name| ObjectName::Inbox(name).to_string()).collect();
 
     let (mut record, replaced_names, unconfirmed_after) =
