@@ -36,7 +36,8 @@ export class TransactionBuilder {
   /** Each is encoded when it is added, so that later changes to its value have no effect. */
   readonly #checks: string[] = [];
   readonly #mutations: string[] = [];
-  readonly #rangeChecks: string[] = [];
+  /** Each has its index among all checks. */
+  readonly #rangeChecks: [index: number, check: string][] = [];
   readonly #unfoldedReads: object[] = [];
 
   constructor(native: NativeDatabase, idempotencyKey?: string) {
@@ -58,7 +59,7 @@ export class TransactionBuilder {
   checkRangeUnchanged(page: Page): this {
     const check = wire.rangeChecks.get(page);
     if (check === undefined) throw new InvalidInputError("page is not a result of scan or scanPages");
-    this.#rangeChecks.push(check);
+    this.#rangeChecks.push([this.#checks.length + this.#rangeChecks.length, check]);
     return this;
   }
 

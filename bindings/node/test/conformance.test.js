@@ -96,7 +96,10 @@ const commitSteps = async (database, table, call) => {
   const builder = database.transaction({ idempotencyKey: call.idempotency_key });
   for (const [method, key, ...values] of call.steps) {
     if (method === "check_unchanged") builder.checkUnchanged(table, key, await database.get(table, key));
-    else if (method === "update") builder.update(table, key, { [values[0]]: values[1] });
+    else if (method === "check_stale_range") {
+      builder.checkRangeUnchanged(await database.scan(table, { prefix: key }));
+      assert.ok((await database.transaction().put(table, key, values[0]).commit()).committed);
+    } else if (method === "update") builder.update(table, key, { [values[0]]: values[1] });
     else if (method === "update_fields") builder.update(table, key, Object.fromEntries(values[0]));
     else if (method === "increment")
       builder.increment(table, key, values[0], values[1], { floor: values[2], ceiling: values[3] });

@@ -120,6 +120,9 @@ def commit_steps(database: slotdb.Database, table: str, call: dict[str, Any]) ->
         key = tuple(parts)
         if method == "check_unchanged":
             builder.check_unchanged(table, key, database.get(table, key))
+        elif method == "check_stale_range":
+            builder.check_range_unchanged(database.scan(table, prefix=key))
+            assert database.transaction().put(table, key, arguments[0]).commit()
         elif method == "update":
             builder.update(table, key, {arguments[0]: arguments[1]})
         elif method == "update_fields":

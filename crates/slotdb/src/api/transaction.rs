@@ -83,6 +83,13 @@ impl TransactionBuilder {
         self
     }
 
+    /// Panics if `index` exceeds the number of checks.
+    #[doc(hidden)]
+    pub fn insert_check(mut self, index: usize, check: Check) -> Self {
+        self.transaction.checks.insert(index, check);
+        self
+    }
+
     /// Rejects the transaction if the row exists.
     pub fn create(self, table: &str, key: impl Into<Key>, value: impl Into<Value>) -> Self {
         self.add_mutation(table, key, MutationKind::Create { value: value.into(), ttl_ms: None })

@@ -196,6 +196,11 @@ async fn commit_steps(database: &Database, table: &str, call: &Json) -> Result<V
             "check_exists" => builder.check_exists(table, key),
             "check_version" => builder.check_version(table, key, Position(step[2].as_u64().unwrap())),
             "check_unchanged" => builder.check_unchanged(&database.get(table, key).await?),
+            "check_stale_range" => {
+                let page = database.scan(Scan::new(table, KeyRange::prefix(key.clone()))).await?;
+                assert!(database.transaction().put(table, key, parse_value(&step[2])).commit().await?.is_committed());
+                builder.add_check(page.to_check())
+            }
             "check_field" => {
                 let comparison = match get_text(&step[3]) {
                     "==" => Comparison::Equal,
