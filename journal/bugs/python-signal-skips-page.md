@@ -17,5 +17,5 @@
   | Compare the traceback with the reading call | Chosen |
 
 - **Test.** In `bindings/python/tests/test_interruptions.py`: `test_a_signal_in_any_client_frame_skips_no_item`, and `test_a_signal_during_the_builtin_next_skips_no_change_set` and `test_an_item_that_a_signal_discards_is_returned_again`, which failed before the second fix. `test_an_exception_repeats_no_delivered_item` checks the opposite error. They pass on Python 3.11 to 3.14. The order of the drop and the check has no deterministic test.
-- **Still open.** The `links` tester, a model, lost items through `enumerate`, `zip` and a generator expression. Such a wrapper keeps its last item, so the guard is not dropped with the exception, and only the options above remain.
+- **Still open.** The `links` tester, a model, lost items through `enumerate`, `zip` and a generator expression. Such a wrapper keeps its last item, so the guard is not dropped with the exception, and only the options above remain. `python-signal-after-forwarding-frame.md` fixes the wrappers that keep nothing, and says why a repeat would be wrong for these.
 - **Cost.** Two small objects for each page or change set of a blocking iterator, and one allocation for each `read_change_set`. Not timed.

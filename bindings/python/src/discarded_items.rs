@@ -3,6 +3,7 @@
 //! A signal handler runs there, and its exception frees the caller's operand stack. The interpreter adds the caller's
 //! frame to the traceback after it has freed a call's arguments and temporaries, and before it frees that stack. So an
 //! item was never delivered if it is freed while the newest traceback entry is the call instruction that read it.
+//! The same holds for the caller of a frame that only passes the item on, as `return next(pages)` does.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -10,7 +11,7 @@ use std::ptr::null_mut;
 use std::sync::{Arc, Mutex, Weak};
 
 use pyo3::prelude::*;
-use pyo3::types::PyString;
+use pyo3::types::{PyBytes, PyString};
 use pyo3::{PyTraverseError, PyVisit, ffi};
 
 use crate::imports::get_imports;
@@ -58,11 +59,37 @@ impl DiscardedItems {
             item_copy: Some(class.copy_instance(item)?.unbind()),
             queue: Arc::downgrade(&self.0),
             read_count: READ_COUNT.get(),
-            frame_address: frame.as_ptr().addr(),
-            instruction_offset: frame.getattr("f_lasti")?.extract()?,
+            read_instructions: list_read_instructions(frame)?,
         };
         set_frozen_attribute(item, &PyString::new(py, "_guard"), Bound::new(py, guard)?.as_any())
     }
+}
+
+/// The address and instruction offset of `frame` and of its callers, up to the first frame that can use the item.
+fn list_read_instructions(mut frame: Bound<'_, PyAny>) -> PyResult<Vec<(usize, usize)>> {
+    let opcode_names = &get_imports(frame.py())?.opcode_names;
+    let get_name =
+        |instruction: &[u8]| Some(&*opcode_names[usize::from(instruction[0])]).filter(|name| *name != "CACHE");
+    let (mut instructions, mut is_return_value) = (Vec::new(), false);
+    while !frame.is_none() {
+        let offset: usize = frame.getattr("f_lasti")?.extract()?;
+        instructions.push((frame.as_ptr().addr(), offset));
+        let code = frame.getattr("f_code")?.getattr("co_code")?.cast_into::<PyBytes>()?;
+        let (executed, remaining) = code.as_bytes().split_at(offset + 2);
+        let current_name = executed.chunks(2).rev().find_map(get_name);
+        // In Python 3.11, either `PRECALL` or the `CALL` after it makes the call.
+        let next_name = remaining.chunks(2).filter_map(get_name).nth(usize::from(current_name == Some("PRECALL")));
+        is_return_value = match next_name {
+            Some("RETURN_VALUE") => true,
+            // `yield from` and `await` pass on a yielded value, but not a returned one.
+            Some("YIELD_VALUE") if !(is_return_value && current_name == Some("SEND")) => false,
+            // `Watch.read_change_set` returns the target of its `for` statement.
+            _ if frame.getattr("f_globals")?.call_method1("get", ("__name__",))?.eq("slotdb._blocking")? => true,
+            _ => break,
+        };
+        frame = frame.getattr("f_back")?;
+    }
+    Ok(instructions)
 }
 
 /// Only its item refers to it, so it is dropped when the item is freed.
@@ -72,8 +99,7 @@ pub struct ItemGuard {
     item_copy: Option<Py<PyAny>>,
     queue: Weak<Queue>,
     read_count: u64,
-    frame_address: usize,
-    instruction_offset: usize,
+    read_instructions: Vec<(usize, usize)>,
 }
 
 #[pymethods]
@@ -88,7 +114,7 @@ impl ItemGuard {
     fn is_reading_call(&self, traceback: &Bound<'_, PyAny>) -> PyResult<bool> {
         let frame = traceback.getattr("tb_frame")?;
         let offset: usize = traceback.getattr("tb_lasti")?.extract()?;
-        if (frame.as_ptr().addr(), offset) != (self.frame_address, self.instruction_offset) {
+        if !self.read_instructions.contains(&(frame.as_ptr().addr(), offset)) {
             return Ok(false);
         }
         let opcode: usize = frame.getattr("f_code")?.getattr("co_code")?.get_item(offset)?.extract()?;

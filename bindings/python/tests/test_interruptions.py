@@ -2,6 +2,7 @@
 
 import _thread
 import asyncio
+import functools
 import itertools
 import operator
 import os
@@ -9,7 +10,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import datetime, timedelta, tzinfo
@@ -184,6 +185,68 @@ def test_an_item_that_a_signal_discards_is_returned_again(database: slotdb.Datab
             assert method != "watch" or watch.resume_position >= position
     finally:
         signal.signal(signal.SIGINT, handler)
+
+
+def interrupt_after_read(items: Iterator[object]) -> None:
+    """The signal arrives after the read of one of `items`, and no Python code runs before `next` returns."""
+    interrupted_items = itertools.compress(items, map(operator.not_, iter(_thread.interrupt_main, True)))
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            next(interrupted_items)
+    finally:
+        signal.signal(signal.SIGINT, handler)
+
+
+def repeat_call(function: Callable[[], object]) -> Iterator[Any]:
+    return map(operator.call, itertools.repeat(function))
+
+
+@pytest.mark.parametrize("wrapper", ["partial", "unpacked_arguments", "return", "yield_from"])
+def test_a_signal_skips_no_item_that_a_frame_only_passes_on(
+    database: slotdb.Database, table: str, wrapper: str
+) -> None:
+    def delegate_iteration(items: Iterator[object]) -> Iterator[object]:
+        yield from items
+
+    watch = database.watch(table, after=database.last_position)
+    change_sets, options = iter(watch), {"timeout": TIMEOUT_SECONDS}
+    items: Iterator[Any] = {
+        "partial": repeat_call(functools.partial(watch.read_change_set, TIMEOUT_SECONDS)),
+        "unpacked_arguments": repeat_call(lambda: watch.read_change_set(**options)),
+        "return": repeat_call(lambda: next(change_sets)),
+        "yield_from": delegate_iteration(delegate_iteration(change_sets)),
+    }[wrapper]
+    # The interpreter specializes a call after its first executions.
+    for key in range(30):
+        position = database.transaction().put(table, key, key).commit().position
+        for _ in range(2):
+            interrupt_after_read(items)
+            assert watch.resume_position < position
+        assert next(items).position == position
+    assert watch.read_change_set(0.01) is None
+
+
+def test_a_signal_repeats_no_item_that_an_inner_frame_has_used(database: slotdb.Database, table: str) -> None:
+    def record_page(page: slotdb.Page) -> slotdb.Page:
+        keys.append(page.rows[0].key)
+        return page
+
+    def return_page() -> Generator[slotdb.Page, None, slotdb.Page]:
+        yield from ()
+        return next(pages)
+
+    def record_returned_page() -> Iterator[slotdb.Page]:
+        yield record_page((yield from return_page()))
+
+    for key in range(4):
+        assert database.transaction().put(table, key, key).commit()
+    keys: list[object] = []
+    pages = database.scan_pages(table, page_rows=1)
+    interrupt_after_read(repeat_call(lambda: record_page(next(pages))))
+    interrupt_after_read(record_returned_page())
+    interrupt_after_read(record_page(page) for page in pages)
+    assert keys + [page.rows[0].key for page in pages] == [(0,), (1,), (2,), (3,)]
 
 
 def test_an_exception_repeats_no_delivered_item(database: slotdb.Database, table: str) -> None:
