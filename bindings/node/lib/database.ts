@@ -132,7 +132,7 @@ export class Database {
       const page = decodeJson(await awaitNative(pages.readPage())) as wire.WirePage;
       isFinished = page.is_last;
       return wire.createPage(page, page.rows.map(wire.decodeRow<T>));
-    }).createIterator();
+    }).createIterator(() => pages.close());
   }
 
   /** Reads at most `limit` rows, by default 1,000. With a page's `cursor`, reads the next page of its snapshot. */

@@ -13,7 +13,7 @@ export interface NativeDatabase extends NativeExecutor {
   withOptions(optionsJson: string): NativeDatabase;
   getLastPosition(): number;
   advanceLastPosition(positionJson: string): void;
-  scanPages(argumentsJson: string, isWholeScan: boolean): { readPage(): Promise<string> };
+  scanPages(argumentsJson: string, isWholeScan: boolean): { readPage(): Promise<string>; close(): void };
   scanPage(argumentsJson: string): Promise<string>;
   scanPageJson(argumentsJson: string): Promise<[Uint8Array, number, string | null]>;
   watch(argumentsJson: string): NativeWatch;
@@ -27,6 +27,8 @@ export interface NativeWatch {
 }
 
 export interface NativeTransaction extends NativeExecutor {
+  /** Gives consecutive parts of the rows. */
+  readRows(callJson: string): Promise<string[]>;
   addWrite(writeJson: string): void;
   commitOrRetry(): Promise<NativeTransaction | null>;
   abort(): void;

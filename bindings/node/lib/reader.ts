@@ -23,8 +23,8 @@ export class SequentialReader<T> {
     return result;
   }
 
-  /** A generator would end at its first error. */
-  createIterator(): AsyncIterableIterator<T> {
+  /** A generator would end at its first error. `return` calls `closeSource` after the pending reads. */
+  createIterator(closeSource: () => void = () => {}): AsyncIterableIterator<T> {
     let isReturned = false;
     const iterator: AsyncIterableIterator<T> = {
       next: async () => {
@@ -33,6 +33,7 @@ export class SequentialReader<T> {
       },
       return: async (value) => {
         isReturned = true;
+        this.#previousRead.then(closeSource, closeSource);
         return { done: true, value };
       },
       [Symbol.asyncIterator]: () => iterator,

@@ -2,8 +2,8 @@
 
 import { limitArguments } from "./calls.js";
 import { InvalidInputError } from "./errors.js";
-import { encodeJson } from "./json.js";
-import { callNative, executeCall, executeEncodedCall, type NativeDatabase, type NativeTransaction } from "./native.js";
+import { decodeJson, encodeJson } from "./json.js";
+import { awaitNative, callNative, executeEncodedCall, type NativeDatabase, type NativeTransaction } from "./native.js";
 import type {
   AllocateOptions,
   DeleteRangeOptions,
@@ -178,12 +178,17 @@ export class ReadWriteTransaction {
   }
 
   async getMany<T = unknown>(keys: Iterable<readonly [table: string, key: Key]>): Promise<(Row<T> | null)[]> {
-    return wire.decodeRows(await executeCall(this.#native, { get_many: wire.encodeKeys(keys) }));
+    return wire.decodeRows(await this.#readRows({ get_many: wire.encodeKeys(keys) }));
   }
 
   async scan<T = unknown>(table: string, options: ScanOptions = {}): Promise<Row<T>[]> {
-    const rows = await executeCall<wire.WireRow[]>(this.#native, { scan: [table, wire.encodeScan(options)] });
+    const rows = await this.#readRows<wire.WireRow>({ scan: [table, wire.encodeScan(options)] });
     return rows.map(wire.decodeRow<T>);
+  }
+
+  async #readRows<R extends wire.WireRow | null>(call: object): Promise<R[]> {
+    const parts = await awaitNative(callNative(() => this.#native.readRows(encodeJson(call))));
+    return parts.flatMap((part) => decodeJson(part) as R[]);
   }
 
   /** Creates or replaces the row. Without `ttlMs` it has no expiry; `replace` and `update` keep the expiry. */

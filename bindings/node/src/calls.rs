@@ -12,7 +12,7 @@ use slotdb::{
     Scan, TableOptions, Timestamp, TransactionBuilder, Value, Verdict, create_key_range,
 };
 
-use crate::rows::encode_rows;
+use crate::rows::{encode_row_parts, encode_rows};
 use crate::text::{encode_json, parse_json};
 
 #[derive(Deserialize)]
@@ -119,9 +119,25 @@ async fn commit_with_range_checks(
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum TransactionRead {
+pub enum RowRead {
     GetMany(Vec<(String, JsonKey)>),
     Scan(String, Box<ScanOptions>),
+}
+
+impl RowRead {
+    pub async fn execute(self, transaction: ReadWriteTransaction) -> Result<Vec<String>> {
+        encode_row_parts(match self {
+            Self::GetMany(keys) => transaction.get_many(keys.into_iter().map(|(table, key)| (table, key.0))).await?,
+            Self::Scan(table, options) => {
+                transaction.scan(options.into_scan(&table)).await?.into_iter().map(Some).collect()
+            }
+        })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransactionRead {
     UseIdempotencyKey(String),
     /// The verdict that the commit has given the idempotency key.
     GetKeyVerdict,
@@ -129,17 +145,10 @@ pub enum TransactionRead {
 
 impl TransactionRead {
     pub async fn execute(self, transaction: ReadWriteTransaction) -> Result<String> {
-        let rows = match self {
-            Self::GetMany(keys) => transaction.get_many(keys.into_iter().map(|(table, key)| (table, key.0))).await?,
-            Self::Scan(table, options) => {
-                transaction.scan(options.into_scan(&table)).await?.into_iter().map(Some).collect()
-            }
-            Self::UseIdempotencyKey(key) => {
-                return encode_json(transaction.use_idempotency_key(&key).await?.map(JsonVerdict::from));
-            }
-            Self::GetKeyVerdict => return encode_json(transaction.get_verdict().map(JsonVerdict::from)),
-        };
-        encode_rows(rows)
+        encode_json(match self {
+            Self::UseIdempotencyKey(key) => transaction.use_idempotency_key(&key).await?.map(JsonVerdict::from),
+            Self::GetKeyVerdict => transaction.get_verdict().map(JsonVerdict::from),
+        })
     }
 }
 

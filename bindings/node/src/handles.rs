@@ -1,15 +1,15 @@
 //! The classes that `lib/native.ts` declares. Arguments named `*_json` are JSON text.
 
-use std::sync::Arc;
+use std::rc::Rc;
 
 use napi::bindgen_prelude::{Buffer, Object};
 use napi::{Env, Result};
 use napi_derive::napi;
-use slotdb::json::{JsonPage, JsonWatchRanges};
-use slotdb::{ConnectOptions, CursorPage, DatabaseId, InvalidInput, Position, TableChangeSet};
+use slotdb::json::{JsonPage, JsonWatchRanges, estimate_row_bytes};
+use slotdb::{ConnectOptions, CursorPage, DatabaseId, InvalidInput, Position, TableChange, TableChangeSet};
 use tokio::sync::{Mutex, watch};
 
-use crate::calls::{DatabaseCall, HandleOptions, ScanOptions, TransactionRead, TransactionWrite};
+use crate::calls::{DatabaseCall, HandleOptions, RowRead, ScanOptions, TransactionRead, TransactionWrite};
 use crate::rows::{encode_change_set, encode_page};
 use crate::runtime::spawn_promise;
 use crate::text::{convert_error, parse_json};
@@ -52,11 +52,11 @@ impl Database {
     }
 
     #[napi]
-    pub fn scan_pages(&self, arguments_json: String, is_whole_scan: bool) -> Result<Pages> {
+    pub fn scan_pages(&self, env: &Env, arguments_json: String, is_whole_scan: bool) -> Result<Pages> {
         let (table, options): (String, ScanOptions) = parse_json(&arguments_json).map_err(convert_error)?;
         let scan = options.into_scan(&table);
         let pages = if is_whole_scan { self.0.scan_incrementally(scan) } else { self.0.scan_pages(scan) };
-        Ok(Pages(Arc::new(Mutex::new(pages))))
+        Ok(Pages(Some(Reader::new(env, pages))))
     }
 
     #[napi]
@@ -79,9 +79,9 @@ impl Database {
     }
 
     #[napi]
-    pub fn watch(&self, arguments_json: String) -> Result<Watch> {
+    pub fn watch(&self, env: &Env, arguments_json: String) -> Result<Watch> {
         let WatchArguments { tables, after, previous } = parse_json(&arguments_json).map_err(convert_error)?;
-        let watch = Arc::new(Mutex::new(self.0.watch_tables(tables.0.include_previous(previous), after)));
+        let watch = Some(Reader::new(env, self.0.watch_tables(tables.0.include_previous(previous), after)));
         Ok(Watch { watch, is_closed: watch::Sender::new(false) })
     }
 
@@ -103,20 +103,61 @@ impl Database {
     }
 }
 
+/// A scan or a watch, shared by its handle and its pending read.
+struct Reader<S> {
+    source: S,
+    env: Env,
+    reported_bytes: usize,
+}
+
+/// `None` once the handle is closed.
+type SharedReader<S> = Option<Rc<Mutex<Reader<S>>>>;
+
+impl<S> Reader<S> {
+    fn new(env: &Env, source: S) -> Rc<Mutex<Self>> {
+        Rc::new(Mutex::new(Self { source, env: *env, reported_bytes: 0 }))
+    }
+
+    /// Tells the engine the size of the buffer of `source`, so that it collects an unreachable handle that is not closed.
+    fn report_memory(&mut self, size_bytes: usize) {
+        let previous_bytes = std::mem::replace(&mut self.reported_bytes, size_bytes);
+        _ = self.env.adjust_external_memory(size_bytes as i64 - previous_bytes as i64);
+    }
+}
+
+impl<S> Drop for Reader<S> {
+    fn drop(&mut self) {
+        self.report_memory(0);
+    }
+}
+
+fn get_open_reader<S>(reader: &SharedReader<S>) -> Result<Rc<Mutex<Reader<S>>>> {
+    reader.clone().ok_or_else(|| convert_error(InvalidInput::new("the scan or watch is closed").into()))
+}
+
 #[napi]
-pub struct Pages(Arc<Mutex<slotdb::Pages>>);
+pub struct Pages(SharedReader<slotdb::Pages>);
 
 #[napi]
 impl Pages {
     /// It must not be called after the last page.
     #[napi]
     pub fn read_page<'env>(&self, env: &'env Env) -> Result<Object<'env>> {
-        let pages = self.0.clone();
+        let reader = get_open_reader(&self.0)?;
         spawn_promise(env, async move {
-            let mut pages = pages.lock().await;
-            let page = pages.next_page().await?.ok_or_else(|| InvalidInput::new("the scan has no further page"))?;
-            encode_page(page, pages.is_finished(), None)
+            let mut reader = reader.lock().await;
+            let page =
+                reader.source.next_page().await?.ok_or_else(|| InvalidInput::new("the scan has no further page"))?;
+            // This page is the estimate for the one that is read ahead.
+            let size_bytes = if reader.source.is_finished() { 0 } else { estimate_row_bytes(&page.rows) };
+            reader.report_memory(size_bytes);
+            encode_page(page, reader.source.is_finished(), None)
         })
+    }
+
+    #[napi]
+    pub fn close(&mut self) {
+        self.0 = None;
     }
 }
 
@@ -129,30 +170,38 @@ struct WatchArguments {
 
 #[napi]
 pub struct Watch {
-    watch: Arc<Mutex<slotdb::Watch<TableChangeSet>>>,
+    watch: SharedReader<slotdb::Watch<TableChangeSet>>,
     is_closed: watch::Sender<bool>,
 }
 
 #[napi]
 impl Watch {
     /// Gives the resume position and the parts of a change set, of which there are none if the read found none, or
-    /// once the watch is closed.
+    /// if the watch is closed during it.
     #[napi]
     pub fn read_change_set<'env>(&self, env: &'env Env) -> Result<Object<'env>> {
-        let (watch, is_closed) = (self.watch.clone(), self.is_closed.clone());
+        let (reader, is_closed) = (get_open_reader(&self.watch)?, self.is_closed.clone());
         spawn_promise(env, async move {
-            let (mut watch, mut is_closed) = (watch.lock().await, is_closed.subscribe());
+            let (mut reader, mut is_closed) = (reader.lock().await, is_closed.subscribe());
+            let was_empty = reader.source.iter_buffered().next().is_none();
             let change_set = tokio::select! {
                 biased;
                 _ = is_closed.wait_for(|is_closed| *is_closed) => None,
-                change_set = watch.next_change_set_or_progress() => change_set?,
+                change_set = reader.source.next_change_set_or_progress() => change_set?,
             };
-            Ok((watch.get_resume_position().0 as f64, change_set.map_or(Ok(Vec::new()), encode_change_set)?))
+            if was_empty {
+                let changes = reader.source.iter_buffered().flat_map(|change_set| &change_set.changes);
+                let size_bytes: usize = changes.map(|change| size_of::<TableChange>() + change.get_byte_count()).sum();
+                let partial_bytes = reader.source.get_partial_bytes();
+                reader.report_memory(size_bytes + partial_bytes);
+            }
+            Ok((reader.source.get_resume_position().0 as f64, change_set.map_or(Ok(Vec::new()), encode_change_set)?))
         })
     }
 
     #[napi]
-    pub fn close(&self) {
+    pub fn close(&mut self) {
+        self.watch = None;
         self.is_closed.send_replace(true);
     }
 }
@@ -165,6 +214,12 @@ impl ReadWriteTransaction {
     #[napi]
     pub fn execute<'env>(&self, env: &'env Env, call_json: String) -> Result<Object<'env>> {
         spawn_promise(env, parse_json::<TransactionRead>(&call_json).map_err(convert_error)?.execute(self.0.clone()))
+    }
+
+    /// Gives consecutive parts of the rows.
+    #[napi]
+    pub fn read_rows<'env>(&self, env: &'env Env, call_json: String) -> Result<Object<'env>> {
+        spawn_promise(env, parse_json::<RowRead>(&call_json).map_err(convert_error)?.execute(self.0.clone()))
     }
 
     #[napi]

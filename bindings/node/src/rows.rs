@@ -1,12 +1,12 @@
 //! The JSON text of results that hold rows.
 
 use slotdb::json::{JsonChangeSet, JsonObject, JsonRow, ObjectWriter, append_array, append_object, estimate_row_bytes};
-use slotdb::{Page, Position, Result, Row, TableChangeSet, Value};
+use slotdb::{Page, Position, Result, Row, TableChange, TableChangeSet, Value};
 
 use crate::text::{INITIAL_CAPACITY_BYTES, write_json};
 
-/// A part of a change set ends with the change that reaches this size.
-const CHANGE_SET_PART_BYTES: usize = 4 << 20;
+/// A part of a result ends with the row or change that reaches this size.
+const PART_BYTES: usize = 4 << 20;
 
 /// An absent row is `null`.
 pub fn encode_rows(rows: Vec<Option<Row>>) -> Result<String> {
@@ -28,18 +28,32 @@ pub fn encode_page(page: Page, is_last: bool, cursor: Option<String>) -> Result<
     })
 }
 
-/// Change sets with consecutive parts of the changes. The text of a whole one can exceed the engine's longest string.
+/// Arrays of consecutive rows.
+pub fn encode_row_parts(rows: Vec<Option<Row>>) -> Result<Vec<String>> {
+    encode_parts(rows, |row| estimate_row_bytes(row), |part, _| encode_rows(part))
+}
+
+/// Change sets with consecutive parts of the changes.
 pub fn encode_change_set(TableChangeSet { position, time, changes }: TableChangeSet) -> Result<Vec<String>> {
-    let (mut changes, mut parts) = (changes.into_iter().peekable(), Vec::new());
-    while parts.is_empty() || changes.peek().is_some() {
+    encode_parts(changes, TableChange::get_byte_count, |changes, size_bytes| {
+        let part = JsonChangeSet::new(TableChangeSet { position, time, changes }, true);
+        write_json(INITIAL_CAPACITY_BYTES + 2 * size_bytes, |text| part.append_to(text))
+    })
+}
+
+/// Returns at least one part. The text of all `items` can exceed the engine's longest string.
+fn encode_parts<T>(
+    items: Vec<T>,
+    count_bytes: impl Fn(&T) -> usize,
+    encode_part: impl Fn(Vec<T>, usize) -> Result<String>,
+) -> Result<Vec<String>> {
+    let (mut items, mut parts) = (items.into_iter().peekable(), Vec::new());
+    while parts.is_empty() || items.peek().is_some() {
         let mut size_bytes = 0;
         let part = Vec::from_iter(std::iter::from_fn(|| {
-            changes
-                .next_if(|_| size_bytes < CHANGE_SET_PART_BYTES)
-                .inspect(|change| size_bytes += change.get_byte_count())
+            items.next_if(|_| size_bytes < PART_BYTES).inspect(|item| size_bytes += count_bytes(item))
         }));
-        let part = JsonChangeSet::new(TableChangeSet { position, time, changes: part }, true);
-        parts.push(write_json(INITIAL_CAPACITY_BYTES + 2 * size_bytes, |text| part.append_to(text))?);
+        parts.push(encode_part(part, size_bytes)?);
     }
     Ok(parts)
 }

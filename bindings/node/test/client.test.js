@@ -214,6 +214,26 @@ test("a large change set is decoded in parts, and a watch that loses one keeps f
   assert.equal(watch.resumePosition, after);
 });
 
+test("a closure's large scan and its own large writes are decoded in parts", async (context) => {
+  const { database } = await startDatabase(context);
+  const keys = Array.from({ length: 16 }, (_, key) => key);
+  const value = "a".repeat(1_000_000);
+  for (const key of keys) await database.insert("rows", key, value);
+  const parseJson = JSON.parse;
+  context.mock.method(JSON, "parse", (/** @type {string} */ text) => {
+    // Stands for the engine's limit of 512 MiB on a string.
+    if (text.length > 12_000_000) throw new RangeError("Invalid string length");
+    return parseJson(text);
+  });
+  await database.runTransaction(async (transaction) => {
+    const scannedKeys = (await transaction.scan("rows")).map((row) => row.key[0]);
+    assert.deepEqual(scannedKeys, keys);
+    transaction.put("rows", 0, value);
+    const rows = await transaction.getMany(keys.map((key) => ["rows", key === 7 ? "absent" : 0]));
+    assert.ok(keys.every((key) => (key === 7 ? rows[key] === null : rows[key]?.value === value)));
+  });
+});
+
 test("a write to a paused node is unknown and resolvable", async (context) => {
   const { server, database } = await startDatabase(context);
   server.kill("SIGSTOP");
