@@ -24,6 +24,9 @@ use crate::policy::{Pacer, SlotPolicy};
 /// How far the stream may run ahead of its oldest missing slot. Bounds a successor's work. At the highest
 /// rate it lasts 2 s, since some stores refuse a second PUT of a slow slot for 1 s.
 const MAX_RUN_AHEAD: u64 = 2048;
+/// No later slot repeats a claim, and every verdict waits for it. Once a later slot has landed, the delay between
+/// its hedges doubles from this fraction of the hedge delay.
+const CLAIM_HEDGE_DIVISOR: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum StreamTag {
@@ -69,6 +72,7 @@ impl MissingSlot {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct SlotStream {
     pacer: Pacer,
+    claim_slot: SlotNumber,
     next_slot: SlotNumber,
     highest_landed: SlotNumber,
     missing_slots: BTreeMap<SlotNumber, MissingSlot>,
@@ -82,6 +86,7 @@ impl SlotStream {
         assert!(policy.window > 0, "a window of 0 allows no slot");
         Self {
             pacer: Pacer::new(policy),
+            claim_slot,
             next_slot: claim_slot,
             highest_landed: claim_slot,
             missing_slots: BTreeMap::new(),
@@ -193,7 +198,8 @@ impl SlotStream {
         if let Some((&slot_number, missing)) =
             self.missing_slots.iter_mut().find(|(_, missing)| missing.get_due_time(next_retry_at) <= now)
         {
-            let hedge_delay = self.pacer.get_hedge_delay();
+            let is_overtaken_claim = slot_number == self.claim_slot && slot_number < self.highest_landed;
+            let hedge_delay = self.pacer.get_hedge_delay() / if is_overtaken_claim { CLAIM_HEDGE_DIVISOR } else { 1 };
             if missing.retry != Backoff::default() {
                 missing.is_retried = true;
                 self.pacer.record_retry(now);

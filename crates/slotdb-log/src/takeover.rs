@@ -120,6 +120,7 @@ pub struct Takeover {
     queued_reads: VecDeque<(TakeoverTag, StoreRequest)>,
     floor_read: FloorRead,
     delays: HedgeDelays,
+    landed_fence_count: usize,
     /// Of the PUTs. A slot that is found ends it too.
     failures: FailureStreak,
 }
@@ -148,6 +149,7 @@ impl Takeover {
             queued_reads: VecDeque::new(),
             floor_read: FloorRead::NotStarted,
             delays: HedgeDelays::default(),
+            landed_fence_count: 0,
             failures: FailureStreak::default(),
         };
         takeover.started_below = started_below.max(takeover.get_written_end(tail));
@@ -250,8 +252,9 @@ impl Takeover {
         tail: &mut LogTail,
         delays: HedgeDelays,
     ) -> Option<(TakeoverTag, StoreRequest)> {
-        self.delays = delays;
         self.schedule_slots(tail);
+        let delays = delays.with_early_hedges(self.landed_fence_count, self.unknown_slots.len());
+        self.delays = delays;
         let mut unknown_slots = self.unknown_slots.iter_mut().rev().take(self.failures.get_request_limit());
         if let Some((&slot_number, unknown)) = unknown_slots.find(|(_, unknown)| unknown.get_due_time(delays) <= now) {
             if self.fence_limit.is_some_and(|limit| slot_number >= limit) {
@@ -410,13 +413,20 @@ impl Takeover {
         (slot_number, slot): (SlotNumber, Arc<Slot>),
         response: &StoreResponse,
     ) {
-        self.failures.record_response(*response == StoreResponse::Failed);
+        self.landed_fence_count += usize::from(*response == StoreResponse::Done);
         let is_refused = *response == StoreResponse::ConditionFailed;
         if *response == StoreResponse::Done || (is_refused && is_planted(PlantedBug::FailedFenceNotRead)) {
             self.record_slot(tail, slot_number, 0);
             tail.insert_slot(slot_number, slot);
         } else if let Some(unknown) = self.unknown_slots.get_mut(&slot_number) {
             unknown.record_put_failure(now, is_refused);
+        }
+        // A store that limits the writes of a key refuses the early hedges beside the PUT that it accepts.
+        let is_early_hedge = self.delays.early_fence.is_some()
+            && self.unknown_slots.get(&slot_number).is_none_or(UnknownSlot::has_put_in_flight);
+        let has_failed = *response == StoreResponse::Failed;
+        if !(has_failed && is_early_hedge) {
+            self.failures.record_response(has_failed);
         }
     }
 

@@ -9,17 +9,34 @@ use slotdb_format::time::Instant;
 
 use crate::backoff::Backoff;
 
+/// A slot's requests then follow the backoff alone. Half of all requests can hang without exhausting it.
+const MAX_EARLY_HEDGE_COUNT: u32 = 16;
+/// The early hedges of a fence are at least this fraction of its first hedge delay apart.
+const MIN_EARLY_HEDGE_SHARE: f64 = 0.125;
+/// While a larger share of the fences is undecided, the store may be slow or failing for all of them.
+const MAX_EARLY_HEDGE_SHARE: f64 = 0.75;
+
 /// How long a request may go unanswered before it is sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct HedgeDelays {
     pub(crate) get: Duration,
     fence: Duration,
+    /// Replaces the backoff between the later PUTs of a fence, once other fences have landed.
+    pub(crate) early_fence: Option<Duration>,
 }
 
 impl HedgeDelays {
     /// A takeover waits for its slowest fence, so a fence is sent again soon after most others have landed.
     pub fn new(get: &LatencyEstimator, put: &LatencyEstimator) -> Self {
-        Self { get: get.get_hedge_delay(), fence: put.get_high() * 5 / 4 }
+        Self { get: get.get_hedge_delay(), fence: put.get_high() * 5 / 4, early_fence: None }
+    }
+
+    /// A takeover needs every fence, so with a backoff its duration would grow exponentially with the attempts of its
+    /// worst slot. The undecided slots instead share the request rate of the first round.
+    pub(crate) fn with_early_hedges(self, landed_count: usize, undecided_count: usize) -> Self {
+        let share = undecided_count as f64 / (landed_count + undecided_count) as f64;
+        let get_delay = || self.fence.mul_f64(share.max(MIN_EARLY_HEDGE_SHARE));
+        Self { early_fence: (share <= MAX_EARLY_HEDGE_SHARE).then(get_delay), ..self }
     }
 }
 
@@ -41,6 +58,11 @@ pub(crate) struct UnknownSlot {
     retry: Backoff,
     /// While the first PUT is unanswered. Its hedge follows the latency of the fences that land meanwhile.
     first_sent_at: Option<Instant>,
+    /// The start of the first PUT.
+    fenced_at: Option<Instant>,
+    /// The start of the latest request after that PUT, while it is unanswered.
+    resent_at: Option<Instant>,
+    early_hedge_count: u32,
     needs_read: bool,
     pub was_missing: bool,
     unanswered_put_count: u32,
@@ -62,7 +84,13 @@ impl UnknownSlot {
     }
 
     pub fn get_due_time(&self, delays: HedgeDelays) -> Instant {
-        self.first_sent_at.map_or(self.retry.due_at, |sent_at| sent_at + delays.fence)
+        match (self.first_sent_at, self.resent_at.zip(delays.early_fence)) {
+            (Some(sent_at), _) => sent_at + delays.fence,
+            (None, Some((resent_at, fence_delay))) if self.early_hedge_count < MAX_EARLY_HEDGE_COUNT => {
+                self.retry.due_at.min(resent_at + if self.needs_read { delays.get * 2 } else { fence_delay })
+            }
+            (None, _) => self.retry.due_at,
+        }
     }
 
     /// Whether the first PUT is neither answered nor hedged.
@@ -73,11 +101,17 @@ impl UnknownSlot {
     /// Returns what the caller must send now.
     pub fn start_request(&mut self, now: Instant, delays: HedgeDelays) -> SlotRequest {
         self.first_sent_at = (*self == Self::default()).then_some(now);
+        if self.resent_at.is_some() && !self.retry.is_due(now) {
+            self.early_hedge_count += 1;
+        } else {
+            let delay = if self.needs_read { delays.get.max(delays.fence) } else { delays.fence };
+            self.retry.start_hedged_attempt(now, delay);
+        }
+        self.resent_at = self.fenced_at.map(|_| now);
         if self.needs_read {
-            self.retry.start_hedged_attempt(now, delays.get.max(delays.fence));
             return SlotRequest::Read;
         }
-        self.retry.start_hedged_attempt(now, delays.fence);
+        self.fenced_at.get_or_insert(now);
         self.unanswered_put_count += 1;
         SlotRequest::Fence
     }
@@ -87,13 +121,14 @@ impl UnknownSlot {
         self.unanswered_put_count = self.unanswered_put_count.saturating_sub(1);
         // A hedge that is throttled says nothing about the PUT before it, which may still succeed.
         if !self.needs_read && (is_refused || self.unanswered_put_count == 0) {
-            (self.first_sent_at, self.needs_read) = (None, true);
+            (self.first_sent_at, self.resent_at, self.needs_read) = (None, None, true);
             if is_refused { self.retry.due_at = now } else { self.retry.record_failure(now) }
         }
     }
 
     /// `is_missing` says that the GET was answered and found no object.
     pub fn record_read_failure(&mut self, now: Instant, is_missing: bool) {
+        self.resent_at = None;
         self.needs_read &= !is_missing;
         self.was_missing |= is_missing;
         if is_missing { self.retry.record_answer(now) } else { self.retry.record_failure(now) }
