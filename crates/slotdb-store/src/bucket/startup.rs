@@ -174,9 +174,14 @@ impl Bucket {
             tokio::time::sleep(MAX_DELAY.saturating_sub(taken_at.elapsed())).await;
         }
         let if_match = PutCondition::IfMatch(replaced.version.clone());
+        let mut samples = vec![ClockSample { started_at, taken_at, store_time: raced.modified_at }];
         let replace_object = async {
+            let started_at = Instant::now();
             put_text(replaced_path, "current", if_match.clone()).await?;
-            self.read_probe_object(replaced_path).await
+            let taken_at = Instant::now();
+            let current = self.read_probe_object(replaced_path).await?;
+            samples.push(ClockSample { started_at, taken_at, store_time: current.modified_at });
+            Ok::<_, BucketError>(current)
         };
         let (late, stale, current) = futures::join!(
             put_text(raced_path, "late", PutCondition::CreateOnly),
@@ -189,10 +194,13 @@ impl Bucket {
             (_, is_accepted, current) if is_accepted || current.version == replaced.version => {
                 Err(BucketError::ConditionNotEnforced("conditional PUT (If-Match)"))
             }
-            _ if taken_at - started_at > MAX_CLOCK_SAMPLE_DURATION => {
-                retry_request(|| self.sample_clock(raced_path)).await
-            }
-            _ => Ok(ClockSample { started_at, taken_at, store_time: raced.modified_at }),
+            _ => match samples
+                .into_iter()
+                .find(|sample| sample.taken_at - sample.started_at <= MAX_CLOCK_SAMPLE_DURATION)
+            {
+                Some(sample) => Ok(sample),
+                None => retry_request(|| self.sample_clock(raced_path)).await,
+            },
         }
     }
 
