@@ -157,6 +157,16 @@ impl Takeover {
         takeover
     }
 
+    /// The fences end below this slot.
+    pub(crate) fn get_claim_slot(&self) -> SlotNumber {
+        self.claim_slot
+    }
+
+    /// The first PUT of the oldest fence that has neither landed nor met another slot.
+    pub(crate) fn find_oldest_fence_time(&self) -> Option<Instant> {
+        self.unknown_slots.values().filter_map(UnknownSlot::get_pending_fence_time).min()
+    }
+
     /// Whether the old epoch has ended and no claim is sent. The tail then gives the live epoch and its final head.
     pub(crate) fn is_fenced(&self, tail: &LogTail) -> bool {
         !self.is_claim_sent

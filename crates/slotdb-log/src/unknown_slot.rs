@@ -64,6 +64,7 @@ pub(crate) struct UnknownSlot {
     resent_at: Option<Instant>,
     early_hedge_count: u32,
     needs_read: bool,
+    was_refused: bool,
     pub was_missing: bool,
     unanswered_put_count: u32,
 }
@@ -76,6 +77,11 @@ impl UnknownSlot {
 
     pub fn has_put_in_flight(&self) -> bool {
         self.unanswered_put_count > 0
+    }
+
+    /// `None` after a refusal that no read has contradicted, since the slot may be large and take long to read.
+    pub fn get_pending_fence_time(&self) -> Option<Instant> {
+        self.fenced_at.filter(|_| !self.was_refused)
     }
 
     /// Makes the due request a read. A PUT that is still unanswered by then counts as lost.
@@ -119,6 +125,7 @@ impl UnknownSlot {
     /// `is_refused` says that the PUT's condition failed.
     pub fn record_put_failure(&mut self, now: Instant, is_refused: bool) {
         self.unanswered_put_count = self.unanswered_put_count.saturating_sub(1);
+        self.was_refused |= is_refused && !self.was_missing;
         // A hedge that is throttled says nothing about the PUT before it, which may still succeed.
         if !self.needs_read && (is_refused || self.unanswered_put_count == 0) {
             (self.first_sent_at, self.resent_at, self.needs_read) = (None, None, true);
@@ -130,6 +137,7 @@ impl UnknownSlot {
     pub fn record_read_failure(&mut self, now: Instant, is_missing: bool) {
         self.resent_at = None;
         self.needs_read &= !is_missing;
+        self.was_refused &= !is_missing;
         self.was_missing |= is_missing;
         if is_missing { self.retry.record_answer(now) } else { self.retry.record_failure(now) }
     }

@@ -3,6 +3,8 @@
 //! The log must have had no new slot for a takeover timeout, and the lease must have missed a renewal. The
 //! conditional PUT then picks one of the nodes that try.
 
+use std::time::Duration;
+
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::stored::lease::{Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::Instant;
@@ -24,7 +26,15 @@ pub(super) struct LeaderActivity {
 }
 
 /// The earliest start of a round of reading the log after which this node may try, if the round finds no slot.
-pub(super) fn get_acquisition_time(activity: &LeaderActivity, watch: &LeaseWatch, timeouts: &Timeouts) -> Instant {
+///
+/// `startup_duration` counts towards the takeover timeout, except for one store timeout. Within that, a standby that
+/// is taking over lands a fence.
+pub(super) fn get_acquisition_time(
+    activity: &LeaderActivity,
+    watch: &LeaseWatch,
+    startup_duration: Duration,
+    timeouts: &Timeouts,
+) -> Instant {
     let takeover_timeout = timeouts.get_takeover_timeout();
     let lease_timeout = watch.get_lease().map_or(RENEWAL_INTERVAL, Lease::get_renewal_interval) + takeover_timeout;
     // A holder that renews the lease although its address refuses connections has advertised a wrong address.
@@ -37,7 +47,8 @@ pub(super) fn get_acquisition_time(activity: &LeaderActivity, watch: &LeaseWatch
     // alone, or the two would replace each other in turn.
     let may_replace = !activity.was_deposed || is_planted(PlantedBug::DeposedLeaderReplacesSuccessor);
     let isolation_expiry = watch.followerless_since.filter(|_| may_replace).map(|since| since + lease_timeout * 2);
-    lease_expiry.max(activity.seen_at + takeover_timeout).min(isolation_expiry.unwrap_or(Instant::NEVER))
+    let log_timeout = takeover_timeout - startup_duration.min(timeouts.get_store_timeout() * 2);
+    lease_expiry.max(activity.seen_at + log_timeout).min(isolation_expiry.unwrap_or(Instant::NEVER))
 }
 
 /// The same while the last claim has an older format. That takeover cannot be undone, so the leader must have shown no

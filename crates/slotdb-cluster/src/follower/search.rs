@@ -27,6 +27,9 @@ pub(super) struct Search {
     is_starting: bool,
     /// How long the process ran before its first search, until `record_predecessor` has used it.
     pub startup_duration: Duration,
+    started_at: Instant,
+    /// Nothing listens at the lease's address, so no node is about to take over without the lease.
+    pub is_holder_refusing: bool,
     has_predecessor: bool,
     /// The takeover from this node's predecessor is due.
     pub is_resuming: bool,
@@ -43,6 +46,8 @@ impl Search {
             claim: None,
             is_starting,
             startup_duration: Duration::ZERO,
+            started_at: now,
+            is_holder_refusing: false,
             has_predecessor: false,
             is_resuming: false,
         }
@@ -106,13 +111,15 @@ impl Search {
     pub fn get_acquisition_time(&self, rank_delay: Duration, tail: &LogTail, timeouts: &Timeouts) -> Option<Instant> {
         let is_absent = self.lease.get_condition()? == PutCondition::CreateOnly;
         let cursor = tail.get_cursor();
+        let is_startup_counted = self.is_holder_refusing && self.activity.seen_at == self.started_at;
+        let startup_duration = if is_startup_counted { self.startup_duration } else { Duration::ZERO };
         Some(match OlderFormat::from_cursor(&cursor) {
             Some(_) => get_upgrade_time(&self.activity, &self.lease, timeouts),
             // The database is new.
             None if is_absent && tail.get_end_slot() == SlotNumber(0) && !self.activity.was_deposed => {
                 self.activity.seen_at
             }
-            None => get_acquisition_time(&self.activity, &self.lease, timeouts) + rank_delay,
+            None => get_acquisition_time(&self.activity, &self.lease, startup_duration, timeouts) + rank_delay,
         })
     }
 

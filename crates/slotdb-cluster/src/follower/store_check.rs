@@ -19,11 +19,13 @@ use crate::store_access::{
     LeaderFault, get_failure_timeout, get_kind_probe_interval, get_probe_delay, get_probe_interval, get_probe_timeout,
 };
 use crate::timeouts::Timeouts;
-use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, Heartbeat};
+use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, FENCES_OVERDUE_FLAG, Heartbeat};
 
 /// A round of empty PUTs waits for the slowest of this many, while the leader needs only one answer. As many failures
 /// in a row are an outage, after which the test starts again.
 const ROUND_PROBE_COUNT: usize = 8;
+/// A round has this many probes of a kind of which only a part fails for the leader. A test has at least two rounds.
+const SAMPLE_PROBE_COUNT: usize = 2 * ROUND_PROBE_COUNT;
 /// The share of failures is that of this many latest probes of a kind.
 const HISTORY_LENGTH: usize = 4 * ROUND_PROBE_COUNT;
 /// The highest chance that a leader with the follower's share of failures has failed for the whole test.
@@ -77,6 +79,12 @@ impl CheckPlan {
                 min_duration: commit_timeout,
                 retry_interval: commit_timeout,
             },
+            LeaderFault::FencesOverdue if has_flag(FENCES_OVERDUE_FLAG) => Self {
+                kinds: [&[SlotPut; SAMPLE_PROBE_COUNT][..], &[SlotGet, FloorGet]].concat(),
+                round_timeout: timeouts.get_takeover_timeout(),
+                min_duration: timeouts.get_backlog_allowance().max(store_timeout / 3) + timeouts.get_store_allowance(),
+                retry_interval: store_timeout,
+            },
             LeaderFault::Blocked if has_flag(BLOCKED_FLAG) => create_kind_plan(&[]),
             LeaderFault::DeletesFailing if has_flag(DELETES_FAILING_FLAG) => create_kind_plan(&[InboxDelete]),
             _ => return None,
@@ -106,6 +114,7 @@ struct StoreCheck {
     failed_round_count: u32,
     /// Whether each of the latest probes of a kind has failed, newest first.
     failures: BTreeMap<ProbeKind, VecDeque<bool>>,
+    has_any_probe_failed: bool,
     /// Of the successful probes.
     longest_latency: Duration,
     /// From the end of the round in which the last kind has had its first success since an outage.
@@ -149,6 +158,7 @@ impl StoreCheck {
             let failures = self.failures.entry(kind).or_default();
             failures.push_front(missing_count > 0);
             failures.truncate(HISTORY_LENGTH);
+            self.has_any_probe_failed |= missing_count > 0;
         }
         let first_period = WorkingPeriod { started_at: now, ended_at: now, counted_until: now, retry_count: 0.0 };
         // The leader's failures during a shared outage must not be weighed against the successes after it.
@@ -177,7 +187,7 @@ impl StoreChecks {
         timeouts: &Timeouts,
         effects: &mut Effects,
     ) -> Option<LeaderFault> {
-        for fault in [LeaderFault::Silent, LeaderFault::Stalled, LeaderFault::Blocked, LeaderFault::DeletesFailing] {
+        for fault in LeaderFault::ALL {
             // No probe shows that this node fails to open checkpoints too.
             let is_eligible = !is_impaired || fault < LeaderFault::Blocked;
             let Some(plan) = CheckPlan::new(fault, heartbeat, cursor, timeouts).filter(|_| is_eligible) else {
@@ -205,6 +215,10 @@ impl StoreChecks {
                         (check.failed_round_count + 1).min(MAX_INTERVAL_DOUBLINGS)
                     };
                 }
+            }
+            // A candidate waits for the worst of many fences, so any share of failures explains its delay.
+            if fault == LeaderFault::FencesOverdue && check.has_any_probe_failed {
+                continue;
             }
             // A leader that is only late has had no time to process an answer since its heartbeat.
             if check.record_leader_failure(heartbeat.ping_sent_at, &plan) {

@@ -28,6 +28,7 @@ impl Follower {
                 let leader = (&self.session.as_ref()?.heartbeat, &replica.get_cursor());
                 match self.store_checks.run_due_work(now, follower, leader, timeouts, effects)? {
                     LeaderFault::Silent | LeaderFault::Stalled => "the leader has lost the store",
+                    LeaderFault::FencesOverdue => "the candidate's fences are overdue",
                     LeaderFault::Blocked => "the leader cannot read the log, the inbox or the checkpoint",
                     LeaderFault::DeletesFailing => "the leader cannot delete inbox objects",
                 }
@@ -105,6 +106,7 @@ impl Follower {
             is_absent &= links.is_not_leader(address);
         }
         search.activity.is_absent = is_absent;
+        search.is_holder_refusing = search.lease.get_lease().is_some_and(|lease| links.is_refused(&lease.address));
         // The lease rule has waited for the detection delay already, and its conditional PUT picks one of two nodes.
         let turn = timeouts.get_takeover_timeout() - timeouts.get_detection_delay();
         let rank_delay =

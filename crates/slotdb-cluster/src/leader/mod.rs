@@ -276,7 +276,8 @@ impl Leader {
     pub fn is_own_follower(&self, link: PeerLink, started_below: SlotNumber) -> bool {
         let claim_slot =
             self.epoch.first_claim_slot.or(self.get_writer().map(|writer| writer.get_epoch_id().claim_slot));
-        self.followers.has_link(link) && claim_slot.is_some_and(|slot| slot < started_below)
+        self.followers.has_link(link)
+            && claim_slot.map_or(self.epoch.log.is_known_to_successor(started_below), |slot| slot < started_below)
     }
 
     /// Whether this node had followers, and hears none of them now.
@@ -482,6 +483,7 @@ impl Leader {
             effects.start_store_request(Operation::Lead(LeaderTag::Epoch(tag)), request);
         }
         self.store_watch.is_taking_over = !self.is_active();
+        self.store_watch.oldest_fence_at = self.epoch.log.find_oldest_fence_time();
         self.store_watch.run_due_work(now, (self.config.node_id, &replica.get_cursor()), timeouts, effects);
         effects.wake_at(self.epoch.get_deadline(now, replica));
         Ok(barriers.unwrap_or_default())

@@ -20,7 +20,7 @@ use crate::store_access::{
     StoreSilence, get_failure_timeout, get_kind_probe_interval, get_probe_delay, get_probe_interval,
 };
 use crate::timeouts::Timeouts;
-use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG};
+use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, FENCES_OVERDUE_FLAG};
 
 /// The kind of probe that stands for an epoch's request, if that reads the regional bucket.
 pub(super) fn find_read_kind(tag: EpochTag) -> Option<ProbeKind> {
@@ -43,6 +43,8 @@ pub(super) struct StoreWatch {
     silence: StoreSilence,
     next_probe_at: Instant,
     pub is_taking_over: bool,
+    /// The first PUT of the oldest fence for which the takeover waits.
+    pub oldest_fence_at: Option<Instant>,
     /// The node's memory is full, and it fails to open the checkpoint that would release it.
     pub is_memory_blocked: bool,
     /// The node's check of its own access has had no answer to a GET of a table.
@@ -58,12 +60,16 @@ impl StoreWatch {
         self.silence.get_duration(now)
     }
 
-    /// The bits of a heartbeat's resend token for the kinds of request that have failed for the failure timeout.
+    /// The bits of a heartbeat's resend token for an overdue fence, and for the kinds of request that have failed for
+    /// the failure timeout.
     pub fn get_fault_flags(&self, now: Instant, timeouts: &Timeouts) -> u64 {
         let kinds = self.failing_kinds.iter();
         let lost_kinds = kinds.filter(|(_, failing)| now - failing.failed_at >= get_failure_timeout(timeouts));
+        let is_fence_overdue =
+            self.oldest_fence_at.is_some_and(|sent_at| now - sent_at >= timeouts.get_store_timeout());
         lost_kinds
             .map(|(kind, _)| if *kind == ProbeKind::InboxDelete { DELETES_FAILING_FLAG } else { BLOCKED_FLAG })
+            .chain(is_fence_overdue.then_some(FENCES_OVERDUE_FLAG))
             .fold(if self.is_memory_blocked { BLOCKED_FLAG } else { 0 }, BitOr::bitor)
     }
 

@@ -163,9 +163,23 @@ impl Epoch {
         self.writer.as_ref().is_some_and(|writer| writer.is_active() || writer.get_landed_claim().is_some())
     }
 
-    /// Every slot that this node or the old leader is known to have started is below the returned one.
+    /// Every slot that this node or the old leader is known to have started is below the returned one, except
+    /// for a window of fences. A successor's claim follows that window, so it meets none of them.
     pub fn get_next_slot(&self) -> SlotNumber {
-        self.get_writer().map_or(self.candidacy.started_below, LogWriter::get_next_slot)
+        let claim_slot = self.takeover.as_ref().map_or(SlotNumber(0), Takeover::get_claim_slot);
+        let last_window_start = SlotNumber(claim_slot.0.saturating_sub(self.candidacy.policy.window.into()));
+        self.get_writer().map_or(self.candidacy.started_below.max(last_window_start), LogWriter::get_next_slot)
+    }
+
+    /// Whether a node that knows of the slots below `started_below` has learned more of them from this candidate than
+    /// the candidate knew at its start. Of two candidates, that holds for at most one.
+    pub fn is_known_to_successor(&self, started_below: SlotNumber) -> bool {
+        self.candidacy.started_below < started_below && self.get_next_slot() <= started_below
+    }
+
+    /// The first PUT of the oldest fence that has neither landed nor met another slot.
+    pub fn find_oldest_fence_time(&self) -> Option<Instant> {
+        self.takeover.as_ref().filter(|_| !self.is_active())?.find_oldest_fence_time()
     }
 
     /// Whether the caller should call [`Self::send_claim`], once it has drained the tail.

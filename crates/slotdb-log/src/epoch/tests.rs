@@ -150,3 +150,17 @@ fn candidate_leaves_the_log_to_a_later_epoch_unless_a_fence_is_in_its_way() {
         }
     }
 }
+
+#[test]
+fn successor_of_a_candidate_claims_past_its_fences() {
+    let mut bucket = Bucket::default();
+    let (_, cursor) = start_leader(&mut bucket);
+    let mut candidate = Process::new(2, cursor, cursor.resume_slot);
+    // The margin is that for a leader that still writes.
+    candidate.epoch.takeover = Some(Takeover::new(&candidate.tail, cursor.resume_slot, u64::from(2 * WINDOW)));
+    candidate.run_step(&mut bucket);
+    let started_below = candidate.epoch.get_next_slot();
+    assert_eq!(Process::new(3, cursor, started_below).run_takeover(&mut bucket), EpochEvent::Active);
+    assert!(candidate.epoch.is_known_to_successor(started_below));
+    assert!(!candidate.epoch.is_known_to_successor(cursor.resume_slot));
+}

@@ -5,8 +5,11 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand_distr::StandardNormal;
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
 
+use super::SlotStream;
 use super::store_model::{Load, Model, Report, Scenario};
 use crate::policy::{Pacer, SlotPolicy};
 
@@ -237,4 +240,17 @@ fn is_in_episode(seconds: f64) -> bool {
 
 fn sample_degraded_ms(random: &mut StdRng, seconds: f64, kilobytes: f64) -> f64 {
     sample_size_dependent_ms(random, seconds, kilobytes) * if is_in_episode(seconds) { 4.0 } else { 1.0 }
+}
+
+#[test]
+fn claim_that_a_later_slot_has_overtaken_is_hedged_early() {
+    let (policy, start) = (SlotPolicy::default(), Instant(1));
+    let mut stream = SlotStream::new(policy, SlotNumber(0));
+    let [_, data_tag] = [(); 2].map(|()| {
+        stream.start_unpaced_slot(start, Vec::new());
+        stream.poll_request(start).unwrap().0
+    });
+    stream.handle_response(start + Duration::from_millis(300), data_tag, StoreResponse::Done);
+    let times = (300..2800).map(|time_ms| start + Duration::from_millis(time_ms));
+    assert_eq!(times.filter_map(|now| stream.poll_request(now)).count(), 5);
 }
