@@ -64,6 +64,11 @@ impl AccessWatch {
         self.iter_lost_kinds().any(|kind| *kind == ProbeKind::TableGet)
     }
 
+    /// Whether the running check has had to repeat its GET of a table.
+    pub fn is_table_probe_overdue(&self) -> bool {
+        self.0.get(&ProbeKind::TableGet).is_some_and(|check| check.round_count > 1)
+    }
+
     /// Whether any kind fails, so that another node may serve this one's clients better.
     pub fn has_lost_kind(&self) -> bool {
         self.iter_lost_kinds().next().is_some()

@@ -163,7 +163,7 @@ impl Node {
         let stall = delay.saturating_sub(STANDBY_PING_INTERVAL / 2);
         match &mut self.role {
             _ if stall.is_zero() => {}
-            Role::Leader(leader) => leader.discount_own_stall(stall),
+            Role::Leader(leader) => leader.discount_own_stall(now, stall, &self.timeouts),
             Role::Follower(follower) => follower.discount_own_stall(now, stall, &self.timeouts),
             Role::Stopped => {}
         }

@@ -53,6 +53,10 @@ pub(crate) enum LeaderTag {
     Epoch(EpochTag),
     Fold(FoldTag),
     ProbeStore,
+    ProbeLatency {
+        kind: ProbeKind,
+        round_started_at: Instant,
+    },
     RecordResumeSlot(SlotNumber),
     /// Follows a failed request of that kind.
     ProbeKind {

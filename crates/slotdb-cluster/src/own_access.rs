@@ -85,9 +85,7 @@ impl Node {
         let is_impaired = self.is_access_impaired();
         match &mut self.role {
             Role::Follower(follower) => follower.report_store_loss(is_impaired, &mut self.effects),
-            Role::Leader(leader) => {
-                leader.record_own_access(now, is_memory_blocked, self.access_watch.are_tables_lost())
-            }
+            Role::Leader(leader) => leader.record_own_access(now, is_memory_blocked, &self.access_watch),
             Role::Stopped => {}
         }
     }

@@ -13,6 +13,8 @@ use crate::timeouts::Timeouts;
 /// Limits the store timeout, which may be that of an earlier slow period: a candidate that waits for reads has no PUT
 /// that could lower its estimate.
 const MAX_KIND_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A shorter delay may be a queue on the leader's network link, which a takeover would only move.
+pub(crate) const SLOW_REQUEST_LATENCY: Duration = Duration::from_millis(1500);
 
 /// What a leader reports of its access to the store. It can have several of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,10 +30,13 @@ pub(crate) enum LeaderFault {
     Blocked,
     /// Its deletes of inbox objects have failed for the failure timeout. No write waits for them until the inbox is full.
     DeletesFailing,
+    /// Half of its GETs of tables, or of its PUTs, take longer than [`SLOW_REQUEST_LATENCY`].
+    Slow,
 }
 
 impl LeaderFault {
-    pub const ALL: [Self; 5] = [Self::Silent, Self::Stalled, Self::FencesOverdue, Self::Blocked, Self::DeletesFailing];
+    pub const ALL: [Self; 6] =
+        [Self::Silent, Self::Stalled, Self::FencesOverdue, Self::Blocked, Self::DeletesFailing, Self::Slow];
 }
 
 /// Whether a leader is neither silent nor stalled. `stall` and `store_silence` are as in a heartbeat.
@@ -69,6 +74,11 @@ pub(crate) fn get_probe_timeout(timeouts: &Timeouts) -> Duration {
 /// a latency that all nodes share from failing only the leader's probes.
 pub(crate) fn is_probe_late(latency: Duration, timeouts: &Timeouts) -> bool {
     latency > get_probe_timeout(timeouts) + timeouts.get_store_timeout() + timeouts.get_detection_delay() * 4
+}
+
+/// A leader's probe that is unanswered after this time is slow.
+pub(crate) fn get_latency_round_duration(timeouts: &Timeouts) -> Duration {
+    SLOW_REQUEST_LATENCY + timeouts.get_detection_delay()
 }
 
 /// Measures how long the store has answered none of a series of requests.

@@ -30,6 +30,8 @@ pub(crate) const BLOCKED_FLAG: u64 = 1 << 62;
 pub(crate) const DELETES_FAILING_FLAG: u64 = 1 << 61;
 /// The same for [`crate::store_access::LeaderFault::FencesOverdue`].
 pub(crate) const FENCES_OVERDUE_FLAG: u64 = 1 << 60;
+/// The same for [`crate::store_access::LeaderFault::Slow`].
+pub(crate) const SLOW_FLAG: u64 = 1 << 59;
 /// Set in [`CreditGrant::resend_token`] by a leader that can decode [`PeerMessage::ReserveKeys`] and the messages after
 /// it. A follower of an earlier release only compares tokens.
 pub(crate) const RESERVATIONS_FLAG: u64 = 1 << 63;

@@ -27,8 +27,8 @@ pub(super) struct LeaderActivity {
 
 /// The earliest start of a round of reading the log after which this node may try, if the round finds no slot.
 ///
-/// `startup_duration` counts towards the takeover timeout, except for one store timeout. Within that, a standby that
-/// is taking over lands a fence.
+/// `startup_duration` counts towards the takeover timeout, except for half a store timeout. Within that, a standby
+/// that is taking over lands a fence.
 pub(super) fn get_acquisition_time(
     activity: &LeaderActivity,
     watch: &LeaseWatch,
@@ -47,7 +47,7 @@ pub(super) fn get_acquisition_time(
     // alone, or the two would replace each other in turn.
     let may_replace = !activity.was_deposed || is_planted(PlantedBug::DeposedLeaderReplacesSuccessor);
     let isolation_expiry = watch.followerless_since.filter(|_| may_replace).map(|since| since + lease_timeout * 2);
-    let log_timeout = takeover_timeout - startup_duration.min(timeouts.get_store_timeout() * 2);
+    let log_timeout = takeover_timeout - startup_duration.min(timeouts.get_store_timeout() * 5 / 2);
     lease_expiry.max(activity.seen_at + log_timeout).min(isolation_expiry.unwrap_or(Instant::NEVER))
 }
 

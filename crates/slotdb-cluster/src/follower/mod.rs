@@ -256,7 +256,7 @@ impl Follower {
     pub fn discount_own_stall(&mut self, now: Instant, stall: Duration, timeouts: &Timeouts) {
         self.silence_started_at = now.min(self.silence_started_at + stall);
         if let Some(search) = &mut self.search {
-            search.activity.seen_at = now.min(search.activity.seen_at + stall);
+            search.discount_own_stall(now, stall);
         }
         if stall >= timeouts.get_takeover_timeout() {
             self.rank_unverified_until = now;

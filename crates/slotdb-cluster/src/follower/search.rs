@@ -73,6 +73,12 @@ impl Search {
         }
     }
 
+    pub fn discount_own_stall(&mut self, now: Instant, stall: Duration) {
+        for time in [&mut self.activity.seen_at, &mut self.started_at] {
+            *time = now.min(*time + stall);
+        }
+    }
+
     pub fn record_log_end(&mut self, round_started_at: Instant) {
         (self.log_read_at, self.is_starting) = (Some(round_started_at), false);
     }

@@ -16,10 +16,11 @@ use crate::effects::Effects;
 use crate::operation::{CheckTag, Operation};
 use crate::probes::ProbeKind;
 use crate::store_access::{
-    LeaderFault, get_failure_timeout, get_kind_probe_interval, get_probe_delay, get_probe_interval, get_probe_timeout,
+    LeaderFault, SLOW_REQUEST_LATENCY, get_failure_timeout, get_kind_probe_interval, get_latency_round_duration,
+    get_probe_delay, get_probe_interval, get_probe_timeout,
 };
 use crate::timeouts::Timeouts;
-use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, FENCES_OVERDUE_FLAG, Heartbeat};
+use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, FENCES_OVERDUE_FLAG, Heartbeat, SLOW_FLAG};
 
 /// A round of empty PUTs waits for the slowest of this many, while the leader needs only one answer. As many failures
 /// in a row are an outage, after which the test starts again.
@@ -87,6 +88,12 @@ impl CheckPlan {
             },
             LeaderFault::Blocked if has_flag(BLOCKED_FLAG) => create_kind_plan(&[]),
             LeaderFault::DeletesFailing if has_flag(DELETES_FAILING_FLAG) => create_kind_plan(&[InboxDelete]),
+            LeaderFault::Slow if has_flag(SLOW_FLAG) => Self {
+                round_timeout: SLOW_REQUEST_LATENCY,
+                // If the store has just recovered for every node, the leader's next round shows that by then.
+                min_duration: get_latency_round_duration(timeouts) + SLOW_REQUEST_LATENCY / 2,
+                ..create_kind_plan(&[TableGet, EmptyPut].repeat(SAMPLE_PROBE_COUNT))
+            },
             _ => return None,
         };
         if is_planted(PlantedBug::StandbyProbesOnlyPuts) {
@@ -104,6 +111,8 @@ struct Round {
     /// Each probe, and how many more successful responses it needs.
     probes: Vec<(ProbeKind, usize)>,
     unanswered_count: usize,
+    /// The responses that took over half of `SLOW_REQUEST_LATENCY`.
+    late_count: usize,
 }
 
 #[derive(Default)]
@@ -153,7 +162,15 @@ impl StoreCheck {
             && self.failures.values().all(|failures| failures.iter().take(2).any(|has_failed| !has_failed))
     }
 
-    fn finish_round(&mut self, now: Instant) {
+    fn finish_round(&mut self, now: Instant, fault: LeaderFault) {
+        // Only a node that is clearly faster replaces a slow leader: it has no slow probe, and few that come close.
+        let is_slow = |round: &mut Round| {
+            now - round.started_at >= SLOW_REQUEST_LATENCY || round.late_count > SAMPLE_PROBE_COUNT / 2
+        };
+        if fault == LeaderFault::Slow && self.round.take_if(is_slow).is_some() {
+            (self.failures, self.working_period) = Default::default();
+            return;
+        }
         for (kind, missing_count) in self.round.take().into_iter().flat_map(|round| round.probes) {
             let failures = self.failures.entry(kind).or_default();
             failures.push_front(missing_count > 0);
@@ -200,14 +217,16 @@ impl StoreChecks {
                 let error_interval = get_kind_probe_interval(timeouts) * (1 << check.failed_round_count);
                 let timeout = plan.round_timeout.min(if unanswered_count == 0 {
                     error_interval
-                } else if fault >= LeaderFault::Blocked && check.working_period.is_some() {
+                } else if matches!(fault, LeaderFault::Blocked | LeaderFault::DeletesFailing)
+                    && check.working_period.is_some()
+                {
                     // Each kind has had an answer, so a sporadic stall delays the test little more than an error.
                     check.longest_latency * 2 + error_interval
                 } else {
                     Duration::MAX
                 });
                 if effects.poll_deadline(now, started_at + timeout) {
-                    check.finish_round(now);
+                    check.finish_round(now, fault);
                     check.next_round_at = started_at + timeout * (rank + 1);
                     check.failed_round_count = if check.has_only_sporadic_errors() {
                         0
@@ -233,7 +252,7 @@ impl StoreChecks {
                     let is_zonal = matches!(kind, ProbeKind::ZonalPut | ProbeKind::ZonalGet);
                     probes.push((kind, if is_zonal { REQUIRED_ZONAL_COUNT } else { 1 }));
                 }
-                check.round = Some(Round { started_at: now, probes, unanswered_count });
+                check.round = Some(Round { started_at: now, probes, unanswered_count, late_count: 0 });
             }
         }
         None
@@ -247,9 +266,10 @@ impl StoreChecks {
         if kind.is_success(response) {
             check.longest_latency = check.longest_latency.max(now - round.started_at);
         }
+        round.late_count += usize::from(now - round.started_at > SLOW_REQUEST_LATENCY / 2);
         round.unanswered_count = round.unanswered_count.saturating_sub(1);
         if round.probes.iter().all(|(_, missing_count)| *missing_count == 0) {
-            check.finish_round(now);
+            check.finish_round(now, tag.fault);
             check.failed_round_count = 0;
         }
     }

@@ -22,6 +22,7 @@ impl Follower {
     ) -> Option<TakeoverPlan> {
         let is_lease_won = self.search.as_ref().is_some_and(|search| search.lease.is_won);
         let is_resuming = self.search.as_ref().is_some_and(|search| search.is_resuming);
+        let has_holder_ended = is_resuming || self.search.as_ref().is_some_and(|search| search.is_holder_refusing);
         let reason = match &self.search {
             None => {
                 let follower = (self.node_id, self.get_rank().unwrap_or(1), self.store_loss_link.is_some());
@@ -30,6 +31,7 @@ impl Follower {
                     LeaderFault::Silent | LeaderFault::Stalled => "the leader has lost the store",
                     LeaderFault::FencesOverdue => "the candidate's fences are overdue",
                     LeaderFault::Blocked => "the leader cannot read the log, the inbox or the checkpoint",
+                    LeaderFault::Slow => "the leader's requests to the store are slow",
                     LeaderFault::DeletesFailing => "the leader cannot delete inbox objects",
                 }
             }
@@ -70,8 +72,8 @@ impl Follower {
             put_latency: self.succession.as_ref().map(|succession| succession.put_latency),
             started_below: match &self.succession {
                 Some(succession) => succession.next_slot,
-                // The round has found every slot of that process, so the claim goes beside the fences.
-                None if is_resuming => replica.get_cursor().resume_slot,
+                // The round has found every slot of the lease's holder, so the claim goes beside the fences.
+                None if has_holder_ended => replica.get_cursor().resume_slot,
                 None => SlotNumber(0),
             },
             // A leader of several followers has stopped starting slots. Two standbys must not claim one slot.

@@ -8,6 +8,7 @@ mod epoch;
 mod fold;
 mod followers;
 mod isolation;
+mod latency_watch;
 mod link_delay;
 mod path_record;
 mod relays;
@@ -38,6 +39,7 @@ use self::isolation::Isolation;
 use self::resume_record::ResumeRecord;
 use self::scheduler_link::SchedulerLink;
 use self::store_watch::{StoreWatch, find_read_kind};
+use super::access_watch::AccessWatch;
 use super::clock::LogClock;
 use super::clock_votes::ClockVotes;
 use super::effects::Effects;
@@ -160,9 +162,10 @@ impl Leader {
         }
     }
 
-    pub fn record_own_access(&mut self, now: Instant, is_memory_blocked: bool, are_tables_lost: bool) {
+    pub fn record_own_access(&mut self, now: Instant, is_memory_blocked: bool, access_watch: &AccessWatch) {
         self.store_watch.is_memory_blocked = is_memory_blocked;
-        self.store_watch.record_table_access(now, are_tables_lost);
+        self.store_watch.record_table_access(now, access_watch.are_tables_lost());
+        self.store_watch.is_table_probe_overdue = access_watch.is_table_probe_overdue();
     }
 
     /// How long the store has answered no PUT, or kept the log from advancing.
@@ -292,7 +295,11 @@ impl Leader {
         }
     }
 
-    pub fn discount_own_stall(&mut self, stall: Duration) {
+    pub fn discount_own_stall(&mut self, now: Instant, stall: Duration, timeouts: &Timeouts) {
+        // This node has probably been replaced, and a renewal would delay an election if its successor has failed.
+        if stall >= RENEWAL_INTERVAL {
+            self.renew_lease_at = self.renew_lease_at.max(now + timeouts.get_store_timeout());
+        }
         self.followers.discount_own_stall(stall);
         self.isolation.discount_own_stall(stall);
     }
@@ -361,6 +368,7 @@ impl Leader {
             tag,
             LeaderTag::Fold(_)
                 | LeaderTag::ProbeKind { .. }
+                | LeaderTag::ProbeLatency { .. }
                 | LeaderTag::ProbeClock(_)
                 | LeaderTag::Epoch(EpochTag::Zonal(_))
         ) && self.store_watch.record_response(now, &response) >= context.timeouts.get_commit_timeout()
@@ -424,6 +432,9 @@ impl Leader {
                 if let Some((sent_at, modified_at)) = ClockProbe::handle_response(tag, &response, context.effects) {
                     self.record_clock_sample(context.now, sent_at, modified_at, context.clock);
                 }
+            }
+            LeaderTag::ProbeLatency { kind, round_started_at } => {
+                self.store_watch.latency.record_response(kind, round_started_at)
             }
             LeaderTag::ProbeStore => {}
         }

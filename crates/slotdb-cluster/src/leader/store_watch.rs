@@ -13,14 +13,16 @@ use slotdb_format::store::{StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 use slotdb_log::{EpochTag, StreamTag, TakeoverTag};
 
+use super::latency_watch::LatencyWatch;
 use crate::effects::Effects;
 use crate::operation::{LeaderTag, Operation};
 use crate::probes::ProbeKind;
 use crate::store_access::{
-    StoreSilence, get_failure_timeout, get_kind_probe_interval, get_probe_delay, get_probe_interval,
+    SLOW_REQUEST_LATENCY, StoreSilence, get_failure_timeout, get_kind_probe_interval, get_probe_delay,
+    get_probe_interval,
 };
 use crate::timeouts::Timeouts;
-use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, FENCES_OVERDUE_FLAG};
+use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, FENCES_OVERDUE_FLAG, SLOW_FLAG};
 
 /// The kind of probe that stands for an epoch's request, if that reads the regional bucket.
 pub(super) fn find_read_kind(tag: EpochTag) -> Option<ProbeKind> {
@@ -49,6 +51,8 @@ pub(super) struct StoreWatch {
     pub is_memory_blocked: bool,
     /// The node's check of its own access has had no answer to a GET of a table.
     are_tables_lost: bool,
+    pub is_table_probe_overdue: bool,
+    pub latency: LatencyWatch,
     /// The last time at which a PUT was unanswered.
     writing_at: Instant,
     /// The kinds of read, listing and delete of which none has succeeded since one failed.
@@ -60,8 +64,8 @@ impl StoreWatch {
         self.silence.get_duration(now)
     }
 
-    /// The bits of a heartbeat's resend token for an overdue fence, and for the kinds of request that have failed for
-    /// the failure timeout.
+    /// The bits of a heartbeat's resend token for an overdue fence, for slow requests, and for the kinds of request that
+    /// have failed for the failure timeout.
     pub fn get_fault_flags(&self, now: Instant, timeouts: &Timeouts) -> u64 {
         let kinds = self.failing_kinds.iter();
         let lost_kinds = kinds.filter(|(_, failing)| now - failing.failed_at >= get_failure_timeout(timeouts));
@@ -70,6 +74,7 @@ impl StoreWatch {
         lost_kinds
             .map(|(kind, _)| if *kind == ProbeKind::InboxDelete { DELETES_FAILING_FLAG } else { BLOCKED_FLAG })
             .chain(is_fence_overdue.then_some(FENCES_OVERDUE_FLAG))
+            .chain(self.latency.is_slow().then_some(SLOW_FLAG))
             .fold(if self.is_memory_blocked { BLOCKED_FLAG } else { 0 }, BitOr::bitor)
     }
 
@@ -119,6 +124,12 @@ impl StoreWatch {
                     Operation::Lead(LeaderTag::ProbeKind { kind, sent_at: now })
                 });
             }
+        }
+        // The store timeout is the sum of two latencies.
+        let are_puts_suspected = timeouts.get_store_timeout() >= SLOW_REQUEST_LATENCY * 2;
+        for suspicion in [(ProbeKind::TableGet, self.is_table_probe_overdue), (ProbeKind::EmptyPut, are_puts_suspected)]
+        {
+            self.latency.run_due_work(now, suspicion, (node_id, cursor), timeouts, effects);
         }
         let Some(started_at) = self.silence.get_start() else {
             // A candidate may wait for reads alone, since its writes wait for the inbox. Their failure starts no silence.

@@ -210,6 +210,21 @@ fn restarted_leader_counts_its_start_up_and_takes_over_without_the_lease() {
 }
 
 #[test]
+fn restarted_follower_counts_its_start_up_unless_the_holder_of_the_lease_runs() {
+    for (holder, startup_ms, expected_ms) in
+        [(Peer::Stopped, 0, 450..=600), (Peer::Stopped, 3000, 120..=250), (Peer::Following, 3000, 450..=600)]
+    {
+        let mut script = Script::with_startup(NodeTuning::default(), startup_ms);
+        script.store_object(ObjectName::Lease, encode_lease(script.get_now().instant, true));
+        script.set_peer(LEADER, holder);
+        script.run_for(1);
+        script.stall_node(35);
+        script.expect_takeover(expected_ms);
+        assert_eq!(script.put_names[0], ObjectName::Lease);
+    }
+}
+
+#[test]
 fn standby_of_a_deposed_leader_has_no_rank_once_it_has_read_a_claim() {
     let mut script = Script::new_follower(AS_STANDBY);
     let (slot_number, node_id) = (SlotNumber(5), NodeId(3));
@@ -246,6 +261,21 @@ fn program_that_denies_the_handshake_at_the_address_in_the_lease_delays_no_elect
     script.store_object(ObjectName::Slot(SlotNumber(0)), Slot::Fence.encode().concat().into());
     script.set_peer(LEADER, Peer::OtherRelease);
     script.expect_takeover(500..=1800);
+}
+
+#[test]
+fn leader_renews_the_lease_only_a_store_timeout_after_a_long_pause() {
+    let mut script = Script::new();
+    script.expect_takeover(1..=100);
+    script.run_for(3000);
+    assert_eq!(script.get_role(), NodeRole::Leader);
+    script.stall_node(3000);
+    script.put_names.clear();
+    let renewals = [70, 300].map(|duration_ms| {
+        script.run_for(duration_ms);
+        script.put_names.contains(&ObjectName::Lease)
+    });
+    assert_eq!(renewals, [false, true]);
 }
 
 #[test]

@@ -23,7 +23,9 @@ mod request_faults;
 mod retirement;
 mod scenarios;
 mod seeds;
+mod slow_leaders;
 mod slow_nodes;
+mod slow_takeovers;
 mod takeover;
 mod zonal;
 #[cfg(debug_assertions)]

@@ -268,8 +268,7 @@ fn pauses_of_a_follower_depose_nobody_while_gets_of_tables_are_slow_for_every_no
 }
 
 #[test]
-#[should_panic(expected = "the leader is kept")]
-fn known_issue_leader_with_slow_gets_of_tables_is_kept_while_all_puts_are_slow() {
+fn leader_with_slow_gets_of_tables_is_replaced_while_all_puts_are_slow() {
     let (mut simulation, leader_index) = start_loaded_cluster(0, 0.0);
     for delay_ms in (50..=600).step_by(50) {
         let fault =
@@ -285,8 +284,7 @@ fn known_issue_leader_with_slow_gets_of_tables_is_kept_while_all_puts_are_slow()
 }
 
 #[test]
-#[should_panic(expected = "the leader is kept")]
-fn known_issue_leader_whose_gets_of_tables_mostly_stall_is_replaced_late() {
+fn leader_whose_gets_of_tables_mostly_stall_is_replaced() {
     for seed in 0..10 {
         let (mut simulation, leader_index) = start_loaded_cluster(seed, 0.0);
         delay_table_gets(&mut simulation, Target::Node(leader_index), 30_000, 80);

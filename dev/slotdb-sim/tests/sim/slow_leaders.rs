@@ -1,0 +1,38 @@
+//! A leader whose requests slow down gradually is replaced if they stay fast for a follower, and only then.
+
+use std::time::Duration;
+
+use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Target};
+
+use crate::failover::{SECOND, start_cluster};
+
+/// Delays every request of the first leader, or of all nodes, by each of `delays_ms` for a second.
+fn count_epochs(seed: u64, is_shared: bool, delays_ms: impl Iterator<Item = u64>) -> u64 {
+    let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+    let target = if is_shared { Target::AllNodes } else { Target::Node(leader_index) };
+    for delay_ms in delays_ms {
+        simulation.inject_fault(Fault::Node(target, NodeFault::DelayStore(Duration::from_millis(delay_ms))));
+        simulation.run_for(SECOND).unwrap();
+    }
+    simulation.get_statistics().epoch_count
+}
+
+/// Rises by a tenth each second, and stays at 2 s for the last 6 s.
+fn iter_rising_delays_ms() -> impl Iterator<Item = u64> {
+    (0..41).map(|second| (80.0 * (1.1f64.powi(second) - 1.0)).min(2000.0) as u64)
+}
+
+#[test]
+fn leader_whose_requests_slow_down_gradually_is_replaced() {
+    for seed in 0..5 {
+        assert_eq!(count_epochs(seed, false, iter_rising_delays_ms()), 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn store_that_slows_down_and_recovers_for_every_node_deposes_nobody() {
+    for seed in 0..10 {
+        let delays_ms = iter_rising_delays_ms().chain(vec![2000; seed as usize]).chain([0; 10]);
+        assert_eq!(count_epochs(seed, true, delays_ms), 1, "seed {seed}");
+    }
+}
