@@ -37,7 +37,7 @@ fn promises_hold_under_overload_through_every_interface() {
 #[test]
 #[ignore = "expected to fail, but depends on timing and takes minutes"]
 fn known_issue_faults_on_a_slow_store_stall_writes_for_over_6_s() {
-    for seed in [91001, 91100, 91200, 91201, 91202, 91203] {
+    for seed in [91238, 91308, 91227, 91001, 91100, 91200, 91201, 91202, 91203] {
         check_run(&format!("--storage-profile slow --seed {seed}"));
     }
 }
