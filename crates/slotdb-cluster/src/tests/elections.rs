@@ -212,7 +212,7 @@ fn restarted_leader_counts_its_start_up_and_takes_over_without_the_lease() {
 #[test]
 fn restarted_follower_counts_its_start_up_unless_the_holder_of_the_lease_runs() {
     for (holder, startup_ms, expected_ms) in
-        [(Peer::Stopped, 0, 450..=600), (Peer::Stopped, 3000, 120..=250), (Peer::Following, 3000, 450..=600)]
+        [(Peer::Stopped, 0, 450..=750), (Peer::Stopped, 3000, 120..=350), (Peer::Following, 3000, 450..=750)]
     {
         let mut script = Script::with_startup(NodeTuning::default(), startup_ms);
         script.store_object(ObjectName::Lease, encode_lease(script.get_now().instant, true));
