@@ -37,6 +37,8 @@ pub(super) struct Succession {
     pub put_latency: Duration,
     /// When another follower last reported this leader as silent.
     pub pre_vote_at: Option<Instant>,
+    /// The first pre-vote of that silence. The standbys' turns start no earlier, or a late one would start them all.
+    pub first_pre_vote_at: Instant,
     /// That of the leader's epoch, once its claim is valid.
     pub claim_slot: Option<SlotNumber>,
     /// The leader had completed its takeover.
@@ -87,7 +89,9 @@ impl Succession {
                 "the leader was deposed, and no claim has followed",
             ),
             None if links.is_not_leader(&self.leader_address) => (silence.started_at, "the leader has stopped"),
-            None if is_agreed => (silence.started_at + silence.timeout, "the leader is silent"),
+            None if is_agreed => {
+                ((silence.started_at + silence.timeout).max(self.first_pre_vote_at), "the leader is silent")
+            }
             _ => return None,
         };
         Some((

@@ -120,7 +120,11 @@ impl Follower {
             PeerMessage::PreVote { leader_address } => {
                 let succession =
                     self.succession.as_mut().filter(|succession| succession.leader_address == leader_address);
-                succession.into_iter().for_each(|succession| succession.pre_vote_at = Some(now));
+                if let Some(succession) = succession
+                    && succession.pre_vote_at.replace(now) <= Some(self.silence_started_at)
+                {
+                    succession.first_pre_vote_at = now;
+                }
             }
             PeerMessage::Subscribe { position } => {
                 self.relay.handle_subscribe(now, link, position);
@@ -227,6 +231,7 @@ impl Follower {
             next_slot: heartbeat.next_slot,
             put_latency: heartbeat.put_latency,
             pre_vote_at: None,
+            first_pre_vote_at: Instant(0),
             claim_slot: heartbeat.cursor.and_then(|cursor| cursor.epoch).map(|epoch| epoch.id.claim_slot),
             was_active: heartbeat.cursor.is_some(),
             deposed_at: None,

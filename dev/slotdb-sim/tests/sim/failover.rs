@@ -141,6 +141,24 @@ fn rival_successors_do_not_depose_each_other_in_turn() {
     }
 }
 
+/// The followers cannot reach each other until the turns of both standbys have passed.
+#[test]
+fn late_pre_vote_starts_only_one_takeover() {
+    for seed in 0..10 {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        simulation.inject_fault(Fault::Node(Target::Followers, PARTITION));
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Pause(60 * SECOND)));
+        // Neither may win the lease before the pre-vote.
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::DisconnectStore));
+        simulation.run_for(SECOND * 7 / 10).unwrap();
+        simulation.inject_fault(Fault::ReconnectStore);
+        simulation.inject_fault(Fault::HealNetwork);
+        simulation.run_for(Duration::from_millis(20)).unwrap();
+        assert_eq!(simulation.list_nodes(NodeRole::Candidate).len(), 1, "seed {seed}");
+        wait_for_successor(&mut simulation, leader_index, 1);
+    }
+}
+
 #[test]
 fn follower_that_reaches_no_relay_writes_to_an_idle_leader() {
     for seed in 0..10 {
