@@ -7,13 +7,34 @@ format_3_commit=c140838f15ccf9970ccb2f1dafc9d4a9ce1d4157
 # shellcheck disable=SC2034
 format_2_commit=fe09d3de00fb32ad93dd77fbba55d21a1ae5d428
 
-# Takes the versions from .ci/requirements.txt. install_python_tools PIP_ARGUMENT...
-install_python_tools() {
+# With PREPARE_ONLY set, a script ends here. Before this call it must start no server and leave target/debug alone.
+exit_if_preparing() {
+  [ -z "${PREPARE_ONLY:-}" ] || exit 0
+}
+
+# .ci/run prepares several scripts at once, and they share their installers. run_locked LOCK_NAME COMMAND...
+run_locked() {
+  mkdir -p "$target_directory"
+  { flock 9; "${@:2}"; } 9>"$target_directory/$1.lock"
+}
+
+run_apt_get() {
+  local command=(apt-get --quiet=2)
+  [ "$(id -u)" = 0 ] || command=(sudo "${command[@]}")
+  run_locked apt "${command[@]}" "$@"
+}
+
+activate_python_environment() {
   python3 -m venv "$target_directory/python"
   # shellcheck source=/dev/null
   source "$target_directory/python/bin/activate"
+}
+
+# Takes the versions from .ci/requirements.txt. install_python_tools PIP_ARGUMENT...
+install_python_tools() {
+  run_locked python activate_python_environment
   export PIP_QUIET=1 PIP_DISABLE_PIP_VERSION_CHECK=1
-  pip install --constraint .ci/requirements.txt "$@"
+  run_locked python pip install --constraint .ci/requirements.txt "$@"
 }
 
 # Needs micromamba. Each list of packages has its own directory. install_conda_tools NAME=VERSION...
@@ -22,7 +43,7 @@ install_conda_tools() {
   prefix="$target_directory/conda/$(tr ' =' _- <<<"$*")"
   if [ ! -e "$prefix/.installed" ]; then
     rm -rf "$prefix"
-    micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge "$@"
+    run_locked conda micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge "$@"
     touch "$prefix/.installed"
   fi
   PATH="$prefix/bin:$PATH"
