@@ -257,6 +257,24 @@ fn node_without_a_rank_replaces_a_paused_leader_before_the_lease_timeout() {
     }
 }
 
+/// The replies to its last PUTs wait in its sockets. A renewal would restart the other nodes' wait for the lease.
+#[test]
+fn replaced_leader_does_not_renew_the_lease_when_it_resumes() {
+    for seed in 0..10 {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Pause(3 * SECOND)));
+        wait_for_successor(&mut simulation, leader_index, 1);
+        for node_index in (0..3).filter(|index| *index != leader_index) {
+            simulation.inject_fault(Fault::Node(Target::Node(node_index), NodeFault::Pause(60 * SECOND)));
+        }
+        let [before, after] = [(); 2].map(|()| {
+            simulation.run_for(SECOND * 7 / 4).unwrap();
+            simulation.get_bucket_mut().get_bytes("lease").unwrap().clone()
+        });
+        assert!(before == after, "seed {seed}");
+    }
+}
+
 #[test]
 fn nodes_that_all_restart_do_not_wait_for_their_predecessors_lease() {
     for (seed, node_count) in (0..10).zip([1, 3].into_iter().cycle()) {
