@@ -29,7 +29,7 @@ The first three changes were timed only together, and each row names the change 
 | Question | Options | Choice |
 |---|---|---|
 | The class of a submission, whose cost is known only afterwards | Its size alone misses large rows. One average for each writer would put all HTTP callers behind a proxy into one class | An attempt gets the budget of the known cost, and stops before it exceeds that. A moving average for each writer, shape and known level adds the time that no budget counts |
-| The clock | The thread's CPU clock is a system call for each reading | The monotonic clock. A sample counts as at most 8 times the estimate, so one preemption moves no hold out of the base class. The simulation passes a counter |
+| The clock | The thread's CPU clock is a system call for each reading | The monotonic clock. A sample counts as at most 8 times the estimate, so one preemption moves no hold out of the base class. The simulation passes a counter. [The CPU clock has since replaced it](bugs/preemption-counts-as-client-cost.md) |
 | The base class | A fair queue costs a hash lookup and a tree insertion for each write | Arrival order. The nodes' send windows already share it among connections |
 | A cache of parsed rows | A document of 60,000 members takes megabytes, and keeps its batch allocated | Copies of short fields, by key, version and path |
 | The catalog's versions | One copy for each batch is 1,000 copies a second. Replaying effects makes a read at a position unbounded | Persistent trees (`rpds`), with indexes for what a drop used to scan. The stored layout is unchanged |

@@ -3,6 +3,7 @@
 //! It never waits for I/O. Each iteration gives every input queue a bounded time slice, so a flood
 //! in one queue delays the others, and the node's deadlines, by at most that slice.
 
+mod cpu_clock;
 mod outputs;
 mod scheduler_thread;
 

@@ -7,6 +7,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use slotdb_cluster::{Input, OperationId};
 use slotdb_txn::scheduler::{Command, CostClock, Job, JobResult, Report, Scheduler, SchedulerInput, SchedulerOutput};
 
+use super::cpu_clock::read_thread_cpu_time;
 use crate::NodeError;
 use crate::clock::Clock;
 use crate::context::Context;
@@ -59,7 +60,7 @@ impl Channels {
         inputs: &Receiver<Option<SchedulerInput>>,
     ) {
         let origin = std::time::Instant::now();
-        scheduler.set_cost_clock(CostClock::new(move || origin.elapsed()));
+        scheduler.set_cost_clock(CostClock::new(read_thread_cpu_time));
         let (counters, mut meter, mut busy_since) = (&self.context.statistics.stages, StageMeter::default(), origin);
         loop {
             let deadline = clock.convert_deadline(scheduler.run_step(clock.get_now().instant));
