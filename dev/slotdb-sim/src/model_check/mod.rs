@@ -6,6 +6,8 @@
 
 pub mod direct;
 mod goal;
+mod modular;
+mod observation;
 mod old_release;
 mod process;
 mod search;
@@ -60,6 +62,18 @@ impl SearchReport {
 pub fn check_model(bounds: &Bounds) -> Result<SearchReport, Counterexample> {
     let mut report = SearchReport::default();
     let state_count = search_states(System::new(bounds), bounds, |system| report.record_state(system))?;
+    Ok(SearchReport { state_count, ..report })
+}
+
+/// Checks every step that [`check_model`] does, without combining the states of different processes.
+/// `state_count` counts the pairs of a bucket's state and one process's. A counterexample has only its last step.
+pub fn check_modular_model(bounds: &Bounds) -> Result<SearchReport, Counterexample> {
+    assert!(
+        bounds.processes.iter().all(|process| process.early_floor_read.is_none()),
+        "early_floor_read is unsupported"
+    );
+    let mut report = SearchReport::default();
+    let state_count = modular::search_processes(bounds, |system, _| report.record_state(system))?;
     Ok(SearchReport { state_count, ..report })
 }
 

@@ -12,7 +12,8 @@ use slotdb_log::{
     SlotPolicy, WriterEvent,
 };
 
-use crate::oracle::{CheckResult, CommittedLog, Property, Violation, require};
+use super::observation::Observer;
+use crate::oracle::{CheckResult, Property, Violation, require};
 
 /// Time stands still, so no retry or hedge becomes due.
 const NOW: Instant = Instant(0);
@@ -91,6 +92,14 @@ enum Role {
     },
 }
 
+/// What a follower learns from an active leader. The fields are those of [`Process`].
+#[derive(Hash)]
+pub struct LeaderStream {
+    backlog: Vec<SealedBatch>,
+    cursor: LogCursor,
+    announced: (Vec<SealedBatch>, SlotNumber),
+}
+
 #[derive(Clone, Debug, Hash)]
 pub struct Process {
     node_id: NodeId,
@@ -152,7 +161,7 @@ impl Process {
         is_allowed && epoch.get_writer().is_some() && !epoch.is_active()
     }
 
-    pub fn apply_decision(&mut self, decision: Decision, checkpoint: LogCursor, log: &CommittedLog) -> CheckResult {
+    pub fn apply_decision(&mut self, decision: Decision, log: &Observer) -> CheckResult {
         match (decision, &mut self.role) {
             (Decision::ReadRound, _) => {
                 self.bounds.read_round_count -= 1;
@@ -161,7 +170,7 @@ impl Process {
             }
             (Decision::Restart, _) => {
                 self.bounds.restart_count -= 1;
-                self.reload_checkpoint(checkpoint);
+                self.reload_checkpoint(log.get_checkpoint());
             }
             (Decision::TakeOver, _) => {
                 self.bounds.takeover_count -= 1;
@@ -208,23 +217,23 @@ impl Process {
         matches!(self.role, Role::Idle) && self.bounds.follow_count > 0 && is_leader_active
     }
 
-    pub fn follow_leader(&mut self, leader: &Self, log: &CommittedLog) -> CheckResult {
+    pub fn get_stream(&self) -> Option<LeaderStream> {
+        let writer = self.get_writer().filter(|writer| writer.is_active())?;
+        let announced = (writer.iter_uncommitted().cloned().collect(), writer.get_next_slot());
+        Some(LeaderStream { backlog: self.backlog.clone(), cursor: self.get_cursor(), announced })
+    }
+
+    pub fn follow_leader(&mut self, leader: LeaderStream, log: &Observer) -> CheckResult {
         self.bounds.follow_count -= 1;
         self.backlog.extend(leader.backlog.iter().filter(|batch| self.reader.tail.accept_committed(batch)).cloned());
-        self.reader.tail.adopt_resume_slot(&leader.get_cursor());
-        if let Some(writer) = leader.get_writer().filter(|_| self.bounds.assumption != Assumption::None) {
-            self.announced = (writer.iter_uncommitted().cloned().collect(), writer.get_next_slot());
+        self.reader.tail.adopt_resume_slot(&leader.cursor);
+        if self.bounds.assumption != Assumption::None {
+            self.announced = leader.announced;
         }
         self.poll_outputs(log)
     }
 
-    pub fn handle_response(
-        &mut self,
-        tag: Tag,
-        response: StoreResponse,
-        checkpoint: LogCursor,
-        log: &CommittedLog,
-    ) -> CheckResult {
+    pub fn handle_response(&mut self, tag: Tag, response: StoreResponse, log: &Observer) -> CheckResult {
         match (tag, &mut self.role) {
             (Tag::Reader(tag), _) => self.reader.handle_response(NOW, tag, response).map_err(convert_error)?,
             (Tag::Epoch(tag), Role::Leading { epoch, .. }) => {
@@ -234,7 +243,7 @@ impl Process {
                     }
                     Some(EpochEvent::ClaimVoid) => self.early_floor = None,
                     Some(EpochEvent::Ended(WriterEvent::Deposed)) => self.become_idle(),
-                    Some(EpochEvent::Ended(WriterEvent::BelowFloor)) => self.reload_checkpoint(checkpoint),
+                    Some(EpochEvent::Ended(WriterEvent::BelowFloor)) => self.reload_checkpoint(log.get_checkpoint()),
                     None => {}
                 }
             }
@@ -248,7 +257,7 @@ impl Process {
                     require!(position >= expected, Linearizability, "a round ended at {position}, before {expected}");
                     self.become_idle();
                 }
-                (ReaderEvent::BelowFloor, _) => self.reload_checkpoint(checkpoint),
+                (ReaderEvent::BelowFloor, _) => self.reload_checkpoint(log.get_checkpoint()),
                 _ => {}
             }
         }
@@ -279,7 +288,7 @@ impl Process {
         self.requests.iter_mut().filter(|(tag, _)| is_abandoned(tag)).for_each(|(tag, _)| *tag = Tag::Abandoned);
     }
 
-    fn poll_outputs(&mut self, log: &CommittedLog) -> CheckResult {
+    fn poll_outputs(&mut self, log: &Observer) -> CheckResult {
         self.apply_own_commits(log)?;
         while let Some(batch) = self.reader.tail.poll_committed().map_err(convert_error)? {
             let head = batch.get_head();
@@ -302,7 +311,7 @@ impl Process {
         Ok(())
     }
 
-    fn apply_own_commits(&mut self, log: &CommittedLog) -> CheckResult {
+    fn apply_own_commits(&mut self, log: &Observer) -> CheckResult {
         let (Role::Leading { epoch, probed_log }, tail) = (&mut self.role, &mut self.reader.tail) else {
             return Ok(());
         };

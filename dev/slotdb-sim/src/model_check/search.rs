@@ -55,7 +55,7 @@ impl<T: Hash> Hash for Shared<T> {
 }
 
 /// Collects the bytes first, because a streaming hash is several times slower on many small fields.
-fn compute_digest(value: &impl Hash) -> u128 {
+pub(super) fn compute_digest(value: &impl Hash) -> u128 {
     struct ByteCollector(Vec<u8>);
 
     impl Hasher for ByteCollector {

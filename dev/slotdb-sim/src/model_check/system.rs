@@ -4,6 +4,7 @@
 //! request's step. A slot below the floor is deletable if its first content was of a valid epoch, whatever
 //! it holds now, since a stalled collector may delete it at any time. Any slot below the floor may read as a fence.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -14,13 +15,14 @@ use slotdb_format::time::Timestamp;
 
 use super::Bounds;
 use super::goal::ObservedModel;
+use super::observation::{Observation, Observer};
 use super::old_release::{OldDecision, OldRelease, find_old_cursor};
 use super::process::{Decision, Process, ProcessBounds, Tag, get_object_name};
 use super::search::{Model, Shared};
 use crate::oracle::{CheckResult, CommittedLog};
 
 /// What the collector has done to a slot just before a request for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Collection {
     None,
     Delete,
@@ -84,6 +86,13 @@ struct SlotObject {
     /// Empty if the slot is deleted.
     bytes: Bytes,
     was_first_fence: bool,
+}
+
+/// The part of a [`System`] that only the steps of one process change.
+#[derive(Clone, Debug, Hash)]
+pub(super) struct ProcessState {
+    pub process: Shared<Process>,
+    old_release: Option<OldRelease>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -195,15 +204,54 @@ impl System {
         }
     }
 
+    /// Leaves only the state that the processes share.
+    pub(super) fn take_processes(&mut self) -> Vec<ProcessState> {
+        let processes = std::mem::take(&mut self.processes).into_iter();
+        let mut states: Vec<_> = processes.map(|process| ProcessState { process, old_release: None }).collect();
+        states.last_mut().expect("the bounds have a process").old_release = self.old_release.take();
+        states
+    }
+
+    pub(super) fn set_processes(&mut self, state: &ProcessState, leader: Option<&ProcessState>) {
+        self.processes.clear();
+        self.processes.extend([state].into_iter().chain(leader).map(|state| state.process.clone()));
+        self.old_release.clone_from(&state.old_release);
+    }
+
+    /// A deleted slot keeps its entry in `slots`.
+    pub fn count_irreversible_steps(&self) -> usize {
+        self.slots.len() + usize::from(self.floor_raise_count + self.checkpoint_count + self.lost_response_count)
+    }
+
+    pub fn confirms_observation(&self, observation: &Observation) -> bool {
+        observation.is_true_of(&self.log, &self.checkpoint)
+    }
+
     pub fn apply_step(&mut self, step: Step) -> CheckResult {
+        self.run_step(step, &mut None, None)
+    }
+
+    /// Returns the response that the process of `step` received, if any, and its observations.
+    pub fn apply_recorded_step(&mut self, step: Step) -> CheckResult<(Option<StoreResponse>, Vec<Observation>)> {
+        let (mut response, observations) = (None, RefCell::default());
+        self.run_step(step, &mut response, Some(&observations))?;
+        Ok((response, observations.into_inner()))
+    }
+
+    fn run_step(
+        &mut self,
+        step: Step,
+        delivered_response: &mut Option<StoreResponse>,
+        observations: Option<&RefCell<Vec<Observation>>>,
+    ) -> CheckResult {
         match step {
             Step::Decide { process_index, decision: Decision::ReadFloorEarly } => {
                 self.processes[process_index].make_mut().early_floor = Some(self.floor_slot);
                 Ok(())
             }
-            Step::Decide { process_index, decision } => {
-                self.processes[process_index].make_mut().apply_decision(decision, self.checkpoint, &self.log)
-            }
+            Step::Decide { process_index, decision } => self.processes[process_index]
+                .make_mut()
+                .apply_decision(decision, &Observer::new(&self.log, self.checkpoint, observations)),
             Step::DecideOld(decision) => {
                 let old_release = self.old_release.as_mut().expect("only an old release lists this step");
                 let (slot_number, slot) = old_release.apply_decision(decision, &self.log);
@@ -213,8 +261,10 @@ impl System {
                 Ok(())
             }
             Step::Follow { process_index, leader_index } => {
-                let leader = self.processes[leader_index].clone();
-                self.processes[process_index].make_mut().follow_leader(&leader, &self.log)
+                let leader = self.processes[leader_index].get_stream().expect("the leader is active");
+                self.processes[process_index]
+                    .make_mut()
+                    .follow_leader(leader, &Observer::new(&self.log, self.checkpoint, observations))
             }
             Step::Checkpoint { cursor, raises_floor } => {
                 match raises_floor {
@@ -240,7 +290,8 @@ impl System {
                 }
                 let process = self.processes[process_index].make_mut();
                 process.requests.remove(request_index);
-                process.handle_response(tag, response, self.checkpoint, &self.log)
+                *delivered_response = Some(response.clone());
+                process.handle_response(tag, response, &Observer::new(&self.log, self.checkpoint, observations))
             }
         }
     }

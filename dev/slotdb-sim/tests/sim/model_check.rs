@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use slotdb_sim::model_check::{
-    Assumption, Bounds, EarlyFloorRead, OldReleaseBounds, ProcessBounds, check_model, sample_model,
+    Assumption, Bounds, EarlyFloorRead, OldReleaseBounds, ProcessBounds, check_model, check_modular_model, sample_model,
 };
 use slotdb_sim::oracle::Property;
 
@@ -61,6 +61,12 @@ fn assert_unsafe(bounds: &Bounds, expected: Property) {
 
 fn assert_safe(bounds: &Bounds, expected_epoch_count: usize) {
     let report = check_model(bounds).unwrap_or_else(|counterexample| panic!("{counterexample}"));
+    println!("{report:?}");
+    assert_eq!(report.max_epoch_count, expected_epoch_count, "the bounds exclude a takeover");
+}
+
+fn assert_modular_search_safe(bounds: &Bounds, expected_epoch_count: usize) {
+    let report = check_modular_model(bounds).unwrap_or_else(|counterexample| panic!("{counterexample}"));
     println!("{report:?}");
     assert_eq!(report.max_epoch_count, expected_epoch_count, "the bounds exclude a takeover");
 }
@@ -178,6 +184,13 @@ fn candidate_can_claim_again_after_it_is_deposed() {
 }
 
 #[test]
+#[ignore = "part of the long mode"]
+fn two_epochs_of_one_node_never_mix() {
+    // A third epoch needs an eighth slot, which the random walks have.
+    assert_modular_search_safe(&create_repeated_claim_bounds(), 2);
+}
+
+#[test]
 fn reader_sees_the_committed_log_across_an_early_claim() {
     let bounds = create_led_bounds(&[create_leader(1, 1), create_early_standby(1, 1), create_reader(1)], 4);
     assert_safe(&Bounds { floor_raise_count: 0, ..bounds }, 2);
@@ -202,6 +215,14 @@ fn candidates_race_safely_with_an_old_one_and_window_2() {
     let old_release = OldReleaseBounds { window: 2, data_slot_count: 1, fence_count: 2, claim_count: 1 };
     let bounds = create_upgrade_bounds(old_release, &[create_restarted(1, 1), create_restarted(1, 0)], 7);
     assert_safe(&Bounds { checkpoint_count: 1, ..bounds }, 3);
+}
+
+#[test]
+#[ignore = "part of the long mode"]
+fn two_old_and_two_new_epochs_are_safe_with_window_2() {
+    let old_release = OldReleaseBounds { window: 2, data_slot_count: 1, fence_count: 2, claim_count: 1 };
+    let bounds = create_upgrade_bounds(old_release, &[create_restarted(1, 1), create_restarted(1, 0)], 9);
+    assert_modular_search_safe(&Bounds { checkpoint_count: 1, ..bounds }, 4);
 }
 
 #[test]
@@ -247,6 +268,12 @@ fn create_three_candidate_bounds() -> Bounds {
     Bounds { floor_raise_count: 2, lost_response_count: 1, ..bounds }
 }
 
+#[test]
+#[ignore = "part of the long mode"]
+fn three_candidates_are_safe_with_window_2_and_a_lost_response() {
+    assert_modular_search_safe(&Bounds { slot_count: 7, ..create_three_candidate_bounds() }, 3);
+}
+
 /// One node may claim twice, with the data slots of both epochs in flight.
 fn create_repeated_claim_bounds() -> Bounds {
     let candidate = ProcessBounds { takeover_count: 2, repeats_batches: true, ..create_early_standby(3, 5) };
@@ -267,6 +294,7 @@ fn assert_walks_safe(seeds: std::ops::Range<u64>) {
         (passes, 3),
         (create_three_candidate_bounds(), 3),
         (create_repeated_claim_bounds(), 2),
+        (Bounds { slot_count: 8, ..create_repeated_claim_bounds() }, 3),
         (Bounds { checkpoint_count: 1, ..upgrade }, 4),
         (Bounds { lost_response_count: 1, ..takeover }, 2),
         (reading, 1),
@@ -317,9 +345,18 @@ mod planted_bugs {
 
     use super::*;
 
-    fn assert_caught(bug: PlantedBug, bounds: Bounds, expected: Property) {
+    /// For bounds in which the modular search, which is breadth-first, takes long to reach the violation.
+    fn assert_caught_depth_first(bug: PlantedBug, bounds: &Bounds, expected: Property) {
         set_planted_bug(Some(bug));
-        assert_unsafe(&bounds, expected);
+        assert_unsafe(bounds, expected);
+        set_planted_bug(None);
+    }
+
+    fn assert_caught(bug: PlantedBug, bounds: Bounds, expected: Property) {
+        assert_caught_depth_first(bug, &bounds, expected);
+        set_planted_bug(Some(bug));
+        // It visits the states in another order, so its first violation may be of another property.
+        check_modular_model(&bounds).expect_err("the modular search finds a violation");
         set_planted_bug(None);
     }
 
@@ -372,7 +409,7 @@ mod planted_bugs {
     fn no_predecessor_check_is_caught() {
         let bounds =
             create_led_bounds(&[create_leader(2, 2), create_early_standby(1, 0), create_early_standby(1, 0)], 6);
-        assert_caught(PlantedBug::NoPredecessorCheck, bounds, Property::Durability);
+        assert_caught_depth_first(PlantedBug::NoPredecessorCheck, &bounds, Property::Durability);
     }
 
     #[test]
@@ -401,7 +438,7 @@ mod planted_bugs {
 
     #[test]
     fn reusing_an_epoch_id_is_caught() {
-        assert_caught(PlantedBug::ReuseEpochId, create_repeated_claim_bounds(), Property::LogOrder);
+        assert_caught_depth_first(PlantedBug::ReuseEpochId, &create_repeated_claim_bounds(), Property::LogOrder);
     }
 
     #[test]
@@ -426,7 +463,7 @@ mod planted_bugs {
         let reader = ProcessBounds { restart_count: 1, ..create_reader(1) };
         let bounds = create_upgrade_bounds(old_release, &[first, create_early_standby(1, 1), reader], 6);
         let bounds = Bounds { floor_raise_count: 0, checkpoint_count: 1, ..bounds };
-        assert_caught(PlantedBug::CountFencesAfterOldCursor, bounds, Property::Linearizability);
+        assert_caught_depth_first(PlantedBug::CountFencesAfterOldCursor, &bounds, Property::Linearizability);
     }
 
     #[test]
