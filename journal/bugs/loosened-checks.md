@@ -13,7 +13,7 @@ One, also a model, has confirmed `ecafd63`, and `cffd371` for a rebooted or diff
 | `b0c3882` | 67 s more for each node without the store | [Removed](node-never-judges-its-store-access.md). 23 s remain for a node with one failing kind of request, beside a memory limit of 20,000 bytes: the documented 20 s after which it gives up checkpoint duty |
 | `cffd371` | Log time may lag by a backward step of the store's clock, beyond 5 s | Kept; see below |
 | `ecafd63` | Erasure gets up to 20 s for each compaction step | Kept; see below |
-| `ec3a982` | Visibility on separate machines from 2 to 5 s; `31763db` had raised it from 1 s | Not restored. It is the command of runs on 64 machines, which could not be repeated. The page now says what those runs did not check. `slotdb bench check` keeps its default of 1 s |
+| `ec3a982` † | Visibility on separate machines from 2 to 5 s; `31763db` had raised it from 1 s | The page's command has the default of 1 s again. Its runs on 64 machines could not be repeated, and it says what they did not check. On one overloaded machine, 15,000 writes/s through the log from 12 workers passed that limit: the longest delay was 248 ms without a fault, and 374, 287 and 159 ms with a killed, paused and stopped leader, in one run each |
 | `1fcbc85` † | Three exhaustive searches shrank | See below |
 
 **`cffd371`.** A node starts on a rebooted machine, with a lease whose readings are older than the downtime. In one history the store's clock has stepped back by `s`. In another, the downtime was
@@ -26,9 +26,19 @@ That part cannot go: a fast monotonic clock explains such a step, so the node co
 **`ecafd63`.** The earlier 466 s were the documented time until a compaction starts, plus that from its publication to the deletion. The guarantee had no bound for the compaction itself, and none can be independent of its size.
 The failing seed had 50 steps of 1,200 bytes, one in each `reclaim_interval_ms`. Real steps have 8 GiB. A stalled or repeating compaction, and tables that fit in one step, still get 466 s.
 
-**`1fcbc85`.** No search had failed: they no longer finished. Their earlier bounds, one with a slot more, get a million random walks each in the long mode.
-Exhaustive searches of those bounds were tried again. None had ended or found a violation after 25 minutes of CPU time, at 1.1 to 2.2 GB of visited states.
-The deleted `two_epochs_of_one_node_never_mix` asserted that its search reached 3 epochs. The walks of its bounds reach only 2, so nothing checks the states of those bounds with a third.
+**`1fcbc85`.** No search had failed: they no longer finished. Tried again, none had ended after 25 minutes of CPU time. Their earlier bounds, one with a slot more, get a million random walks each in the long mode.
+
+Most states are combinations of the processes' own states. `model_check/modular.rs` does not combine them, and still checks every step. With 5 slots, the first search below has 18,633 states instead of 530,397.
+A test requires it to reach every state of the plain search in four small bounds, and it must find 12 planted bugs.
+
+| Search | Exhaustive now | Still only random walks |
+|---|---|---|
+| Two epochs of one node, 7 slots | The same bounds: 2.2 million states | 8 slots, which are new |
+| Two candidates and an old one, 8 slots | 9 slots without the candidate's round of reading: 1.9 million | That round. It exhausted 7 GB with 6 slots |
+| Three candidates, 11 slots | The same processes and faults in 7 slots, which reach 3 epochs: 35 million, in 10 minutes on a shared core | 8 to 11 slots. 4 to 6 slots have 0.37, 2.5 and 10 million states, so 11 would have billions |
+
+Two of the earlier assertions cannot hold, and only showed that the bounds allow each takeover. The first search asserted 3 epochs, and the exhaustive search finds at most 2 in 7 slots; the walks of 8 slots must reach 3.
+The second asserted 4, but four claims and their 2, 2 and 1 fences need 9 slots. The search of 9 must reach 4.
 
 ## A limit that was raised in this round
 
@@ -53,15 +63,18 @@ The simulation is deterministic, so these fail only after a change moves the ran
 
 | Test | Seeds over its limit | Cause |
 |---|---|---|
-| `leader_that_fails_in_any_way...` | 0 of 700 for each fault | [Fixed](isolated-leader-starts-a-slot.md) |
+| `leader_that_fails_in_any_way...` | 0 of 830 for each fault, on `5959c13` | [Fixed](isolated-leader-starts-a-slot.md) |
 | `reads_slow_down_together...` | | Fixed in `7ff9f4d`: hedged GETs bypassed the rate limiter |
-| `slow_cluster_replaces...` † | 6 of 1,100 over 1.5 s; the worst takes 1.6 s | In the three that were traced, the followers' tolerances were 1.2 to 1.5 s |
-| `overlapping_faults_stall...` † | 10 of 1,500 over 3.5 s; the worst takes 4.5 s | In the five that were traced, no standby could act, so a node waited for the lease. In one, two nodes did so in turn. The others had tolerances of 0.7 s or more |
+| `slow_cluster_replaces...` † | 7 of 1,100 over 1.5 s on `5959c13`: 425, 529, 603, 654, 722, 920 and 1009. The worst takes 1.59 s | Each had a second takeover during the starvation, and then a tolerance of 1.40 to 1.49 s. The 1,009 seeds with one takeover took at most 1.23 s |
+| `overlapping_faults_stall...` † | 8 of 1,232 over 3.5 s on `5959c13`. The worst takes 6.0 s | 256, 1004 and 1248: [a resumed leader renewed the lease](resumed-leader-renews-lease.md). 842: [two takeovers at once](late-pre-vote-starts-two-takeovers.md). 361, 1080, 1147 and 1214: tolerances of 1.0 to 2 s, and no pre-vote or no rank |
+
+A second timeout hides the leader's real delay, so it counts as twice the longest one plus 320 ms. With pauses of up to 300 ms that gives a tolerance of up to 920 + 40 + 600 ms, above the test's limit.
+Doubling the observed silence instead would, by calculation, gain only 60 ms in seed 425, so it was not built. Followers could withdraw the guess when the old leader returns; that was not tried.
 
 The last two limits are not bounds of the product. Repeated delays raise the [tolerance](../../docs/leadership.md#timeouts) to up to 2 s by design, which keeps slow leaders from replacing each other. A wait for the lease
-then takes up to 3.4 s alone. Both limits stay, as checks of the typical case on fixed seeds. No stall reached the audit's 6 s.
+then takes up to 3.4 s alone. Both limits stay, as checks of the typical case on fixed seeds.
 
-Two waits in those traces are avoidable, and were not changed. If a pre-vote arrives after both standbys' turns have passed, both take over at once. A stale candidate that is under 1,024 slots behind fences a working
+One more wait is avoidable, and was not changed. A stale candidate that is under 1,024 slots behind fences a working
 leader before it finds itself below the floor, and the next leader then needs the lease: 1.7 s in one directed run.
 
 ## Gaps of the simulation
