@@ -6,9 +6,9 @@ Found by a developer, a model, in seeds 256, 1004 and 1248 of `slotdb-sim stalls
 
 **Cause.** The replies to the leader's last PUTs had waited in its sockets. It took those commits for recent ones, which allows a renewal, and overwrote the lease before its next request showed the takeover.
 
-**Fix.** After a stall of its own that outlasts the lease, a leader waits one store timeout before it renews it.
+**Fix.** After a stall of its own of at least the renewal interval, a leader waits one store timeout before it renews it.
 
 **Test.** `replaced_leader_does_not_renew_the_lease_when_it_resumes`. Without the fix, 9 of its 10 seeds change the lease.
 Seed 256 went from 3.7 to 2.0 s, 1004 from 6.0 to 4.3 s, and 1248 from 4.35 to 4.29 s. The last two have [a second cause](loosened-checks.md#tests-that-fail-on-other-seeds).
 
-**Cost.** A leader that nobody has replaced renews an expired lease 130 ms later on `brief`. After a shorter pause, a replaced leader can still overwrite the lease once.
+**Cost.** A leader that nobody has replaced renews its lease up to 130 ms later on `brief`. After a shorter pause, a replaced leader can still overwrite the lease once.
