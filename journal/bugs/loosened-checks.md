@@ -68,7 +68,7 @@ The simulation is deterministic, so these fail only after a change moves the ran
 | `slow_cluster_replaces...` † | 7 of 1,100 over 1.5 s on `5959c13`: 425, 529, 603, 654, 722, 920 and 1009. The worst takes 1.59 s | Each had a second takeover during the starvation, and then a tolerance of 1.40 to 1.49 s. The 1,009 seeds with one takeover took at most 1.23 s |
 | `overlapping_faults_stall...` † | 8 of 1,232 over 3.5 s on `5959c13`. The worst takes 6.0 s | 256, 1004 and 1248: [a resumed leader renewed the lease](resumed-leader-renews-lease.md). 842: [two takeovers at once](late-pre-vote-starts-two-takeovers.md). 361, 1080, 1147 and 1214: tolerances of 1.0 to 2 s, and no pre-vote or no rank |
 
-After both fixes, 256 takes 2.0 s and 842 takes 3.3 s. The other six still exceed the limit, at 3.6 to 4.4 s; no further seeds were run. In 1004 and 1248, a node whose PUTs land without replies
+After both fixes, 256 takes 2.0 s and 842 takes 3.3 s. The other six still exceed the limit, at 3.6 to 4.4 s. So do 15 of 2,467 new seeds, which were not traced, so the rate has not measurably changed. The worst, 5149, takes 5.4 s. In 1004 and 1248, a node whose PUTs land without replies
 wins the lease first and cannot finish its takeover. It reaches no other node, so the healthy one waits for the lease a second time. No fix was tried for that, or for the long tolerances.
 
 A second timeout hides the leader's real delay, so it counts as twice the longest one plus 320 ms. With pauses of up to 300 ms that gives a tolerance of up to 920 + 40 + 600 ms, above the test's limit.
