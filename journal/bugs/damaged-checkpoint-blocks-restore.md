@@ -12,6 +12,6 @@ checkpoint; and a position whose archive object the damaged checkpoint has merge
 
 **Rejected without a run.** The highest readable checkpoint of a listing may belong to an interrupted increment or to another copy, or precede a purge.
 
-**Tests.** `damaged_checkpoint.rs` in `slotdb-store`.
+**Tests.** `damaged_checkpoint.rs` in `slotdb-store`. `known_issue_a_damaged_checkpoint_hides_the_positions_that_it_has_merged` shows the last refusal.
 
 **Cost.** None for an intact source. The fallback reads the slots of one checkpoint twice.

@@ -106,3 +106,22 @@ async fn an_unpublished_checkpoint_of_a_backup_does_not_replace_a_damaged_one() 
     let error = restore_rows(&backup, None).await.unwrap_err();
     assert!(error.to_string().contains(&path), "{error}");
 }
+
+/// Only the damaged checkpoint names the archive object that its merge has written.
+#[tokio::test]
+#[should_panic(expected = "the restore needs a merged archive object")]
+async fn known_issue_a_damaged_checkpoint_hides_the_positions_that_it_has_merged() {
+    let mut database = TestDatabase::create().await;
+    let retention = Retention { default_ms: 1_000_000, replay_bytes: u64::MAX, ..RETENTION };
+    database.checkpointer = create_checkpointer(&database.client, Default::default(), retention);
+    let position = loop {
+        database.run_rounds(1).await;
+        if let Some((_, name)) = read_newest(&database.client).await.unwrap().record.history.replaced_objects.first() {
+            break name.position.next();
+        }
+    };
+    restore_rows(&database.client, Some(position)).await.unwrap();
+    damage_newest_checkpoint(&database.store).await;
+    restore_rows(&database.client, None).await.unwrap();
+    restore_rows(&database.client, Some(position)).await.expect("the restore needs a merged archive object");
+}
