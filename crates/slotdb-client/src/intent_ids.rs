@@ -37,6 +37,13 @@ impl IntentIds {
         self.next_id = IntentId { writer_id, sequence: self.get_first_sequence() };
     }
 
+    /// Ends the use of the writer of `intent_id`, whose next intent would confirm its verdict.
+    pub fn keep_resolvable(&mut self, intent_id: IntentId) {
+        if intent_id.writer_id == self.next_id.writer_id {
+            self.replace_writer();
+        }
+    }
+
     pub fn get_first_sequence(&self) -> Sequence {
         self.owner.map_or(Sequence(0), |_| FIRST_TAGGED_SEQUENCE)
     }

@@ -117,6 +117,12 @@ impl Client {
     fn handle_decided(&mut self, request_id: RequestId, verdict: &Verdict) {
         self.unfolded.record_fold(request_id, verdict);
         let Some(request) = self.remove_request(request_id) else { return };
+        // If the wait for the index's build fails, the caller gets this id in an unknown outcome.
+        if let Body::Write(write) = &request.body
+            && matches!(write.submission.intent.operation, Operation::CreateIndex { .. })
+        {
+            self.intent_ids.keep_resolvable(write.submission.intent.id);
+        }
         let verdict = verdict.clone();
         match request.get_intent_id().filter(|_| request.is_stored()) {
             Some(intent_id) => self.outputs.push_back(ClientOutput::Folded { intent_id, verdict }),
@@ -260,9 +266,7 @@ impl Client {
     pub(super) fn fail_request(&mut self, request_id: RequestId, mut error: ClientError) {
         let Some(request) = self.remove_request(request_id) else { return };
         if let Some(intent_id) = request.get_ambiguous_id() {
-            if intent_id.writer_id == self.intent_ids.get_next_id().writer_id {
-                self.intent_ids.replace_writer();
-            }
+            self.intent_ids.keep_resolvable(intent_id);
             if matches!(&request.body, Body::Write(write) if write.route != Route::Direct) && !request.is_abort() {
                 self.log_only_ids.add_id(intent_id);
             }

@@ -25,6 +25,25 @@ async fn create_index_has_an_unknown_outcome_if_its_wait_fails() {
 }
 
 #[tokio::test]
+async fn later_writes_keep_the_unknown_outcome_of_create_index_resolvable() {
+    let cluster = Cluster::start(1).await;
+    let database = cluster.connect().await;
+    let start = database.get_last_position();
+    let mut creation = Box::pin(database.create_index("rows", IndexDefinition::new("by_cart", ["cart"])));
+    assert!(futures::poll!(&mut creation).is_pending());
+    while database.get_last_position() == start {
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+    for key in 0..2 {
+        assert!(database.transaction().put("rows", key, json!(key)).commit().await.unwrap().is_committed());
+    }
+    database.close().await;
+    let result = creation.await;
+    let Err(Error::OutcomeUnknown { intent_id, .. }) = result else { panic!("{result:?}") };
+    assert!(cluster.database.resolve_intent(intent_id).await.unwrap().is_committed());
+}
+
+#[tokio::test]
 async fn a_closure_cannot_commit_its_attempt() {
     let cluster = Cluster::start(1).await;
     let database = &cluster.database;
