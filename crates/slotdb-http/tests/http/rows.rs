@@ -183,6 +183,36 @@ async fn invalid_requests_name_the_cause_and_write_nothing() {
 }
 
 #[tokio::test]
+async fn a_cursor_is_refused_with_another_snapshot() {
+    let cluster = Cluster::start().await;
+    let put_row = async |key: u32| {
+        let request = cluster.create_request(0, &format!("PUT /v1/tables/t/rows/{key}")).body("0");
+        let position = expect_status(request, 200).await["position"].as_u64().unwrap();
+        // The sleep puts `time_ms` after this write, and the read puts it before the next.
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+        expect_status(cluster.create_request(0, &format!("GET /v1/tables/t/rows/{key}?at_time_ms={time_ms}")), 200)
+            .await;
+        (position, time_ms)
+    };
+    put_row(0).await;
+    let ((position, time_ms), (later_position, later_time_ms)) = (put_row(1).await, put_row(2).await);
+    let request = |query: String| cluster.create_request(0, &format!("GET /v1/tables/t/rows?{query}"));
+    for (snapshot, later_snapshot) in [
+        (format!("at_position={position}"), format!("at_position={later_position}")),
+        (format!("at_time_ms={time_ms}"), format!("at_time_ms={later_time_ms}")),
+    ] {
+        let first_page = expect_status(request(format!("limit=1&{snapshot}")), 200).await;
+        let cursor = first_page["cursor"].as_str().unwrap();
+        for parameters in [snapshot, format!("consistency=local&min_position={later_position}")] {
+            let page = expect_status(request(format!("{parameters}&cursor={cursor}")), 200).await;
+            assert_eq!((&page["position"], page["rows"].as_array().unwrap().len()), (&first_page["position"], 1));
+        }
+        expect_status(request(format!("{later_snapshot}&cursor={cursor}")), 400).await;
+    }
+}
+
+#[tokio::test]
 async fn a_cursor_is_refused_in_the_other_direction() {
     let cluster = Cluster::start().await;
     for key in 0..3 {

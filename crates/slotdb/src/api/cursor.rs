@@ -53,6 +53,25 @@ impl Database {
             database = at_position(self.wait_until_folded().await?.max(page.position));
         }
     }
+
+    /// As [`Self::scan_page`], for a request that names its own snapshot: a `cursor` of another one is invalid.
+    #[doc(hidden)]
+    pub async fn scan_page_at_snapshot(&self, scan: Scan, cursor: Option<&str>) -> Result<CursorPage> {
+        if let Some(cursor) = cursor {
+            let (_, cursor_position) = decode_cursor(cursor, &scan)?;
+            let position = match self.consistency {
+                Consistency::AtPosition(position) => position,
+                Consistency::AtTime(_) => self.scan_page(scan.clone().limit(1), None).await?.page.position,
+                _ => cursor_position,
+            };
+            if position != cursor_position {
+                let message =
+                    format!("the cursor is at position {cursor_position}, but the requested snapshot is at {position}");
+                return Err(InvalidInput(message).into());
+            }
+        }
+        self.scan_page(scan, cursor).await
+    }
 }
 
 fn encode_cursor(scan: &Scan, range: KeyRange, position: Position) -> String {
