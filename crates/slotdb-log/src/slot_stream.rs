@@ -24,8 +24,8 @@ use crate::policy::{Pacer, SlotPolicy};
 /// How far the stream may run ahead of its oldest missing slot. Bounds a successor's work. At the highest
 /// rate it lasts 2 s, since some stores refuse a second PUT of a slow slot for 1 s.
 const MAX_RUN_AHEAD: u64 = 2048;
-/// No later slot repeats a claim, and every verdict waits for it. Once a later slot has landed, the delay between
-/// its hedges doubles from this fraction of the hedge delay.
+/// No later slot repeats a claim, and every verdict waits for it. So the delay between its hedges doubles
+/// from this fraction of the hedge delay.
 const CLAIM_HEDGE_DIVISOR: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -198,8 +198,8 @@ impl SlotStream {
         if let Some((&slot_number, missing)) =
             self.missing_slots.iter_mut().find(|(_, missing)| missing.get_due_time(next_retry_at) <= now)
         {
-            let is_overtaken_claim = slot_number == self.claim_slot && slot_number < self.highest_landed;
-            let hedge_delay = self.pacer.get_hedge_delay() / if is_overtaken_claim { CLAIM_HEDGE_DIVISOR } else { 1 };
+            let is_repeated_claim = slot_number == self.claim_slot && missing.retry != Backoff::default();
+            let hedge_delay = self.pacer.get_hedge_delay() / if is_repeated_claim { CLAIM_HEDGE_DIVISOR } else { 1 };
             if missing.retry != Backoff::default() {
                 missing.is_retried = true;
                 self.pacer.record_retry(now);

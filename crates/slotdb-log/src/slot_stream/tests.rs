@@ -6,7 +6,6 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand_distr::StandardNormal;
 use slotdb_format::ids::SlotNumber;
-use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
 
 use super::SlotStream;
@@ -243,14 +242,10 @@ fn sample_degraded_ms(random: &mut StdRng, seconds: f64, kilobytes: f64) -> f64 
 }
 
 #[test]
-fn claim_that_a_later_slot_has_overtaken_is_hedged_early() {
-    let (policy, start) = (SlotPolicy::default(), Instant(1));
-    let mut stream = SlotStream::new(policy, SlotNumber(0));
-    let [_, data_tag] = [(); 2].map(|()| {
-        stream.start_unpaced_slot(start, Vec::new());
-        stream.poll_request(start).unwrap().0
-    });
-    stream.handle_response(start + Duration::from_millis(300), data_tag, StoreResponse::Done);
-    let times = (300..2800).map(|time_ms| start + Duration::from_millis(time_ms));
-    assert_eq!(times.filter_map(|now| stream.poll_request(now)).count(), 5);
+fn unanswered_claim_is_hedged_five_times_in_three_hedge_delays() {
+    let policy = SlotPolicy { initial_put_latency: Duration::from_millis(300), ..SlotPolicy::default() };
+    let (mut stream, start) = (SlotStream::new(policy, SlotNumber(0)), Instant(1));
+    stream.start_unpaced_slot(start, Vec::new());
+    let times = (0..2700).map(|time_ms| start + Duration::from_millis(time_ms));
+    assert_eq!(times.filter_map(|now| stream.poll_request(now)).count(), 6);
 }

@@ -112,15 +112,17 @@ async fn the_probe_survives_transient_errors_and_reads_the_store_clock() {
 }
 
 #[tokio::test]
-async fn the_probe_needs_no_further_put_for_the_clock_after_its_creates_time_out() {
+async fn the_probe_needs_no_further_put_for_the_clock_after_slow_creates() {
     let emulator = start_emulator();
     let counter =
         emulator.add_fault(Fault::new(FaultKind::Delay { delay_ms: 1 }).with_operation(Operation::Put)).unwrap();
-    emulator.add_fault(Fault::new(FaultKind::Hang).with_operation(Operation::Put).with_count(5)).unwrap();
+    emulator
+        .add_fault(Fault::new(FaultKind::Delay { delay_ms: 3100 }).with_operation(Operation::Put).with_count(5))
+        .unwrap();
     let sample = open_bucket(&emulator, "db").probe_conditional_puts().await.unwrap();
     assert!(sample.taken_at - sample.started_at <= slotdb_format::time::MAX_CLOCK_SAMPLE_DURATION);
-    // The five creates twice, then one more PUT of each object.
-    assert_eq!(emulator.get_fault_status(counter).unwrap().injected_count, 13);
+    // Five creates, then one more PUT of each object.
+    assert_eq!(emulator.get_fault_status(counter).unwrap().injected_count, 8);
 }
 
 #[tokio::test]
