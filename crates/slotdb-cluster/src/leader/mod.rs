@@ -505,9 +505,9 @@ impl Leader {
             // Any other command could fill a batch that was requested earlier, and so start a slot.
             return self.scheduler.send_time(now, self.log_time, effects);
         }
-        let is_congested = replica.is_memory_above(self.config.tuning.max_memory_state_bytes / 16 * 3)
-            || self.followers.get_link_delay(now) > MAX_LINK_DELAY;
-        self.scheduler.update_state(&replica.state, is_congested);
+        let is_memory_low = replica.is_memory_above(self.config.tuning.max_memory_state_bytes / 16 * 3);
+        let is_congested = is_memory_low || self.followers.get_link_delay(now) > MAX_LINK_DELAY;
+        self.scheduler.update_state(&replica.state, is_congested, is_memory_low);
         self.scheduler.update_purge_refusal(self.find_purge_refusal());
         let mut awaited_time = Timestamp(0);
         if let Some(writer) = self.epoch.log.get_writer() {

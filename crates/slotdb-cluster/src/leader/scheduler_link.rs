@@ -33,6 +33,7 @@ pub(super) struct SchedulerLink {
     sent_state: Option<(Snapshot, Position)>,
     sent_at: Instant,
     is_congested: bool,
+    is_memory_low: bool,
     /// That of the scheduler's sequencer.
     purge_refusal: Option<String>,
     is_batch_requested: bool,
@@ -52,6 +53,7 @@ impl SchedulerLink {
             sent_state: None,
             sent_at: Instant(0),
             is_congested: false,
+            is_memory_low: false,
             purge_refusal: None,
             is_batch_requested: false,
         }
@@ -149,7 +151,7 @@ impl SchedulerLink {
         self.arrivals.front().map_or(Duration::ZERO, |(received_at, _)| now - *received_at)
     }
 
-    pub fn update_state(&mut self, state: &State, is_congested: bool) {
+    pub fn update_state(&mut self, state: &State, is_congested: bool, is_memory_low: bool) {
         if let Some((sent, committed_position)) = &mut self.sent_state
             && state.get_position() == *committed_position
             && *sent != state.get_snapshot()
@@ -157,9 +159,9 @@ impl SchedulerLink {
             *sent = state.get_snapshot();
             self.commands.push(Command::AdvanceState(state.get_view()));
         }
-        if is_congested != self.is_congested {
-            self.is_congested = is_congested;
-            self.commands.push(Command::SetCongested(is_congested));
+        if (is_congested, is_memory_low) != (self.is_congested, self.is_memory_low) {
+            (self.is_congested, self.is_memory_low) = (is_congested, is_memory_low);
+            self.commands.push(Command::SetCongested { is_congested, is_memory_low });
         }
     }
 

@@ -15,11 +15,12 @@ pub const BACKGROUND_INTERVAL: Duration = Duration::from_millis(10);
 const COST_PER_MICROSECOND: u128 = 8;
 /// The most that the rate gives to one batch. It adds little to a PUT.
 const MAX_SHARE_COST: u128 = 256 << 10;
-/// Multiplies both after a batch without other entries.
+/// Multiplies both after a batch without other entries, unless checkpoints or the followers are behind.
 const IDLE_FACTOR: usize = 6;
 
 #[derive(Default)]
 pub(super) struct BackgroundShare {
+    pub is_memory_low: bool,
     due_at: Instant,
     /// What background steps have added to the open batch.
     open_cost: usize,
@@ -55,10 +56,10 @@ impl BackgroundShare {
     }
 
     /// Call it before `sequencer` closes the batch.
-    pub fn record_closed_batch(&mut self, now: Instant, sequencer: &Sequencer) {
+    pub fn record_closed_batch(&mut self, now: Instant, sequencer: &Sequencer, is_congested: bool) {
         // The next batch's share is subtracted from `carried_cost`, even if no other entry arrives.
         self.carried_cost = self.count_excess_cost(now, sequencer).min(MAX_SHARE_COST as usize);
-        self.was_idle = count_open_cost(sequencer) == self.open_cost;
+        self.was_idle = !is_congested && count_open_cost(sequencer) == self.open_cost;
         (self.opened_at, self.open_cost) = (now, 0);
     }
 }

@@ -43,8 +43,12 @@ pub enum Command {
         log_time: Timestamp,
     },
     AdvanceState(StateView),
-    /// While checkpoints or the followers are behind, the classes above the base class get less of the log.
-    SetCongested(bool),
+    /// While checkpoints or the followers are behind, background work and the classes above the base class get less of the log.
+    SetCongested {
+        is_congested: bool,
+        /// Pauses index builds until a checkpoint frees memory. A follower's lag must not, since it may never end.
+        is_memory_low: bool,
+    },
     /// Sets [`Sequencer::purge_refusal`]. It follows `Start`.
     SetPurgeRefusal(Option<String>),
     /// `time` is the leader's log time. A read waits for an entry at `awaited_time` or later.

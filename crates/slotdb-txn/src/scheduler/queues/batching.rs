@@ -61,7 +61,7 @@ impl Queues {
         self.is_batch_requested = false;
         self.progress.is_report_requested = true;
         self.log_share.record_closed_batch(now, sequencer.get_last_position());
-        self.background.record_closed_batch(now, sequencer);
+        self.background.record_closed_batch(now, sequencer, self.log_share.is_congested);
         let is_offloaded = sequencer.get_open_bytes() >= self.limits.min_compressed_bytes;
         let (time, ranges) = sequencer.close_batch().expect("a due batch has an entry");
         // The interval to the next slot counts from `closed_at`, so the wait for the stages does not lengthen it.

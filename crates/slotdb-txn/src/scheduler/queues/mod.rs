@@ -118,7 +118,9 @@ impl Queues {
                 self.direct_order.raise_max_time(log_time);
                 self.released.append(&mut self.direct_order.finish_listing(started_at))
             }
-            (Command::SetCongested(is_congested), _) => self.log_share.is_congested = is_congested,
+            (Command::SetCongested { is_congested, is_memory_low }, _) => {
+                (self.log_share.is_congested, self.background.is_memory_low) = (is_congested, is_memory_low)
+            }
             (Command::AdvanceTime { time, awaited_time }, sequencer) => {
                 self.leader_time = time;
                 sequencer.iter_mut().for_each(|sequencer| sequencer.advance_time(awaited_time, self.get_time()));
@@ -331,7 +333,7 @@ impl Queues {
 
     fn run_background_step(&mut self, now: Instant, sequencer: &mut Sequencer) {
         if self.background.is_ready(now, sequencer) {
-            sequencer.set_index_builds_paused(self.log_share.is_congested);
+            sequencer.set_index_builds_paused(self.background.is_memory_low);
             for request in self.background.run_step(now, self.get_next_batch_time(sequencer), sequencer) {
                 self.outputs.push_back(SchedulerOutput::Load(Load {
                     queued: None,
