@@ -25,7 +25,7 @@ pub(crate) struct LeaderView {
     pub is_local: bool,
     /// The leader is a candidate whose takeover is not complete.
     pub is_taking_over: bool,
-    /// A leader serves other nodes and not this one, so clients should move.
+    /// A leader serves other nodes and not this one, or only seconds late, so clients should move.
     pub is_partitioned: bool,
     /// Some kind of store request keeps failing on this node, so clients should move.
     pub is_access_impaired: bool,

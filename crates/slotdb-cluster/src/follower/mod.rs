@@ -20,6 +20,7 @@ use slotdb_format::ids::NodeId;
 use slotdb_format::log::{LogCursor, Slot};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
+use slotdb_format::wire::MAX_CREDIT_LIMIT;
 use slotdb_log::ReaderEvent;
 
 use self::election::Succession;
@@ -54,6 +55,8 @@ pub(super) struct Follower {
     silence_started_at: Instant,
     /// The last message of the leader, which may be one that cannot receive.
     last_message_at: Instant,
+    /// When this node sent the latest ping that a leader has answered. Its own stalls since then are added.
+    answered_ping_sent_at: Instant,
     /// The answer to an earlier ping may hold the rank of an earlier epoch.
     rank_unverified_until: Instant,
     /// `Some` while no leader is heard.
@@ -83,6 +86,7 @@ impl Follower {
             succession: None,
             silence_started_at: now,
             last_message_at: now,
+            answered_ping_sent_at: now,
             rank_unverified_until: now,
             search: Some(search),
             store_checks: StoreChecks::default(),
@@ -146,6 +150,12 @@ impl Follower {
         self.get_ping_interval() + timeouts.get_tolerance()
     }
 
+    /// Whether messages queue on the leader's link, in either direction, for longer than a silent link stays open.
+    /// They still show that the leader is alive, so this must start no takeover.
+    fn is_link_lagging(&self, timeouts: &Timeouts) -> bool {
+        self.last_message_at - self.answered_ping_sent_at >= LINK_TIMEOUT + timeouts.get_commit_timeout()
+    }
+
     /// The address of the leader that this node hears.
     pub fn get_leader_address(&self) -> Option<&str> {
         self.get_responsive_session().and(self.succession.as_ref()).map(|succession| succession.leader_address.as_str())
@@ -157,7 +167,12 @@ impl Follower {
     }
 
     pub fn get_view(&self, now: Instant, timeouts: &Timeouts) -> LeaderView {
+        let grant = self.session.as_ref().map(|session| session.heartbeat.grant);
+        // A lower limit shows that the whole cluster is overloaded. Moves and inbox objects would only copy its queues.
+        let is_link_bypassed =
+            self.is_link_lagging(timeouts) && grant.is_some_and(|grant| grant.limit == MAX_CREDIT_LIMIT);
         let health = match self.get_responsive_session() {
+            _ if is_link_bypassed => LeaderHealth::Unreachable,
             Some(session) if session.heartbeat.cursor.is_some() && session.is_log_writable => LeaderHealth::Responsive,
             None if now - self.silence_started_at >= timeouts.get_takeover_timeout() + timeouts.get_store_timeout() => {
                 LeaderHealth::Unreachable
@@ -170,10 +185,10 @@ impl Follower {
             && now - self.rounds.answered_at.max(self.silence_started_at) >= self.get_silence_timeout(timeouts) * 2;
         LeaderView {
             health,
-            grant: self.session.as_ref().map(|session| session.heartbeat.grant),
+            grant,
             follower_count: self.follower_count,
             is_taking_over: self.get_responsive_session().is_some_and(|session| session.heartbeat.cursor.is_none()),
-            is_partitioned: self.is_partitioned || is_isolated,
+            is_partitioned: self.is_partitioned || is_isolated || is_link_bypassed,
             ..LeaderView::default()
         }
     }
@@ -255,6 +270,7 @@ impl Follower {
     /// Time in which this node itself did not run is not the leader's silence.
     pub fn discount_own_stall(&mut self, now: Instant, stall: Duration, timeouts: &Timeouts) {
         self.silence_started_at = now.min(self.silence_started_at + stall);
+        self.answered_ping_sent_at = now.min(self.answered_ping_sent_at + stall);
         if let Some(search) = &mut self.search {
             search.discount_own_stall(now, stall);
         }
@@ -294,7 +310,7 @@ impl Follower {
     pub fn run_due_work(
         &mut self,
         now: Instant,
-        (barrier_wait, may_take_over): (Duration, bool),
+        (barrier_wait, has_pending_writes, may_take_over): (Duration, bool, bool),
         timeouts: &mut Timeouts,
         replica: &mut Replica,
         effects: &mut Effects,
@@ -322,7 +338,8 @@ impl Follower {
             silence: self.search.as_ref().map(|_| now - self.silence_started_at),
             rank: self.get_rank(),
             acquisition_at,
-            is_leader_slow: barrier_wait.max(store_wait) >= timeouts.get_commit_timeout(),
+            is_leader_slow: barrier_wait.max(store_wait) >= timeouts.get_commit_timeout()
+                || (has_pending_writes && self.is_link_lagging(timeouts)),
             is_relayed: self.relay.has_subscription()
                 && (self.search.is_some() || !self.relay.is_unanswered(now, timeouts)),
             is_partitioned: self.is_partitioned,

@@ -17,7 +17,7 @@ use crate::{Output, PeerLink};
 
 /// A follower loses its rank when its ping is overdue by this many tolerances, and its subscribers by half as many.
 const RANK_TOLERANCE_FACTOR: u32 = 4;
-/// Checkpoint duty moves on if it produces nothing for this long.
+/// Checkpoint duty moves on if it produces nothing for this long, or its node lags by this much.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct FollowerLink {
@@ -63,7 +63,7 @@ pub(super) struct Followers {
     /// Every follower has had the duty and produced nothing, so the leader keeps it.
     is_leader_checkpointer: bool,
     checkpoint_progress: (Position, Instant),
-    /// The node with the duty has reported that it fails at it.
+    /// The node with the duty has reported that it fails at it, or lags.
     is_duty_declined: bool,
 }
 
@@ -323,6 +323,9 @@ impl Followers {
         }
         let candidates = &self.links[..self.links.partition_point(|follower| !follower.is_store_lost)];
         let index = candidates.iter().position(|follower| Some(follower.link) == self.checkpointer);
+        // The checkpoints of a follower that lags advance too, but the state that they leave in memory grows.
+        self.is_duty_declined |=
+            index.is_some_and(|index| candidates[index].delivery.get_lag(now) >= CHECKPOINT_TIMEOUT);
         let is_overdue =
             std::mem::take(&mut self.is_duty_declined) || now - self.checkpoint_progress.1 >= CHECKPOINT_TIMEOUT;
         if (index.is_none() && !self.is_leader_checkpointer) || is_overdue {

@@ -4,6 +4,7 @@ mod checkpoint_age;
 mod direct_inserts;
 mod elections;
 mod folds;
+mod late_heartbeats;
 mod purge_refusals;
 pub(crate) mod purges;
 mod resume_record;

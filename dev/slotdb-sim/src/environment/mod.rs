@@ -65,6 +65,7 @@ impl Environment {
     pub fn send_packet(&mut self, source: SocketId, packet: Packet) {
         let is_delayed = self.random.draw_bool(self.network_faults.delay_probability);
         let delay = Duration::from_micros(50) + self.random.draw_duration(if is_delayed { 1..=400 } else { 0..=1 });
+        let delay = delay + self.network.get_path_delay(source);
         self.network.send_packet(source, packet, self.get_time() + delay);
         self.queue.schedule_after(delay, Event::Receive(source.get_remote()));
     }

@@ -3,7 +3,8 @@
 //! As with TCP, a packet is never lost or reordered within an open connection: a partition or a
 //! paused receiver only holds it back.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use slotdb_cluster::wire::PeerMessage;
 use slotdb_format::time::Instant;
@@ -48,6 +49,7 @@ pub struct Network {
     sockets: Vec<Socket>,
     /// Pairs of sender and receiver.
     blocked_paths: BTreeSet<(Host, Host)>,
+    path_delays: BTreeMap<(Host, Host), Duration>,
 }
 
 impl Network {
@@ -98,6 +100,15 @@ impl Network {
 
     pub fn block_path(&mut self, sender: Host, receiver: Host) {
         self.blocked_paths.insert((sender, receiver));
+    }
+
+    pub fn set_path_delay(&mut self, sender: Host, receiver: Host, delay: Duration) {
+        self.path_delays.insert((sender, receiver), delay);
+    }
+
+    pub fn get_path_delay(&self, source: SocketId) -> Duration {
+        let path = (self.get_host(source), self.get_host(source.get_remote()));
+        self.path_delays.get(&path).copied().unwrap_or_default()
     }
 
     pub fn unblock_paths(&mut self) {

@@ -46,6 +46,8 @@ pub enum NodeFault {
     },
     /// Holds back the packets that the node sends to one other node.
     BlockPathTo(usize),
+    /// The packets that the node sends to one other node take this much longer. It replaces an earlier delay.
+    DelayPathTo(usize, Duration),
     /// Closes each of its connections, dropping the packets in flight.
     ResetConnections,
     DisconnectStore,
@@ -334,6 +336,9 @@ impl Simulation {
                 }
             }
             NodeFault::BlockPathTo(other) => context.environment.network.block_path(host, Host::Node(other)),
+            NodeFault::DelayPathTo(other, delay) => {
+                context.environment.network.set_path_delay(host, Host::Node(other), delay)
+            }
             NodeFault::ResetConnections => {
                 for socket_id in machine.list_sockets() {
                     context.environment.network.discard_packets(socket_id);

@@ -12,6 +12,7 @@ mod failover;
 mod goal_model;
 mod history;
 mod idle;
+mod lagging_links;
 mod model_check;
 mod own_access;
 mod partial_access;
