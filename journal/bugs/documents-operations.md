@@ -8,7 +8,7 @@ needed a change of the product. The changelog's sections about earlier releases 
 | You can go back until you stop the old leader | A new node no longer takes over after one refused connection, and never from an old leader that answers or renews its lease. It cannot hold once that leader has failed: the cluster would then stay down. The page says "stops or fails" |
 | Built clients keep working through an upgrade | Holds from format 2 on, and `.ci/upgrade` checks it. Cannot hold for the released programs of format 1, which speak another protocol |
 | An idle log gets only a few empty entries | Conflicts with the bound on erasure, which needs a collection after a late PUT at any time. Erasure is the stronger promise, and both pages give the 4 minutes |
-| Every retained position stays readable | [A large replay](long-replay-panics-or-is-refused.md) is no longer refused for a scan of the table, or for rows that changed often. What remains was recorded as a bug |
+| Every retained position stays readable | [A large replay](long-replay-panics-or-is-refused.md) is no longer refused for a scan of the table, or for rows that changed often. [A later fix](narrow-history-read-is-refused.md) covers the other reads |
 | Verdicts outlive the history | Holds for the outcome. Results can hold user data, which must be erased with the history; the verdict now [says that they are lost](lost-results-look-like-none.md) |
 | `resolve` gives a final answer | Every answer is final. Keeping each id's verdict for ever cannot hold in bounded space, so after that it fails and never guesses. An idempotency key has no such limit by default |
 | A stall or a burst refuses nothing | Cannot hold; see [the core's documents](documents-core.md) |

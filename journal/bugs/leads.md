@@ -9,7 +9,7 @@ Testers, all models, saw these once or read them from the code. The table has th
 | The store's clock alone expires a hold | See `store-clock-alone-expires-rows.md` |
 | Python's `scan(prefix=None)` returns the table | See `python-scan-without-prefix.md` |
 | `add-token` removes rights | Fixed: `add-token-removes-rights.md` |
-| Field checks of 34 MB pass the limit of 32 MiB | Not rerun. The documented limit lets the last check pass it |
+| Field checks of 34 MB pass the limit of 32 MiB | Confirmed from the code: the last row or check can exceed the limit by one value. The documents say so, since enforcing the limit would refuse transactions that 0.3.0 commits |
 | With the store down, `status` exits with 0 and `SlotdbNoLeader` is silent | Not rerun. By the code, the exit status still depends only on the roles. `SlotdbStoreFailing` held, and `/readyz` now fails |
 | `seal` makes nodes of earlier releases exit | See `seal-of-backup-or-earlier-format.md` |
 

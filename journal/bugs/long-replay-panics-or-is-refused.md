@@ -10,7 +10,7 @@ scan was refused.
 caught a panic.
 
 **Fix.** Each batch counts as at least 512 bytes. Past the limit, every kind of read keeps only the last write of each key, and reverse scans are answered in
-parts too. A read that panics is refused as unavailable. A read other than a table scan is still refused if the last writes alone exceed 512 MiB.
+parts too. A read that panics is refused as unavailable. [A later fix](narrow-history-read-is-refused.md) covers the other reads.
 
 **Test.** `small_writes_reach_2_gib_no_later_than_the_batch_limit_of_a_layer`, `a_row_is_read_although_its_writes_pass_the_limit_of_a_replay` and
 `a_read_that_panics_is_refused`. Two existing tests required the refusal of a reverse scan, and now require its rows.
