@@ -13,5 +13,5 @@ The README lists them for users, except the last, which is an upgrade step of th
 | `timers/unrecorded_lag_selects_later_writes`, if all GETs and the PUTs of `lease` and `clock-reading` fail until the restart | The lag is in no object, and a late PUT of the last slot with right clocks leaves the same ones | None is possible for the expiries without stopping writes; see `restart-resumes-from-stale-lease.md` |
 | `slotdb-audit run --storage-profile slow`: 7 of 20 runs on a loaded machine stalled for 6.5 to 8.8 s beside a healthy node; the limit is 6 s | With seed 91100, followers waited 5.7 s for a candidate with 30% of its requests delayed by 6 s. The others were not analysed. A simulation with constant latencies did not show it | Let followers compare a candidate's stall with their own probes sooner |
 | `operator/old_node_without_store_blocks_successor`, with two linked nodes | It looks like an outage during which a node starts with a wrong bucket | None is possible; the refusal names the remedies |
-| `exports/damaged_checkpoint_blocks_earlier_restore`, with a backup, an unfinished purge, a merged archive, or a damaged `floor` or `database` | The earlier checkpoint or its archive is gone, or nothing shows that it was published | See `damaged-checkpoint-blocks-earlier-restore.md` |
+| `exports/damaged_checkpoint_blocks_earlier_restore`, with a backup, an unfinished purge, a merged archive, or a damaged `floor` or `database` | The earlier checkpoint or its archive is gone, or nothing shows that it was published | See `damaged-checkpoint-blocks-restore.md` |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |

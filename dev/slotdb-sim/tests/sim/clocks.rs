@@ -433,6 +433,20 @@ fn restarts_of_a_single_node_do_not_take_a_step_of_the_store_clock_for_drift() {
     }
 }
 
+/// A fast machine gives the same readings.
+#[test]
+#[should_panic(expected = "lag_ms is")]
+fn known_issue_single_node_takes_a_backward_step_of_the_store_clock_during_a_pause_for_drift() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(1, 1));
+    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+    simulation.run_for(10 * SECOND).unwrap();
+    simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Pause(60 * SECOND)));
+    simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -2900 });
+    simulation.run_for(180 * SECOND).unwrap();
+    let lag_ms = measure_lag_ms(&mut simulation);
+    assert!(lag_ms <= 2000, "lag_ms is {lag_ms}");
+}
+
 /// The node counts the downtime before it has a follower. A store with a fast clock gives the same readings.
 #[test]
 #[should_panic(expected = "lag_ms is")]
