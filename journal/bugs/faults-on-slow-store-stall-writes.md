@@ -1,6 +1,7 @@
 # Faults on a slow store stalled writes for over 6 s
 
 Found by `slotdb-audit run --storage-profile slow`. It is only partly fixed. On a loaded machine, 9 of 55 runs failed before these changes, with stalls of up to 15 s.
+Before the last change, that of the claim, 2 of the seeds 92000 to 92019 failed, with 6.2 and 6.5 s. After it, the seeds 92100 to 92119 passed, with 2.1 to 5.7 s.
 
 | Seeds | Cause | Fix | Test |
 |---|---|---|---|
