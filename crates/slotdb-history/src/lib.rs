@@ -8,6 +8,7 @@ mod key_filter;
 mod log_scan;
 mod ports;
 mod reads;
+mod recent_batches;
 mod replays;
 mod retry;
 mod scan_part;

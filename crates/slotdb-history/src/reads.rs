@@ -16,9 +16,11 @@ use slotdb_lsm::table::TableCache;
 use slotdb_lsm::{ScanRequest, get_successor};
 use slotdb_txn::{Catalog, ChangePage, Snapshot, check_key_erasure, find_key_results};
 
+use crate::cache::RecentItems;
 use crate::changes::read_changes;
 use crate::key_filter::KeyFilter;
 use crate::ports::HistoryBucket;
+use crate::recent_batches::RecentBatches;
 use crate::replays::{PastSnapshot, Replays, Selection, select_keys};
 use crate::retry::{MAX_ATTEMPTS, retry_if_collected};
 use crate::scan_part::TableScan;
@@ -30,6 +32,7 @@ const ROW_COUNT_DIVISOR: usize = 4;
 pub struct History<B> {
     source: HistorySource<B>,
     replays: Replays,
+    recent_batches: RecentItems<tokio::sync::Mutex<RecentBatches<B>>>,
     step_bytes: usize,
     retained_tables: tokio::sync::Mutex<RetainedTables>,
 }
@@ -46,7 +49,7 @@ impl<B: HistoryBucket> History<B> {
     /// One read of a watch examines about `step_bytes` of the log. It must be positive.
     pub fn new(client: B, cache: Arc<TableCache>, step_bytes: usize) -> Self {
         let (source, replays) = (HistorySource::new(client), Replays::new(cache));
-        Self { source, replays, step_bytes, retained_tables: Default::default() }
+        Self { source, replays, recent_batches: RecentItems::new(), step_bytes, retained_tables: Default::default() }
     }
 
     /// Limits the memory of one replay, by default to 1 GiB.
@@ -112,12 +115,14 @@ impl<B: HistoryBucket> History<B> {
         self.source.reader.clear_cache();
         self.source.records.evict_items(|_| true);
         self.replays.evict_checkpoints(|_| true);
+        self.recent_batches.evict_items(|_| true);
     }
 
     pub fn evict_unused(&self) {
         let now = self.source.client.read_clock();
         self.source.records.evict_unused(now);
         self.replays.evict_unused(now);
+        self.recent_batches.evict_unused(now);
     }
 
     pub async fn execute_read(&self, request: &ReadRequest) -> Result<ReadResponse, RequestError> {
@@ -281,10 +286,17 @@ impl<B: HistoryBucket> History<B> {
     pub async fn read_batch(&self, position: Position) -> Result<Arc<Batch>, RequestError> {
         let end = LogPoint::Position(position);
         let start = LogHead { position: Position(position.0.saturating_sub(1)), ..LogHead::default() };
-        self.source.find_newest(end).await.map_err(to_request_error)?;
-        let mut scanner = self.source.create_scanner(start, BatchFilter { end: Some(end), ..BatchFilter::default() });
-        let batch = scanner.read_batch().await.map_err(to_request_error)?.map(|batch| batch.batch);
-        batch.filter(|batch| batch.find_results(position).is_some()).ok_or_else(|| {
+        let head = self.source.find_newest(end).await.map_err(to_request_error)?.cursor.head;
+        let result = if position > head.position {
+            let create_scan = || self.recent_batches.insert_item(RecentBatches::new(&self.source, head).into());
+            let recent = self.recent_batches.find_item(|_| true).unwrap_or_else(create_scan);
+            recent.lock().await.read_batch(&self.source, head, position).await
+        } else {
+            let mut scanner =
+                self.source.create_scanner(start, BatchFilter { end: Some(end), ..BatchFilter::default() });
+            scanner.read_batch().await.map(|committed| Some(committed?.batch))
+        };
+        result.map_err(to_request_error)?.filter(|batch| batch.find_results(position).is_some()).ok_or_else(|| {
             let message = format!("the log in the bucket does not have position {position} yet");
             to_request_error(StorageError::Unavailable(message))
         })

@@ -18,6 +18,7 @@ use slotdb_store::maintenance::back_up_database;
 use slotdb_store::{Bucket, BucketOptions, CheckpointService, ObjectClient, StorageConfig, create_table_cache};
 use slotdb_txn::State;
 
+use crate::counting_store::CountingStore;
 use crate::database::{
     RETENTION, TABLE, TestDatabase, create_checkpointer, create_scan, list_paths, recover_rows, to_rows,
 };
@@ -186,6 +187,35 @@ async fn an_unanswered_get_does_not_block_a_read() {
     // Without another attempt, each request would fail after the client's timeout.
     assert_eq!(&recover_rows(&store).await.1, database.history.last().unwrap());
     assert!(faults.into_iter().all(|fault| emulator.get_fault_status(fault).unwrap().injected_count == 1));
+}
+
+#[tokio::test]
+async fn lookups_of_entries_after_the_checkpoint_share_one_scan() {
+    let store = Arc::new(CountingStore::new(Arc::new(object_store::memory::InMemory::new())));
+    let mut database = TestDatabase::create_in(store.clone()).await;
+    database.write_batches(200).await;
+    let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
+    let history = History::new(database.client.clone(), cache, 1);
+    let check_batch = async |position: u64| {
+        let batch = history.read_batch(Position(position)).await.unwrap();
+        assert!(batch.find_results(Position(position)).is_some() && batch.first_position.0 + 3 > position);
+    };
+    let initial_bytes = store.get_read_bytes();
+    check_batch(601).await;
+    let scan_bytes = store.get_read_bytes() - initial_bytes;
+    history.clear_caches();
+    futures::future::join_all((0..600).map(|index| check_batch(2 + index * 7 % 600))).await;
+    let read_bytes = store.get_read_bytes() - initial_bytes - scan_bytes;
+    assert!((scan_bytes..2 * scan_bytes).contains(&read_bytes), "{read_bytes} bytes, and {scan_bytes} for one scan");
+
+    assert!(history.read_batch(Position(602)).await.is_err());
+    for _ in 0..3 {
+        database.write_batches(1).await;
+        check_batch(database.cursor.head.position.0).await;
+    }
+    database.run_rounds(10).await;
+    check_batch(database.cursor.head.position.0).await;
+    assert!(matches!(history.read_batch(Position(2)).await, Err(RequestError::Refused(Refusal::NotRetained { .. }))));
 }
 
 #[tokio::test]
