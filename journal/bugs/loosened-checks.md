@@ -30,10 +30,11 @@ The failing seed had 50 steps of 1,200 bytes, one in each `reclaim_interval_ms`.
 
 Most states are combinations of the processes' own states. `model_check/modular.rs` does not combine them, and still checks every step. With 5 slots, the first search below has 18,633 states instead of 530,397.
 A test requires it to reach every state of the plain search in four small bounds, and it must find 12 planted bugs.
+It is not run on `NoPredecessorCheck`, `CountFencesAfterOldCursor` or `ReuseEpochId`, the first search's target. A second reader, a model, found the search sound, and the two moved assertions unreachable.
 
 | Search | Exhaustive now | Still only random walks |
 |---|---|---|
-| Two epochs of one node, 7 slots | The same bounds: 2.2 million states | 8 slots, which are new |
+| Two claims of one node, at most one valid, 7 slots | The same bounds: 2.2 million states | 8 slots, which are new |
 | Two candidates and an old one, 8 slots | 9 slots without the candidate's round of reading: 1.9 million | That round. It exhausted 7 GB with 6 slots |
 | Three candidates, 11 slots | The same processes and faults in 7 slots, which reach 3 epochs: 35 million, in 10 minutes on a shared core | 8 to 11 slots. 4 to 6 slots have 0.37, 2.5 and 10 million states, so 11 would have billions |
 
@@ -93,3 +94,11 @@ leader before it finds itself below the floor, and the next leader then needs th
 | Limits are constants | A listing that outlasts the layers in memory | `DiscardOldListing`, `ListingIgnoresReleasedWrites` |
 
 Still outside the simulation, with tests of their own and no planted bug: a client's calls of several steps, a table that is replaced during a command, and the limits of pool indexes and replays.
+
+## Changes that a second reader questioned
+
+| Test | Change | Result |
+|---|---|---|
+| `restarted_follower_counts_its_start_up_unless_the_holder_of_the_lease_runs` | Its upper limits rose when it gained a stall | The limits are restored without the stall. With it, both limits of the takeover timeout move by 100 ms |
+| `the_probe_needs_no_further_put_for_the_clock_after_slow_creates` | A delay replaced its hanging PUTs | It has both |
+| The expected failure of [a partial purge](partial-purge-keeps-key-text.md) | Its replacement accepts exit status 4 with the text still stored | Kept. An entry under the hash chain cannot lose its text, so the command can only fail |

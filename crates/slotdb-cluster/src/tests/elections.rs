@@ -211,16 +211,20 @@ fn restarted_leader_counts_its_start_up_and_takes_over_without_the_lease() {
 
 #[test]
 fn restarted_follower_counts_its_start_up_unless_the_holder_of_the_lease_runs() {
-    for (holder, startup_ms, expected_ms) in
-        [(Peer::Stopped, 0, 450..=750), (Peer::Stopped, 3000, 120..=350), (Peer::Following, 3000, 450..=750)]
-    {
-        let mut script = Script::with_startup(NodeTuning::default(), startup_ms);
-        script.store_object(ObjectName::Lease, encode_lease(script.get_now().instant, true));
-        script.set_peer(LEADER, holder);
-        script.run_for(1);
-        script.stall_node(35);
-        script.expect_takeover(expected_ms);
-        assert_eq!(script.put_names[0], ObjectName::Lease);
+    // A stall of 35 ms adds up to 100 ms to the takeover timeout, unless the start-up has used that up.
+    for (stall_ms, shift_ms) in [(0, 0), (35, 100)] {
+        for (holder, startup_ms, min_ms, max_ms) in
+            [(Peer::Stopped, 0, 450, 600), (Peer::Stopped, 3000, 120, 250), (Peer::Following, 3000, 450, 600)]
+        {
+            let mut script = Script::with_startup(NodeTuning::default(), startup_ms);
+            script.store_object(ObjectName::Lease, encode_lease(script.get_now().instant, true));
+            script.set_peer(LEADER, holder);
+            script.run_for(1);
+            script.stall_node(stall_ms);
+            let shift_ms = if min_ms == 450 { shift_ms } else { 0 };
+            script.expect_takeover(min_ms + shift_ms..=max_ms + shift_ms);
+            assert_eq!(script.put_names[0], ObjectName::Lease);
+        }
     }
 }
 

@@ -113,16 +113,20 @@ async fn the_probe_survives_transient_errors_and_reads_the_store_clock() {
 
 #[tokio::test]
 async fn the_probe_needs_no_further_put_for_the_clock_after_slow_creates() {
-    let emulator = start_emulator();
-    let counter =
-        emulator.add_fault(Fault::new(FaultKind::Delay { delay_ms: 1 }).with_operation(Operation::Put)).unwrap();
-    emulator
-        .add_fault(Fault::new(FaultKind::Delay { delay_ms: 3100 }).with_operation(Operation::Put).with_count(5))
-        .unwrap();
-    let sample = open_bucket(&emulator, "db").probe_conditional_puts().await.unwrap();
-    assert!(sample.taken_at - sample.started_at <= slotdb_format::time::MAX_CLOCK_SAMPLE_DURATION);
-    // Five creates, then one more PUT of each object.
-    assert_eq!(emulator.get_fault_status(counter).unwrap().injected_count, 8);
+    // Five creates, twice if they time out, and then one more PUT of each object.
+    for (kind, expected_count) in [(FaultKind::Delay { delay_ms: 3100 }, 8), (FaultKind::Hang, 13)] {
+        let emulator = start_emulator();
+        let counter =
+            emulator.add_fault(Fault::new(FaultKind::Delay { delay_ms: 1 }).with_operation(Operation::Put)).unwrap();
+        let mut options = create_options(&emulator, "db");
+        if kind == FaultKind::Hang {
+            options.request_timeout = Duration::from_millis(3100);
+        }
+        emulator.add_fault(Fault::new(kind).with_operation(Operation::Put).with_count(5)).unwrap();
+        let sample = Bucket::open(&options).unwrap().probe_conditional_puts().await.unwrap();
+        assert!(sample.taken_at - sample.started_at <= slotdb_format::time::MAX_CLOCK_SAMPLE_DURATION);
+        assert_eq!(emulator.get_fault_status(counter).unwrap().injected_count, expected_count);
+    }
 }
 
 #[tokio::test]

@@ -279,6 +279,8 @@ impl Search {
         if matches!(step, Step::Checkpoint { .. } | Step::Serve { loses_response: true, .. }) {
             return Some((successor_key, state_id));
         }
+        // Observations from after a PUT are compared before it. A response observes only the checkpoint, `is_committed`
+        // and `check_cursor`, and no PUT changes the checkpoint or invalidates a check that has passed.
         let (input, system) = (self.get_input(leader_id, step, response_id)?, &expansion.node.system);
         let mut is_match = |id: u32| {
             let observations = &self.observations[id as usize];

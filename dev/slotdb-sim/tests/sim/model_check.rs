@@ -185,7 +185,7 @@ fn candidate_can_claim_again_after_it_is_deposed() {
 
 #[test]
 #[ignore = "part of the long mode"]
-fn two_epochs_of_one_node_never_mix() {
+fn two_claims_of_one_node_never_mix() {
     // A third epoch needs an eighth slot, which the random walks have.
     assert_modular_search_safe(&create_repeated_claim_bounds(), 2);
 }
