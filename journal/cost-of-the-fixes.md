@@ -18,4 +18,20 @@ benchmarks/run_cases.py --seed SEED --duration 20 --fault-count 6 kill-leader pa
 | Direct order p50 / p99 | 80-81 / 111-112 | 84 / 113-114 |
 
 No run had a violation or a failed write. The median CPU time rose by 1.8%, which is within the release's own range. The runs do not attribute a cost to a single fix; by the code,
-orders wait longer in a failover because a new leader searches the inbox before it writes a direct table. Later commits were not timed.
+orders wait longer in a failover because a new leader searches the inbox before it writes a direct table.
+
+## After the fixes of clocks, slow leaders and lagging followers
+
+The same commands and seeds, on `0a2acb8`.
+
+| | `c140838` | `0a2acb8` |
+|---|---|---|
+| Hold p99 on `brief` | 53.3-54.3 | 52.9-54.4 |
+| Hold p99 with zonal buckets | 12.8-14.5 | 12.9-13.5 |
+| Slowest hold when the leader is killed, median / worst of 18 | 149 / 165 | 150 / 172 |
+| Slowest hold when it pauses, median / worst of 18 | 163 / 170 | 197 / 214 |
+| Slowest order of a run with kills | 164-196 | 269-277 |
+| Slowest order of a run with pauses | 169-171 | 272-303 |
+| Direct order p50 / p99 | 80-81 / 111-112 | 84-85 / 113-115 |
+
+No run had a violation or a failed write. The median CPU time was 2% lower, again within the release's range. Later commits were not timed.
