@@ -6,9 +6,9 @@ Found by the `exports` tester, a model: `exports/import_misreads_silently`.
 
 **Cause.** A record was compared with the header only index by index, and only a zero fraction or a spreadsheet's `E+` marked a key as a possible integer.
 
-**Fix.** A record with the header's names in another order is an error, and so is an untyped key that is a number with `e+`. `1e5` stays a string, because hexadecimal ids have that form.
+**Fix.** A record with the header's names in another order is an error, and so is an untyped key that is a number with `e+`, or with `E+`, which the `cursors` tester, a model, found missing. `1e5` stays a string, because hexadecimal ids have that form.
 A second header with other names still looks like a record.
 
-**Test.** Four cases of the refusals in `cli/import_dialects.rs`, whose test failed without the fix.
+**Test.** Five cases of the refusals in `cli/import_dialects.rs`, whose test failed without the fix.
 
 **Cost.** Each record's cells are compared with the first name. Not timed.

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use slotdb_format::time::Instant;
 
 const MAX_ITEM_COUNT: usize = 1024;
-const MAX_UNUSED_DURATION: Duration = Duration::from_secs(20);
+pub(crate) const MAX_UNUSED_DURATION: Duration = Duration::from_secs(20);
 
 /// Least recently used first. The time is that of the first [`Self::evict_unused`] after the item's last use.
 pub(crate) struct RecentItems<T>(Mutex<Vec<(Option<Instant>, Arc<T>)>>);

@@ -22,7 +22,7 @@ use slotdb_txn::keyspace::CATALOG;
 use slotdb_txn::{Catalog, PartialState, Snapshot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::cache::RecentItems;
+use crate::cache::{MAX_UNUSED_DURATION, RecentItems};
 use crate::key_filter::KeyFilter;
 use crate::ports::HistoryBucket;
 use crate::scan_part::{ScanPart, TableScan};
@@ -88,6 +88,8 @@ struct Replay {
     /// The end of the replayed log, and the size of the state.
     progress: Mutex<(LogHead, usize)>,
     permit: Mutex<Option<OwnedSemaphorePermit>>,
+    /// The time of the first [`Replays::evict_unused`] after the last extension.
+    idle_since: Mutex<Option<Instant>>,
 }
 
 impl Replay {
@@ -235,7 +237,14 @@ impl Replays {
                     let is_short = measure_interval(newest, &checkpoint) <= MAX_SMALL_BYTES as u64;
                     let filter = if is_shared && is_short { filter.clone().widen() } else { filter.clone() };
                     let progress = Mutex::new((checkpoint.cursor.head, 0));
-                    let replay = Replay { checkpoint, filter, state, progress, permit: Mutex::new(None) };
+                    let replay = Replay {
+                        checkpoint,
+                        filter,
+                        state,
+                        progress,
+                        permit: Mutex::new(None),
+                        idle_since: Mutex::new(None),
+                    };
                     self.replays.find_item(is_usable).unwrap_or_else(|| self.replays.insert_item(replay))
                 }
             };
@@ -243,6 +252,7 @@ impl Replays {
             let mut has_head = replay.progress.lock().0.position >= head.position;
             let mut own_permit = None;
             if !has_head {
+                *replay.idle_since.lock() = None;
                 let result = self.extend_replay(source, &replay, &mut state, head).await;
                 own_permit = replay.permit.lock().take();
                 has_head = result?;
@@ -271,7 +281,14 @@ impl Replays {
 
     pub fn evict_unused(&self, now: Instant) {
         self.points.evict_unused(now);
-        self.replays.evict_unused_except(now, Replay::is_in_use);
+        self.replays.evict_unused_except(now, |replay| {
+            let is_in_use = replay.is_in_use();
+            // Reads within the replayed log keep an abandoned replay, which must not keep its permit.
+            if !is_in_use && now - *replay.idle_since.lock().get_or_insert(now) >= MAX_UNUSED_DURATION {
+                *replay.permit.lock() = None;
+            }
+            is_in_use
+        });
         self.scan_parts.evict_unused_except(now, ScanPart::is_in_use);
         self.oversized.evict_unused(now);
     }

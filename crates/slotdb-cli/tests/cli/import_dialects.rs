@@ -80,6 +80,7 @@ fn ambiguous_cell_names_its_line_and_the_option_that_gives_the_right_value() {
         ("id,n\n1,a\n4.00638e+12,a\n", "the key cell \"4.00638e+12\" may be an integer or a string"),
         ("id,a,b\n1,x,y\nid,b,A\n2,y,x\n", "line 3: this may be a record, or the header in another"),
         ("\"id\",\"a\"\n1,\"x\"\n\"a\",\"id\"\n\"x\",2\n", "line 3: this may be a record, or the header in another"),
+        ("id,n\n1E+05,a\n", "the key cell \"1E+05\" may be an integer or a string"),
         ("ID,Id\n1,2\n", "\"id\" fits several of the columns"),
     ] {
         fixture.run_with_input("import t - --key id --format csv", input.as_bytes()).expect_error(expected_message);

@@ -30,8 +30,12 @@ impl Fixture {
         database.commit_operation(Operation::CreateTable { name: "other".into(), options }).await;
         let kind = MutationKind::Put { value: serde_json::json!(1).into(), ttl_ms: None };
         let mutations = vec![Mutation { table: "other".into(), key: 0.into(), kind }];
-        database.commit_operation(Operation::Transaction(Transaction { mutations, ..Default::default() })).await;
+        let put = Operation::Transaction(Transaction { mutations, ..Default::default() });
+        database.commit_operation(put.clone()).await;
         database.write_batches(4000).await;
+        for _ in 0..500 {
+            database.commit_operation(put.clone()).await;
+        }
         let retention = Retention { default_ms: 1 << 40, ..RETENTION };
         database.checkpointer = create_checkpointer(&database.client, Default::default(), retention);
         database.publish_and_collect().await;
@@ -129,4 +133,20 @@ async fn a_running_replay_is_not_evicted_as_unused() {
         });
         tokio::spawn(fixture.check_row_with_retries(0, POSITION, attempt_timeout)).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_replay_blocks_no_other_while_its_start_is_read() {
+    let fixture = Fixture::create(2_100_000).await;
+    let replay_duration = fixture.measure_replay().await;
+    assert!(tokio::spawn(timeout(replay_duration / 2, fixture.check_row(0, POSITION))).await.unwrap().is_err());
+    tokio::spawn(async {
+        loop {
+            fixture.check_row(0, 100).await;
+            fixture.history.evict_unused();
+            sleep(Duration::from_secs(1)).await;
+        }
+    });
+    let read = fixture.execute_get(&[("other", 0)], fixture.database.cursor.head.position.0 - 1);
+    tokio::spawn(timeout(2 * replay_duration, read)).await.unwrap().unwrap();
 }

@@ -6,7 +6,7 @@ use slotdb::json::JsonKey;
 use slotdb::json::JsonText;
 
 use super::notation::{is_formula, is_json_container, is_json_scalar, unescape_text};
-use super::number::{parse_number, remove_number_format};
+use super::number::{may_be_rounded_integer, parse_number, remove_number_format};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum CellType {
@@ -164,7 +164,9 @@ impl CellRules {
             is_canonical_integer(whole) && !fraction.is_empty() && fraction.bytes().all(|byte| byte == b'0')
         });
         // R and printf's %g write 100000 as 1e+05. Without the sign, it may be a hexadecimal id.
-        let has_exponent = text.contains("e+") && is_json_scalar(&text.replace(',', "."));
+        let has_exponent = (text.contains("e+") || text.contains("E+"))
+            && !may_be_rounded_integer(text)
+            && is_json_scalar(&text.replace(',', "."));
         ensure!(
             !has_zero_fraction && !has_exponent && !is_needlessly_quoted,
             "the key cell {} may be an integer or a string; pass --type COLUMN=integer or COLUMN=string",
