@@ -23,8 +23,6 @@ pub(crate) enum LeaderFault {
     Silent,
     /// Nothing has committed, and no step of its takeover has ended, within the commit timeout.
     Stalled,
-    /// A fence of its takeover has not landed within the store timeout. Others may, but a takeover needs all of them.
-    FencesOverdue,
     /// One kind of read or listing has failed for the failure timeout, the leader's GETs of tables get no answer, or its
     /// memory is full and it cannot open a checkpoint. Some writes may commit.
     Blocked,
@@ -35,8 +33,7 @@ pub(crate) enum LeaderFault {
 }
 
 impl LeaderFault {
-    pub const ALL: [Self; 6] =
-        [Self::Silent, Self::Stalled, Self::FencesOverdue, Self::Blocked, Self::DeletesFailing, Self::Slow];
+    pub const ALL: [Self; 5] = [Self::Silent, Self::Stalled, Self::Blocked, Self::DeletesFailing, Self::Slow];
 }
 
 /// Whether a leader is neither silent nor stalled. `stall` and `store_silence` are as in a heartbeat.

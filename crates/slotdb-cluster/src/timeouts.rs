@@ -135,7 +135,7 @@ impl Timeouts {
         self.backlog_until = self.backlog_until.map(|_| now + BACKLOG_DURATION);
     }
 
-    pub fn get_backlog_allowance(&self) -> Duration {
+    fn get_backlog_allowance(&self) -> Duration {
         self.backlog_until.map_or(Duration::ZERO, |_| MAX_SINGLE_DELAY)
     }
 

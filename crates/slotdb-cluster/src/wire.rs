@@ -28,8 +28,6 @@ pub(crate) const MIN_CLUSTER_COST: usize = 2 << 20;
 pub(crate) const BLOCKED_FLAG: u64 = 1 << 62;
 /// The same for [`crate::store_access::LeaderFault::DeletesFailing`].
 pub(crate) const DELETES_FAILING_FLAG: u64 = 1 << 61;
-/// The same for [`crate::store_access::LeaderFault::FencesOverdue`].
-pub(crate) const FENCES_OVERDUE_FLAG: u64 = 1 << 60;
 /// The same for [`crate::store_access::LeaderFault::Slow`].
 pub(crate) const SLOW_FLAG: u64 = 1 << 59;
 /// Set in [`CreditGrant::resend_token`] by a leader that can decode [`PeerMessage::ReserveKeys`] and the messages after

@@ -52,6 +52,8 @@ fn get_read_ahead(window: u32) -> u64 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum TakeoverTag {
     Fence(SlotNumber),
+    /// A hedge or a retry of the slot's first PUT.
+    RepeatedFence(SlotNumber),
     /// A read beside the fence, for a slot that may exist.
     SpeculativeRead(SlotNumber),
     /// A read after the fence failed.
@@ -120,7 +122,8 @@ pub struct Takeover {
     queued_reads: VecDeque<(TakeoverTag, StoreRequest)>,
     floor_read: FloorRead,
     delays: HedgeDelays,
-    landed_fence_count: usize,
+    /// The hedges that landed while the first PUT of their slot was unanswered.
+    overtaking_hedge_count: usize,
     /// Of the PUTs. A slot that is found ends it too.
     failures: FailureStreak,
 }
@@ -149,7 +152,7 @@ impl Takeover {
             queued_reads: VecDeque::new(),
             floor_read: FloorRead::NotStarted,
             delays: HedgeDelays::default(),
-            landed_fence_count: 0,
+            overtaking_hedge_count: 0,
             failures: FailureStreak::default(),
         };
         takeover.started_below = started_below.max(takeover.get_written_end(tail));
@@ -160,11 +163,6 @@ impl Takeover {
     /// The fences end below this slot.
     pub(crate) fn get_claim_slot(&self) -> SlotNumber {
         self.claim_slot
-    }
-
-    /// The first PUT of the oldest fence that has neither landed nor met another slot.
-    pub(crate) fn find_oldest_fence_time(&self) -> Option<Instant> {
-        self.unknown_slots.values().filter_map(UnknownSlot::get_pending_fence_time).min()
     }
 
     /// Whether the old epoch has ended and no claim is sent. The tail then gives the live epoch and its final head.
@@ -263,19 +261,20 @@ impl Takeover {
         delays: HedgeDelays,
     ) -> Option<(TakeoverTag, StoreRequest)> {
         self.schedule_slots(tail);
-        let delays = delays.with_early_hedges(self.landed_fence_count, self.unknown_slots.len());
+        let delays = delays.with_early_hedges(self.overtaking_hedge_count, self.unknown_slots.len());
         self.delays = delays;
         let mut unknown_slots = self.unknown_slots.iter_mut().rev().take(self.failures.get_request_limit());
         if let Some((&slot_number, unknown)) = unknown_slots.find(|(_, unknown)| unknown.get_due_time(delays) <= now) {
             if self.fence_limit.is_some_and(|limit| slot_number >= limit) {
                 unknown.replace_fence_with_read();
             }
+            let create_tag = if unknown.was_put_sent { TakeoverTag::RepeatedFence } else { TakeoverTag::Fence };
             if unknown.start_request(now, delays) == SlotRequest::Read {
                 return Some(self.create_read(slot_number, false));
             }
             let name = ObjectName::Slot(slot_number);
             let request = StoreRequest::Put { name, chunks: Slot::Fence.encode(), condition: PutCondition::CreateOnly };
-            return Some((TakeoverTag::Fence(slot_number), request));
+            return Some((create_tag(slot_number), request));
         }
         if let Some(request) = self.poll_pass_floor_read(now, tail) {
             return Some(request);
@@ -423,7 +422,6 @@ impl Takeover {
         (slot_number, slot): (SlotNumber, Arc<Slot>),
         response: &StoreResponse,
     ) {
-        self.landed_fence_count += usize::from(*response == StoreResponse::Done);
         let is_refused = *response == StoreResponse::ConditionFailed;
         if *response == StoreResponse::Done || (is_refused && is_planted(PlantedBug::FailedFenceNotRead)) {
             self.record_slot(tail, slot_number, 0);
@@ -480,6 +478,12 @@ impl Takeover {
                     self.announced.end_slot = self.announced.end_slot.min(slot_number);
                 }
                 return self.handle_response(now, tail, create_read_tag(slot_number, is_speculative), response);
+            }
+            (TakeoverTag::RepeatedFence(slot_number), response) => {
+                let is_first_response =
+                    self.unknown_slots.get(&slot_number).is_some_and(|unknown| !unknown.has_put_failed);
+                self.overtaking_hedge_count += usize::from(is_first_response && response == StoreResponse::Done);
+                self.handle_put(now, tail, (slot_number, Arc::new(Slot::Fence)), &response)
             }
             (TakeoverTag::Fence(slot_number), response) => {
                 self.handle_put(now, tail, (slot_number, Arc::new(Slot::Fence)), &response)

@@ -13,7 +13,7 @@ use crate::backoff::Backoff;
 const MAX_EARLY_HEDGE_COUNT: u32 = 16;
 /// The early hedges of a fence are at least this fraction of its first hedge delay apart.
 const MIN_EARLY_HEDGE_SHARE: f64 = 0.125;
-/// While a larger share of the fences is undecided, the store may be slow or failing for all of them.
+/// While a larger share of the hedged fences is undecided, they may be queued, or the store may fail for all of them.
 const MAX_EARLY_HEDGE_SHARE: f64 = 0.75;
 
 /// How long a request may go unanswered before it is sent again.
@@ -21,7 +21,7 @@ const MAX_EARLY_HEDGE_SHARE: f64 = 0.75;
 pub struct HedgeDelays {
     pub(crate) get: Duration,
     fence: Duration,
-    /// Replaces the backoff between the later PUTs of a fence, once other fences have landed.
+    /// Replaces the backoff between the later PUTs of a fence, once the hedges of other fences have landed.
     pub(crate) early_fence: Option<Duration>,
 }
 
@@ -32,9 +32,12 @@ impl HedgeDelays {
     }
 
     /// A takeover needs every fence, so with a backoff its duration would grow exponentially with the attempts of its
-    /// worst slot. The undecided slots instead share the request rate of the first round.
-    pub(crate) fn with_early_hedges(self, landed_count: usize, undecided_count: usize) -> Self {
-        let share = undecided_count as f64 / (landed_count + undecided_count) as f64;
+    /// worst slot. The undecided slots instead share the request rate of the first hedges.
+    ///
+    /// Hedges would only lengthen a queue. So `overtaking_count` counts those that landed before any response to the
+    /// first PUT of their slot, which does not happen in a queue.
+    pub(crate) fn with_early_hedges(self, overtaking_count: usize, undecided_count: usize) -> Self {
+        let share = undecided_count as f64 / (overtaking_count + undecided_count) as f64;
         let get_delay = || self.fence.mul_f64(share.max(MIN_EARLY_HEDGE_SHARE));
         Self { early_fence: (share <= MAX_EARLY_HEDGE_SHARE).then(get_delay), ..self }
     }
@@ -58,13 +61,12 @@ pub(crate) struct UnknownSlot {
     retry: Backoff,
     /// While the first PUT is unanswered. Its hedge follows the latency of the fences that land meanwhile.
     first_sent_at: Option<Instant>,
-    /// The start of the first PUT.
-    fenced_at: Option<Instant>,
-    /// The start of the latest request after that PUT, while it is unanswered.
+    pub was_put_sent: bool,
+    /// The start of the latest request after the first PUT, while it is unanswered.
     resent_at: Option<Instant>,
     early_hedge_count: u32,
     needs_read: bool,
-    was_refused: bool,
+    pub has_put_failed: bool,
     pub was_missing: bool,
     unanswered_put_count: u32,
 }
@@ -77,11 +79,6 @@ impl UnknownSlot {
 
     pub fn has_put_in_flight(&self) -> bool {
         self.unanswered_put_count > 0
-    }
-
-    /// `None` after a refusal that no read has contradicted, since the slot may be large and take long to read.
-    pub fn get_pending_fence_time(&self) -> Option<Instant> {
-        self.fenced_at.filter(|_| !self.was_refused)
     }
 
     /// Makes the due request a read. A PUT that is still unanswered by then counts as lost.
@@ -113,11 +110,11 @@ impl UnknownSlot {
             let delay = if self.needs_read { delays.get.max(delays.fence) } else { delays.fence };
             self.retry.start_hedged_attempt(now, delay);
         }
-        self.resent_at = self.fenced_at.map(|_| now);
+        self.resent_at = self.was_put_sent.then_some(now);
         if self.needs_read {
             return SlotRequest::Read;
         }
-        self.fenced_at.get_or_insert(now);
+        self.was_put_sent = true;
         self.unanswered_put_count += 1;
         SlotRequest::Fence
     }
@@ -125,7 +122,7 @@ impl UnknownSlot {
     /// `is_refused` says that the PUT's condition failed.
     pub fn record_put_failure(&mut self, now: Instant, is_refused: bool) {
         self.unanswered_put_count = self.unanswered_put_count.saturating_sub(1);
-        self.was_refused |= is_refused && !self.was_missing;
+        self.has_put_failed = true;
         // A hedge that is throttled says nothing about the PUT before it, which may still succeed.
         if !self.needs_read && (is_refused || self.unanswered_put_count == 0) {
             (self.first_sent_at, self.resent_at, self.needs_read) = (None, None, true);
@@ -137,7 +134,6 @@ impl UnknownSlot {
     pub fn record_read_failure(&mut self, now: Instant, is_missing: bool) {
         self.resent_at = None;
         self.needs_read &= !is_missing;
-        self.was_refused &= !is_missing;
         self.was_missing |= is_missing;
         if is_missing { self.retry.record_answer(now) } else { self.retry.record_failure(now) }
     }

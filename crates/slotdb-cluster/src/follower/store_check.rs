@@ -20,7 +20,7 @@ use crate::store_access::{
     get_probe_delay, get_probe_interval, get_probe_timeout,
 };
 use crate::timeouts::Timeouts;
-use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, FENCES_OVERDUE_FLAG, Heartbeat, SLOW_FLAG};
+use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, Heartbeat, SLOW_FLAG};
 
 /// A round of empty PUTs waits for the slowest of this many, while the leader needs only one answer. As many failures
 /// in a row are an outage, after which the test starts again.
@@ -80,12 +80,6 @@ impl CheckPlan {
                 min_duration: commit_timeout,
                 retry_interval: commit_timeout,
             },
-            LeaderFault::FencesOverdue if has_flag(FENCES_OVERDUE_FLAG) => Self {
-                kinds: [&[SlotPut; SAMPLE_PROBE_COUNT][..], &[SlotGet, FloorGet]].concat(),
-                round_timeout: timeouts.get_takeover_timeout(),
-                min_duration: timeouts.get_backlog_allowance().max(store_timeout / 3) + timeouts.get_store_allowance(),
-                retry_interval: store_timeout,
-            },
             LeaderFault::Blocked if has_flag(BLOCKED_FLAG) => create_kind_plan(&[]),
             LeaderFault::DeletesFailing if has_flag(DELETES_FAILING_FLAG) => create_kind_plan(&[InboxDelete]),
             LeaderFault::Slow if has_flag(SLOW_FLAG) => Self {
@@ -123,7 +117,6 @@ struct StoreCheck {
     failed_round_count: u32,
     /// Whether each of the latest probes of a kind has failed, newest first.
     failures: BTreeMap<ProbeKind, VecDeque<bool>>,
-    has_any_probe_failed: bool,
     /// Of the successful probes.
     longest_latency: Duration,
     /// From the end of the round in which the last kind has had its first success since an outage.
@@ -175,7 +168,6 @@ impl StoreCheck {
             let failures = self.failures.entry(kind).or_default();
             failures.push_front(missing_count > 0);
             failures.truncate(HISTORY_LENGTH);
-            self.has_any_probe_failed |= missing_count > 0;
         }
         let first_period = WorkingPeriod { started_at: now, ended_at: now, counted_until: now, retry_count: 0.0 };
         // The leader's failures during a shared outage must not be weighed against the successes after it.
@@ -234,10 +226,6 @@ impl StoreChecks {
                         (check.failed_round_count + 1).min(MAX_INTERVAL_DOUBLINGS)
                     };
                 }
-            }
-            // A candidate waits for the worst of many fences, so any share of failures explains its delay.
-            if fault == LeaderFault::FencesOverdue && check.has_any_probe_failed {
-                continue;
             }
             // A leader that is only late has had no time to process an answer since its heartbeat.
             if check.record_leader_failure(heartbeat.ping_sent_at, &plan) {

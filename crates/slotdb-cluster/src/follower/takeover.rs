@@ -29,7 +29,6 @@ impl Follower {
                 let leader = (&self.session.as_ref()?.heartbeat, &replica.get_cursor());
                 match self.store_checks.run_due_work(now, follower, leader, timeouts, effects)? {
                     LeaderFault::Silent | LeaderFault::Stalled => "the leader has lost the store",
-                    LeaderFault::FencesOverdue => "the candidate's fences are overdue",
                     LeaderFault::Blocked => "the leader cannot read the log, the inbox or the checkpoint",
                     LeaderFault::Slow => "the leader's requests to the store are slow",
                     LeaderFault::DeletesFailing => "the leader cannot delete inbox objects",

@@ -43,7 +43,7 @@ use super::replica::Replica;
 use super::resolver::Resolver;
 use super::retirement::Retirements;
 use super::{NodeConfig, Output, RepeatedVerdict};
-use crate::wire::{FENCES_OVERDUE_FLAG, PeerMessage, RESERVATIONS_FLAG};
+use crate::wire::{PeerMessage, RESERVATIONS_FLAG};
 use crate::write_runs::{CommittedRun, ReceivedSubmission};
 
 pub(super) struct Ingress {
@@ -338,8 +338,8 @@ impl Ingress {
         );
         self.direct_path.detection_delay = view.detection_delay;
         self.credits.set_leader_limit(view.grant.map(|grant| grant.limit), view.follower_count + 1);
-        if let Some(resend_token) = view.grant.map(|grant| grant.resend_token & !FENCES_OVERDUE_FLAG)
-            && std::mem::replace(&mut self.resend_token, resend_token) != resend_token
+        if let Some(grant) = view.grant
+            && std::mem::replace(&mut self.resend_token, grant.resend_token) != grant.resend_token
         {
             self.forward_pending();
         }

@@ -494,7 +494,6 @@ impl Leader {
             effects.start_store_request(Operation::Lead(LeaderTag::Epoch(tag)), request);
         }
         self.store_watch.is_taking_over = !self.is_active();
-        self.store_watch.oldest_fence_at = self.epoch.log.find_oldest_fence_time();
         self.store_watch.run_due_work(now, (self.config.node_id, &replica.get_cursor()), timeouts, effects);
         effects.wake_at(self.epoch.get_deadline(now, replica));
         Ok(barriers.unwrap_or_default())

@@ -22,15 +22,15 @@ use crate::store_access::{
     get_probe_interval,
 };
 use crate::timeouts::Timeouts;
-use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, FENCES_OVERDUE_FLAG, SLOW_FLAG};
+use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, SLOW_FLAG};
 
 /// The kind of probe that stands for an epoch's request, if that reads the regional bucket.
 pub(super) fn find_read_kind(tag: EpochTag) -> Option<ProbeKind> {
     match tag {
         EpochTag::Takeover(TakeoverTag::Floor(_) | TakeoverTag::PassFloor { .. }) => Some(ProbeKind::FloorGet),
-        EpochTag::Takeover(TakeoverTag::Fence(_)) | EpochTag::Writer(StreamTag::Put { .. }) | EpochTag::Zonal(_) => {
-            None
-        }
+        EpochTag::Takeover(TakeoverTag::Fence(_) | TakeoverTag::RepeatedFence(_))
+        | EpochTag::Writer(StreamTag::Put { .. })
+        | EpochTag::Zonal(_) => None,
         EpochTag::Takeover(_) | EpochTag::Writer(_) => Some(ProbeKind::SlotGet),
     }
 }
@@ -45,8 +45,6 @@ pub(super) struct StoreWatch {
     silence: StoreSilence,
     next_probe_at: Instant,
     pub is_taking_over: bool,
-    /// The first PUT of the oldest fence for which the takeover waits.
-    pub oldest_fence_at: Option<Instant>,
     /// The node's memory is full, and it fails to open the checkpoint that would release it.
     pub is_memory_blocked: bool,
     /// The node's check of its own access has had no answer to a GET of a table.
@@ -64,16 +62,13 @@ impl StoreWatch {
         self.silence.get_duration(now)
     }
 
-    /// The bits of a heartbeat's resend token for an overdue fence, for slow requests, and for the kinds of request that
-    /// have failed for the failure timeout.
+    /// The bits of a heartbeat's resend token for slow requests, and for the kinds of request that have failed for
+    /// the failure timeout.
     pub fn get_fault_flags(&self, now: Instant, timeouts: &Timeouts) -> u64 {
         let kinds = self.failing_kinds.iter();
         let lost_kinds = kinds.filter(|(_, failing)| now - failing.failed_at >= get_failure_timeout(timeouts));
-        let is_fence_overdue =
-            self.oldest_fence_at.is_some_and(|sent_at| now - sent_at >= timeouts.get_store_timeout());
         lost_kinds
             .map(|(kind, _)| if *kind == ProbeKind::InboxDelete { DELETES_FAILING_FLAG } else { BLOCKED_FLAG })
-            .chain(is_fence_overdue.then_some(FENCES_OVERDUE_FLAG))
             .chain(self.latency.is_slow().then_some(SLOW_FLAG))
             .fold(if self.is_memory_blocked { BLOCKED_FLAG } else { 0 }, BitOr::bitor)
     }
@@ -124,6 +119,9 @@ impl StoreWatch {
                     Operation::Lead(LeaderTag::ProbeKind { kind, sent_at: now })
                 });
             }
+        }
+        if self.is_taking_over {
+            self.latency.record_takeover(now);
         }
         // The store timeout is the sum of two latencies.
         let are_puts_suspected = timeouts.get_store_timeout() >= SLOW_REQUEST_LATENCY * 2;

@@ -177,11 +177,6 @@ impl Epoch {
         self.candidacy.started_below < started_below && self.get_next_slot() <= started_below
     }
 
-    /// The first PUT of the oldest fence that has neither landed nor met another slot.
-    pub fn find_oldest_fence_time(&self) -> Option<Instant> {
-        self.takeover.as_ref().filter(|_| !self.is_active())?.find_oldest_fence_time()
-    }
-
     /// Whether the caller should call [`Self::send_claim`], once it has drained the tail.
     pub fn is_claim_due(&self, tail: &LogTail) -> bool {
         let is_due = |takeover: &Takeover| {

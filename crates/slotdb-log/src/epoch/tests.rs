@@ -1,8 +1,9 @@
 //! Candidates that start far behind the end of the log, against a bucket in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use slotdb_format::latency::LatencyEstimator;
 use slotdb_format::log::{Entry, Floor, LogCursor};
 use slotdb_format::store::StoredObject;
 
@@ -163,4 +164,22 @@ fn successor_of_a_candidate_claims_past_its_fences() {
     assert_eq!(Process::new(3, cursor, started_below).run_takeover(&mut bucket), EpochEvent::Active);
     assert!(candidate.epoch.is_known_to_successor(started_below));
     assert!(!candidate.epoch.is_known_to_successor(cursor.resume_slot));
+}
+
+#[test]
+fn fences_that_wait_in_a_queue_are_hedged_with_a_backoff() {
+    let mut bucket = Bucket::default();
+    let (_, cursor) = start_leader(&mut bucket);
+    let (mut tail, delays) = (LogTail::new(cursor), HedgeDelays::default());
+    let mut takeover = Takeover::new(&tail, cursor.resume_slot, 0);
+    let hedge_delay = LatencyEstimator::default().get_high() * 5 / 4;
+    let (mut now, mut queue) = (Instant(0), VecDeque::new());
+    // The store answers eight requests in each hedge delay, in the order of their arrival.
+    while !takeover.are_slots_known(&tail) {
+        queue.extend(std::iter::from_fn(|| takeover.poll_request(now, &mut tail, delays)));
+        now = now + hedge_delay / 8;
+        let (tag, request) = queue.pop_front().unwrap();
+        takeover.handle_response(now, &mut tail, tag, bucket.execute_request(request)).unwrap();
+    }
+    assert!(queue.len() <= 2 * WINDOW as usize, "{} requests are queued", queue.len());
 }
