@@ -2,11 +2,11 @@
 
 Found by `slotdb-audit run --storage-profile slow`. It is only partly fixed. On a loaded machine, 9 of 55 runs failed before these changes, with stalls of up to 15 s.
 Before the last change, that of the claim, 2 of the seeds 92000 to 92019 failed, with 6.2 and 6.5 s. After it, the seeds 92100 to 92119 passed, with 2.1 to 5.7 s.
+Those runs had the rule for overdue fences, and were not repeated without it.
 
 | Seeds | Cause | Fix | Test |
 |---|---|---|---|
-| 91001, 91209, 91226, 91229 | Half of a candidate's PUTs hung. It needs all of 100 to 250 fences, and each hedge delay doubled | The last fences share the request rate of the first round. The claim's hedges start from a sixteenth of the delay | `only_candidate_takes_over_although_half_of_its_fences_hang`, `unanswered_claim_is_hedged_five_times_in_three_hedge_delays` |
-| The same, and 91207 with errors | Each landed fence counted as progress, so no follower took over | A flag reports an overdue fence. A follower takes over if none of 32 or more PUTs fails for it | `candidate_whose_fences_mostly_hang_is_replaced` |
+| 91001, 91209, 91226, 91229 | Half of a candidate's PUTs hung. It needs all of 100 to 250 fences, and each hedge delay doubled | Once hedges have overtaken first PUTs, the last fences share the request rate of the first hedges. The claim's hedges start from a sixteenth of the delay | `only_candidate_takes_over_although_half_of_its_fences_hang`, `unanswered_claim_is_hedged_five_times_in_three_hedge_delays` |
 | 91219, inferred from the log | A candidate was killed, and its successor's claim met one of its fences | Heartbeats say how far the fences reach. A candidate without a claim steps down for such a successor | `successor_of_a_candidate_claims_past_its_fences` |
 | 91218, 91227, 91229 | All nodes restarted, and the lease's holder did not come back. The others waited a takeover timeout after 2 s of start-up | They count their start-up, and claim beside their fences | `restarted_follower_counts_its_start_up_unless_the_holder_of_the_lease_runs` |
 | 91238, in part | A replaced leader woke and renewed the lease | It first waits a store timeout | `leader_renews_the_lease_only_a_store_timeout_after_a_long_pause` |
@@ -15,14 +15,17 @@ Before the last change, that of the claim, 2 of the seeds 92000 to 92019 failed,
 **What failed.** The first version lost the start-up's credit at any stall of the node. It also hedged the claim early only after a later slot had landed,
 and with seed 91312 the claim took 7.7 s. Hedges cannot help against errors, since a failed PUT uses up its key's second.
 
+A flag for an overdue fence let a follower take over if none of 32 or more PUTs failed for it. It [deposed healthy candidates](sporadic-errors-depose-candidates.md) and is removed.
+Early hedges at first followed any landed fences, which [overloaded a queue](takeover-collapses-behind-request-limit.md).
+
 **What remains.** On this profile a start-up takes 2.2 s, a takeover 1 to 2 s, and the lease rule 3 to 4 s. Several in a row pass the limit.
 
 | Seeds | Sequence | Next step |
 |---|---|---|
+| 91207 | Most of a candidate's fences hang or fail. Each that lands counts as progress, so no follower takes over: `known_issue_candidate_whose_fences_mostly_hang_is_replaced` | Compare equal probes of the candidate and the follower, outside the queue of the fences |
 | 91227, 91238 | The candidate fails, and the only healthy node is cut off, so it needs the lease | A shorter wait after the last fence |
 | 91308 | The leader loses the store, and a break of its link for 60 ms restarts the standby's probes. The log does not show why they had not ended in the 4 s before | Keep the probes for the same leader |
 | 92006 | All nodes are killed during a takeover. The holder returns and does not take over, probably because a paused node might lead | Keep the others' credit until the holder acts |
 | 92019 | After a restart of all nodes, one candidate loses the store and the next is killed | None is known |
 
-**Cost.** A fence that is slow is sent up to 16 more times, and a store that limits writes of a key answers those with status 429. A takeover longer than a store timeout makes the
-standby store 16 or more probe objects. A fault that ends for all nodes before those probes can cost one more takeover. Failover at peak load was not timed.
+**Cost.** A fence that is slow is sent up to 16 more times, and a store that limits writes of a key answers those with status 429. Failover at peak load was not timed.

@@ -11,6 +11,9 @@ When all of its requests slowed down gradually, it was replaced only after they 
 own do for 2.25 s, and few take half as long. That period covers the leader's next round, so a store that recovers for every node deposes nobody.
 The rule for a blocked leader stays, since it also works for a follower with sporadic stalls.
 
+**What failed.** The first version also probed during and just after a takeover, and [deposed leaders for the queue of their own fences](takeover-collapses-behind-request-limit.md).
+[Sporadic delays](slow-leader-is-kept-among-sporadic-delays.md) still keep a slow leader.
+
 **Not built.** Reporting the latency itself needs a new message, and its estimate is stale after a shared recovery.
 
 **Tests.** In `slotdb-sim`: `slow_leaders`, and `leader_with_slow_gets_of_tables_is_replaced_while_all_puts_are_slow` and

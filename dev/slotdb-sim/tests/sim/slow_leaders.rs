@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Target};
+use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 
 use crate::failover::{SECOND, start_cluster};
 
@@ -10,6 +10,11 @@ use crate::failover::{SECOND, start_cluster};
 fn count_epochs(seed: u64, is_shared: bool, delays_ms: impl Iterator<Item = u64>) -> u64 {
     let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
     let target = if is_shared { Target::AllNodes } else { Target::Node(leader_index) };
+    run_with_delays(&mut simulation, target, delays_ms)
+}
+
+/// Returns the number of epochs.
+fn run_with_delays(simulation: &mut Simulation, target: Target, delays_ms: impl Iterator<Item = u64>) -> u64 {
     for delay_ms in delays_ms {
         simulation.inject_fault(Fault::Node(target, NodeFault::DelayStore(Duration::from_millis(delay_ms))));
         simulation.run_for(SECOND).unwrap();
@@ -34,5 +39,20 @@ fn store_that_slows_down_and_recovers_for_every_node_deposes_nobody() {
     for seed in 0..10 {
         let delays_ms = iter_rising_delays_ms().chain(vec![2000; seed as usize]).chain([0; 10]);
         assert_eq!(count_epochs(seed, true, delays_ms), 1, "seed {seed}");
+    }
+}
+
+/// One slow probe restarts a follower's test.
+#[test]
+#[should_panic(expected = "the slow leader is kept")]
+fn known_issue_slow_leader_is_kept_among_sporadic_delays() {
+    for seed in 0..5 {
+        let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
+        for kind in ["PUT probe", "GET tables"] {
+            let sporadic_delays = NodeFault::DelayRequests { kind, delay: 2 * SECOND, percentage: 5 };
+            simulation.inject_fault(Fault::Node(Target::AllNodes, sporadic_delays));
+        }
+        let epoch_count = run_with_delays(&mut simulation, Target::Node(leader_index), iter_rising_delays_ms());
+        assert!(epoch_count > 1, "seed {seed}: the slow leader is kept");
     }
 }
