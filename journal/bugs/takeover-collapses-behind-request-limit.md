@@ -15,10 +15,10 @@ Found by the `fences` tester, a model. Script: `fences/takeover_collapses_behind
 
 | Profile, requests at a time | 5959c133, before the regression | With it | Fixed | Runs of 5959c133 and of the fix |
 |---|---|---|---|---|
-| `slow`, 8 | 4.8 to 8.2, median 6.1 | No recovery | 5.8 to 10.0, median 7.3 | 10 each |
+| `slow`, 8 | 4.8 to 9.0, median 6.7 | No recovery | 5.0 to 10.0, median 6.8 | 40 each |
 | `slow`, 12 | 3.4 to 5.8, median 4.6 | 19 | 4.2 to 6.7, median 5.1 | 22 each |
 | `brief`, 4 | 2.6 to 3.6, median 3.2 | 8.7 | 2.9 to 3.7, median 3.2 | 9 each |
 
-The difference on `slow` is unexplained. In 12 pairs of runs that counted requests, both medians were 5.0 s, no slot got over three PUTs, and no latency probe was sent.
+Twelve of the pairs with 12 requests at a time also counted requests by kind. In those, both medians were 5.0 s, no slot got over three PUTs, and no latency probe was sent.
 
 **Cost.** Fences that hang get early hedges one hedge delay later. A slow leader is detected up to 4.5 s later.
