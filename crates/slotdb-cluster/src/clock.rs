@@ -18,7 +18,8 @@ use std::time::Duration;
 use slotdb_format::ids::NodeId;
 use slotdb_format::store::{StoreResponse, StoredObject};
 use slotdb_format::stored::lease::{
-    ClockReading, decode_clock_reading, decode_holder, decode_renewed_at, has_store_limit_flag, select_latest_reading,
+    ClockReading, RecordedPeriod, decode_clock_reading, decode_holder, decode_renewed_at, has_store_limit_flag,
+    select_latest_reading,
 };
 use slotdb_format::stored::time_lags::LAG_MARGIN;
 use slotdb_format::time::{
@@ -59,8 +60,8 @@ pub(super) struct LogClock {
     confirmed_until: Timestamp,
     /// The real times of a lag that both other clocks have confirmed, or that no reading excludes, until `take_lag`.
     lag: Option<(Timestamp, Timestamp)>,
-    /// The log time of the latest stored reading, while no leader has confirmed the estimate.
-    recorded_until: Option<Timestamp>,
+    /// The period of the latest stored reading, while no leader has confirmed the estimate.
+    recorded_until: Option<RecordedPeriod>,
     /// The part of the lead of log time on the store's clock that no drift of this machine explains.
     store_lag_ms: i64,
     /// When a follower last voted on this machine's rate.
@@ -143,6 +144,7 @@ impl LogClock {
                     let object = select_latest_reading(lease, clock_reading);
                     let (reading, renewed_at) = (decode_limited_reading(object), decode_renewed_at(&object.bytes));
                     self.record_lease(now, reading, renewed_at);
+                    self.recorded_until = RecordedPeriod::from_lease(object);
                     if let Some(reading) = reading.filter(|_| renewed_at.is_some_and(has_store_limit_flag)) {
                         self.limit_resumed_time(reading.log_time, object.modified_at);
                     }
@@ -160,9 +162,9 @@ impl LogClock {
     pub fn extend_recorded_time(&mut self, response: &StoreResponse, own_node_id: NodeId) {
         if let (StoreResponse::Found(lease), Some(time)) = (response, &mut self.recorded_until)
             && decode_holder(&lease.bytes) != Some(own_node_id)
-            && let Some(reading) = decode_clock_reading(&lease.bytes)
+            && let Some(period) = RecordedPeriod::from_lease(lease)
         {
-            *time = reading.log_time.max(*time);
+            *time = period.max(*time);
         }
     }
 
@@ -170,7 +172,6 @@ impl LogClock {
         let is_first = std::mem::take(&mut self.is_provisional) | std::mem::take(&mut self.is_awaiting_lease);
         if let (true, Some(previous)) = (is_first, previous) {
             self.record_accuracy(previous);
-            self.recorded_until = Some(previous.log_time);
             self.set_time(now, previous.log_time);
             self.resume_from(
                 previous,
@@ -225,10 +226,8 @@ impl LogClock {
 
     /// `head_time` is that of the previous leaders' last batch. Past their last reading, nothing shows whether they lagged.
     pub fn check_inherited_head(&mut self, head_time: Timestamp) {
-        let Some(start) = self.recorded_until.take() else { return };
-        let max_lag_ms = head_time.get_offset_ms(start) / MAX_DRIFT_DIVISOR;
-        if max_lag_ms > MAX_CLOCK_SKEW_MS {
-            self.lag = Some((start, head_time.add_offset_ms(max_lag_ms)));
+        if let Some(period) = self.recorded_until.take().and_then(|period| period.find_unrecorded_period(head_time)) {
+            self.lag = Some(period.into_inner());
         }
     }
 
@@ -576,6 +575,46 @@ mod tests {
             clock.limit_to_lease(slow_answer, slow_sent, newer, ORIGIN.add_offset_ms(3000));
             assert_eq!(clock.get_time(slow_answer), ORIGIN.add_offset_ms(5220), "slow_sent_ms is {slow_sent_ms}");
         }
+    }
+
+    /// The period that a new leader records after a lease with a reading of `ORIGIN` that was stored at `stored_ms`.
+    fn find_inherited_lag(version: u16, is_idle: bool, stored_ms: i64, head_ms: i64) -> Option<(Timestamp, Timestamp)> {
+        use slotdb_format::codec::{ObjectKind, encode_object_of_version};
+        use slotdb_format::stored::lease::Lease;
+
+        let lease = Lease { node_id: NodeId(1), is_idle, ..Lease::new_without_holder(Default::default()) };
+        let reading = Some(start_clock(0, 0, Timestamp(0)).reading);
+        let bytes = match version {
+            1 => encode_object_of_version(ObjectKind::Lease, 1, &lease),
+            2 => encode_object_of_version(ObjectKind::Lease, 2, &(&lease, reading)),
+            _ => lease.encode(reading),
+        };
+        let object = StoredObject { bytes, version: Default::default(), modified_at: ORIGIN.add_offset_ms(stored_ms) };
+        let (mut clock, now) = (start_clock(DAY_MS, DAY_MS, ORIGIN), create_now(0, DAY_MS));
+        clock.record_lease_response(now, now.instant, &StoreResponse::Found(object), None);
+        clock.check_inherited_head(ORIGIN.add_offset_ms(head_ms));
+        clock.lag
+    }
+
+    #[test]
+    fn renewal_that_repeats_the_last_sample_leaves_no_unrecorded_period() {
+        for (version, is_idle) in [(1, false), (2, false), (3, false), (3, true)] {
+            for (stored_ms, head_ms) in [(25_000, 26_000), (59_000, 20_000), (66_000, 70_000)] {
+                let lag = find_inherited_lag(version, is_idle, stored_ms, head_ms);
+                assert_eq!(lag, None, "version is {version}, is_idle is {is_idle}, stored_ms is {stored_ms}");
+            }
+        }
+        for (version, stored_ms, head_ms) in [(3, 3000, 17_000), (2, 25_000, 42_000), (3, 90_000, 90_000)] {
+            let expected_lag = Some((ORIGIN, ORIGIN.add_offset_ms(head_ms + head_ms / 8)));
+            assert_eq!(find_inherited_lag(version, false, stored_ms, head_ms), expected_lag);
+        }
+    }
+
+    /// A leader of release 0.3.0 leaves the same lease without any fault.
+    #[test]
+    #[should_panic(expected = "no period is recorded")]
+    fn known_issue_late_put_of_the_last_lease_hides_an_unrecorded_period() {
+        assert!(find_inherited_lag(3, false, 50_000, MINUTE_MS).is_some(), "no period is recorded");
     }
 
     #[test]

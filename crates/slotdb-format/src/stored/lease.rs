@@ -3,13 +3,16 @@
 //! From format 2 on, a [`ClockReading`] follows the lease in the same envelope, and from format 3 on `is_idle`
 //! follows that.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::codec::{DecodeError, FORMAT_VERSION, ObjectKind, decode_object, encode_object, get_format_version};
 use crate::ids::{NodeId, SlotNumber};
 use crate::log::LogCursor;
 use crate::store::{ObjectName, PutCondition, StoreRequest, StoredObject};
-use crate::time::{Instant, MAX_CLOCK_SKEW_MS, Timestamp};
+use crate::time::{
+    Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, MAX_DRIFT_DIVISOR, STORE_RESOLUTION, Timestamp,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +20,8 @@ use serde::{Deserialize, Serialize};
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The same while the log has had no write for this long, and two standbys can replace the leader without the lease.
 pub const IDLE_RENEWAL_INTERVAL: Duration = RENEWAL_INTERVAL.saturating_mul(3);
+/// Releases up to 0.3.0 sample the store's clock this often, and repeat the reading of that sample in each renewal.
+const REPEATED_READING_MS: i64 = 60_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
@@ -46,6 +51,34 @@ impl ClockReading {
     /// that started after it.
     pub fn may_lag(&self) -> bool {
         self.wall_clock.max(self.store_time).get_offset_ms(self.log_time) > MAX_CLOCK_SKEW_MS
+    }
+}
+
+/// The log times that a stored lease accounts for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RecordedPeriod {
+    reading_time: Timestamp,
+    renewal_time: Timestamp,
+}
+
+impl RecordedPeriod {
+    pub fn from_lease(lease: &StoredObject) -> Option<Self> {
+        let reading = decode_clock_reading(&lease.bytes)?;
+        let age_ms = lease.modified_at.get_offset_ms(reading.store_time + STORE_RESOLUTION + MAX_CLOCK_SAMPLE_DURATION);
+        let repeated_ms = match decode_holder(&lease.bytes) {
+            // The modification time of a copy's lease is not that of the renewal.
+            None => REPEATED_READING_MS,
+            Some(_) if age_ms > REPEATED_READING_MS + MAX_CLOCK_SKEW_MS * MAX_DRIFT_DIVISOR => 0,
+            Some(_) => age_ms.clamp(0, REPEATED_READING_MS),
+        };
+        Some(Self { reading_time: reading.log_time, renewal_time: reading.log_time.add_offset_ms(repeated_ms) })
+    }
+
+    /// The real times that could select a later write if this is the last lease of a log that reaches `head_time`.
+    pub fn find_unrecorded_period(self, head_time: Timestamp) -> Option<RangeInclusive<Timestamp>> {
+        let get_max_lag_ms = |start| head_time.get_offset_ms(start) / MAX_DRIFT_DIVISOR;
+        (get_max_lag_ms(self.renewal_time) > MAX_CLOCK_SKEW_MS)
+            .then(|| self.reading_time..=head_time.add_offset_ms(get_max_lag_ms(self.reading_time)))
     }
 }
 

@@ -2,9 +2,9 @@
 
 use slotdb_checkpoint::{CheckpointBucket, StorageError};
 use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
-use slotdb_format::stored::lease::{decode_clock_reading, decode_holder, select_latest_reading};
+use slotdb_format::stored::lease::{RecordedPeriod, decode_clock_reading, decode_holder, select_latest_reading};
 use slotdb_format::stored::time_lags::TimeLags;
-use slotdb_format::time::{MAX_CLOCK_SKEW_MS, MAX_DRIFT_DIVISOR, Timestamp};
+use slotdb_format::time::{MAX_CLOCK_SKEW_MS, Timestamp};
 
 use crate::ObjectClient;
 
@@ -35,14 +35,13 @@ pub(super) async fn check_time(source: &ObjectClient, time: Timestamp) -> Result
 /// Fails if the last leader of `source` could have lagged at `time` without storing a reading that shows it.
 pub(super) async fn check_time_is_recorded(source: &ObjectClient, time: Timestamp) -> Result<(), StorageError> {
     let lease = read_latest_lease(source).await?.filter(|lease| decode_holder(&lease.bytes).is_some());
-    match lease.and_then(|lease| decode_clock_reading(&lease.bytes)) {
-        Some(reading) if time.get_offset_ms(reading.log_time) / MAX_DRIFT_DIVISOR > MAX_CLOCK_SKEW_MS => {
-            Err(StorageError::InvalidArgument(format!(
-                "time {} ms could select a later write, because no leader has stored a reading of its clocks after \
+    match lease.and_then(|lease| RecordedPeriod::from_lease(&lease)?.find_unrecorded_period(time)) {
+        Some(period) => Err(StorageError::InvalidArgument(format!(
+            "time {} ms could select a later write, because no leader has stored a reading of its clocks after \
                  time {} ms; restore to a position instead",
-                time.0, reading.log_time.0
-            )))
-        }
+            time.0,
+            period.start().0
+        ))),
         _ => Ok(()),
     }
 }
