@@ -23,7 +23,6 @@ Writing the object also while the leader lets its lease expire: a deposed leader
 In the first, a slow leader gives its only batch the time T at the real time T + 5 s. In the second, all clocks are right, and the PUT of a batch from T lands at T + 5 s.
 All objects and their modification times are equal, but a hold of 60 s must end at T + 65 s in the first and at T + 60 s in the second.
 Only holding commits until a reading lands would exclude the first. With both objects failing, an idle leader's corrections are also lost, since it leaves no object.
-A backup from between such a crash and the next start does not refuse those times, because the lease of a copy may be old for other reasons.
 
 **Tests.** `restart_after_a_slow_leader_without_any_get_or_lease_renewal_selects_no_later_write` and `restart_of_an_idle_slow_leader_without_the_lease_keeps_its_corrections`, the former expected failures;
 `restart_after_a_slow_leader_without_any_stored_reading_selects_no_later_write`, whose faults selected a later write with the first part alone;

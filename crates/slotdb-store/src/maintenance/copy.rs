@@ -32,7 +32,7 @@ use slotdb_history::read_recorded_slot;
 
 use super::destination::{DATABASE_PATH, create_object};
 use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, read_inbox, reserve_names};
-use super::time_lags::{copy_lags, read_latest_lease};
+use super::time_lags::{copy_lags, find_unrecorded_period, read_latest_lease};
 use super::verify::verify_copy;
 use crate::ObjectClient;
 
@@ -212,7 +212,7 @@ impl<'a> DatabaseCopy<'a> {
     /// Publishes `record` as the only checkpoint of a database with a new id. The copy's log is the archive of `record`.
     pub async fn finish(&self, record: CheckpointRecord) -> Result<CopySummary, StorageError> {
         self.verify_record(&record).await?;
-        create_object(self.destination, &ObjectName::Lease.to_string(), self.create_lease().await?).await?;
+        create_object(self.destination, &ObjectName::Lease.to_string(), self.create_lease(&record).await?).await?;
         read_recorded_slot(self.destination, ObjectName::Lease).await?;
         let database_id = encode_object(ObjectKind::Database, &self.copy_id);
         create_object(self.destination, DATABASE_PATH, database_id).await?;
@@ -221,9 +221,11 @@ impl<'a> DatabaseCopy<'a> {
     }
 
     /// The copy's lease, which keeps log time from jumping to real time. Also copies the lags that it no longer shows.
-    pub async fn create_lease(&self) -> Result<Bytes, StorageError> {
+    /// `record` holds the end of the copy's log.
+    pub async fn create_lease(&self, record: &CheckpointRecord) -> Result<Bytes, StorageError> {
         let source_lease = read_latest_lease(self.source).await?;
-        copy_lags(self.source, self.destination).await?;
+        let head = record.history.archive.get_end().unwrap_or(record.cursor.head);
+        copy_lags(self.source, self.destination, find_unrecorded_period(source_lease.as_ref(), head.time)).await?;
         Ok(encode_lease_without_holder(SlotNumber(0), source_lease.as_ref().map(|object| &object.bytes[..])))
     }
 

@@ -89,7 +89,7 @@ pub async fn extend_backup(
     let reservations = copy.reserve_inbox(inbox).await?;
     copy.verify_record(&record).await?;
     let lease_path = ObjectName::Lease.to_string();
-    let (old_lease, lease) = (destination.get_object(&lease_path).await?, copy.create_lease().await?);
+    let (old_lease, lease) = (destination.get_object(&lease_path).await?, copy.create_lease(&record).await?);
 
     // A checkpoint's number is at least the generations of its tables.
     record.number = record.number.max(previous.number) + rand::random_range(1..=MAX_NUMBER_GAP);

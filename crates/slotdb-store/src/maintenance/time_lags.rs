@@ -1,5 +1,7 @@
 //! The times that a restore must refuse, and their transfer to a copy.
 
+use std::ops::RangeInclusive;
+
 use slotdb_checkpoint::{CheckpointBucket, StorageError};
 use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
 use slotdb_format::stored::lease::{RecordedPeriod, decode_clock_reading, decode_holder, select_latest_reading};
@@ -34,8 +36,7 @@ pub(super) async fn check_time(source: &ObjectClient, time: Timestamp) -> Result
 
 /// Fails if the last leader of `source` could have lagged at `time` without storing a reading that shows it.
 pub(super) async fn check_time_is_recorded(source: &ObjectClient, time: Timestamp) -> Result<(), StorageError> {
-    let lease = read_latest_lease(source).await?.filter(|lease| decode_holder(&lease.bytes).is_some());
-    match lease.and_then(|lease| RecordedPeriod::from_lease(&lease)?.find_unrecorded_period(time)) {
+    match find_unrecorded_period(read_latest_lease(source).await?.as_ref(), time) {
         Some(period) => Err(StorageError::InvalidArgument(format!(
             "time {} ms could select a later write, because no leader has stored a reading of its clocks after \
                  time {} ms; restore to a position instead",
@@ -46,10 +47,24 @@ pub(super) async fn check_time_is_recorded(source: &ObjectClient, time: Timestam
     }
 }
 
-/// Adds the lags of `source` to those of `destination`. Call it after reading the source's lease, which shows a lag
-/// until it is recorded.
-pub(super) async fn copy_lags(source: &ObjectClient, destination: &ObjectClient) -> Result<(), StorageError> {
-    let (ranges, path) = (read_lags(source).await?.into_ranges(), ObjectName::TimeLags.to_string());
+/// `None` for the lease of a copy, which has that period in its `time-lags`.
+pub(super) fn find_unrecorded_period(
+    lease: Option<&StoredObject>,
+    head_time: Timestamp,
+) -> Option<RangeInclusive<Timestamp>> {
+    let lease = lease.filter(|lease| decode_holder(&lease.bytes).is_some())?;
+    RecordedPeriod::from_lease(lease)?.find_unrecorded_period(head_time)
+}
+
+/// Adds `unrecorded_period` and the lags of `source` to those of `destination`. Call it after reading the source's
+/// lease, which shows a lag until it is recorded.
+pub(super) async fn copy_lags(
+    source: &ObjectClient,
+    destination: &ObjectClient,
+    unrecorded_period: Option<RangeInclusive<Timestamp>>,
+) -> Result<(), StorageError> {
+    let lags = read_lags(source).await?.with_ranges(unrecorded_period);
+    let (ranges, path) = (lags.into_ranges(), ObjectName::TimeLags.to_string());
     if ranges.is_empty() {
         return Ok(());
     }

@@ -157,6 +157,30 @@ async fn restore_refuses_a_time_long_after_the_last_reading() {
 }
 
 #[tokio::test]
+async fn backup_refuses_a_time_long_after_the_last_reading_of_its_source() {
+    for (age_ms, is_refused) in [(1000, false), (17_000, true)] {
+        let mut database = TestDatabase::create().await;
+        database.write_batches(20).await;
+        let [incremental_backup, full_backup] = [create_destination().1, create_destination().1];
+        back_up_database(&database.client, &incremental_backup, None, &drop).await.unwrap();
+        let time = database.cursor.head.time;
+        database.write_batches(3).await;
+        let mut lease = Lease::new_without_holder(database.cursor.resume_slot);
+        lease.node_id.0 = 1;
+        let log_time = time.add_offset_ms(-age_ms);
+        let reading = ClockReading { log_time, wall_clock: log_time, store_time: log_time };
+        database.store.put(&"lease".into(), lease.encode(Some(reading)).into()).await.unwrap();
+        extend_backup(&database.client, &incremental_backup, &drop).await.unwrap();
+        back_up_database(&database.client, &full_backup, None, &drop).await.unwrap();
+        for source in [&incremental_backup, &full_backup] {
+            let result = restore_database(source, &create_destination().1, Some(LogPoint::Time(time)), &drop).await;
+            let has_message = result.err().map(|error| error.to_string().contains("could select a later write"));
+            assert_eq!(has_message, is_refused.then_some(true), "age_ms is {age_ms}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn verify_names_a_damaged_record_of_the_direct_path() {
     let database = TestDatabase::create().await;
     database.store.put(&"direct-path".into(), "damaged".into()).await.unwrap();
