@@ -118,6 +118,11 @@ impl LogClock {
         self.store_lag_ms > MAX_CLOCK_SKEW_MS
     }
 
+    /// Whether the wall clocks of two machines still confirm log time at `now`, within the skew.
+    pub fn is_confirmed_by_machines(&self, now: Instant) -> bool {
+        self.get_time(now).get_offset_ms(self.get_min_real_time(now)) <= MAX_CLOCK_SKEW_MS
+    }
+
     /// The latest reading, advanced to `now` by the monotonic clock.
     pub fn get_reading(&self, now: Instant) -> ClockReading {
         let wall_clock = self.reading.wall_clock + (now - self.read_at);

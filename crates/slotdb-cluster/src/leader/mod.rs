@@ -561,10 +561,12 @@ impl Leader {
         {
             self.renew_lease_at = now + timeouts.get_store_timeout() * 2;
             let has_followers = self.followers.get_count() > 0;
+            let is_limited_to_store =
+                !self.clock_votes.has_voters() && !clock.is_store_lagging() && !clock.is_confirmed_by_machines(now);
             let lease = Lease {
                 node_id: self.config.node_id,
                 address: self.config.address.clone(),
-                renewed_at: set_store_limit_flag(now, !self.clock_votes.has_voters() && !clock.is_store_lagging()),
+                renewed_at: set_store_limit_flag(now, is_limited_to_store),
                 has_followers,
                 resume_slot,
                 is_idle,

@@ -512,6 +512,29 @@ fn failovers_of_two_nodes_do_not_adopt_the_drift_of_a_slow_store_clock() {
 }
 
 #[test]
+fn restarts_that_stop_the_leader_last_do_not_adopt_the_drift_of_a_slow_store_clock() {
+    for seed in 0..5 {
+        let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3));
+        simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+        for second in 1..=200 {
+            simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -80 * second });
+            for (phase, role, downtime) in [(13, NodeRole::Follower, 6 * SECOND), (18, NodeRole::Leader, SECOND)] {
+                if second % 19 == phase {
+                    let leaders = simulation.list_nodes(NodeRole::Leader);
+                    for index in (0..3).filter(|index| leaders.contains(index) == (role == NodeRole::Leader)) {
+                        let kill = NodeFault::Kill { downtime, closes_sockets: true };
+                        simulation.inject_fault(Fault::Node(Target::Node(index), kill));
+                    }
+                }
+            }
+            simulation.run_for(SECOND).unwrap();
+        }
+        let lag_ms = measure_lag_ms(&mut simulation);
+        assert!(lag_ms <= 2000, "seed {seed}: lag_ms is {lag_ms}");
+    }
+}
+
+#[test]
 fn restart_on_the_same_machine_counts_the_downtime_after_a_backward_step_of_the_store_clock() {
     for seed in 0..5 {
         let mut simulation = Simulation::new(Scenario::new_healthy(seed, 1));
