@@ -275,6 +275,11 @@ fn known_issue_fast_single_node_without_any_get_expires_rows_early() {
 /// A slow leader commits a write after `failing_kinds` have failed for 70 s, and all nodes restart with right clocks.
 /// Checks that no earlier time selects that write, and returns the step of log time in ms.
 fn restart_after_slow_leader(failing_kinds: &[&'static str]) -> i64 {
+    restart_after_slow_leader_with(failing_kinds, |_| {})
+}
+
+/// `on_downtime` runs once all nodes have stopped.
+fn restart_after_slow_leader_with(failing_kinds: &[&'static str], on_downtime: fn(&mut Simulation)) -> i64 {
     let mut scenario = Scenario::new_healthy(0, 3);
     scenario.nodes.iter_mut().for_each(|node| node.retention.default_ms = 3_600_000);
     let (mut simulation, rate) = WrongRate::start_scenario(scenario, NodeRole::Leader, -8);
@@ -287,6 +292,7 @@ fn restart_after_slow_leader(failing_kinds: &[&'static str]) -> i64 {
     simulation.inject_fault(Fault::Node(rate.target, NodeFault::SetWallClockOffset { offset_ms: 0 }));
     kill_all_nodes(&mut simulation, SECOND);
     simulation.inject_fault(Fault::ReconnectStore);
+    on_downtime(&mut simulation);
     simulation.run_for(10 * SECOND).unwrap();
     let step_ms = earlier_lag_ms - measure_lag_ms(&mut simulation);
     simulation.inject_fault(Fault::Node(rate.target, NodeFault::SetClockRate { rate_ppm: 1_000_000 }));
@@ -343,6 +349,18 @@ fn restart_after_a_slow_leader_without_any_get_or_lease_renewal_selects_no_later
 #[test]
 fn restart_after_a_slow_leader_without_any_stored_reading_selects_no_later_write() {
     restart_after_slow_leader(&["GET", "PUT lease", "PUT clock-reading"]);
+}
+
+/// The lease of the first new leader has a new reading, so the second sees no period without one.
+#[test]
+#[should_panic(expected = "a time selects a write")]
+fn known_issue_second_restart_before_an_unrecorded_period_is_stored_selects_a_later_write() {
+    restart_after_slow_leader_with(&["GET", "PUT lease", "PUT clock-reading"], |simulation| {
+        fail_requests(simulation, &["PUT time-lags"]);
+        simulation.run_for(10 * SECOND).unwrap();
+        kill_all_nodes(simulation, SECOND);
+        simulation.inject_fault(Fault::ReconnectStore);
+    });
 }
 
 /// With right clocks, a last slot whose PUT has landed late leaves the same objects.
