@@ -435,3 +435,20 @@ fn the_check_of_a_purge_names_the_last_expiry_that_has_the_text_of_an_earlier_ke
     let expected = format!("a purge before position {},", expiry_position.unwrap());
     assert!(format!("{:?}", results[1]).contains(&expected), "{:?}", results[1]);
 }
+
+#[test]
+fn a_full_purge_passes_its_check_if_a_due_key_waits_for_its_hash() {
+    let mut database = TestDatabase::new();
+    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+    database.commit(put_with_key("erased", 1));
+    let position = database.commit(Operation::Purge { position: None });
+    let empty = Replay { base: UncachedBase::default(), checkpoint: Checkpoint::empty() };
+    let oldest = empty.apply_batches(&database.committed).hash_keys().checkpoint;
+    database.time.0 += 100;
+    for _ in 0..3 {
+        database.finish_background_work();
+        write_checkpoints(&mut database, 1);
+    }
+    assert!(look_up_key(&database, "erased").is_none() && !is_text_logged_after(&database, position, "erased"));
+    block_on(check_key_erasure(&oldest, database.state.get_checkpoint(), position)).unwrap();
+}

@@ -160,7 +160,9 @@ impl TimeQueue {
     /// tombstone ends at a time alone. One that ends within a time has a copy of a row key.
     pub(super) fn consume_chunk(&mut self, chunk: &QueueChunk, position: Position) -> Option<RangeTombstone> {
         let previous_key = std::mem::replace(&mut self.consumed_key, chunk.end.next_key.clone());
-        (chunk.has_consumed_keys || previous_key.len() > TIME_BYTES).then(|| {
+        // A cursor that waits at an idempotency key needs no tombstone, which a purge would take for an expiry by text.
+        let previous_end = if self.keyspace == EXPIRIES { &previous_key } else { &self.deleted_key };
+        (chunk.has_consumed_keys || previous_end.len() > TIME_BYTES).then(|| {
             let end =
                 if self.keyspace == EXPIRIES { self.consumed_key.clone() } else { get_time_prefix(&self.consumed_key) };
             self.deleted_key = end.max(self.deleted_key.clone());
