@@ -92,7 +92,12 @@ impl Engine {
         erased_time: Option<Timestamp>,
     ) -> Result<WrittenState, StorageError> {
         let base = self.open_checkpoint(parent)?;
-        let changes = collect_changes(&base, layers).await?;
+        let mut changes = collect_changes(&base, layers).await?;
+        let purge = parent.history.purge;
+        let rewritten_position = if purge.is_collecting() { purge.position } else { purge.finished_position };
+        if let Some(change) = base.mark_unhashed_purge(rewritten_position).await? {
+            changes.sources.push(Box::new(vec![change]));
+        }
         let (head, catalog) =
             layers.last().map_or((base.cursor.head, base.catalog), |last| (last.get_cursor().head, last.get_catalog()));
         let tree_head = create_tree_head(parent.number.next(), head, &catalog, erased_time);

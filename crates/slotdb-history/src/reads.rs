@@ -263,10 +263,10 @@ impl<B: HistoryBucket> History<B> {
             let open_checkpoint = |record: &CheckpointRecord| {
                 record.open_reader(&self.replays.cache).map(|reader| record.to_checkpoint(reader))
             };
-            Ok((open_checkpoint(&oldest)?, open_checkpoint(&newest)?))
+            Ok((open_checkpoint(&oldest)?, open_checkpoint(&newest)?, newest.history.purge.finished_position))
         };
-        let (oldest, newest) = open_checkpoints.await.map_err(to_request_error)?;
-        check_key_erasure(&oldest, &newest, position).await?;
+        let (oldest, newest, erased_position) = open_checkpoints.await.map_err(to_request_error)?;
+        check_key_erasure(&oldest, &newest, position, erased_position).await?;
         let LogHead { position, time, .. } = newest.cursor.head;
         Ok(ReadResponse { position, time, result: QueryResult::KeyErasure })
     }

@@ -29,6 +29,9 @@ const PROGRESS_KEY: StateKey = StateKey { keyspace: KEY_HASHING, key: Bytes::fro
 /// Holds a position after which no entry expires an idempotency key by its text. Only a checkpoint that release 0.3.0
 /// cannot open has it, so it permits the leader to expire every key by its hash.
 const TEXT_EXPIRY_KEY: StateKey = StateKey { keyspace: KEY_HASHING, key: Bytes::from_static(&[2]) };
+/// Holds the position of the last purge that finished its rewrite before its keys were hashed, as under release 0.3.0.
+/// No compaction need follow such a pass, so the tables may keep the keys' text until a later purge.
+const UNHASHED_PURGE_KEY: StateKey = StateKey { keyspace: KEY_HASHING, key: Bytes::from_static(&[3]) };
 /// What one step writes, and the least that it may read. Each counts an entry as its size plus an overhead.
 const MAX_STEP_BYTES: usize = 64 << 20;
 const READ_OVERHEAD_BYTES: usize = 32;
@@ -70,6 +73,21 @@ impl Checkpoint {
     /// The position up to which every key is hashed.
     pub async fn read_hashed_position(&self) -> Result<Position, LoadError> {
         Ok(decode_progress(self.reader.get(&PROGRESS_KEY).await?).finished_position)
+    }
+
+    /// See [`UNHASHED_PURGE_KEY`].
+    pub(super) async fn read_unhashed_purge_position(&self) -> Result<Option<Position>, LoadError> {
+        Ok(self.reader.get(&UNHASHED_PURGE_KEY).await?.map(|record| decode_stored_value(&record.value)))
+    }
+
+    /// The purge at `position` has finished its rewrite. If this checkpoint has yet to hash its keys, returns the change
+    /// that records this in the next one.
+    pub async fn mark_unhashed_purge(&self, position: Position) -> Result<Option<Change>, LoadError> {
+        let is_unhashed = position > Position(0)
+            && self.read_hashed_position().await? < self.read_hashing_request().await?.min(position);
+        Ok(is_unhashed.then(|| {
+            (UNHASHED_PURGE_KEY, Some(Record { version: self.get_position(), value: encode_stored_value(&position) }))
+        }))
     }
 
     /// No entry between the result and this checkpoint expires an idempotency key by its text.

@@ -11,13 +11,17 @@ use crate::expired_keys::find_deleted_key;
 use crate::keyspace::{IDEMPOTENCY_KEY_TIMES, get_key_time};
 
 /// Invalid if the history from `oldest` to `newest` may have the text of a key that a purge at `position` must hash.
+/// The last finished purge, which may be a later one, is at `erased_position`.
 pub async fn check_key_erasure(
     oldest: &Checkpoint,
     newest: &Checkpoint,
     position: Position,
+    erased_position: Position,
 ) -> Result<(), RequestError> {
     let expiry_position = newest.read_text_expiry_position().await?;
-    let message = if oldest.read_hashed_position().await? < position {
+    let is_unhashed = oldest.read_hashed_position().await? < position
+        || newest.read_unhashed_purge_position().await? >= Some(erased_position);
+    let message = if is_unhashed {
         "release 0.3.0 has run a part of the purge, and hashes no keys; purge again without a position".to_owned()
     } else if oldest.get_position() < expiry_position && has_idempotency_key(oldest, position).await? {
         format!(

@@ -295,6 +295,24 @@ async fn a_purge_that_an_earlier_release_has_advanced_hashes_its_keys_or_fails_i
         let result = open_history(&database.client).check_key_erasure(position).await;
         assert_eq!((has_text, matches!(result, Err(RequestError::Invalid(_)))), (is_finished, is_finished));
         assert_eq!(result.is_err(), is_finished);
+
+        // The keys are hashed by now, but no compaction need have followed. Only the oldest checkpoints are unhashed.
+        let backup = ObjectClient::new(Arc::new(object_store::memory::InMemory::new()));
+        back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+        let hashed_position = database.cursor.head.position;
+        while read_record(&database).await.get_oldest_head().position < hashed_position {
+            run_round_with_base(&mut database).await;
+        }
+        for client in [&database.client, &backup] {
+            let result = open_history(client).check_key_erasure(position).await;
+            assert_eq!(matches!(result, Err(RequestError::Invalid(_))), is_finished, "{result:?}");
+            assert_eq!(result.is_err(), is_finished);
+        }
+        let later_position = database.cursor.head.position;
+        run_purge(&mut database, later_position, usize::MAX).await;
+        for position in [position, later_position] {
+            open_history(&database.client).check_key_erasure(position).await.unwrap();
+        }
     }
 }
 

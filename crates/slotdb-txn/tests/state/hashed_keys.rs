@@ -424,7 +424,8 @@ fn the_check_of_a_purge_names_the_last_expiry_that_has_the_text_of_an_earlier_ke
     let check_purge = |batch_count: usize| {
         let empty = Replay { base: UncachedBase::default(), checkpoint: Checkpoint::empty() };
         let oldest = empty.apply_batches(&database.committed[..batch_count]).hash_keys().checkpoint;
-        block_on(check_key_erasure(&oldest, database.state.get_checkpoint(), oldest.cursor.head.position))
+        let position = oldest.cursor.head.position;
+        block_on(check_key_erasure(&oldest, database.state.get_checkpoint(), position, position))
     };
     let results = Vec::from_iter(batch_counts.into_iter().map(check_purge));
     assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, false, true, true, true]);
@@ -450,5 +451,5 @@ fn a_full_purge_passes_its_check_if_a_due_key_waits_for_its_hash() {
         write_checkpoints(&mut database, 1);
     }
     assert!(look_up_key(&database, "erased").is_none() && !is_text_logged_after(&database, position, "erased"));
-    block_on(check_key_erasure(&oldest, database.state.get_checkpoint(), position)).unwrap();
+    block_on(check_key_erasure(&oldest, database.state.get_checkpoint(), position, position)).unwrap();
 }
