@@ -23,9 +23,12 @@ pub async fn check_key_erasure(
         || newest.read_unhashed_purge_position().await? >= Some(erased_position);
     let message = if is_unhashed {
         "release 0.3.0 has run a part of the purge, and hashes no keys; purge again without a position".to_owned()
-    } else if oldest.get_position() < expiry_position && has_idempotency_key(oldest, position).await? {
+    } else if erased_position < expiry_position
+        // Only a purge confirms deletions. History that has expired since may still be in objects and caches.
+        && (oldest.get_position() > erased_position || has_idempotency_key(oldest, position).await?)
+    {
         format!(
-            "the history that remains has the text of idempotency keys in their expiries; \
+            "it is possible that the later log still has the text of idempotency keys in their expiries; \
              a purge before position {expiry_position}, or a later one, erases it"
         )
     } else {

@@ -453,3 +453,20 @@ fn a_full_purge_passes_its_check_if_a_due_key_waits_for_its_hash() {
     assert!(look_up_key(&database, "erased").is_none() && !is_text_logged_after(&database, position, "erased"));
     block_on(check_key_erasure(&oldest, database.state.get_checkpoint(), position, position)).unwrap();
 }
+
+/// Nothing shows whether the archive object with the expiry, or a table that replayed it, has been deleted.
+#[test]
+fn a_purge_before_an_expiry_by_text_fails_its_check_after_that_history_has_expired() {
+    let mut database = TestDatabase::new();
+    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+    let position = database.commit(put_with_key("erased", 1));
+    database.time.0 += 100;
+    database.finish_background_work();
+    let expiry_position = database.state.get_position();
+    database.commit(Operation::Purge { position: Some(position) });
+    write_checkpoints(&mut database, 2);
+    let checkpoint = database.state.get_checkpoint();
+    let result = block_on(check_key_erasure(checkpoint, checkpoint, position, position));
+    assert!(format!("{result:?}").contains(&format!("a purge before position {expiry_position},")), "{result:?}");
+    block_on(check_key_erasure(checkpoint, checkpoint, position, expiry_position)).unwrap();
+}
