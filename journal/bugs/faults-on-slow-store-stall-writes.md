@@ -28,4 +28,6 @@ Early hedges at first followed any landed fences, which [overloaded a queue](tak
 | 92006 | All nodes are killed during a takeover. The holder returns and does not take over, probably because a paused node might lead | Keep the others' credit until the holder acts |
 | 92019 | After a restart of all nodes, one candidate loses the store and the next is killed | None is known |
 
+Without the flag, 3 of the seeds 93000 to 93019 failed at a load average of about 60: 93002, 93008 and 93012, with 11.2, 6.4 and 6.5 s. They were not analysed.
+
 **Cost.** A fence that is slow is sent up to 16 more times, and a store that limits writes of a key answers those with status 429. Failover at peak load was not timed.

@@ -10,4 +10,7 @@ Found by the `hashes` tester, a model: `hashes/resolves_time_out_on_stale_node`.
 
 **Test.** `lookups_of_entries_after_the_checkpoint_share_one_scan`, which failed without the fix.
 
-**Cost.** Up to 64 MiB for 20 s after a lookup. A lookup before the kept batches starts the scan again.
+**Cost.** Up to 64 MiB for 20 s after a lookup.
+
+**What remains.** A lookup before the kept batches starts the scan again. With 100 MB of log after the checkpoint, the `queues` tester, a model, still had 41 and 124 of 250 resolves time out
+(`queues/shared_scan_restarts_past_64_mib`, `known_issue_lookups_in_a_large_unarchived_log_repeat_its_scan`).

@@ -1,9 +1,11 @@
 //! Reads of history whose replays compete for memory.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
+use object_store::memory::InMemory;
 use slotdb_checkpoint::Retention;
 use slotdb_format::ids::Position;
 use slotdb_format::model::{
@@ -13,6 +15,7 @@ use slotdb_history::History;
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
 use tokio::time::{Instant, advance, sleep, timeout};
 
+use crate::counting_store::CountingStore;
 use crate::database::{RETENTION, TABLE, TestDatabase, create_checkpointer};
 use crate::history::create_request;
 
@@ -149,4 +152,25 @@ async fn an_abandoned_replay_blocks_no_other_while_its_start_is_read() {
     });
     let read = fixture.execute_get(&[("other", 0)], fixture.database.cursor.head.position.0 - 1);
     tokio::spawn(timeout(2 * replay_duration, read)).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the lookups read")]
+async fn known_issue_lookups_in_a_large_unarchived_log_repeat_its_scan() {
+    let store = Arc::new(CountingStore::new(Arc::new(InMemory::new())));
+    let mut database = TestDatabase::create_in(store.clone()).await;
+    let kind = MutationKind::Put { value: serde_json::json!("x".repeat(1_000_000)).into(), ttl_ms: None };
+    let mutations = vec![Mutation { table: TABLE.into(), key: 0.into(), kind }];
+    let put = Operation::Transaction(Transaction { mutations, ..Default::default() });
+    for _ in 0..80 {
+        database.commit_operation(put.clone()).await;
+    }
+    let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
+    let history = History::new(database.client.clone(), cache, 1);
+    let mut byte_counts = Vec::new();
+    for position in [81, 2, 81, 2, 81] {
+        history.read_batch(Position(position)).await.unwrap();
+        byte_counts.push(store.get_read_bytes());
+    }
+    assert!(byte_counts[4] < 2 * byte_counts[0], "the lookups read {byte_counts:?} bytes");
 }

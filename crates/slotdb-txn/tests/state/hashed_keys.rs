@@ -470,3 +470,20 @@ fn a_purge_before_an_expiry_by_text_fails_its_check_after_that_history_has_expir
     assert!(format!("{result:?}").contains(&format!("a purge before position {expiry_position},")), "{result:?}");
     block_on(check_key_erasure(checkpoint, checkpoint, position, expiry_position)).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "a purge before position")]
+fn known_issue_a_full_purge_fails_its_check_if_keys_first_get_a_retention_meanwhile() {
+    let mut database = TestDatabase::new();
+    database.commit(put_with_key("erased", 1));
+    let position = database.commit(Operation::Purge { position: None });
+    let empty = Replay { base: UncachedBase::default(), checkpoint: Checkpoint::empty() };
+    let oldest = empty.apply_batches(&database.committed).hash_keys().checkpoint;
+    write_checkpoints(&mut database, 2);
+    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+    database.time.0 += 100;
+    database.finish_background_work();
+    write_checkpoints(&mut database, 1);
+    assert!(look_up_key(&database, "erased").is_none() && !is_text_logged_after(&database, position, "erased"));
+    block_on(check_key_erasure(&oldest, database.state.get_checkpoint(), position, position)).unwrap();
+}
