@@ -8,6 +8,8 @@ use slotdb_format::time::StoreClockSample;
 use slotdb_log::{SlotPolicy, ZonalPolicy};
 use slotdb_txn::scheduler::SchedulerLimits;
 
+use crate::inbox::MAX_SEARCH_AGE;
+
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     /// Random, and new in each run of the process. Also seeds the node's backoff jitter.
@@ -46,6 +48,10 @@ pub struct NodeTuning {
     /// The direct path closes while an acknowledged row is unfolded, or the state is stale, for this long.
     /// Nothing else stops a node from acknowledging rows faster than the leader folds them.
     pub max_fold_delay: Duration,
+    /// The leader reserves keys, and decides writes of direct tables, only this long after the start of a finished
+    /// search of the inbox. Nodes of earlier releases rely on the default, so only tests change it.
+    #[doc(hidden)]
+    pub max_search_age: Duration,
     /// The leader streams to at least this many followers itself, and they relay to the rest. At least 2.
     pub min_direct_followers: usize,
     pub scheduler_limits: SchedulerLimits,
@@ -79,6 +85,7 @@ impl Default for NodeTuning {
             takeover_pass_slot_count: None,
             max_staleness: Duration::from_millis(300),
             max_fold_delay: Duration::from_millis(800),
+            max_search_age: MAX_SEARCH_AGE,
             min_direct_followers: 4,
             scheduler_limits: SchedulerLimits::default(),
         }

@@ -87,17 +87,19 @@ pub(super) struct FoldTask {
     pub reservations: Reservations,
     /// Otherwise no keys are reserved, and every insert waits for its verdict.
     is_fold_timely: bool,
+    max_search_age: Duration,
 }
 
 impl FoldTask {
-    pub fn new(is_fold_timely: bool) -> Self {
-        Self { is_fold_timely, ..Self::default() }
+    pub fn new(is_fold_timely: bool, max_search_age: Duration) -> Self {
+        Self { is_fold_timely, max_search_age, ..Self::default() }
     }
 
     /// Forgets everything that a discarded scheduler was given. Responses to earlier searches are ignored.
     pub fn restart(&mut self) {
         let (deletes, reservations) = (std::mem::take(&mut self.deletes), self.reservations.restart());
-        *self = Self { search_count: self.search_count, deletes, reservations, ..Self::new(self.is_fold_timely) };
+        let initial = Self::new(self.is_fold_timely, self.max_search_age);
+        *self = Self { search_count: self.search_count, deletes, reservations, ..initial };
     }
 
     /// Takes forwarded submissions. `inbox_name` is the landed object that holds exactly these.
@@ -211,7 +213,7 @@ impl FoldTask {
             Some(SearchError::Damaged(error)) => tracing::error!(%error, "an inbox object cannot be folded"),
             None => {}
         }
-        (self.covered_until, self.is_recovered) = (search.started_at + MAX_SEARCH_AGE, true);
+        (self.covered_until, self.is_recovered) = (search.started_at + self.max_search_age, true);
         scheduler.finish_search(self.covered_until, search.get_error().is_some());
     }
 

@@ -104,7 +104,7 @@ impl Leader {
             epoch: LeaderEpoch::new(now, &config, &plan, replica),
             scheduler: SchedulerLink::start_scheduler(now, config.tuning.get_scheduler_limits(), effects),
             credits: CreditControl::new(now, credit_limit),
-            fold: FoldTask::new(config.tuning.is_fold_timely()),
+            fold: FoldTask::new(config.tuning.is_fold_timely(), config.tuning.max_search_age),
             followers: Followers::new(now, config.tuning.min_direct_followers),
             store_watch: StoreWatch::default(),
             isolation: Isolation::default(),
