@@ -128,7 +128,7 @@ pub async fn collect_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> 
     let added_bytes = layers.iter().map(|layer| layer.get_memory_bytes()).sum();
     let requested_position = base.read_hashing_request().await?;
     let mut hashing = hash_keys(base, catalog, requested_position, added_bytes).await?;
-    if let Some(change) = end_text_expiries(base, catalog, requested_position).await? {
+    if let Some(change) = end_text_expiries(base, catalog, requested_position, hashing.has_hashed_keys).await? {
         hashing.changes.push(change);
         hashing.has_hashed_keys = true;
     }

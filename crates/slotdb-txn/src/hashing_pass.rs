@@ -117,13 +117,15 @@ impl Snapshot {
 
 /// The change that stores [`TEXT_EXPIRY_KEY`] in the checkpoint after `base`, which has `catalog`. It is due once
 /// `base` has a `requested_position` and keys expire. A later purge cannot rewrite the expiries after its position.
+/// With `has_hashed_keys` it is due at once, so that the expiries of a later retention need not wait for it.
 pub(super) async fn end_text_expiries(
     base: &Checkpoint,
     catalog: &Catalog,
     requested_position: Position,
+    has_hashed_keys: bool,
 ) -> Result<Option<Change>, LoadError> {
     let is_due = requested_position > Position(0)
-        && catalog.get_idempotency_key_retention_ms().is_some()
+        && (has_hashed_keys || catalog.get_idempotency_key_retention_ms().is_some())
         && base.reader.get(&TEXT_EXPIRY_KEY).await?.is_none();
     Ok(is_due.then(|| {
         let value = encode_stored_value(&get_last_expiry_position(catalog));

@@ -472,8 +472,7 @@ fn a_purge_before_an_expiry_by_text_fails_its_check_after_that_history_has_expir
 }
 
 #[test]
-#[should_panic(expected = "a purge before position")]
-fn known_issue_a_full_purge_fails_its_check_if_keys_first_get_a_retention_meanwhile() {
+fn a_full_purge_passes_its_check_if_keys_first_get_a_retention_meanwhile() {
     let mut database = TestDatabase::new();
     database.commit(put_with_key("erased", 1));
     let position = database.commit(Operation::Purge { position: None });
@@ -484,6 +483,27 @@ fn known_issue_a_full_purge_fails_its_check_if_keys_first_get_a_retention_meanwh
     database.time.0 += 100;
     database.finish_background_work();
     write_checkpoints(&mut database, 1);
+    assert!(look_up_key(&database, "erased").is_none() && !is_text_logged_after(&database, position, "erased"));
+    block_on(check_key_erasure(&oldest, database.state.get_checkpoint(), position, position)).unwrap();
+}
+
+/// A restore of a purge's base has hashed keys, but neither the request nor the position of the last expiry by text.
+#[test]
+fn a_full_purge_passes_its_check_if_the_hashed_keys_of_a_restored_base_expire_meanwhile() {
+    let mut database = TestDatabase::new();
+    database.commit(Operation::SetRetention { history_ms: None, idempotency_key_ms: Some(100) });
+    database.commit(put_with_key("erased", 1));
+    run_purge(&mut database);
+    database.base.records.retain(|key, _| key.keyspace != KEY_HASHING || key.key[..] == [1]);
+    write_checkpoints(&mut database, 1);
+    let position = database.commit(Operation::Purge { position: None });
+    let empty = Replay { base: UncachedBase::default(), checkpoint: Checkpoint::empty() };
+    let oldest = empty.apply_batches(&database.committed).hash_keys().checkpoint;
+    database.time.0 += 100;
+    for _ in 0..3 {
+        database.finish_background_work();
+        write_checkpoints(&mut database, 1);
+    }
     assert!(look_up_key(&database, "erased").is_none() && !is_text_logged_after(&database, position, "erased"));
     block_on(check_key_erasure(&oldest, database.state.get_checkpoint(), position, position)).unwrap();
 }

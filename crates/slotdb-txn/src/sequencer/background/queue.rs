@@ -192,7 +192,8 @@ async fn prepare_chunks(
         false => snapshot.read_hashing_request().await?,
     };
     let logs_hashes = hashed_position > Position(0);
-    let is_text_blocked = logs_hashes && !snapshot.permits_hashed_expiries().await?;
+    // The checkpoint that permits hashed expiries takes every earlier expiry for one by text.
+    let is_blocked = logs_hashes && !snapshot.permits_hashed_expiries().await?;
     let (mut scanner, mut budget, mut chunks) =
         (snapshot.create_scanner(&request), JobBudget::new(&snapshot), Vec::new());
     loop {
@@ -214,11 +215,12 @@ async fn prepare_chunks(
                 expired_rows.add_row(&key, &mut budget);
             } else {
                 let (time, mut name) = split_ordered_key(&key);
-                if logs_hashes && !is_hashed_key(&name) {
-                    if is_text_blocked || record.version <= hashed_position {
-                        unhashed_key = Some(key);
-                        return break_if(true);
-                    }
+                let needs_hash = logs_hashes && !is_hashed_key(&name);
+                if is_blocked || (needs_hash && record.version <= hashed_position) {
+                    unhashed_key = Some(key);
+                    return break_if(true);
+                }
+                if needs_hash {
                     // A time that an earlier leader has consumed keeps its text until the next checkpoint.
                     let get_logged = |key: &StateKey| snapshot.get_from_memory(key).flatten();
                     if filter_expired_key(&snapshot.catalog, &name, Some(record), get_logged).is_none() {
