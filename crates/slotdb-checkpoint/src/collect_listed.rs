@@ -52,6 +52,11 @@ pub(crate) fn parse_number(directory: &str, path: &str) -> Option<u64> {
     name.get(..NUMBER_WIDTH)?.parse().ok()
 }
 
+/// The number and the id in the path of an archive object or of a base.
+pub(crate) fn parse_name_with_id(directory: &str, path: &str) -> Option<(u64, u128)> {
+    Some((parse_number(directory, path)?, u128::from_str_radix(path.split_once('-')?.1, 16).ok()?))
+}
+
 /// Continues after a failed deletion, as [`delete_numbered_objects`] does.
 pub(crate) async fn delete_paths(bucket: &impl CheckpointBucket, paths: Vec<String>) -> Result<(), StorageError> {
     let mut result = Ok(());

@@ -24,6 +24,7 @@ mod publish;
 mod purge;
 mod read;
 mod record;
+mod recovery;
 mod retained;
 mod retained_tables;
 mod retention;
@@ -40,6 +41,7 @@ pub use ports::{ArchiveStore, CheckpointBucket, ListedObject, StorageError};
 pub use publish::{Publication, publish_own_record, publish_record};
 pub use read::{Newest, read_checkpoint_before, read_floor, read_newest, read_record, read_retained, require_floor};
 pub use record::{CheckpointRecord, EngineState, INCOMPLETE_COPY};
+pub use recovery::{is_last_checkpoint, list_checkpoint_numbers, recover_history};
 pub use retained::{
     CHECKPOINT_DIRECTORY, PurgeProgress, PurgeStage, RetainedCheckpoint, RetainedHistory, UnarchivedLog,
     get_checkpoint_path,

@@ -142,7 +142,7 @@ pub async fn read_checkpoint_before(
     }
 }
 
-async fn read_record_at(
+pub(crate) async fn read_record_at(
     bucket: &impl CheckpointBucket,
     number: CheckpointNumber,
     path: String,

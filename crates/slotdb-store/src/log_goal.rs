@@ -6,10 +6,12 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest};
 use slotdb_format::ids::{Position, SlotNumber};
+use slotdb_format::log::LogCursor;
 use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
 use slotdb_log::{CommitLog, GoalSearch, SlotProbe};
 
 use crate::ObjectClient;
+use crate::maintenance::find_readable_checkpoint;
 
 /// The time before each round of probes. It doubles while the log does not grow.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -19,6 +21,8 @@ const PROBE_COUNT: u32 = 16;
 struct Prober {
     search: GoalSearch,
     landed_slot: SlotNumber,
+    /// The error of a damaged newest checkpoint, and the cursor of its parent.
+    fallback: Option<(StorageError, LogCursor)>,
 }
 
 /// Returns a position that is at least that of every write that was acknowledged before the call. The log may never
@@ -38,11 +42,26 @@ pub async fn find_log_goal(client: ObjectClient) -> Position {
 
 impl Prober {
     fn new(log: CommitLog) -> Self {
-        Self { search: GoalSearch::new(log), landed_slot: SlotNumber(0) }
+        Self { search: GoalSearch::new(log), landed_slot: SlotNumber(0), fallback: None }
+    }
+
+    /// The cursor of a published checkpoint, and one that the floor has not passed.
+    async fn read_cursors(&mut self, client: &ObjectClient) -> Result<(LogCursor, LogCursor), StorageError> {
+        match (read_newest(client).await, &self.fallback) {
+            (Ok(newest), _) => Ok((newest.record.cursor, newest.record.history.floor_cursor)),
+            (Err(error), Some((damage, cursor))) if error == *damage => Ok((*cursor, *cursor)),
+            (Err(StorageError::Damaged { .. }), _) => {
+                let checkpoint = find_readable_checkpoint(client, None).await?;
+                let cursor = checkpoint.record.cursor;
+                self.fallback = checkpoint.damage.map(|damage| (damage, cursor));
+                Ok((cursor, cursor))
+            }
+            (Err(error), _) => Err(error),
+        }
     }
 
     async fn run_round(&mut self, client: &ObjectClient) -> Result<Option<Position>, StorageError> {
-        let cursor = read_newest(client).await?.record.cursor;
+        let (cursor, _) = self.read_cursors(client).await?;
         let (log, resume_slot) = if client.is_regional_only {
             (CommitLog::Regional, cursor.resume_slot)
         } else {
@@ -64,7 +83,7 @@ impl Prober {
                 SlotProbe::Undecided => {}
             }
         }
-        let floor_cursor = read_newest(client).await?.record.history.floor_cursor;
+        let (_, floor_cursor) = self.read_cursors(client).await?;
         absent_slots.into_iter().for_each(|number| self.search.record_absent_slot(number, &floor_cursor));
         Ok(None)
     }

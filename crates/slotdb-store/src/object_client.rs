@@ -16,7 +16,7 @@ use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload};
 use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError};
-use slotdb_format::log::ZonalBucketId;
+use slotdb_format::log::{Floor, ZonalBucketId};
 use slotdb_format::store::{
     INBOX_DIRECTORY, ObjectName, PutCondition, StoreRequest, StoreResponse, StoredObject, ZONAL_BUCKET_DIRECTORY,
 };
@@ -56,6 +56,8 @@ pub struct ObjectClient {
     pub(crate) is_regional_only: bool,
     /// If set, when the floor may next be written.
     floor_due_at: Option<Arc<Mutex<Instant>>>,
+    /// See [`Self::with_substitute_floor`].
+    substitute_floor: Option<Floor>,
 }
 
 impl ObjectClient {
@@ -72,6 +74,7 @@ impl ObjectClient {
             zonal_buckets: None,
             is_regional_only: false,
             floor_due_at: None,
+            substitute_floor: None,
         }
     }
 
@@ -108,6 +111,11 @@ impl ObjectClient {
     /// Delays a write of the floor until `FLOOR_INTERVAL` after the end of the previous one.
     pub(crate) fn with_floor_interval(self) -> Self {
         Self { floor_due_at: Some(Arc::new(Mutex::new(Instant::now()))), ..self }
+    }
+
+    /// A GET of a floor that cannot be decoded returns `floor` instead. Only for a client that does not write.
+    pub(crate) fn with_substitute_floor(self, floor: Floor) -> Self {
+        Self { substitute_floor: Some(floor), ..self }
     }
 
     pub(crate) fn get_read_budgets(&self) -> &ReadBudgets {
@@ -168,6 +176,7 @@ impl ObjectClient {
 
 impl CheckpointBucket for ObjectClient {
     async fn get_object(&self, path: &str) -> Result<Option<StoredObject>, StorageError> {
+        let substitute_floor = self.substitute_floor.filter(|_| path == ObjectName::Floor.to_string());
         let (store, hedger, path) = (self.store.clone(), self.hedger.clone(), Path::from(path));
         let rate_limits = self.rate_limits.clone();
         self.run_request(async move {
@@ -178,7 +187,10 @@ impl CheckpointBucket for ObjectClient {
                     response => response?,
                 };
                 let metadata = response.meta.clone();
-                response.bytes().await.map(|bytes| Some(to_stored_object(metadata, bytes)))
+                response.bytes().await.map(|bytes| {
+                    let floor = substitute_floor.filter(|_| Floor::decode(&bytes).is_err());
+                    Some(to_stored_object(metadata, floor.map_or(bytes, |floor| floor.encode())))
+                })
             };
             let attempt = || rate_limits.run_attempt(RequestClass::Foreground, get());
             retry_transient_errors(Access::Read, attempt).await.map_err(to_storage_error)

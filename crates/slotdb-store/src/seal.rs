@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest, require_floor};
+use slotdb_checkpoint::{CheckpointBucket, StorageError, read_floor, read_newest, require_floor};
 use slotdb_format::codec::FORMAT_VERSION;
 use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::log::{DatabaseSeal, LogCursor, Slot};
@@ -16,6 +16,7 @@ use slotdb_history::{UncopiedBatches, read_complete_below};
 use slotdb_log::LogTail;
 
 use crate::fencing::{claim_regional_epoch, execute_request, fence_log};
+use crate::maintenance::find_readable_checkpoint;
 use crate::{LogScanner, ObjectClient, find_log_goal};
 
 /// A seal must fit in a handshake message.
@@ -98,11 +99,16 @@ async fn stop_leader(client: &ObjectClient) -> Result<(), StorageError> {
         let request = StoreRequest::Put { name, chunks, condition: PutCondition::CreateOnly };
         execute_request(client, request).await.map(|response| response == StoreResponse::Done)
     };
+    // Verifying the parent of a damaged checkpoint could take longer than nodes wait for the next fence.
+    let read_resume_slot = async || match read_newest(client).await {
+        Err(StorageError::Damaged { .. }) => Ok(read_floor(client).await?.0.slot),
+        newest => newest.map(|newest| newest.record.cursor.resume_slot),
+    };
     let mut last_fence: Option<SlotNumber> = None;
     loop {
         tokio::time::sleep(FENCE_INTERVAL).await;
-        let (newest, complete_below) = futures::try_join!(read_newest(client), read_complete_below(client))?;
-        let landed_below = newest.record.cursor.resume_slot.max(complete_below);
+        let (resume_slot, complete_below) = futures::try_join!(read_resume_slot(), read_complete_below(client))?;
+        let landed_below = resume_slot.max(complete_below);
         if last_fence.is_some_and(|last| last < landed_below) {
             return Ok(());
         }
@@ -164,7 +170,7 @@ pub(crate) async fn read_tail(
 /// Reads to the end, or until `is_done`. Starts again from a later checkpoint if the floor overtakes it.
 async fn read_log(client: &ObjectClient, is_done: impl Fn(LogCursor) -> bool) -> Result<LogTail, StorageError> {
     loop {
-        let cursor = read_newest(client).await?.record.cursor;
+        let cursor = find_readable_checkpoint(client, None).await?.record.cursor;
         let mut scanner = LogScanner::new(client.clone(), cursor, UncopiedBatches::Ignore);
         loop {
             match if is_done(scanner.get_cursor()) { Ok(None) } else { scanner.read_batch().await } {

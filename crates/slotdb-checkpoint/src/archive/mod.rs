@@ -7,12 +7,14 @@
 //! - No retained checkpoint lies inside the positions of one data object. An object is therefore garbage exactly when
 //!   the position in its name is before the oldest retained one, whoever wrote it and whenever.
 
+mod listing;
 mod reader;
 mod scan;
 mod section;
 mod span;
 mod writer;
 
+pub(crate) use listing::ArchiveListing;
 pub use reader::ArchiveReader;
 pub use scan::{ArchiveScan, BatchFilter};
 pub use section::decode_block;

@@ -54,7 +54,12 @@ pub(super) fn decode_section(span: &Span, bytes: &[u8]) -> Result<Section, Decod
 
 /// Decodes the block at the start of `bytes`.
 pub fn decode_block(bytes: &[u8]) -> Result<Vec<CommittedBatch>, DecodeError> {
-    let ((byte_count, payload), _) = decode_envelope::<(u32, Bytes)>(ObjectKind::Archive, bytes)?;
+    decode_block_with_length(bytes).map(|(batches, _)| batches)
+}
+
+/// As [`decode_block`], and also returns the block's stored size.
+pub(super) fn decode_block_with_length(bytes: &[u8]) -> Result<(Vec<CommittedBatch>, usize), DecodeError> {
+    let ((byte_count, payload), length) = decode_envelope::<(u32, Bytes)>(ObjectKind::Archive, bytes)?;
     if byte_count > MAX_BLOCK_BYTES {
         return Err(DecodeError::Malformed(format!("a block claims {byte_count} bytes")));
     }
@@ -66,5 +71,5 @@ pub fn decode_block(bytes: &[u8]) -> Result<Vec<CommittedBatch>, DecodeError> {
         ((header, entries), remaining) = take_value::<(BatchHeader, &[u8])>(remaining)?;
         batches.push(CommittedBatch::decode(header, bytes.slice_ref(entries))?);
     }
-    Ok(batches)
+    Ok((batches, length))
 }

@@ -57,7 +57,7 @@ pub struct RestoreArgs {
     time: Option<chrono::DateTime<chrono::Utc>>,
     /// Seal the source, as `slotdb seal` does, so that only the new database accepts writes.
     #[arg(long)]
-    seal_source: bool,
+    pub(super) seal_source: bool,
     #[command(flatten)]
     confirmation: ConfirmationArgs,
 }

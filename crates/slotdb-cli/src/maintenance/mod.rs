@@ -7,12 +7,18 @@ mod verify;
 
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
+use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::DatabaseId;
-use slotdb_store::{Bucket, ObjectClient, StorageError};
+use slotdb_format::store::ObjectName;
+use slotdb_store::maintenance::has_log;
+use slotdb_store::{Bucket, BucketError, ObjectClient, StorageError};
 
 use crate::bucket_args::BucketArgs;
 use crate::data::output::Printer;
+
+/// For a damaged `database` or `floor`. No node starts without them, so a stopped database needs no seal.
+const RESTORE_ADVICE: &str = "stop the nodes, and run `slotdb restore` without --seal-source";
 
 #[derive(clap::Subcommand)]
 pub enum MaintenanceCommand {
@@ -43,27 +49,37 @@ pub struct Invocation<T: clap::Args> {
     /// Print JSON, one object on each line.
     #[arg(long)]
     json: bool,
+    /// The command uses the source's id only to compare it with `database_id`.
+    #[arg(skip)]
+    accepts_damaged_id: bool,
 }
 
 /// The database that a command reads.
 struct Source {
     args: BucketArgs,
     bucket: Bucket,
-    database_id: DatabaseId,
+    /// `None` if the object `database` is damaged.
+    database_id: Option<DatabaseId>,
     client: ObjectClient,
     is_regional_only: bool,
 }
 
 pub fn run_maintenance_command(command: MaintenanceCommand) -> anyhow::Result<ExitCode> {
-    tokio::runtime::Runtime::new()?.block_on(async {
+    // An incremental backup also reads the floor of its destination.
+    let is_backup = matches!(command, MaintenanceCommand::Backup(_));
+    let result = tokio::runtime::Runtime::new()?.block_on(async {
         match command {
             MaintenanceCommand::Verify(invocation) => invocation.run(verify::run_verify, Printer::new).await,
             MaintenanceCommand::Log(invocation) => invocation.run(log::print_log, Printer::new).await,
             MaintenanceCommand::Backup(invocation) => invocation.run(copy::run_backup, Printer::for_write).await,
-            MaintenanceCommand::Restore(invocation) => invocation.run(copy::run_restore, Printer::for_write).await,
+            MaintenanceCommand::Restore(mut invocation) => {
+                invocation.accepts_damaged_id = !invocation.args.seal_source;
+                invocation.run(copy::run_restore, Printer::for_write).await
+            }
             MaintenanceCommand::Seal(invocation) => invocation.run(seal::run_seal, Printer::for_write).await,
         }
-    })
+    });
+    if is_backup { result } else { result.map_err(add_floor_advice) }
 }
 
 /// The id of the database in `bucket`, which must be `expected_id` if that is set.
@@ -75,6 +91,22 @@ async fn require_database(bucket: &Bucket, expected_id: Option<DatabaseId>) -> a
     Ok(stored_id)
 }
 
+fn add_floor_advice(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(damage @ StorageError::Damaged { path, source })
+            if *path == ObjectName::Floor.to_string() && !matches!(source, DecodeError::NewerFormat(_)) =>
+        {
+            anyhow!("{damage}; {RESTORE_ADVICE}")
+        }
+        _ => error,
+    }
+}
+
+fn is_id_damaged(error: &anyhow::Error) -> bool {
+    let Some(BucketError::DatabaseObject(cause)) = error.downcast_ref() else { return false };
+    !matches!(cause, DecodeError::NewerFormat(_))
+}
+
 impl<T: clap::Args> Invocation<T> {
     async fn run(
         self,
@@ -82,8 +114,18 @@ impl<T: clap::Args> Invocation<T> {
         create_printer: fn(bool) -> Printer,
     ) -> anyhow::Result<ExitCode> {
         let bucket = self.bucket.open_bucket()?;
-        let database_id = require_database(&bucket, self.database_id).await?;
         let client = ObjectClient::from_bucket(&bucket);
+        let database_id = match require_database(&bucket, self.database_id).await {
+            Err(error) if is_id_damaged(&error) => {
+                ensure!(has_log(&client).await?, "there is no database at {}: {error}", bucket.get_url());
+                ensure!(
+                    self.accepts_damaged_id && self.database_id.is_none(),
+                    "{error}; {RESTORE_ADVICE} or --database-id"
+                );
+                None
+            }
+            result => Some(result?),
+        };
         let client = if self.regional_only { client.ignore_zonal_buckets() } else { client };
         let source = Source { args: self.bucket, bucket, database_id, client, is_regional_only: self.regional_only };
         let mut printer = create_printer(self.json);

@@ -63,7 +63,7 @@ pub(super) async fn confirm_seal(confirmation: &ConfirmationArgs, source: &Sourc
 /// Returns the last position of the log. Succeeds again for the same `successor`.
 pub(super) async fn seal_source(source: &Source, successor: Option<String>) -> anyhow::Result<Position> {
     // The confirmation or a copy may have taken any time.
-    require_database(&source.bucket, Some(source.database_id)).await?;
+    require_database(&source.bucket, source.database_id).await?;
     let requested_seal = DatabaseSeal { successor };
     let (seal, last_position) = seal_database(&source.client, &requested_seal).await?;
     ensure!(seal == requested_seal, "the earlier seal of {} cannot be changed: {seal}", source.args.bucket);

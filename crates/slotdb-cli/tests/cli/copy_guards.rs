@@ -5,6 +5,7 @@ use serde_json::json;
 use slotdb_checkpoint::{CheckpointBucket, get_checkpoint_path, read_newest};
 use slotdb_emulator::{Fault, FaultKind, Operation};
 use slotdb_format::codec::{ObjectKind, encode_object};
+use slotdb_format::ids::DatabaseId;
 use slotdb_format::model::Submission;
 use slotdb_format::store::ObjectName;
 
@@ -197,6 +198,42 @@ fn verify_names_each_kind_of_object_unless_a_node_works_without_it() {
             assert!(stdout.contains(path) || stderr.contains(path), "{path}: {stdout}{stderr}");
         }
     }
+}
+
+#[test]
+fn a_cut_over_with_a_damaged_floor_names_the_restore_that_succeeds() {
+    let store = Store::start();
+    let mut node = store.start_node(LIVE, "100");
+    run_client(&node, &["create-table", "seats"]);
+    store.wait_for_checkpoint(&put_row(&node, &["seats", "1", "1"]));
+    put_row(&node, &["seats", "2", "2"]);
+    node.stop(Signal::KILL);
+    store.write_object("floor", Vec::new());
+    store.run_command(LIVE, &["restore", "--to", COPY, "--seal-source"]).expect_error(
+        "object floor cannot be read: the data is truncated; stop the nodes, and run `slotdb restore` without",
+    );
+    store.run_command(LIVE, &["restore", "--to", COPY]).expect_exit_code(0);
+    assert_eq!(scan_values(&store.start_node(COPY, "100"), &["seats"]), json!([1, 2]));
+}
+
+#[test]
+fn a_database_with_a_damaged_id_is_restored_unless_the_id_is_needed() {
+    let store = Store::start();
+    store.write_object("database", Vec::new());
+    store.run_command(LIVE, &["restore", "--to", COPY]).expect_error("there is no database");
+    store.runtime.block_on(store.client.delete_objects(vec!["database".to_owned()])).unwrap();
+    let node = store.start_node(LIVE, "600000");
+    run_client(&node, &["create-table", "seats"]);
+    put_row(&node, &["seats", "1", "1"]);
+    store.write_object("database", Vec::new());
+    let database_id = DatabaseId(1).to_string();
+    for arguments in [&["--seal-source"][..], &["--database-id", &database_id]] {
+        store.run_command(LIVE, &[&["restore", "--to", COPY], arguments].concat()).expect_error(
+            "object database cannot be read: the data is truncated; stop the nodes, and run `slotdb restore` without",
+        );
+    }
+    store.run_command(LIVE, &["restore", "--to", COPY]).expect_exit_code(0);
+    assert_eq!(scan_values(&store.start_node(COPY, "100"), &["seats"]), json!([1]));
 }
 
 #[test]

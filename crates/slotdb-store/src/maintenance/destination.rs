@@ -48,6 +48,12 @@ pub async fn is_backup(client: &ObjectClient) -> Result<bool, StorageError> {
     Ok(client.get_object(BACKUP_MARKER_PATH).await?.is_some())
 }
 
+/// Whether the prefix has a first slot or a floor. That slot is collected only after a floor exists.
+pub async fn has_log(client: &ObjectClient) -> Result<bool, StorageError> {
+    let has_object = async |name: ObjectName| client.get_object(&name.to_string()).await.map(|object| object.is_some());
+    Ok(has_object(ObjectName::Slot(SlotNumber(0))).await? || has_object(ObjectName::Floor).await?)
+}
+
 /// What a starting node finds in its prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PrefixKind {

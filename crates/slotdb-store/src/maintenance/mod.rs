@@ -15,7 +15,8 @@ mod verify;
 
 pub use backup::{back_up_database, check_history_start};
 pub use copy::CopySummary;
-pub use destination::{PrefixKind, classify_prefix, is_backup, validate_destination};
+pub use destination::{PrefixKind, classify_prefix, has_log, is_backup, validate_destination};
+pub(crate) use fallback::find_readable_checkpoint;
 pub use increment::extend_backup;
 pub use log::{LogEntry, scan_log};
 pub use restore::{cut_over_database, restore_database};

@@ -8,8 +8,7 @@ use std::future::ready;
 
 use futures::TryStreamExt;
 use slotdb_checkpoint::{
-    BatchFilter, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError, read_newest,
-    require_floor,
+    BatchFilter, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError, require_floor,
 };
 use slotdb_format::ids::Position;
 use slotdb_format::log::LogPoint;
@@ -18,9 +17,9 @@ use slotdb_lsm::compaction::TreeConfig;
 use tokio::sync::OnceCell;
 
 use super::copy::{CopySummary, DatabaseCopy};
-use super::fallback::read_fallback_checkpoint;
+use super::fallback::{find_readable_checkpoint, substitute_damaged_floor};
 use super::inbox::read_inbox;
-use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
+use super::retry::CheckpointChoice;
 use super::scan::create_scanner;
 use super::time_lags::{check_time, check_time_is_recorded};
 use crate::{ObjectClient, StorageConfig, create_table_cache, start_engine};
@@ -37,27 +36,21 @@ pub async fn restore_database(
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<CopySummary, StorageError> {
     require_floor(source).await?;
+    let source = &substitute_damaged_floor(source).await?;
     if let Some(LogPoint::Time(time)) = point {
         check_time(source, time).await?;
     }
     let copy = OnceCell::new();
     let start_copy = || copy.get_or_try_init(|| DatabaseCopy::start(source, destination, on_progress));
     // A source that cannot be read is refused before anything is written.
-    let (newest, is_fallback) = match read_newest(source).await {
-        Ok(newest) => (newest.record, false),
-        Err(error) => (read_fallback_checkpoint(source, error).await?, true),
-    };
-    let progress = newest.history.purge;
+    let checkpoint = find_readable_checkpoint(source, point).await?;
+    let progress = checkpoint.record.history.purge;
     if point.is_none() {
         start_copy().await?.copy_inbox().await?;
     }
     let attempt = |newest, choice| write_state(source, destination, newest, choice, point, progress, start_copy());
-    let (record, unconfirmed_after) = match is_fallback {
-        // No checkpoint follows a damaged one.
-        true => attempt(newest, CheckpointChoice::LATEST).await?,
-        // Another attempt starts from another checkpoint before `point`, if one is retained.
-        false => retry_with_older_checkpoints(source, attempt).await?,
-    };
+    // Another attempt starts from another checkpoint before `point`, if one is retained.
+    let (record, unconfirmed_after) = checkpoint.run_attempts(source, attempt).await?;
     let copy = copy.into_inner().expect("a successful attempt has started the copy");
     finish_restore(&copy, record, unconfirmed_after).await
 }
@@ -71,10 +64,11 @@ pub async fn cut_over_database<E: From<StorageError>>(
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<CopySummary, E> {
     require_floor(source).await?;
-    let progress = read_newest(source).await?.record.history.purge;
+    let checkpoint = find_readable_checkpoint(source, None).await?;
+    let progress = checkpoint.record.history.purge;
     let copy = &DatabaseCopy::start(source, destination, on_progress).await?;
     let write_last_state = || {
-        retry_with_older_checkpoints(source, |newest, choice| {
+        checkpoint.run_attempts(source, |newest, choice| {
             write_state(source, destination, newest, choice, None, progress, ready(Ok(copy)))
         })
     };
