@@ -23,7 +23,7 @@ pub struct Incomplete(String);
 impl Incomplete {
     /// Keeps only the text of `cause`, because `advice` replaces the step that follows an unknown outcome.
     pub fn new(cause: &anyhow::Error, advice: &str) -> Self {
-        Self(format!("{cause:#}\n{advice}"))
+        Self(format!("{}\n{advice}", format_error(cause)))
     }
 }
 
@@ -94,13 +94,19 @@ pub fn print_message(message: impl std::fmt::Display) {
     _ = writeln!(io::stderr(), "{message}");
 }
 
+/// Joins `error` and its causes, without a cause that the preceding text already ends with.
+fn format_error(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| if text.ends_with(&cause) { text } else { format!("{text}: {cause}") })
+}
+
 /// Prints the error and returns the exit status for it.
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     // The reader of a pipe, such as `head`, has all that it asked for.
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
         return ExitCode::FAILURE;
     }
-    print_message(format_args!("error: {error:#}"));
+    print_message(format_args!("error: {}", format_error(error)));
     if let Some(slotdb::Error::OutcomeUnknown { intent_id, .. }) = error.downcast_ref() {
         print_message(format_args!("to get its final verdict, run: slotdb resolve --intent-id {intent_id}"));
         return ExitCode::from(EXIT_OUTCOME_UNKNOWN);

@@ -5,7 +5,8 @@ use serde_json::json;
 use slotdb_checkpoint::{CheckpointBucket, get_checkpoint_path, read_newest};
 use slotdb_emulator::{Fault, FaultKind, Operation};
 use slotdb_format::codec::{ObjectKind, encode_object};
-use slotdb_format::ids::DatabaseId;
+use slotdb_format::ids::{CheckpointNumber, DatabaseId};
+use slotdb_format::log::Floor;
 use slotdb_format::model::Submission;
 use slotdb_format::store::ObjectName;
 
@@ -198,6 +199,17 @@ fn verify_names_each_kind_of_object_unless_a_node_works_without_it() {
             assert!(stdout.contains(path) || stderr.contains(path), "{path}: {stdout}{stderr}");
         }
     }
+}
+
+#[test]
+fn verify_prints_the_cause_of_damage_once() {
+    let store = Store::start();
+    store.start_node(LIVE, "100").stop(Signal::TERM);
+    let floor = Floor { checkpoint_number: CheckpointNumber(1), ..Floor::default() };
+    store.write_object("floor", floor.encode().into());
+    store.write_object(&get_checkpoint_path(floor.checkpoint_number), Vec::new());
+    let stderr = store.run_command(LIVE, &["verify"]).expect_exit_code(1).stderr;
+    assert_eq!(stderr.matches("the data is truncated").count(), 1, "{stderr}");
 }
 
 #[test]
