@@ -145,7 +145,7 @@ impl LogTail {
     }
 
     /// The batch of a valid epoch that extends `head`, and its slot.
-    pub(crate) fn find_batch_after(&self, head: LogHead) -> Option<(SlotNumber, &EncodedBatch)> {
+    pub fn find_batch_after(&self, head: LogHead) -> Option<(SlotNumber, &EncodedBatch)> {
         self.slots.iter().filter(|(_, held)| self.is_of_valid_epoch(held)).find_map(|(&slot_number, held)| {
             // A slot's batches are in log order.
             let batches = held.slot.get_batches();
