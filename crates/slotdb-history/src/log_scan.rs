@@ -104,6 +104,7 @@ pub struct LogScanner<B> {
     /// A round has ended, and the caller has not yet been told.
     is_current: bool,
     has_read_lease: bool,
+    last_slot_number: Option<SlotNumber>,
     /// The first damage found. The reader takes a damaged slot for a hole.
     damage: Option<LogError>,
     uncopied_batches: UncopiedBatches,
@@ -127,6 +128,7 @@ impl<B: HistoryBucket> LogScanner<B> {
             requests: FuturesUnordered::new(),
             is_current: false,
             has_read_lease: false,
+            last_slot_number: None,
             damage: None,
         }
     }
@@ -139,6 +141,11 @@ impl<B: HistoryBucket> LogScanner<B> {
     /// The end of the batches returned so far, without those of [`Self::get_zonal_run`].
     pub fn get_cursor(&self) -> LogCursor {
         self.reader.tail.get_cursor()
+    }
+
+    /// The regional slot of the batch that [`Self::read_batch`] has just returned.
+    pub(crate) fn get_last_slot_number(&self) -> Option<SlotNumber> {
+        self.last_slot_number
     }
 
     pub fn into_tail(self) -> LogTail {
@@ -157,6 +164,8 @@ impl<B: HistoryBucket> LogScanner<B> {
             if let Some((_, remaining_batches)) = &mut self.zonal_run {
                 return remaining_batches.pop_front().map(decode_zonal_batch).transpose();
             }
+            let next_batch = self.reader.tail.find_batch_after(self.get_cursor().head);
+            self.last_slot_number = next_batch.map(|(slot_number, _)| slot_number);
             if let Some(batch) = self.reader.tail.poll_committed()? {
                 return Ok(Some(batch));
             }

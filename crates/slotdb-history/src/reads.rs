@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use slotdb_checkpoint::{BatchFilter, CheckpointRecord, RetainedTables, StorageError};
+use slotdb_checkpoint::{CheckpointRecord, RetainedTables, StorageError};
 use slotdb_format::ids::Position;
 use slotdb_format::log::{Batch, LogHead, LogPoint};
 use slotdb_format::model::{
@@ -285,16 +285,13 @@ impl<B: HistoryBucket> History<B> {
     /// The batch with the entry at `position`.
     pub async fn read_batch(&self, position: Position) -> Result<Arc<Batch>, RequestError> {
         let end = LogPoint::Position(position);
-        let start = LogHead { position: Position(position.0.saturating_sub(1)), ..LogHead::default() };
         let head = self.source.find_newest(end).await.map_err(to_request_error)?.cursor.head;
         let result = if position > head.position {
             let create_scan = || self.recent_batches.insert_item(RecentBatches::new(&self.source, head).into());
             let recent = self.recent_batches.find_item(|_| true).unwrap_or_else(create_scan);
-            recent.lock().await.read_batch(&self.source, head, position).await
+            RecentBatches::read_batch(recent.lock().await, &self.source, head, position).await
         } else {
-            let mut scanner =
-                self.source.create_scanner(start, BatchFilter { end: Some(end), ..BatchFilter::default() });
-            scanner.read_batch().await.map(|committed| Some(committed?.batch))
+            self.source.scan_entry(position).await
         };
         result.map_err(to_request_error)?.filter(|batch| batch.find_results(position).is_some()).ok_or_else(|| {
             let message = format!("the log in the bucket does not have position {position} yet");

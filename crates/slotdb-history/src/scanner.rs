@@ -11,7 +11,7 @@ use slotdb_checkpoint::{
     ArchiveReader, ArchiveScan, BatchFilter, CheckpointRecord, StorageError, get_checkpoint_path, read_newest,
 };
 use slotdb_format::codec::DecodeError;
-use slotdb_format::ids::Position;
+use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::log::{CommittedBatch, LogCursor, LogHead, LogPoint};
 
 use crate::log_scan::{LogScanner, UncopiedBatches};
@@ -104,6 +104,12 @@ impl<B: HistoryBucket> HistoryScanner<B> {
         let Some(Source::Slots(scanner, _)) = &self.source else { return None };
         let first = scanner.get_zonal_run().first()?;
         Some(first.header.previous_position).filter(|after| *after < self.head.position)
+    }
+
+    /// The regional slot of the batch that [`Self::read_batch`] has just returned. `None` if it is from the archive.
+    pub(crate) fn get_last_slot_number(&self) -> Option<SlotNumber> {
+        let Some(Source::Slots(scanner, _)) = &self.source else { return None };
+        scanner.get_last_slot_number()
     }
 
     /// Batches of at least `step_bytes` in total, or all that remain.

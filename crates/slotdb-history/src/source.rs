@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use slotdb_checkpoint::{
     ArchiveReader, BatchFilter, CheckpointRecord, RetainedCheckpoint, StorageError, read_newest, read_retained,
 };
-use slotdb_format::log::{LogHead, LogPoint};
+use slotdb_format::ids::Position;
+use slotdb_format::log::{Batch, LogHead, LogPoint};
 
 use crate::cache::RecentItems;
 use crate::log_scan::UncopiedBatches;
@@ -57,6 +58,13 @@ impl<B: HistoryBucket> HistorySource<B> {
         let record = Arc::new(read_retained(&self.client, &checkpoint).await?);
         self.records.insert_item((checkpoint, record.clone()));
         Ok(record)
+    }
+
+    /// The entry at `position`, from a scan of its own. `None` if the log ends before it.
+    pub async fn scan_entry(&self, position: Position) -> Result<Option<Arc<Batch>>, StorageError> {
+        let start = LogHead { position: Position(position.0.saturating_sub(1)), ..LogHead::default() };
+        let filter = BatchFilter { end: Some(LogPoint::Position(position)), ..BatchFilter::default() };
+        Ok(self.create_scanner(start, filter).read_batch().await?.map(|committed| committed.batch))
     }
 
     pub fn create_scanner(&self, start: LogHead, filter: BatchFilter) -> HistoryScanner<B> {

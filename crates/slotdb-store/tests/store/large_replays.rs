@@ -6,11 +6,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use object_store::memory::InMemory;
-use slotdb_checkpoint::Retention;
-use slotdb_format::ids::Position;
+use slotdb_checkpoint::{CheckpointBucket, Retention};
+use slotdb_format::ids::{EpochId, NodeId, Position, SlotNumber};
+use slotdb_format::log::{Entry, EpochHeader, LogHead, SealedBatch, Slot};
 use slotdb_format::model::{
     Consistency, Mutation, MutationKind, Operation, Query, QueryResult, TableOptions, Transaction,
 };
+use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_history::History;
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
 use tokio::time::{Instant, advance, sleep, timeout};
@@ -154,9 +156,8 @@ async fn an_abandoned_replay_blocks_no_other_while_its_start_is_read() {
     tokio::spawn(timeout(2 * replay_duration, read)).await.unwrap().unwrap();
 }
 
-#[tokio::test]
-#[should_panic(expected = "the lookups read")]
-async fn known_issue_lookups_in_a_large_unarchived_log_repeat_its_scan() {
+/// Positions 2 to 81 have 1 MB each, and no checkpoint follows them.
+async fn create_large_unarchived_log() -> (Arc<CountingStore>, TestDatabase, History<ObjectClient>) {
     let store = Arc::new(CountingStore::new(Arc::new(InMemory::new())));
     let mut database = TestDatabase::create_in(store.clone()).await;
     let kind = MutationKind::Put { value: serde_json::json!("x".repeat(1_000_000)).into(), ttl_ms: None };
@@ -167,10 +168,44 @@ async fn known_issue_lookups_in_a_large_unarchived_log_repeat_its_scan() {
     }
     let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
     let history = History::new(database.client.clone(), cache, 1);
+    (store, database, history)
+}
+
+#[tokio::test]
+async fn lookups_in_a_large_unarchived_log_share_one_scan() {
+    let (store, _database, history) = create_large_unarchived_log().await;
     let mut byte_counts = Vec::new();
     for position in [81, 2, 81, 2, 81] {
         history.read_batch(Position(position)).await.unwrap();
         byte_counts.push(store.get_read_bytes());
     }
     assert!(byte_counts[4] < 2 * byte_counts[0], "the lookups read {byte_counts:?} bytes");
+
+    for position in (1..=81).map(Position) {
+        assert_eq!(history.read_batch(position).await.unwrap().first_position, position);
+    }
+    assert!(store.get_read_bytes() < 2 * byte_counts[0]);
+}
+
+#[tokio::test]
+async fn a_lookup_of_an_evicted_batch_reads_the_archive_if_its_slot_is_deleted_or_a_stray() {
+    let (_, mut database, history) = create_large_unarchived_log().await;
+    let read_batches = || try_join_all([2, 3].map(|position| history.read_batch(Position(position))));
+    let expected = read_batches().await.unwrap();
+    history.read_batch(Position(81)).await.unwrap();
+    let retention = Retention { default_ms: 1 << 40, ..RETENTION };
+    database.checkpointer = create_checkpointer(&database.client, Default::default(), retention);
+    database.run_rounds(3).await;
+
+    let slot_number = SlotNumber(1);
+    let epoch_id = EpochId { claim_slot: SlotNumber(0), node_id: NodeId(2) };
+    let previous = LogHead { position: Position(1), ..LogHead::default() };
+    let entries = vec![Entry { origin: None, effects: Vec::new() }];
+    let stray = Slot::Data {
+        header: EpochHeader { slot_number, epoch_id, window: 1, complete_below: slot_number },
+        batches: vec![SealedBatch::seal(epoch_id, previous, previous.time, entries).encoded],
+    };
+    let path = ObjectName::Slot(slot_number).to_string();
+    database.client.put_object(&path, stray.encode().concat().into(), PutCondition::CreateOnly).await.unwrap();
+    assert!(read_batches().await.unwrap() == expected);
 }
