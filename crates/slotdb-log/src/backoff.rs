@@ -14,6 +14,8 @@ const MAX_HEDGE_DOUBLINGS: u32 = 4;
 pub struct Backoff {
     pub due_at: Instant,
     attempt_count: u32,
+    /// The attempts since the last `reset_hedge_delay`.
+    unanswered_count: u32,
 }
 
 impl Backoff {
@@ -23,8 +25,14 @@ impl Backoff {
 
     /// Records an attempt. The next one is due if there is no answer within about `hedge_delay`.
     pub fn start_hedged_attempt(&mut self, now: Instant, hedge_delay: Duration) {
-        self.due_at = now + hedge_delay * (1 << self.attempt_count.min(MAX_HEDGE_DOUBLINGS));
+        self.due_at = now + hedge_delay * (1 << self.unanswered_count);
         self.attempt_count = self.attempt_count.saturating_add(1);
+        self.unanswered_count = (self.unanswered_count + 1).min(MAX_HEDGE_DOUBLINGS);
+    }
+
+    /// Records that no attempt is awaited any more. The delay after a failure keeps growing.
+    pub(crate) fn reset_hedge_delay(&mut self) {
+        self.unanswered_count = 0;
     }
 
     /// Records an attempt that was answered and needs another request to follow, so that it lengthens no later delay.

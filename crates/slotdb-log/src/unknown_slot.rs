@@ -126,6 +126,7 @@ impl UnknownSlot {
         // A hedge that is throttled says nothing about the PUT before it, which may still succeed.
         if !self.needs_read && (is_refused || self.unanswered_put_count == 0) {
             (self.first_sent_at, self.resent_at, self.needs_read) = (None, None, true);
+            self.retry.reset_hedge_delay();
             if is_refused { self.retry.due_at = now } else { self.retry.record_failure(now) }
         }
     }
@@ -133,7 +134,9 @@ impl UnknownSlot {
     /// `is_missing` says that the GET was answered and found no object.
     pub fn record_read_failure(&mut self, now: Instant, is_missing: bool) {
         self.resent_at = None;
-        self.needs_read &= !is_missing;
+        if is_missing && std::mem::take(&mut self.needs_read) {
+            self.retry.reset_hedge_delay();
+        }
         self.was_missing |= is_missing;
         if is_missing { self.retry.record_answer(now) } else { self.retry.record_failure(now) }
     }
@@ -157,5 +160,21 @@ mod tests {
         assert_eq!(slot.start_request(now, delays), SlotRequest::Read);
         slot.record_read_failure(now, true);
         assert_eq!(slot.start_request(now, delays), SlotRequest::Fence);
+    }
+
+    #[test]
+    fn failed_fences_lengthen_the_retry_delay_and_not_the_hedge_delay() {
+        let (mut slot, delays, mut now) = (UnknownSlot::default(), HedgeDelays::default(), Instant(0));
+        for retry_delay_ms in [5, 10, 20, 40] {
+            assert_eq!(slot.start_request(now, delays), SlotRequest::Fence);
+            assert_eq!(slot.get_due_time(delays) - now, delays.fence);
+            slot.record_put_failure(now, false);
+            assert_eq!((slot.get_due_time(delays) - now).as_millis(), retry_delay_ms);
+            now = slot.get_due_time(delays);
+            assert_eq!(slot.start_request(now, delays), SlotRequest::Read);
+            assert_eq!(slot.get_due_time(delays) - now, delays.get.max(delays.fence));
+            slot.record_read_failure(now, true);
+            now = slot.get_due_time(delays);
+        }
     }
 }
