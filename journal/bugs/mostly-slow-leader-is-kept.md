@@ -12,7 +12,7 @@ own do for 2.25 s, and few take half as long. That period covers the leader's ne
 The rule for a blocked leader stays, since it also works for a follower with sporadic stalls.
 
 **What failed.** The first version also probed during and just after a takeover, and [deposed leaders for the queue of their own fences](takeover-collapses-behind-request-limit.md).
-[Sporadic delays](slow-leader-is-kept-among-sporadic-delays.md) still keep a slow leader.
+[Sporadic delays](slow-leader-is-kept-among-sporadic-delays.md) also kept a slow leader, so a follower may now have a few slow probes.
 
 **Not built.** Reporting the latency itself needs a new message, and its estimate is stale after a shared recovery.
 

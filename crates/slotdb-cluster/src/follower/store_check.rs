@@ -27,6 +27,8 @@ use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, Heartbeat, SLOW_FLAG};
 const ROUND_PROBE_COUNT: usize = 8;
 /// A round has this many probes of a kind of which only a part fails for the leader. A test has at least two rounds.
 const SAMPLE_PROBE_COUNT: usize = 2 * ROUND_PROBE_COUNT;
+/// A follower replaces a slow leader only if fewer probes of each kind time out in an average round.
+const TIMEOUT_COUNT_LIMIT: usize = SAMPLE_PROBE_COUNT / 8;
 /// The share of failures is that of this many latest probes of a kind.
 const HISTORY_LENGTH: usize = 4 * ROUND_PROBE_COUNT;
 /// The highest chance that a leader with the follower's share of failures has failed for the whole test.
@@ -104,9 +106,19 @@ struct Round {
     started_at: Instant,
     /// Each probe, and how many more successful responses it needs.
     probes: Vec<(ProbeKind, usize)>,
-    unanswered_count: usize,
+    unanswered_counts: BTreeMap<ProbeKind, usize>,
     /// The responses that took over half of `SLOW_REQUEST_LATENCY`.
     late_count: usize,
+}
+
+impl Round {
+    fn count_unanswered(&self) -> usize {
+        self.unanswered_counts.values().sum()
+    }
+
+    fn has_success_of_each_kind(&self) -> bool {
+        self.probes.iter().all(|(kind, _)| self.probes.contains(&(*kind, 0)))
+    }
 }
 
 #[derive(Default)]
@@ -123,6 +135,7 @@ struct StoreCheck {
     working_period: Option<WorkingPeriod>,
 }
 
+#[derive(Default)]
 struct WorkingPeriod {
     started_at: Instant,
     /// The end of the latest round.
@@ -130,6 +143,22 @@ struct WorkingPeriod {
     /// The leader has failed about `retry_count` times from `started_at` to this time.
     counted_until: Instant,
     retry_count: f64,
+    round_count: usize,
+    /// The probes that were unanswered at the end of those rounds.
+    timeout_counts: BTreeMap<ProbeKind, usize>,
+}
+
+impl WorkingPeriod {
+    fn record_round(&mut self, now: Instant, round: &Round) {
+        (self.ended_at, self.round_count) = (now, self.round_count + 1);
+        for (kind, unanswered_count) in &round.unanswered_counts {
+            *self.timeout_counts.entry(*kind).or_default() += unanswered_count;
+        }
+    }
+
+    fn has_many_timeouts(&self) -> bool {
+        self.timeout_counts.values().any(|timeout_count| *timeout_count >= self.round_count * TIMEOUT_COUNT_LIMIT)
+    }
 }
 
 impl StoreCheck {
@@ -156,23 +185,21 @@ impl StoreCheck {
     }
 
     fn finish_round(&mut self, now: Instant, fault: LeaderFault) {
-        // Only a node that is clearly faster replaces a slow leader: it has no slow probe, and few that come close.
-        let is_slow = |round: &mut Round| {
-            now - round.started_at >= SLOW_REQUEST_LATENCY || round.late_count > SAMPLE_PROBE_COUNT / 2
-        };
-        if fault == LeaderFault::Slow && self.round.take_if(is_slow).is_some() {
+        let Some(round) = self.round.take() else { return };
+        // Only a node that is clearly faster replaces a slow leader.
+        if fault == LeaderFault::Slow && round.late_count + round.count_unanswered() > SAMPLE_PROBE_COUNT / 2 {
             (self.failures, self.working_period) = Default::default();
             return;
         }
-        for (kind, missing_count) in self.round.take().into_iter().flat_map(|round| round.probes) {
+        for &(kind, missing_count) in &round.probes {
             let failures = self.failures.entry(kind).or_default();
             failures.push_front(missing_count > 0);
             failures.truncate(HISTORY_LENGTH);
         }
-        let first_period = WorkingPeriod { started_at: now, ended_at: now, counted_until: now, retry_count: 0.0 };
+        let first_period = WorkingPeriod { started_at: now, ended_at: now, counted_until: now, ..Default::default() };
         // The leader's failures during a shared outage must not be weighed against the successes after it.
         if self.failures.values().all(|failures| failures.contains(&false)) {
-            self.working_period.get_or_insert(first_period).ended_at = now;
+            self.working_period.get_or_insert(first_period).record_round(now, &round);
         }
         let count_streak = |failures: &VecDeque<bool>| failures.iter().take_while(|has_failed| **has_failed).count();
         if self.failures.values().any(|failures| count_streak(failures) >= ROUND_PROBE_COUNT) {
@@ -205,12 +232,12 @@ impl StoreChecks {
             };
             let next_round_at = now + timeouts.get_takeover_timeout() * rank;
             let check = self.0.entry(fault).or_insert(StoreCheck { next_round_at, ..StoreCheck::default() });
-            if let Some(Round { started_at, unanswered_count, .. }) = check.round {
+            if let Some(round @ &Round { started_at, .. }) = check.round.as_ref() {
                 let error_interval = get_kind_probe_interval(timeouts) * (1 << check.failed_round_count);
-                let timeout = plan.round_timeout.min(if unanswered_count == 0 {
+                let timeout = plan.round_timeout.min(if round.count_unanswered() == 0 {
                     error_interval
-                } else if matches!(fault, LeaderFault::Blocked | LeaderFault::DeletesFailing)
-                    && check.working_period.is_some()
+                } else if fault >= LeaderFault::Blocked
+                    && (check.working_period.is_some() || round.has_success_of_each_kind())
                 {
                     // Each kind has had an answer, so a sporadic stall delays the test little more than an error.
                     check.longest_latency * 2 + error_interval
@@ -229,18 +256,23 @@ impl StoreChecks {
             }
             // A leader that is only late has had no time to process an answer since its heartbeat.
             if check.record_leader_failure(heartbeat.ping_sent_at, &plan) {
-                return Some(fault);
+                if fault != LeaderFault::Slow || !check.working_period.iter().any(WorkingPeriod::has_many_timeouts) {
+                    return Some(fault);
+                }
+                // Those probes may only have timed out early, so the next test waits the whole `round_timeout`.
+                *check = StoreCheck { next_round_at, longest_latency: plan.round_timeout, ..StoreCheck::default() };
             }
             if check.round.is_none() && effects.poll_deadline(now, check.next_round_at) {
                 check.next_round_at = now + plan.min_duration / ROUND_PROBE_COUNT as u32;
-                let (mut probes, mut unanswered_count) = (Vec::new(), 0);
+                let (mut probes, mut unanswered_counts) = (Vec::new(), BTreeMap::new());
                 for (probe_index, kind) in plan.kinds.into_iter().enumerate() {
                     let tag = CheckTag { fault, round_started_at: now, probe_index };
-                    unanswered_count += effects.start_probe(kind, node_id, cursor, || Operation::CheckStore(tag));
+                    *unanswered_counts.entry(kind).or_default() +=
+                        effects.start_probe(kind, node_id, cursor, || Operation::CheckStore(tag));
                     let is_zonal = matches!(kind, ProbeKind::ZonalPut | ProbeKind::ZonalGet);
                     probes.push((kind, if is_zonal { REQUIRED_ZONAL_COUNT } else { 1 }));
                 }
-                check.round = Some(Round { started_at: now, probes, unanswered_count, late_count: 0 });
+                check.round = Some(Round { started_at: now, probes, unanswered_counts, late_count: 0 });
             }
         }
         None
@@ -255,7 +287,7 @@ impl StoreChecks {
             check.longest_latency = check.longest_latency.max(now - round.started_at);
         }
         round.late_count += usize::from(now - round.started_at > SLOW_REQUEST_LATENCY / 2);
-        round.unanswered_count = round.unanswered_count.saturating_sub(1);
+        round.unanswered_counts.entry(*kind).and_modify(|count| *count = count.saturating_sub(1));
         if round.probes.iter().all(|(_, missing_count)| *missing_count == 0) {
             check.finish_round(now, tag.fault);
             check.failed_round_count = 0;

@@ -42,10 +42,8 @@ fn store_that_slows_down_and_recovers_for_every_node_deposes_nobody() {
     }
 }
 
-/// One slow probe restarts a follower's test.
 #[test]
-#[should_panic(expected = "the slow leader is kept")]
-fn known_issue_slow_leader_is_kept_among_sporadic_delays() {
+fn slow_leader_is_replaced_among_sporadic_delays() {
     for seed in 0..5 {
         let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
         for kind in ["PUT probe", "GET tables"] {
@@ -55,4 +53,14 @@ fn known_issue_slow_leader_is_kept_among_sporadic_delays() {
         let epoch_count = run_with_delays(&mut simulation, Target::Node(leader_index), iter_rising_delays_ms());
         assert!(epoch_count > 1, "seed {seed}: the slow leader is kept");
     }
+}
+
+/// Such probes time out early, until the follower repeats its test with the whole timeout.
+#[test]
+fn slow_leader_is_replaced_among_frequent_short_delays() {
+    let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(0, 3));
+    let delays = NodeFault::DelayRequests { kind: "GET tables", delay: SECOND * 3 / 5, percentage: 20 };
+    simulation.inject_fault(Fault::Node(Target::AllNodes, delays));
+    let delays_ms = iter_rising_delays_ms().chain([2000; 6]);
+    assert_eq!(run_with_delays(&mut simulation, Target::Node(leader_index), delays_ms), 2);
 }
