@@ -15,6 +15,8 @@ const MIN_TOLERANCE: Duration = Duration::from_millis(40);
 const MAX_TOLERANCE: Duration = MIN_TOLERANCE.saturating_mul(50);
 /// The longest delay in each such period is one sample of the estimator.
 const SAMPLE_PERIOD: Duration = MIN_TOLERANCE.saturating_mul(10);
+/// The estimator keeps the samples of this long a time.
+const DELAY_RETENTION: Duration = SAMPLE_PERIOD.saturating_mul(32);
 /// A longer delay was a pause or a partition, unless it began within two sample periods of the end of another.
 const MAX_SINGLE_DELAY: Duration = MIN_TOLERANCE.saturating_mul(8);
 /// For this long after a failover, the leader may be later by `MAX_SINGLE_DELAY`.
@@ -26,7 +28,10 @@ pub(crate) struct PeerDelay {
     estimator: LatencyEstimator,
     period_started_at: Instant,
     period_longest: Duration,
-    /// Of the estimator's samples and the current period.
+    /// The longest delay that an earlier leader has reported, and when it is forgotten. As a sample it would be renewed
+    /// by each takeover.
+    inherited: (Duration, Instant),
+    /// Of the estimator's samples, the current period and `inherited`.
     longest: Duration,
     /// The end of the latest delay above `MIN_TOLERANCE`.
     delay_ended_at: Option<Instant>,
@@ -38,6 +43,7 @@ impl PeerDelay {
             estimator: LatencyEstimator::new(Duration::ZERO),
             period_started_at: now,
             period_longest: Duration::ZERO,
+            inherited: (Duration::ZERO, now),
             longest: Duration::ZERO,
             delay_ended_at: None,
         }
@@ -47,11 +53,25 @@ impl PeerDelay {
     pub fn record_delay(&mut self, now: Instant, delay: Duration) {
         if now - self.period_started_at >= SAMPLE_PERIOD {
             self.estimator.record_sample(std::mem::take(&mut self.period_longest));
-            (self.period_started_at, self.longest) = (now, self.estimator.get_longest());
+            (self.period_started_at, self.longest) = (now, self.estimator.get_longest().max(self.get_inherited(now)));
         }
         let is_repeated = delay > MIN_TOLERANCE && self.record_long_delay(now, delay);
         if delay <= MAX_SINGLE_DELAY || is_repeated {
             self.add_to_period(delay.min(self.get_max_sample()));
+        }
+    }
+
+    fn get_inherited(&self, now: Instant) -> Duration {
+        let (delay, expires_at) = self.inherited;
+        if now < expires_at { delay } else { Duration::ZERO }
+    }
+
+    /// `delay` had ended by `reported_at`.
+    fn inherit_delay(&mut self, now: Instant, delay: Duration, reported_at: Instant) {
+        // A successor reports the same value back to this node.
+        if delay != self.inherited.0 && delay > self.get_inherited(now) {
+            self.inherited = (delay, reported_at + DELAY_RETENTION);
+            self.longest = self.longest.max(self.get_inherited(now));
         }
     }
 
@@ -95,6 +115,8 @@ pub(crate) struct Timeouts {
     store_delay: PeerDelay,
     /// The longest delay in the latest heartbeat. It covers the time before this node followed that leader.
     reported_delay: Duration,
+    /// The first heartbeat with that value.
+    reported_at: Instant,
     /// The hedge delay of the leader's PUTs.
     put_latency: Duration,
     /// The leader that this node has replaced for its silence, and when its first missing message was due.
@@ -109,6 +131,7 @@ impl Timeouts {
             delay: PeerDelay::new(now),
             store_delay: PeerDelay::new(now),
             reported_delay: Duration::ZERO,
+            reported_at: now,
             put_latency: Duration::ZERO,
             predecessor: None,
             backlog_until: None,
@@ -157,8 +180,10 @@ impl Timeouts {
         (self.store_delay.longest.saturating_sub(MIN_TOLERANCE) * 4).min(MAX_TOLERANCE)
     }
 
-    pub fn set_reported_delay(&mut self, delay: Duration) {
-        self.reported_delay = delay;
+    pub fn set_reported_delay(&mut self, now: Instant, delay: Duration) {
+        if delay != self.reported_delay {
+            (self.reported_delay, self.reported_at) = (delay, now);
+        }
     }
 
     pub fn set_put_latency(&mut self, put_latency: Duration) {
@@ -168,7 +193,7 @@ impl Timeouts {
     /// This node takes over, and reports the delays from now on.
     pub fn record_takeover(&mut self, now: Instant, silent_leader: Option<(String, Instant)>) {
         silent_leader.iter().for_each(|(_, due_at)| self.delay.record_timeout(now, now - *due_at));
-        self.delay.add_to_period(std::mem::take(&mut self.reported_delay));
+        self.delay.inherit_delay(now, std::mem::take(&mut self.reported_delay), self.reported_at);
         self.predecessor = silent_leader;
     }
 

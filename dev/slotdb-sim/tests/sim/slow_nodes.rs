@@ -68,6 +68,22 @@ fn leaders_that_stall_every_few_seconds_are_replaced_once() {
     }
 }
 
+/// Each successor reports its predecessor's longest delay.
+#[test]
+fn takeovers_do_not_renew_an_old_delay() {
+    for seed in 0..SEED_COUNT {
+        let (mut simulation, _) = start_cluster(Scenario::new_healthy(seed, 3));
+        for pause in [SECOND * 3 / 10].into_iter().chain([2 * SECOND; 4]) {
+            simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Pause(pause)));
+            simulation.run_for(6 * SECOND).unwrap();
+        }
+        let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Pause(60 * SECOND)));
+        let duration = wait_for_successor(&mut simulation, leader_index, 1);
+        assert!(duration < SECOND / 4, "seed {seed} took {duration:?}");
+    }
+}
+
 /// The load follows the leader, so a takeover only moves the queue.
 #[test]
 fn leader_with_a_saturated_link_is_kept() {
