@@ -8,8 +8,7 @@ Found by the `readings` tester, a model: `readings/upgrade_invalidates_past_time
 
 **Fix.** `RecordedPeriod` counts from the renewal, which the lease's modification time shows, if a repeated sample explains the difference.
 
-**What remains.** A lease does not name its release. If the last lease lands 4 to 80 s late, or just after such a forward step of the store's clock, and no `clock-reading` lands,
-up to 60 s more go unrefused (`known_issue_late_put_of_the_last_lease_hides_an_unrecorded_period`). A slow 0.3.0 leader's lag between two samples is not seen either.
+**What remained.** A lease does not name its release, so a late lease or a slow 0.3.0 leader went unrefused for up to 60 s more; see `slow-release-leader-selects-later-write.md`.
 
 **Test.** `renewal_that_repeats_the_last_sample_leaves_no_unrecorded_period`, with leases of formats 1 to 3 and an idle one.
 

@@ -229,9 +229,21 @@ impl LogClock {
         self.accept_store_lag();
     }
 
+    pub fn get_recorded_period(&self) -> Option<RecordedPeriod> {
+        self.recorded_until
+    }
+
+    /// Whether the next leader may add `time` to `time-lags`, if the log ends at `head_time`.
+    pub fn may_be_unrecorded(&self, time: Timestamp, head_time: Timestamp) -> bool {
+        let period = self.recorded_until.and_then(|period| period.find_possible_period(head_time));
+        period.is_some_and(|period| period.contains(&time))
+    }
+
     /// `head_time` is that of the previous leaders' last batch. Past their last reading, nothing shows whether they lagged.
     pub fn check_inherited_head(&mut self, head_time: Timestamp) {
-        if let Some(period) = self.recorded_until.take().and_then(|period| period.find_unrecorded_period(head_time)) {
+        if let Some(period) =
+            self.recorded_until.take().and_then(|period| period.find_unrecorded_period(head_time, false))
+        {
             self.lag = Some(period.into_inner());
         }
     }
@@ -613,13 +625,6 @@ mod tests {
             let expected_lag = Some((ORIGIN, ORIGIN.add_offset_ms(head_ms + head_ms / 8)));
             assert_eq!(find_inherited_lag(version, false, stored_ms, head_ms), expected_lag);
         }
-    }
-
-    /// A leader of release 0.3.0 leaves the same lease without any fault.
-    #[test]
-    #[should_panic(expected = "no period is recorded")]
-    fn known_issue_late_put_of_the_last_lease_hides_an_unrecorded_period() {
-        assert!(find_inherited_lag(3, false, 50_000, MINUTE_MS).is_some(), "no period is recorded");
     }
 
     #[test]

@@ -212,6 +212,7 @@ impl Node {
         if let Operation::Lease(LeaseTag::Read { sent_at }) = operation {
             self.clock.record_lease_response(now, sent_at, &response, self.clock_reading.as_ref());
             self.clock.extend_recorded_time(&response, self.config.node_id);
+            self.period_check.iter_mut().for_each(|check| check.handle_lease_response(sent_at, &response));
         }
         match (operation, &mut self.role) {
             (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,
@@ -223,6 +224,10 @@ impl Node {
             (Operation::ReadTimeLags { sent_at }, _) => {
                 self.reads.handle_lag_response(instant, sent_at, response, &mut self.effects)
             }
+            (Operation::ReadLastSlot(slot_number), _) => self
+                .period_check
+                .iter_mut()
+                .for_each(|check| check.handle_slot_response(instant, slot_number, &response)),
             (Operation::Retire(tag), _) => {
                 self.ingress.retirements.handle_response(instant, tag, response, &mut self.ingress.abort_list)
             }

@@ -40,8 +40,12 @@ impl LagRecord {
         self.unsaved = std::mem::take(&mut self.unsaved).with_ranges([range]);
     }
 
+    pub fn has_unsaved_lags(&self) -> bool {
+        self.unsaved != TimeLags::default()
+    }
+
     pub fn run_due_work(&mut self, now: Instant, effects: &mut Effects) {
-        let is_needed = self.is_requested || self.unsaved != TimeLags::default();
+        let is_needed = self.is_requested || self.has_unsaved_lags();
         if is_needed && effects.poll_deadline(now, self.next_request_at) {
             self.next_request_at = now + REQUEST_INTERVAL;
             effects

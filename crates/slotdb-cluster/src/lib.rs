@@ -27,6 +27,7 @@ mod older_format;
 mod operation;
 mod own_access;
 mod pacing;
+mod period_check;
 mod placement;
 mod probes;
 mod purge_check;
@@ -78,6 +79,7 @@ use self::follower::Follower;
 use self::ingress::Ingress;
 use self::leader::{Leader, LeaderContext};
 use self::leader_view::{LeaderHealth, LeaderView};
+use self::period_check::PeriodCheck;
 use self::placement::Advisor;
 use self::reads::Reads;
 use self::replica::Replica;
@@ -109,6 +111,8 @@ pub struct Node {
     reads: Reads,
     clock: LogClock,
     clock_reading: Option<StoredObject>,
+    /// `None` once this node has started a takeover, whose own batches would count as the last leader's.
+    period_check: Option<PeriodCheck>,
     timeouts: Timeouts,
     older_format: Option<OlderFormat>,
     seal_wait: SealWait,
@@ -128,6 +132,7 @@ impl Node {
             role: Role::Follower(Box::new(Follower::new(now.instant, &config))),
             clock: LogClock::new(now, config.store_clock, checkpoint.cursor.head.time),
             clock_reading: None,
+            period_check: Some(PeriodCheck::default()),
             replica: Replica::new(now.instant, config.tuning.clone(), checkpoint),
             ingress: Ingress::new(&config),
             advisor: Advisor::default(),
@@ -247,6 +252,10 @@ impl Node {
             self.seal_wait.run_due_work(instant, follower.get_leader_address().is_some(), &mut self.ingress.abort_list);
             let may_take_over =
                 !self.clock.is_provisional() && !self.seal_wait.is_waiting(instant, &self.ingress.abort_list);
+            follower.may_replace_lease = self.period_check.as_mut().is_none_or(|check| {
+                let (is_due, lag_record) = (follower.is_acquisition_due(), &mut self.reads.lag_record);
+                check.run_due_work((instant, &self.clock), is_due, &self.replica, lag_record, &mut self.effects)
+            });
             if let Some(plan) = follower.run_due_work(
                 instant,
                 (barrier_wait, self.ingress.get_pending_count() > 0, may_take_over),
@@ -260,6 +269,7 @@ impl Node {
                     Leader::new(instant, &self.config, plan, credit_limit, &mut self.replica, &mut self.effects);
                 self.role = Role::Leader(Box::new(leader));
                 self.clock.start_leading();
+                self.period_check = None;
                 self.handle_leader_change(instant);
             } else if follower.take_relay_loss() {
                 self.ingress.forward_pending();
@@ -356,6 +366,7 @@ impl Node {
                 ReaderEvent::SlotFound(slot) if **slot == Slot::Fence => self.seal_wait.record_fence(now),
                 ReaderEvent::SlotFound(_) | ReaderEvent::ReachedEnd { .. } | ReaderEvent::AwaitingCopy => {}
             }
+            self.period_check.iter_mut().for_each(|check| check.handle_reader_event(&event, &self.replica.reader));
             if let Role::Follower(follower) = &mut self.role {
                 follower.handle_reader_event(now, &event, &self.timeouts);
             }

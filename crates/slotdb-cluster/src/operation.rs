@@ -24,6 +24,7 @@ pub(crate) enum Operation {
         sent_at: Instant,
     },
     WriteTimeLags,
+    ReadLastSlot(SlotNumber),
     /// A probe of this node's own access to the store.
     CheckAccess {
         kind: ProbeKind,

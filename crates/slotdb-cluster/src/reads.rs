@@ -376,6 +376,9 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
         _ if replica.get_cursor().head.time < read.min_time => {
             Plan::Wait("no leader has advanced the log to the time that the read needs")
         }
+        Consistency::AtTime(time) if clock.may_be_unrecorded(time, replica.get_cursor().head.time) => {
+            Plan::Wait("no leader has checked whether log time was behind real time at the time of the read")
+        }
         Consistency::AtTime(time) => plan_at(state.find_position_at(time)),
         Consistency::Local if !is_fresh => Plan::Wait(STALE),
         Consistency::Strong | Consistency::StrongSnapshot | Consistency::StrongPage | Consistency::Local => {

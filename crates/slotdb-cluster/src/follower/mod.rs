@@ -72,6 +72,8 @@ pub(super) struct Follower {
     follower_count: usize,
     /// A leader serves other nodes, and this one does not hear it.
     is_partitioned: bool,
+    /// The lease shows no period that `time-lags` lacks.
+    pub may_replace_lease: bool,
 }
 
 impl Follower {
@@ -96,6 +98,7 @@ impl Follower {
             awaited_cursor: None,
             follower_count: 0,
             is_partitioned: false,
+            may_replace_lease: true,
         }
     }
 
@@ -159,6 +162,10 @@ impl Follower {
     /// The address of the leader that this node hears.
     pub fn get_leader_address(&self) -> Option<&str> {
         self.get_responsive_session().and(self.succession.as_ref()).map(|succession| succession.leader_address.as_str())
+    }
+
+    pub fn is_acquisition_due(&self) -> bool {
+        self.search.as_ref().is_some_and(|search| search.is_acquisition_due)
     }
 
     /// See [`Search::find_older_leader`].

@@ -33,6 +33,8 @@ pub(super) struct Search {
     has_predecessor: bool,
     /// The takeover from this node's predecessor is due.
     pub is_resuming: bool,
+    /// The lease rule lets this node replace the lease.
+    pub is_acquisition_due: bool,
 }
 
 impl Search {
@@ -50,6 +52,7 @@ impl Search {
             is_holder_refusing: false,
             has_predecessor: false,
             is_resuming: false,
+            is_acquisition_due: false,
         }
     }
 

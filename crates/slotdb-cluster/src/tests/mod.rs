@@ -11,4 +11,5 @@ mod resume_record;
 mod script;
 mod seals;
 mod skipped_entries;
+mod unrecorded_periods;
 mod upgrades;

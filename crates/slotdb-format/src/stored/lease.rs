@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::codec::{DecodeError, FORMAT_VERSION, ObjectKind, decode_object, encode_object, get_format_version};
 use crate::ids::{NodeId, SlotNumber};
-use crate::log::LogCursor;
+use crate::log::{LogCursor, Slot};
 use crate::store::{ObjectName, PutCondition, StoreRequest, StoredObject};
 use crate::time::{
     Instant, MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, MAX_DRIFT_DIVISOR, STORE_RESOLUTION, Timestamp,
@@ -75,11 +75,23 @@ impl RecordedPeriod {
     }
 
     /// The real times that could select a later write if this is the last lease of a log that reaches `head_time`.
-    pub fn find_unrecorded_period(self, head_time: Timestamp) -> Option<RangeInclusive<Timestamp>> {
+    /// `is_slot_late` is the result of [`is_slot_late`] for its last data slot. A repeated reading then counts for nothing.
+    pub fn find_unrecorded_period(self, head_time: Timestamp, is_slot_late: bool) -> Option<RangeInclusive<Timestamp>> {
         let get_max_lag_ms = |start| head_time.get_offset_ms(start) / MAX_DRIFT_DIVISOR;
-        (get_max_lag_ms(self.renewal_time) > MAX_CLOCK_SKEW_MS)
+        (get_max_lag_ms(if is_slot_late { self.reading_time } else { self.renewal_time }) > MAX_CLOCK_SKEW_MS)
             .then(|| self.reading_time..=head_time.add_offset_ms(get_max_lag_ms(self.reading_time)))
     }
+
+    /// As [`Self::find_unrecorded_period`], before the last data slot has been read.
+    pub fn find_possible_period(self, head_time: Timestamp) -> Option<RangeInclusive<Timestamp>> {
+        self.find_unrecorded_period(head_time, true)
+    }
+}
+
+/// Whether `object` was stored more than the skew after the log time of its last batch. `None` unless it is a data slot.
+pub fn is_slot_late(slot_number: SlotNumber, object: &StoredObject) -> Option<bool> {
+    let Ok(Slot::Data { batches, .. }) = Slot::decode(slot_number, &object.bytes) else { return None };
+    Some(object.modified_at.get_offset_ms(batches.last()?.header.head.time) > MAX_CLOCK_SKEW_MS)
 }
 
 /// The slot below which the lease object in `bytes` shows every slot to have landed.

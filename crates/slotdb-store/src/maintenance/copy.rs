@@ -225,7 +225,8 @@ impl<'a> DatabaseCopy<'a> {
     pub async fn create_lease(&self, record: &CheckpointRecord) -> Result<Bytes, StorageError> {
         let source_lease = read_latest_lease(self.source).await?;
         let head = record.history.archive.get_end().unwrap_or(record.cursor.head);
-        copy_lags(self.source, self.destination, find_unrecorded_period(source_lease.as_ref(), head.time)).await?;
+        let unrecorded_period = find_unrecorded_period(self.source, source_lease.as_ref(), head.time).await?;
+        copy_lags(self.source, self.destination, unrecorded_period).await?;
         Ok(encode_lease_without_holder(SlotNumber(0), source_lease.as_ref().map(|object| &object.bytes[..])))
     }
 

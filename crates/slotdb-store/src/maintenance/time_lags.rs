@@ -1,10 +1,17 @@
 //! The times that a restore must refuse, and their transfer to a copy.
 
+use std::collections::BTreeSet;
+use std::future::ready;
 use std::ops::RangeInclusive;
 
-use slotdb_checkpoint::{CheckpointBucket, StorageError};
-use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
-use slotdb_format::stored::lease::{RecordedPeriod, decode_clock_reading, decode_holder, select_latest_reading};
+use futures::TryStreamExt;
+use slotdb_checkpoint::{CheckpointBucket, ListedObject, StorageError};
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::log::FENCE_OBJECT;
+use slotdb_format::store::{LOG_DIRECTORY, ObjectName, PutCondition, StoredObject};
+use slotdb_format::stored::lease::{
+    RecordedPeriod, decode_clock_reading, decode_holder, is_slot_late, select_latest_reading,
+};
 use slotdb_format::stored::time_lags::TimeLags;
 use slotdb_format::time::{MAX_CLOCK_SKEW_MS, Timestamp};
 
@@ -36,24 +43,48 @@ pub(super) async fn check_time(source: &ObjectClient, time: Timestamp) -> Result
 
 /// Fails if the last leader of `source` could have lagged at `time` without storing a reading that shows it.
 pub(super) async fn check_time_is_recorded(source: &ObjectClient, time: Timestamp) -> Result<(), StorageError> {
-    match find_unrecorded_period(read_latest_lease(source).await?.as_ref(), time) {
+    match find_unrecorded_period(source, read_latest_lease(source).await?.as_ref(), time).await? {
         Some(period) => Err(StorageError::InvalidArgument(format!(
             "time {} ms could select a later write, because no leader has stored a reading of its clocks after \
                  time {} ms; restore to a position instead",
             time.0,
             period.start().0
         ))),
-        _ => Ok(()),
+        // A new leader may have moved the period from the lease to `time-lags`.
+        None => read_lags(source).await?.check_time(time).map_err(StorageError::InvalidArgument),
     }
 }
 
 /// `None` for the lease of a copy, which has that period in its `time-lags`.
-pub(super) fn find_unrecorded_period(
+pub(super) async fn find_unrecorded_period(
+    source: &ObjectClient,
     lease: Option<&StoredObject>,
     head_time: Timestamp,
-) -> Option<RangeInclusive<Timestamp>> {
-    let lease = lease.filter(|lease| decode_holder(&lease.bytes).is_some())?;
-    RecordedPeriod::from_lease(lease)?.find_unrecorded_period(head_time)
+) -> Result<Option<RangeInclusive<Timestamp>>, StorageError> {
+    let lease = lease.filter(|lease| decode_holder(&lease.bytes).is_some());
+    let recorded = lease.and_then(RecordedPeriod::from_lease);
+    match recorded.filter(|recorded| recorded.find_possible_period(head_time).is_some()) {
+        Some(recorded) => Ok(recorded.find_unrecorded_period(head_time, is_last_slot_late(source).await?)),
+        None => Ok(None),
+    }
+}
+
+/// `false` if every data slot has been collected.
+async fn is_last_slot_late(source: &ObjectClient) -> Result<bool, StorageError> {
+    let parse_slot_number = |object: ListedObject| {
+        let number = object.path.strip_prefix(LOG_DIRECTORY)?.strip_prefix('/')?.parse().ok()?;
+        (object.byte_count > FENCE_OBJECT.len() as u64).then_some(SlotNumber(number))
+    };
+    let objects = source.list_objects(LOG_DIRECTORY, None);
+    let slot_numbers: BTreeSet<_> =
+        objects.try_filter_map(|object| ready(Ok(parse_slot_number(object)))).try_collect().await?;
+    for slot_number in slot_numbers.into_iter().rev() {
+        let object = source.get_object(&ObjectName::Slot(slot_number).to_string()).await?;
+        if let Some(is_late) = object.and_then(|object| is_slot_late(slot_number, &object)) {
+            return Ok(is_late);
+        }
+    }
+    Ok(false)
 }
 
 /// Adds `unrecorded_period` and the lags of `source` to those of `destination`. Call it after reading the source's

@@ -180,6 +180,32 @@ async fn backup_refuses_a_time_long_after_the_last_reading_of_its_source() {
     }
 }
 
+/// The lease is stored 50 s after its reading, like a renewal of release 0.3.0.
+#[tokio::test]
+async fn restore_refuses_a_time_after_a_repeated_reading_only_if_the_last_slot_is_late() {
+    for (lag_ms, is_refused) in [(-10_000, false), (4000, true)] {
+        let mut database = TestDatabase::create().await;
+        let now = Timestamp(0) + std::time::UNIX_EPOCH.elapsed().unwrap();
+        database.outage_ms = now.add_offset_ms(-lag_ms - 23_000).0 - database.cursor.head.time.0;
+        database.write_batches(20).await;
+        let time = database.cursor.head.time;
+        database.write_batches(3).await;
+        database.write_fence().await;
+        let mut lease = Lease::new_without_holder(database.cursor.resume_slot);
+        lease.node_id.0 = 1;
+        let log_time = now.add_offset_ms(-50_000);
+        let reading = ClockReading { log_time, wall_clock: log_time, store_time: log_time };
+        database.store.put(&"lease".into(), lease.encode(Some(reading)).into()).await.unwrap();
+        let backup = create_destination().1;
+        back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+        for source in [&database.client, &backup] {
+            let result = restore_database(source, &create_destination().1, Some(LogPoint::Time(time)), &drop).await;
+            let has_message = result.err().map(|error| error.to_string().contains("could select a later write"));
+            assert_eq!(has_message, is_refused.then_some(true), "lag_ms is {lag_ms}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn verify_names_a_damaged_record_of_the_direct_path() {
     let database = TestDatabase::create().await;

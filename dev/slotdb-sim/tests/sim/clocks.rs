@@ -5,9 +5,10 @@ use std::time::Duration;
 use slotdb_client::Request;
 use slotdb_format::ids::Position;
 use slotdb_format::model::{Consistency, MutationKind, Query};
+use slotdb_format::store::PutCondition;
 use slotdb_format::time::{Instant, Timestamp};
 use slotdb_format::wire::NodeRole;
-use slotdb_sim::environment::get_true_timestamp;
+use slotdb_sim::environment::{Command, get_true_timestamp};
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
 use slotdb_sim::workload::{SEATS, create_mutation, create_read, create_schema, create_transaction, create_value};
 
@@ -275,12 +276,15 @@ fn known_issue_fast_single_node_without_any_get_expires_rows_early() {
 /// A slow leader commits a write after `failing_kinds` have failed for 70 s, and all nodes restart with right clocks.
 /// Checks that no earlier time selects that write, and returns the step of log time in ms.
 fn restart_after_slow_leader(failing_kinds: &[&'static str]) -> i64 {
-    restart_after_slow_leader_with(failing_kinds, |_| {})
+    restart_after_slow_leader_with(Scenario::new_healthy(0, 3), failing_kinds, |_| {})
 }
 
 /// `on_downtime` runs once all nodes have stopped.
-fn restart_after_slow_leader_with(failing_kinds: &[&'static str], on_downtime: fn(&mut Simulation)) -> i64 {
-    let mut scenario = Scenario::new_healthy(0, 3);
+fn restart_after_slow_leader_with(
+    mut scenario: Scenario,
+    failing_kinds: &[&'static str],
+    on_downtime: fn(&mut Simulation),
+) -> i64 {
     scenario.nodes.iter_mut().for_each(|node| node.retention.default_ms = 3_600_000);
     let (mut simulation, rate) = WrongRate::start_scenario(scenario, NodeRole::Leader, -8);
     fail_requests(&mut simulation, failing_kinds);
@@ -351,15 +355,33 @@ fn restart_after_a_slow_leader_without_any_stored_reading_selects_no_later_write
     restart_after_slow_leader(&["GET", "PUT lease", "PUT clock-reading"]);
 }
 
-/// The lease of the first new leader has a new reading, so the second sees no period without one.
+fn restart_without_storing_lags(simulation: &mut Simulation) {
+    fail_requests(simulation, &["PUT time-lags"]);
+    simulation.run_for(10 * SECOND).unwrap();
+    kill_all_nodes(simulation, SECOND);
+    simulation.inject_fault(Fault::ReconnectStore);
+}
+
 #[test]
-#[should_panic(expected = "a time selects a write")]
-fn known_issue_second_restart_before_an_unrecorded_period_is_stored_selects_a_later_write() {
-    restart_after_slow_leader_with(&["GET", "PUT lease", "PUT clock-reading"], |simulation| {
-        fail_requests(simulation, &["PUT time-lags"]);
-        simulation.run_for(10 * SECOND).unwrap();
-        kill_all_nodes(simulation, SECOND);
-        simulation.inject_fault(Fault::ReconnectStore);
+fn second_restart_before_an_unrecorded_period_is_stored_selects_no_later_write() {
+    let failing_kinds = ["GET", "PUT lease", "PUT clock-reading"];
+    restart_after_slow_leader_with(Scenario::new_healthy(0, 3), &failing_kinds, restart_without_storing_lags);
+}
+
+#[test]
+fn second_restart_selects_no_later_write_that_only_zonal_buckets_had() {
+    let scenario = Scenario::new_healthy(0, 3).with_zonal_policy(crate::zonal::create_policy(3));
+    let failing_kinds = ["PUT lease", "PUT clock-reading", "PUT log"];
+    restart_after_slow_leader_with(scenario, &failing_kinds, restart_without_storing_lags);
+}
+
+#[test]
+fn restart_after_a_slow_leader_whose_last_lease_lands_late_selects_no_later_write() {
+    let failing_kinds = ["GET", "PUT lease", "PUT clock-reading"];
+    restart_after_slow_leader_with(Scenario::new_healthy(0, 3), &failing_kinds, |simulation| {
+        let (time, bucket) = (get_true_timestamp(simulation.get_time()), simulation.get_bucket_mut());
+        let bytes = bucket.get_bytes("lease").unwrap().clone();
+        bucket.apply_command(Command::Put { path: "lease".into(), bytes, condition: PutCondition::Overwrite }, time);
     });
 }
 
