@@ -56,10 +56,12 @@ impl Database {
     /// If the wait fails or is dropped, the build continues, and the same call waits again. A failed wait is
     /// [`Error::OutcomeUnknown`], with the id of the committed change.
     /// The error of a failed build lists the first results of [`Self::find_index_violations`].
+    /// The call is invalid too if the index is dropped meanwhile, or replaced by one with another definition.
     pub async fn create_index(&self, table: &str, index: IndexDefinition) -> Result<()> {
         let IndexDefinition { name, paths, is_unique, table_position } = index;
         let table_name = table_position.map_or_else(|| table.into(), |position| create_pinned_name(table, position));
-        let operation = Operation::CreateIndex { table: table_name, name: name.clone(), paths, is_unique };
+        let operation =
+            Operation::CreateIndex { table: table_name, name: name.clone(), paths: paths.clone(), is_unique };
         let intent_id = self.commit_schema_change(operation).await?.intent_id;
         let convert_error = |error| Error::OutcomeUnknown {
             intent_id: intent_id.into(),
@@ -70,7 +72,12 @@ impl Database {
         let database = self.with_consistency(Consistency::Local);
         let mut interval = MIN_INDEX_POLL_INTERVAL;
         loop {
-            match database.get_index(table, &name).await.map_err(convert_error)? {
+            let index = database.find_index(table, &name).await.map_err(convert_error)?;
+            let Some(index) = index.filter(|index| index.paths == paths && index.is_unique == is_unique) else {
+                let message = format!("index {name:?} of table {table:?} was dropped or replaced after its creation");
+                return Err(InvalidInput(message).into());
+            };
+            match index {
                 IndexInfo { build_error: Some(cause), .. } => {
                     let mut message = format!("index {name:?} cannot be built: {cause}");
                     match self.find_index_violations(table, &name, MAX_LISTED_VIOLATIONS).await {
@@ -173,9 +180,13 @@ impl Database {
     }
 
     pub(super) async fn get_index(&self, table: &str, index: &str) -> Result<IndexInfo> {
-        let tables = self.list_tables().await?.into_iter().filter(|info| *info.name == *table);
-        let found = tables.flat_map(|info| info.indexes).find(|info| *info.name == *index);
+        let found = self.find_index(table, index).await?;
         found.ok_or_else(|| InvalidInput(format!("table {table:?} has no index {index:?}")).into())
+    }
+
+    async fn find_index(&self, table: &str, index: &str) -> Result<Option<IndexInfo>> {
+        let tables = self.list_tables().await?.into_iter().filter(|info| *info.name == *table);
+        Ok(tables.flat_map(|info| info.indexes).find(|info| *info.name == *index))
     }
 
     async fn change_schema(&self, operation: Operation) -> Result<Position> {

@@ -44,6 +44,35 @@ async fn later_writes_keep_the_unknown_outcome_of_create_index_resolvable() {
 }
 
 #[tokio::test]
+async fn create_index_succeeds_only_if_its_definition_is_ready() {
+    let cluster = Cluster::start(1).await;
+    let database = cluster.connect().await;
+    let unique_index = IndexDefinition::new("by_cart", ["cart"]).unique();
+    for (table, replacement) in [
+        ("ordinary", Some(IndexDefinition::new("by_cart", ["cart"]))),
+        ("other_paths", Some(IndexDefinition::new("by_cart", ["cart.id"]).unique())),
+        ("dropped", None),
+        ("equal", Some(unique_index.clone())),
+    ] {
+        let start = database.create_table(table, Default::default()).await.unwrap();
+        let mut creation = Box::pin(database.create_index(table, unique_index.clone()));
+        assert!(futures::poll!(&mut creation).is_pending());
+        while database.get_last_position() == start {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        database.drop_index(table, "by_cart").await.unwrap();
+        if let Some(index) = replacement {
+            database.create_index(table, index).await.unwrap();
+        }
+        match (table, creation.await) {
+            ("equal", result) => result.unwrap(),
+            (_, Err(Error::InvalidInput(error))) => assert!(error.0.contains("dropped or replaced"), "{error}"),
+            (_, result) => panic!("{table}: {result:?}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_closure_cannot_commit_its_attempt() {
     let cluster = Cluster::start(1).await;
     let database = &cluster.database;
