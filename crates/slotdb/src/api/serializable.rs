@@ -130,7 +130,8 @@ impl ReadWriteTransaction {
         }
         let index = match &scan.index {
             Some(name) => {
-                Some(self.0.database.with_consistency(Consistency::Local).get_index(&scan.table, name).await?)
+                let snapshot = self.0.database.with_consistency(Consistency::AtPosition(page.position));
+                Some(snapshot.get_index(&scan.table, name).await?)
             }
             None => None,
         };

@@ -1,4 +1,4 @@
-//! The writes of a closure that keep a row's expiry.
+//! The writes of a closure that keep a row's expiry, and the scans that see them.
 
 use std::time::Duration;
 
@@ -126,5 +126,20 @@ async fn id_of_a_rejected_attempt_gives_the_verdict_of_its_key() -> Result<(), E
     let verdict =
         cluster.database.resolve_intent(slotdb::WriteId { intent_id, idempotency_key: Some("pay".into()) }).await?;
     assert_eq!((verdict.is_committed(), verdict.position), (true, position));
+    Ok(())
+}
+
+#[tokio::test]
+async fn scan_merges_own_writes_by_the_index_of_its_snapshot() -> slotdb::Result<()> {
+    let cluster = Cluster::start(1).await;
+    let database = &cluster.database;
+    database.create_index("rows", IndexDefinition::new("by_field", ["cart"])).await?;
+    let transaction = database.begin_transaction();
+    transaction.get("rows", 1).await?;
+    transaction.put("rows", 1, json!({"cart": 7, "seat": 8}))?;
+    database.drop_index("rows", "by_field").await?;
+    database.create_index("rows", IndexDefinition::new("by_field", ["seat"])).await?;
+    assert_eq!(transaction.scan(Scan::new("rows", KeyRange::prefix(7)).index("by_field")).await?.len(), 1);
+    assert_eq!(transaction.commit().await?, None);
     Ok(())
 }
