@@ -81,6 +81,7 @@ fn ambiguous_cell_names_its_line_and_the_option_that_gives_the_right_value() {
         ("id,a,b\n1,x,y\nid,b,A\n2,y,x\n", "line 3: this may be a record, or the header in another"),
         ("\"id\",\"a\"\n1,\"x\"\n\"a\",\"id\"\n\"x\",2\n", "line 3: this may be a record, or the header in another"),
         ("id,n\n1E+05,a\n", "the key cell \"1E+05\" may be an integer or a string"),
+        ("id,n\n1.0E7,a\n", "the key cell \"1.0E7\" may be an integer or a string"),
         ("ID,Id\n1,2\n", "\"id\" fits several of the columns"),
     ] {
         fixture.run_with_input("import t - --key id --format csv", input.as_bytes()).expect_error(expected_message);
@@ -161,4 +162,28 @@ fn a_header_is_never_a_record_and_a_record_never_the_header() {
     assert_eq!(fixture.import_values("--format csv", b"id,n\n\"ID\",N\n"), json!([{ "id": "ID", "n": "N" }]));
     let input = b"ticket_id,item\n1,Parking\n2,Ticket\n3,Drink\n";
     fixture.run_with_input("import t - --key ticket --format csv", input).expect_error("line 3 has the key columns");
+}
+
+#[test]
+fn second_header_of_joined_dumps_is_refused() {
+    let fixture = Fixture::start(&["t"]);
+    for (format, delimiter) in
+        [("postgres-csv", ","), ("postgres-text", "\t"), ("mysql-csv", ","), ("mysql-text", "\t")]
+    {
+        for (options, input, line_number) in [
+            ("", "id,a,b\n1,5,6\nid,a,b\n2,7,8\n", 3),
+            ("", "id,a,b\n1,5,6\nid,b,a\n2,8,7\n", 3),
+            ("", "id,a,b\n1,5,6\nID,A,B\n2,7,8\n", 3),
+            ("", "id\n1\nid\n2\n", 3),
+            ("--columns id,a,b", "id,a,b\n1,5,6\nid,a,b\n2,7,8\n", 3),
+            ("--columns id,a,b", "id,b,a\n2,8,7\n", 1),
+        ] {
+            let command_line = format!("import t - --key id --dry-run --format {format} {options}");
+            let output = fixture.run_with_input(&command_line, input.replace(',', delimiter).as_bytes());
+            output.expect_exit_code(1).expect_error(&format!("line {line_number}: this may be a record, or a header"));
+        }
+        let input = "a,b\nid,n\nn,id\n".replace(',', delimiter);
+        let values = fixture.import_values(&format!("--format {format} --columns id,n"), input.as_bytes());
+        assert_eq!(values, json!([{ "id": "a", "n": "b" }, { "id": "id", "n": "n" }, { "id": "n", "n": "id" }]));
+    }
 }

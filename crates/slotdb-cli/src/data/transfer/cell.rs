@@ -163,8 +163,12 @@ impl CellRules {
         let has_zero_fraction = text.split_once(['.', ',']).is_some_and(|(whole, fraction)| {
             is_canonical_integer(whole) && !fraction.is_empty() && fraction.bytes().all(|byte| byte == b'0')
         });
-        // R and printf's %g write 100000 as 1e+05. Without the sign, it may be a hexadecimal id.
-        let has_exponent = (text.contains("e+") || text.contains("E+"))
+        // R and printf's %g write 100000 as 1e+05, and Java writes 1.0E7. With neither a sign nor a point, it may be a
+        // hexadecimal id.
+        let is_integer_form = |(mantissa, exponent): (&str, &str)| {
+            exponent.starts_with('+') || (mantissa.contains('.') && !exponent.starts_with('-'))
+        };
+        let has_exponent = text.split_once(['e', 'E']).is_some_and(is_integer_form)
             && !may_be_rounded_integer(text)
             && is_json_scalar(&text.replace(',', "."));
         ensure!(

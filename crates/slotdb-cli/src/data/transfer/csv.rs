@@ -175,6 +175,8 @@ impl Layout {
             RecordReader::new(text, self.format, *delimiter, &self.rules.null_texts, skipped_line_count + 1)
                 .with_skipped_spaces(self.skips_spaces);
         let mut record = Record::default();
+        // All lines of a dump that starts without a header are data.
+        let mut may_be_header = true;
         while reader.read_record(&mut record)? {
             let describe_line = || format!("line {}", record.line_number);
             let is_header = self.header.is_equal_to(&record, self.rules.is_exported);
@@ -184,7 +186,15 @@ impl Layout {
                 false => is_header || record.is_blank(),
             };
             if !is_skipped && !self.is_skipped_total(&record).with_context(describe_line)? {
-                if !self.format.is_dump() && !self.rules.is_exported {
+                if self.format.is_dump() {
+                    ensure!(
+                        !(may_be_header && self.header.has_same_names(&record)),
+                        "{}: this may be a record, or a header; import each part of a joined file by itself, or pass \
+                         --columns and a file that starts with another record",
+                        describe_line()
+                    );
+                    may_be_header &= record.line_number > 1;
+                } else if !self.rules.is_exported {
                     self.header.check_distinct(&record).with_context(describe_line)?;
                 }
                 self.check_cell_count(&record).with_context(describe_line)?;

@@ -168,6 +168,14 @@ impl Header {
         Ok(())
     }
 
+    /// Whether `record` has the header's names. If there are several, their order and letter case may differ.
+    pub fn has_same_names(&self, record: &Record) -> bool {
+        match self.cells.len() {
+            1 => self.is_equal_to(record, false),
+            _ => self.compare_cells(record, str::eq_ignore_ascii_case) || self.has_reordered_names(record),
+        }
+    }
+
     fn has_reordered_names(&self, record: &Record) -> bool {
         let names = || self.cells.iter().map(|(text, _)| text.trim()).filter(|name| !name.is_empty());
         let texts = || record.iter_cells().map(|cell| cell.text.trim()).filter(|text| !text.is_empty());
