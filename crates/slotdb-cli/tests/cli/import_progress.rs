@@ -6,6 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use slotdb::KeyRange;
+
 use crate::process::{Output, Server};
 use crate::security::run_with_token;
 use crate::store::{self, Store, put_row, run_client, wait_until};
@@ -216,19 +218,53 @@ async fn token_that_may_not_resolve_keys_imports_a_file_into_unrelated_databases
 async fn token_that_may_not_resolve_keys_is_told_how_to_resume() {
     let node = SecureNode::start(&["loader --allow own=write", "resolver --allow own=write --allow-resolve"]).await;
     let [path, state_directory] = ["rows.jsonl", "state"].map(|name| node.get_directory().join(name));
-    std::fs::write(&path, r#"{"id":1}"#).unwrap();
+    std::fs::write(&path, (0..1001).map(|id| format!("{{\"id\":{id}}}\n")).collect::<String>()).unwrap();
     let [path, state_directory] = [&path, &state_directory].map(|path| path.to_str().unwrap());
     let run_import = |token_name: &str, options: &[&str]| {
         let arguments = ["import", "own", path, "--key", "id", "--state-directory", state_directory];
         run_with_token(&node.server, node.get_directory(), token_name, &[&arguments, options].concat())
     };
+    let admin = node.connect("admin").await;
+    let delete_first_batch = || admin.transaction().delete_range("own", KeyRange::between(0, 1000), None).commit();
     run_import("loader", &[]).expect_exit_code(0);
+    assert!(delete_first_batch().await.unwrap().is_committed());
     run_import("loader", &[]).expect_exit_code(4).expect_error("with a token that has --allow-resolve");
     run_import("loader", &["--replace"]).expect_exit_code(1).expect_error("with a token that has --allow-resolve");
     run_import("resolver", &[]).expect_exit_code(4).expect_error("run it again to continue");
     run_import("resolver", &["--replace"]).expect_exit_code(0);
+    assert!(delete_first_batch().await.unwrap().is_committed());
     run_import("loader", &[]).expect_exit_code(4);
     run_import("loader", &["--replace", "--restart"]).expect_exit_code(0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn failed_import_is_incomplete_only_if_it_may_have_written_a_row() {
+    let tokens = ["inserter --allow own=insert --allow-resolve", "loader --allow own=write"];
+    let node = SecureNode::start(&tokens).await;
+    let [path, state_directory] = ["rows.jsonl", "state"].map(|name| node.get_directory().join(name));
+    std::fs::write(&path, (0..2001).map(|id| format!("{{\"id\":{id}}}\n")).collect::<String>()).unwrap();
+    let [path, state_directory] = [&path, &state_directory].map(|path| path.to_str().unwrap());
+    let run_import = |token_name: &str, options: &[&str]| {
+        let arguments = ["import", "own", path, "--key", "id", "--json", "--state-directory", state_directory];
+        run_with_token(&node.server, node.get_directory(), token_name, &[&arguments, options].concat())
+    };
+    run_import("inserter", &["--replace"]).expect_exit_code(1).expect_error("nothing was imported");
+    run_import("loader", &[]).expect_exit_code(0);
+    run_import("loader", &[]).expect_exit_code(1).expect_error("already has a row [0]");
+
+    // Whether the second batch is in flight at the rejection of the first depends on timing.
+    let admin = node.connect("admin").await;
+    let delete_rows =
+        |start, end| admin.transaction().delete_range("own", KeyRange::between(start, end), None).commit();
+    assert!(delete_rows(1000, 2000).await.unwrap().is_committed());
+    let output = run_import("loader", &[]);
+    output.expect_exit_code(if admin.get("own", 1000).await.unwrap().row.is_some() { 4 } else { 1 });
+
+    assert!(delete_rows(0, 1000).await.unwrap().is_committed());
+    assert!(admin.transaction().put("own", 1000, serde_json::json!(0)).commit().await.unwrap().is_committed());
+    run_import("loader", &["--restart"]).expect_exit_code(4);
+    run_import("inserter", &["--replace"]).expect_exit_code(4);
+    assert_eq!(run_import("admin", &["--replace"]).expect_exit_code(0).parse_lines()[0]["resumed_count"], 1000);
 }
 
 #[test]

@@ -10,7 +10,8 @@
 //!
 //! Databases share the file, because a copy has another id but keeps the idempotency keys. An import starts with a key,
 //! and one that finishes or restarts ends the attempts so far with another. An attempt is open in every database that
-//! has its start key and no later end key. A copy can be taken at any position, so no line is deleted.
+//! has its start key and no later end key. A copy can be taken at any position, so only the line of an attempt that
+//! can commit no batch is deleted.
 //!
 //! The start key is older than the key of every batch, so no batch's key has expired while it is retained. Without
 //! it, a missing key shows that a batch was not sent only if the key cannot have expired in this database.
@@ -265,6 +266,13 @@ impl StateFile {
         let (id, Timestamp(time_ms)) = (generate_id(), table.database.query(Query::Tables).await?.time);
         self.append_line(format!("{id}:{}:{}:{start_id}:{time_ms}", table.creation_position, self.database_id))?;
         Ok(AttemptId(id))
+    }
+
+    /// Undoes [`Self::begin_attempt`]. Every batch that the attempt has sent must be known not to be applied.
+    pub fn remove_attempt(self) -> anyhow::Result<()> {
+        let line_bytes = self.file_lines.last().map_or(0, |line| "\n".len() + line.len()) as u64;
+        let result = self.file.set_len(self.file.metadata()?.len() - line_bytes).and_then(|()| self.file.sync_all());
+        result.with_context(|| format!("cannot write {}", self.path.display()))
     }
 
     /// Ends the attempts, and leaves those of this database in the archive only. An attempt of release 0.3.0 names no

@@ -4,15 +4,17 @@
 //! concurrent batches commit does not matter. Batch boundaries depend on the rows alone, so every
 //! run of an import has the same batches.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::Hash;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::task::Poll;
 use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::builder::RangedU64ValueParser;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use slotdb::json::JsonKey;
@@ -89,6 +91,8 @@ struct Writer<'a> {
     attempt_id: AttemptId,
     replaces_rows: bool,
     concurrency: usize,
+    /// Whether a transaction of this run, or of one that it resumes, has committed or has an unknown outcome.
+    may_have_written: Cell<bool>,
 }
 
 pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
@@ -129,9 +133,17 @@ pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Pr
         attempt_id: state_file.begin_attempt(&table).await?,
         replaces_rows: args.replace,
         concurrency: args.concurrency,
+        may_have_written: Cell::new(summary.resumed_count > 0),
+    };
+    let result = match writer.commit_batches(source, digests, remaining, &mut summary).await {
+        Err(error) if !writer.may_have_written.get() => {
+            state_file.remove_attempt().with_context(|| format!("nothing was imported: {error:#}"))?;
+            return Err(error.context("nothing was imported"));
+        }
+        result => result,
     };
     let result = async {
-        writer.commit_batches(source, digests, remaining, &mut summary).await?;
+        result?;
         table.verify_identity().await?;
         state_file.finish_import(database, args.restart || summary.resumed_count > 0).await
     };
@@ -204,6 +216,7 @@ fn read_batches(
 
 impl Writer<'_> {
     /// Reads the file again on another thread, and sends only batches that equal the checked ones.
+    /// It leaves a batch in flight only if `may_have_written` is set.
     async fn commit_batches(
         &self,
         mut source: Source,
@@ -225,11 +238,20 @@ impl Writer<'_> {
             ensure!(remaining.is_empty(), CHANGED_FILE_MESSAGE);
             Ok(())
         });
+        let has_failed = &Cell::new(false);
         // `buffered` starts a batch only after the one `concurrency` before it has succeeded.
-        let batches = stream::poll_fn(move |context| receiver.poll_recv(context));
+        let batches = stream::poll_fn(move |context| match has_failed.get() {
+            true => Poll::Ready(None),
+            false => receiver.poll_recv(context),
+        });
         let mut results =
             batches.map(|(batch, first_part)| self.commit_batch(batch, first_part)).buffered(self.concurrency);
-        while let Some((imported_count, expired_count)) = results.try_next().await? {
+        while let Some(result) = results.next().await {
+            if result.is_err() {
+                has_failed.set(true);
+                while !self.may_have_written.get() && results.next().await.is_some() {}
+            }
+            let (imported_count, expired_count) = result?;
             summary.imported_count += imported_count;
             summary.expired_count += expired_count;
             progress.inc(imported_count + expired_count);
@@ -275,7 +297,13 @@ impl Writer<'_> {
         }
         let imported_count = transaction.mutations.len() as u64;
         let describe_batch = || format!("the batch that starts on line {}", rows[0].line_number);
-        let verdict = self.table.commit_transaction(transaction).await.with_context(describe_batch)?;
+        let result = self.table.commit_transaction(transaction).await;
+        let may_be_applied = match &result {
+            Ok(verdict) => verdict.is_committed(),
+            Err(error) => matches!(error.downcast_ref(), Some(Error::OutcomeUnknown { .. })),
+        };
+        self.may_have_written.set(self.may_have_written.get() || may_be_applied);
+        let verdict = result.with_context(describe_batch)?;
         if let Outcome::Rejected(failed_check) = &verdict.outcome {
             let row = rows.iter().find(|row| row.key == failed_check.key);
             let location = row.map_or_else(describe_batch, |row| format!("line {}", row.line_number));
