@@ -121,9 +121,24 @@ pub fn parse_unsigned<T: TryFrom<u64>>(name: &str, value: &Bound<'_, PyAny>) -> 
 /// A positive number of seconds gives a positive duration.
 pub fn parse_duration(name: &str, value: &Bound<'_, PyAny>) -> PyResult<Duration> {
     const EXPECTED: &str = "a finite, non-negative number of seconds";
+    if has_non_real_dtype(value)? {
+        return Err(create_argument_error(name, EXPECTED, value));
+    }
     let seconds: f64 = parse_number(name, EXPECTED, value)?;
     let duration = Duration::try_from_secs_f64(seconds).map_err(|_| create_argument_error(name, EXPECTED, value))?;
     Ok(duration.max(Duration::from_nanos((seconds > 0.0).into())))
+}
+
+/// Whether `value` has a NumPy type other than an integer or a float. `float` of a `timedelta64` discards its unit.
+fn has_non_real_dtype(value: &Bound<'_, PyAny>) -> PyResult<bool> {
+    if !value.is_instance_of::<PyInt>()
+        && !value.is_instance_of::<PyFloat>()
+        && let Some(dtype) = value.getattr_opt("dtype")?
+        && let Some(kind) = dtype.getattr_opt("kind")?
+    {
+        return Ok(!matches!(kind.str()?.to_str()?, "i" | "u" | "f"));
+    }
+    Ok(false)
 }
 
 pub fn parse_optional_duration(name: &str, seconds: Option<&Bound<'_, PyAny>>) -> PyResult<Option<Duration>> {

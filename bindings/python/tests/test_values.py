@@ -10,6 +10,7 @@ from collections import OrderedDict
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
+from types import SimpleNamespace
 from typing import Any, NamedTuple
 from uuid import UUID
 
@@ -136,6 +137,41 @@ def test_times_and_uuids_are_strings_that_sort_in_their_order(database: slotdb.D
     assert database.transaction().check_field(table, (UUID(int=9), noon), "at", "<", times[1]).commit()
     with pytest.raises(slotdb.InvalidInputError, match="has no time zone"):
         database.get(table, noon.replace(tzinfo=None))
+
+
+def test_datetime_with_nanoseconds_is_refused(database: slotdb.Database, table: str) -> None:
+    class Timestamp(datetime):
+        """As in pandas, whose `NaT` has a `nanosecond` of NaN."""
+
+        nanosecond: float = 0
+
+    time = Timestamp(2027, 1, 2, tzinfo=UTC)
+    assert database.transaction().put(table, time, 0).commit()
+    assert database.get(table, "2027-01-02T00:00:00.000000Z")
+    for nanosecond in (100, math.nan):
+        time.nanosecond = nanosecond
+        with pytest.raises(slotdb.InvalidInputError, match="whole number of microseconds"):
+            database.transaction().put(table, time, 1)
+        with pytest.raises(slotdb.InvalidInputError, match="whole number of microseconds"):
+            database.transaction().put(table, 1, {"at": time})
+
+
+def test_numpy_scalar_with_a_unit_is_not_a_number_of_seconds(database: slotdb.Database, table: str) -> None:
+    class Scalar:
+        """As in NumPy, where `float` of a `timedelta64` in months or nanoseconds discards the unit."""
+
+        def __init__(self, kind: str) -> None:
+            self.dtype = SimpleNamespace(kind=kind)
+
+        def __float__(self) -> float:
+            return 2.0
+
+    scalars: dict[str, Any] = {kind: Scalar(kind) for kind in "iufmMb"}
+    for kind in "iuf":
+        assert database.transaction().put(table, 1, 0, ttl=scalars[kind]).commit()
+    for kind in "mMb":
+        with pytest.raises(slotdb.InvalidInputError, match="number of seconds"):
+            database.transaction().put(table, 1, 0, ttl=scalars[kind])
 
 
 def test_values_without_a_json_form_are_refused(database: slotdb.Database, table: str) -> None:

@@ -15,6 +15,9 @@ def convert_to_text(value: object) -> str | ValueError | None:
     if isinstance(value, UUID):
         return UUID.__str__(value)
     if isinstance(value, datetime):
+        # A subclass, such as pandas's `Timestamp`, can be more precise than the string. Its `NaT` has NaN here.
+        if getattr(value, "nanosecond", 0):
+            return ValueError(f"the datetime {value} is not a whole number of microseconds")
         if value.utcoffset() is None:
             return ValueError(f"the datetime {value} has no time zone")
         try:
