@@ -173,7 +173,7 @@ pub async fn scan_rows(args: ScanArgs, database: &Database, printer: &mut Printe
 pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     let after = match args.after {
         Some(position) => Position(position),
-        None => database.query(Query::Tables).await?.position,
+        None => read_current_position(database).await?,
     };
     let printed_position = Arc::new(AtomicU64::new(after.0));
     let mut stop_signal = register_stop_signals(printed_position.clone())?;
@@ -201,6 +201,11 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
         printed_position.store(position, Relaxed);
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// At or after every position that a client has read. That of a merely strong read is current only for its query.
+pub(super) async fn read_current_position(database: &Database) -> slotdb::Result<Position> {
+    Ok(database.with_consistency(Consistency::StrongSnapshot).query(Query::Tables).await?.position)
 }
 
 fn describe_stop(resume_position: u64) -> String {

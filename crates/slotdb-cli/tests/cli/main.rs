@@ -6,6 +6,7 @@ mod bench;
 mod clocks;
 mod confirmation;
 mod copy_guards;
+mod current_position;
 mod data;
 #[cfg(target_os = "linux")]
 mod descriptors;

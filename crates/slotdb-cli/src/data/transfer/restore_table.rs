@@ -13,7 +13,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use slotdb::json::JsonKey;
 use slotdb::limits::MAX_MUTATIONS;
-use slotdb::model::{Mutation, MutationKind, Query, Transaction};
+use slotdb::model::{Mutation, MutationKind, Transaction};
 use slotdb::{
     Consistency, Database, Error, IndexDefinition, IndexInfo, KeyRange, Outcome, Page, Pages, Position, RefusalReason,
     Row, Scan, TableInfo, Value,
@@ -27,7 +27,7 @@ use super::create_progress_bar;
 use super::import::BATCH_BYTES;
 use crate::data::output::{EXIT_NEGATIVE, Incomplete, Printer, format_key, print_message};
 use crate::data::pinned_table::PinnedTable;
-use crate::data::read::SnapshotArgs;
+use crate::data::read::{SnapshotArgs, read_current_position};
 use crate::data::retries::commit_with_retries;
 
 #[derive(clap::Args)]
@@ -81,7 +81,7 @@ pub async fn restore_table(
     printer: &mut Printer,
 ) -> anyhow::Result<ExitCode> {
     if let Some(position) = args.snapshot.at_position {
-        let last_position = database.query(Query::Tables).await?.position;
+        let last_position = read_current_position(database).await?;
         ensure!(position <= last_position.0, "position {position} is past the end of the log, {last_position}");
     }
     let source = Source::open(database, &args.snapshot.apply_to(database), &args.table).await?;
