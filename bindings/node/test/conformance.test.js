@@ -58,7 +58,9 @@ const executeCall = async (database, table, start, call) => {
       return results.map((row) => row.key);
     case "scan_page": {
       const options = { ...call.options, cursor: call.continues && lastCursors.get(table) };
-      const { rows, cursor } = await database.scanPage(table, options);
+      const row = call.at_version_of && (await database.get(table, call.at_version_of));
+      const reader = row ? database.withOptions({ consistency: { atPosition: row.version } }) : database;
+      const { rows, cursor } = await reader.scanPage(table, options);
       lastCursors.set(table, cursor);
       return [rows.map((row) => row.key), cursor !== null];
     }

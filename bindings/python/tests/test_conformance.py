@@ -75,6 +75,9 @@ def execute_call(
         case "scan":
             return [row.key for page in database.scan_pages(table, page_rows=2, **options) for row in page.rows]
         case "scan_page":
+            if "at_version_of" in call:
+                [row] = database.scan(table, prefix=tuple(call["at_version_of"])).rows
+                database = database.with_options(at_position=row.version)
             page = database.scan_page(table, cursor=cursors[-1] if call.get("continues") else None, **options)
             cursors.append(page.cursor)
             return [[row.key for row in page.rows], page.cursor is not None]

@@ -155,7 +155,7 @@ pub async fn scan_rows(args: ScanArgs, database: &Database, printer: &mut Printe
     }
     let (database, scan) = (args.snapshot.apply_to(database), if args.reverse { scan.reverse() } else { scan });
     if args.page || args.cursor.is_some() {
-        let CursorPage { page, cursor } = database.scan_page_at_snapshot(scan, args.cursor.as_deref()).await?;
+        let CursorPage { page, cursor } = database.scan_page(scan, args.cursor.as_deref()).await?;
         page.rows.into_iter().try_for_each(|row| printer.print_object(&JsonRow::from(row), format_row))?;
         let format_end = |_: &_| cursor.as_ref().map_or("last page".to_owned(), |cursor| format!("cursor\t{cursor}"));
         printer.print_item(&serde_json::json!({"position": page.position, "cursor": cursor}), format_end)?;

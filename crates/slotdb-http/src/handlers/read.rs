@@ -71,7 +71,7 @@ pub async fn scan_rows(call: Call) -> CallResult {
     if call.parse_parameter("reverse")? == Some(true) {
         scan = scan.reverse();
     }
-    let result = call.get_database()?.scan_page_at_snapshot(scan, call.get_parameter("cursor")).await?;
+    let result = call.get_database()?.scan_page(scan, call.get_parameter("cursor")).await?;
     let (entity_tag, range_check) = (create_page_tag(&result), encode_range_token(&result.page.to_check()));
     let response = call.create_row_response(estimate_row_bytes(&result.page.rows), move |object| {
         write_page_fields(object, result)?;

@@ -24,9 +24,8 @@ pub struct CursorPage {
 }
 
 impl Database {
-    /// Reads one page of at most the scan's `limit` rows, by default 1,000. With the `cursor` of an earlier page
-    /// of the same scan, it reads the next one from that page's snapshot, whatever this handle's consistency.
-    pub async fn scan_page(&self, mut scan: Scan, cursor: Option<&str>) -> Result<CursorPage> {
+    /// The snapshot of a `cursor` replaces this handle's consistency.
+    async fn read_cursor_page(&self, mut scan: Scan, cursor: Option<&str>) -> Result<CursorPage> {
         let limit = if scan.limit == usize::MAX { DEFAULT_PAGE_ROWS } else { scan.limit };
         if !(1..=MAX_PAGE_ROWS).contains(&limit) {
             return Err(InvalidInput(format!("limit is {limit}, but must be from 1 to {MAX_PAGE_ROWS}")).into());
@@ -54,14 +53,15 @@ impl Database {
         }
     }
 
-    /// As [`Self::scan_page`], for a request that names its own snapshot: a `cursor` of another one is invalid.
-    #[doc(hidden)]
-    pub async fn scan_page_at_snapshot(&self, scan: Scan, cursor: Option<&str>) -> Result<CursorPage> {
+    /// Reads one page of at most the scan's `limit` rows, by default 1,000. With the `cursor` of an earlier page
+    /// of the same scan, it reads the next one from that page's snapshot. That is invalid if this handle reads as of
+    /// another position or time.
+    pub async fn scan_page(&self, scan: Scan, cursor: Option<&str>) -> Result<CursorPage> {
         if let Some(cursor) = cursor {
             let (_, cursor_position) = decode_cursor(cursor, &scan)?;
             let position = match self.consistency {
                 Consistency::AtPosition(position) => position,
-                Consistency::AtTime(_) => self.scan_page(scan.clone().limit(1), None).await?.page.position,
+                Consistency::AtTime(_) => self.read_cursor_page(scan.clone().limit(1), None).await?.page.position,
                 _ => cursor_position,
             };
             if position != cursor_position {
@@ -70,7 +70,7 @@ impl Database {
                 return Err(InvalidInput(message).into());
             }
         }
-        self.scan_page(scan, cursor).await
+        self.read_cursor_page(scan, cursor).await
     }
 }
 

@@ -91,6 +91,11 @@ async fn execute_call(
         }
         "scan_page" => {
             let last_cursor = cursor.as_deref().filter(|_| call["continues"] == true);
+            let mut database = database.clone();
+            if let Some(key) = call.get("at_version_of") {
+                let row = database.get(table, parse_key(key)?).await?.row.unwrap();
+                database = database.with_consistency(slotdb::Consistency::AtPosition(row.version));
+            }
             let result = database.scan_page(parse_scan(table, &call["options"]), last_cursor).await?;
             *cursor = result.cursor;
             json!([format_keys(result.page.rows), cursor.is_some()])
