@@ -3,6 +3,9 @@
 //! A store closes a connection after as little as 5 s without a request, and requests are billed. A standby
 //! therefore sends at most one HEAD for each recent log entry, which costs a twelfth of a PUT, and none while the
 //! database is idle. A takeover that finds too few connections pays for a handshake.
+//!
+//! The requests of a round start at once, and the log's PUTs wait behind them on a store with a low request rate. So
+//! the size of a round is limited by how fast the store has answered the previous one.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,6 +20,11 @@ use crate::descriptors::DescriptorBudget;
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const TICKS_PER_ROUND: usize = 8;
 const ROUND_INTERVAL: Duration = TICK_INTERVAL.saturating_mul(TICKS_PER_ROUND as u32);
+/// The limit of the first round, and the lowest of any.
+const MIN_REQUEST_LIMIT: usize = 16;
+/// A round may have this many requests for each response of the previous one within `RATE_SAMPLE_DURATION` of its first.
+const REQUEST_LIMIT_FACTOR: usize = 4;
+const RATE_SAMPLE_DURATION: Duration = Duration::from_millis(40);
 
 pub async fn keep_connections_warm(context: Arc<Context>) {
     let budget = DescriptorBudget::from_process_limit();
@@ -27,7 +35,7 @@ pub async fn keep_connections_warm(context: Arc<Context>) {
         ticks.tick().await;
         let needed_count = context.takeover_request_count.load(Relaxed).min(max_count);
         let request_count = schedule.handle_tick(context.log_position.load(Relaxed), needed_count);
-        context.options.bucket.warm_connections(request_count).await;
+        schedule.record_latencies(&context.options.bucket.warm_connections(request_count).await);
     }
 }
 
@@ -56,11 +64,13 @@ struct WarmingSchedule {
     positions: [u64; TICKS_PER_ROUND],
     warm_count: usize,
     ticks_until_round: usize,
+    request_limit: usize,
 }
 
 impl WarmingSchedule {
     /// Returns how many requests to send now. A round starts early if the need has grown by over a quarter.
     fn handle_tick(&mut self, position: u64, needed_count: usize) -> usize {
+        let needed_count = needed_count.min(self.request_limit.max(MIN_REQUEST_LIMIT));
         let count = position.saturating_sub(self.positions[0]).min(needed_count as u64) as usize;
         self.positions.rotate_left(1);
         self.positions[TICKS_PER_ROUND - 1] = position;
@@ -71,15 +81,46 @@ impl WarmingSchedule {
         (self.warm_count, self.ticks_until_round) = (count, TICKS_PER_ROUND);
         count
     }
+
+    /// Takes the latency of each successful request of the last tick.
+    fn record_latencies(&mut self, latencies: &[Duration]) {
+        if self.ticks_until_round == TICKS_PER_ROUND && self.warm_count > 0 {
+            let max_latency = latencies.iter().copied().min().unwrap_or_default() + RATE_SAMPLE_DURATION;
+            let response_count = latencies.iter().filter(|latency| **latency <= max_latency).count();
+            self.request_limit = response_count * REQUEST_LIMIT_FACTOR;
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// The size of each round in 10 s. `get_latency_us` takes the index of a request in its round.
+    fn list_round_sizes(get_latency_us: fn(u64) -> u64) -> Vec<usize> {
+        let mut schedule = WarmingSchedule::default();
+        let run_tick = |tick_number: u64| {
+            let count = schedule.handle_tick(tick_number * 7500, 200);
+            let latencies: Vec<_> = (0..count as u64).map(get_latency_us).map(Duration::from_micros).collect();
+            schedule.record_latencies(&latencies);
+            count
+        };
+        (1..=20).map(run_tick).filter(|count| *count > 0).collect()
+    }
+
+    #[test]
+    fn store_that_serves_300_requests_a_second_gets_small_rounds() {
+        assert_eq!(list_round_sizes(|index| index * 3334), [16, 48, 48, 48]);
+    }
+
+    #[test]
+    fn slow_store_without_a_queue_gets_full_rounds_from_the_third_tick() {
+        assert_eq!(list_round_sizes(|index| 200_000 + index % 20 * 1000), [16, 64, 200, 200, 200]);
+    }
+
     #[test]
     fn requests_follow_the_log_and_stop_when_it_is_idle() {
-        let (mut schedule, mut position) = (WarmingSchedule::default(), 0);
+        let (mut schedule, mut position) = (WarmingSchedule { request_limit: 200, ..WarmingSchedule::default() }, 0);
         // Returns the requests of each tick of a round.
         let mut run_round = |entries_per_tick| {
             [(); TICKS_PER_ROUND].map(|()| {

@@ -235,10 +235,15 @@ impl Bucket {
 
     /// Sends `connection_count` concurrent HEAD requests, which leaves about as many open
     /// connections in the log client's pool. Stores close idle connections, so call it periodically.
-    pub async fn warm_connections(&self, connection_count: usize) {
-        let path = to_path(ObjectName::Lease);
-        let requests = (0..connection_count).map(|_| self.limit_duration(&path, 0, self.log_store.head(&path)));
-        futures::future::join_all(requests).await;
+    ///
+    /// Returns the latency of each request that has not failed.
+    pub async fn warm_connections(&self, connection_count: usize) -> Vec<Duration> {
+        let (path, started_at) = (to_path(ObjectName::Lease), tokio::time::Instant::now());
+        let requests = (0..connection_count).map(|_| async {
+            let result = self.limit_duration(&path, 0, self.log_store.head(&path)).await;
+            matches!(result, Ok(Ok(_) | Err(Error::NotFound { .. }))).then(|| started_at.elapsed())
+        });
+        futures::future::join_all(requests).await.into_iter().flatten().collect()
     }
 
     async fn list_inbox(&self) -> Result<Vec<InboxName>, BucketError> {
