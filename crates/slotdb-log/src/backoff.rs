@@ -16,6 +16,8 @@ pub struct Backoff {
     attempt_count: u32,
     /// The attempts since the last `reset_hedge_delay`.
     unanswered_count: u32,
+    /// The start of the latest attempt, while the next one would be a hedge.
+    unanswered_since: Option<Instant>,
 }
 
 impl Backoff {
@@ -28,6 +30,7 @@ impl Backoff {
         self.due_at = now + hedge_delay * (1 << self.unanswered_count);
         self.attempt_count = self.attempt_count.saturating_add(1);
         self.unanswered_count = (self.unanswered_count + 1).min(MAX_HEDGE_DOUBLINGS);
+        self.unanswered_since = Some(now);
     }
 
     /// Records that no attempt is awaited any more. The delay after a failure keeps growing.
@@ -38,11 +41,49 @@ impl Backoff {
     /// Records an attempt that was answered and needs another request to follow, so that it lengthens no later delay.
     pub(crate) fn record_answer(&mut self, now: Instant) {
         (self.due_at, self.attempt_count) = (now + FIRST_DELAY, self.attempt_count.saturating_sub(1));
+        self.unanswered_since = None;
     }
 
     pub fn record_failure(&mut self, now: Instant) {
         let delay = FIRST_DELAY * (1 << self.attempt_count.saturating_sub(1).min(10));
         self.due_at = now + delay.min(MAX_DELAY);
+        self.unanswered_since = None;
+    }
+}
+
+/// Limits the hedges of a group of requests that may be in a queue, which hedges would only lengthen.
+///
+/// A request follows its own backoff once a later one has been answered. All others share one backoff as well.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct HedgeLimiter {
+    /// The latest start of an attempt that has been answered.
+    answered_sent_at: Instant,
+    shared_backoff: Backoff,
+}
+
+impl HedgeLimiter {
+    pub fn get_due_time(&self, retry: &Backoff) -> Instant {
+        if self.may_be_queued(retry) { retry.due_at.max(self.shared_backoff.due_at) } else { retry.due_at }
+    }
+
+    /// As [`Backoff::start_hedged_attempt`], for a request of the group.
+    pub fn start_attempt(&mut self, retry: &mut Backoff, now: Instant, hedge_delay: Duration) {
+        if self.may_be_queued(retry) {
+            self.shared_backoff.start_hedged_attempt(now, hedge_delay);
+        }
+        retry.start_hedged_attempt(now, hedge_delay);
+    }
+
+    /// The attempt that started at `sent_at` has a response other than a failure.
+    pub fn record_answer(&mut self, sent_at: Instant) {
+        self.answered_sent_at = self.answered_sent_at.max(sent_at);
+        if self.shared_backoff.unanswered_since <= Some(sent_at) {
+            self.shared_backoff = Backoff::default();
+        }
+    }
+
+    fn may_be_queued(&self, retry: &Backoff) -> bool {
+        retry.unanswered_since >= Some(self.answered_sent_at)
     }
 }
 

@@ -15,7 +15,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 
-use super::backoff::FailureStreak;
+use super::backoff::{FailureStreak, HedgeLimiter};
 use super::tail::{FloorCheck, parse_floor};
 use super::takeover::get_max_concurrent_slots;
 use super::unverified::{MAX_UNVERIFIED_SLOTS, UnverifiedSlots};
@@ -34,6 +34,7 @@ enum Target {
     Slot {
         slot_number: SlotNumber,
         was_expected: bool,
+        sent_at: Instant,
     },
     Floor(FloorCheck),
     Zonal(ScanTag),
@@ -61,6 +62,7 @@ struct Round {
     /// Every lower slot has been requested in this pass, or is known.
     next_slot: SlotNumber,
     reads: BTreeMap<SlotNumber, Backoff>,
+    hedges: HedgeLimiter,
     /// For each missing slot, whether it was expected.
     missing: BTreeMap<SlotNumber, bool>,
     found: UnverifiedSlots,
@@ -117,6 +119,7 @@ impl LogReader {
             pass_started_at: now,
             next_slot: self.tail.get_cursor().resume_slot,
             reads: BTreeMap::new(),
+            hedges: HedgeLimiter::default(),
             missing: BTreeMap::new(),
             found: UnverifiedSlots::default(),
             floor_read: None,
@@ -155,9 +158,12 @@ impl LogReader {
     /// When `poll_request` next has a retry to return.
     pub fn get_deadline(&self) -> Instant {
         let limit = self.failures.get_request_limit();
-        let retries = self.round.iter().flat_map(|round| round.reads.values().take(limit).chain(&round.floor_read));
+        let retries = self.round.iter().flat_map(|round| {
+            let reads = round.reads.values().take(limit).map(|retry| round.hedges.get_due_time(retry));
+            reads.chain(round.floor_read.map(|retry| retry.due_at))
+        });
         let scans = self.round.iter().flat_map(|round| &round.zonal).map(|(_, zonal)| zonal.scan.get_deadline());
-        retries.map(|retry| retry.due_at).chain(scans).min().unwrap_or(Instant::NEVER)
+        retries.chain(scans).min().unwrap_or(Instant::NEVER)
     }
 
     /// A GET is sent again after `hedge_delay`, plus the time to transfer the slots in flight.
@@ -184,11 +190,11 @@ impl LogReader {
             (Target::Floor(tail.start_floor_check()), ObjectName::Floor)
         } else {
             let transfer_time = get_transfer_time(round.found.estimate_bytes(round.reads.len()) as usize);
-            let (&slot_number, retry) =
-                round.reads.iter_mut().take(self.failures.get_request_limit()).find(|(_, retry)| retry.is_due(now))?;
-            retry.start_hedged_attempt(now, hedge_delay + transfer_time);
+            let mut reads = round.reads.iter_mut().take(self.failures.get_request_limit());
+            let (&slot_number, retry) = reads.find(|(_, retry)| round.hedges.get_due_time(retry) <= now)?;
+            round.hedges.start_attempt(retry, now, hedge_delay + transfer_time);
             let was_expected = slot_number < tail.get_complete_below();
-            (Target::Slot { slot_number, was_expected }, ObjectName::Slot(slot_number))
+            (Target::Slot { slot_number, was_expected, sent_at: now }, ObjectName::Slot(slot_number))
         };
         Some((ReaderTag { pass_number: self.pass_number, target }, StoreRequest::Get(name)))
     }
@@ -202,7 +208,10 @@ impl LogReader {
                 }
             }
             _ if tag.pass_number != self.pass_number => {}
-            Target::Slot { slot_number, was_expected } => {
+            Target::Slot { slot_number, was_expected, sent_at } => {
+                if response != StoreResponse::Failed {
+                    round.hedges.record_answer(sent_at);
+                }
                 self.failures.record_response(response == StoreResponse::Failed);
                 let Some(retry) = round.reads.get_mut(&slot_number) else { return Ok(()) };
                 match response {
@@ -342,6 +351,20 @@ mod tests {
             requests.len()
         });
         assert_eq!(request_counts, [64, 1, 1, 63]);
+    }
+
+    #[test]
+    fn reads_in_a_queue_share_their_hedges() {
+        let mut reader = LogReader::new(LogCursor { window: 64, ..LogCursor::default() });
+        reader.start_round(Instant(0));
+        let (mut now, mut queue, mut response_count) = (Instant(0), VecDeque::new(), 0);
+        while reader.is_reading() {
+            queue.extend(std::iter::from_fn(|| reader.poll_request(now, Duration::from_millis(10))));
+            (now, response_count) = (now + Duration::from_millis(3), response_count + 1);
+            reader.handle_response(now, queue.pop_front().unwrap().0, StoreResponse::NotFound).unwrap();
+        }
+        let request_count = response_count + queue.len();
+        assert!(request_count <= 75, "request_count is {request_count}");
     }
 
     #[test]

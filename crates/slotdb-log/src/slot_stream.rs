@@ -18,7 +18,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
 use slotdb_format::time::Instant;
 
-use crate::backoff::{Backoff, get_transfer_time};
+use crate::backoff::{Backoff, HedgeLimiter, get_transfer_time};
 use crate::policy::{Pacer, SlotPolicy};
 
 /// How far the stream may run ahead of its oldest missing slot. Bounds a successor's work. At the highest
@@ -62,16 +62,10 @@ struct MissingSlot {
     is_retried: bool,
 }
 
-impl MissingSlot {
-    /// A slot's start pays for its first PUT. The later ones wait for `next_retry_at`.
-    fn get_due_time(&self, next_retry_at: Instant) -> Instant {
-        if self.retry == Backoff::default() { Instant(0) } else { self.retry.due_at.max(next_retry_at) }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct SlotStream {
     pacer: Pacer,
+    hedges: HedgeLimiter,
     claim_slot: SlotNumber,
     next_slot: SlotNumber,
     highest_landed: SlotNumber,
@@ -86,6 +80,7 @@ impl SlotStream {
         assert!(policy.window > 0, "a window of 0 allows no slot");
         Self {
             pacer: Pacer::new(policy),
+            hedges: HedgeLimiter::default(),
             claim_slot,
             next_slot: claim_slot,
             highest_landed: claim_slot,
@@ -188,16 +183,27 @@ impl SlotStream {
 
     /// When `poll_request` next has a retry to return.
     pub fn get_deadline(&self) -> Instant {
-        let next_retry_at = self.pacer.get_next_retry_time();
-        self.missing_slots.values().map(|missing| missing.get_due_time(next_retry_at)).min().unwrap_or(Instant::NEVER)
+        self.iter_due_times().map(|(_, due_at)| due_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    fn iter_due_times(&self) -> impl Iterator<Item = (SlotNumber, Instant)> {
+        self.missing_slots.iter().map(|(&number, missing)| (number, self.get_due_time(number, &missing.retry)))
+    }
+
+    /// A slot's start pays for its first PUT. The later ones wait for the pacer.
+    fn get_due_time(&self, slot_number: SlotNumber, retry: &Backoff) -> Instant {
+        if *retry == Backoff::default() {
+            return Instant(0);
+        }
+        let due_at = if slot_number == self.claim_slot { retry.due_at } else { self.hedges.get_due_time(retry) };
+        due_at.max(self.pacer.get_next_retry_time())
     }
 
     /// Every request names an [`ObjectName::Slot`].
     pub fn poll_request(&mut self, now: Instant) -> Option<(StreamTag, StoreRequest)> {
-        let next_retry_at = self.pacer.get_next_retry_time();
-        if let Some((&slot_number, missing)) =
-            self.missing_slots.iter_mut().find(|(_, missing)| missing.get_due_time(next_retry_at) <= now)
-        {
+        let due_slot = self.iter_due_times().find(|(_, due_at)| *due_at <= now);
+        if let Some((slot_number, _)) = due_slot {
+            let missing = self.missing_slots.get_mut(&slot_number).expect("a due slot is missing");
             let is_repeated_claim = slot_number == self.claim_slot && missing.retry != Backoff::default();
             let hedge_delay = self.pacer.get_hedge_delay() / if is_repeated_claim { CLAIM_HEDGE_DIVISOR } else { 1 };
             if missing.retry != Backoff::default() {
@@ -210,7 +216,7 @@ impl SlotStream {
             }
             let byte_count = missing.chunks.iter().map(Bytes::len).sum();
             self.pacer.record_put_start(byte_count);
-            missing.retry.start_hedged_attempt(now, hedge_delay + get_transfer_time(byte_count));
+            self.hedges.start_attempt(&mut missing.retry, now, hedge_delay + get_transfer_time(byte_count));
             let (name, chunks) = (ObjectName::Slot(slot_number), missing.chunks.clone());
             let request = StoreRequest::Put { name, chunks, condition: PutCondition::CreateOnly };
             return Some((StreamTag::Put { slot_number, sent_at: now, byte_count }, request));
@@ -220,7 +226,10 @@ impl SlotStream {
     }
 
     pub fn handle_response(&mut self, now: Instant, tag: StreamTag, response: StoreResponse) -> Option<StreamEvent> {
-        if let StreamTag::Put { slot_number, byte_count, .. } = tag {
+        if let StreamTag::Put { slot_number, sent_at, byte_count } = tag {
+            if response != StoreResponse::Failed {
+                self.hedges.record_answer(sent_at);
+            }
             self.pacer.record_put_end(byte_count);
             self.missing_slots.entry(slot_number).and_modify(|missing| missing.in_flight_count -= 1);
         }

@@ -6,6 +6,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand_distr::StandardNormal;
 use slotdb_format::ids::SlotNumber;
+use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
 
 use super::SlotStream;
@@ -248,4 +249,41 @@ fn unanswered_claim_is_hedged_five_times_in_three_hedge_delays() {
     stream.start_unpaced_slot(start, Vec::new());
     let times = (0..2700).map(|time_ms| start + Duration::from_millis(time_ms));
     assert_eq!(times.filter_map(|now| stream.poll_request(now)).count(), 6);
+}
+
+/// Starts 60 slots 1 ms apart on a store that was fast, and returns the number of PUTs and the time in ms until all
+/// have landed. `get_response_ms` takes the start of a PUT, and returns the time of its response.
+fn land_slots(mut get_response_ms: impl FnMut(u64) -> u64) -> (usize, u64) {
+    let policy = SlotPolicy { initial_put_latency: Duration::from_millis(3), ..SlotPolicy::default() };
+    let (mut stream, mut puts) = (SlotStream::after_claim(policy, SlotNumber(0)), Vec::new());
+    for time_ms in 0..60_000 {
+        let now = Instant(time_ms * 1000);
+        if time_ms < 60 {
+            stream.start_unpaced_slot(now, Vec::new());
+        }
+        for (_, tag) in puts.iter().filter(|(response_ms, _)| *response_ms == time_ms) {
+            stream.handle_response(now, *tag, StoreResponse::Done);
+        }
+        if stream.get_complete_below() == SlotNumber(61) {
+            return (puts.len(), time_ms);
+        }
+        puts.extend(std::iter::from_fn(|| stream.poll_request(now)).map(|(tag, _)| (get_response_ms(time_ms), tag)));
+    }
+    panic!("slot {} has not landed", stream.get_complete_below());
+}
+
+#[test]
+fn slots_in_a_queue_share_their_hedges() {
+    let mut queue_end_ms = 1000;
+    let (put_count, _) = land_slots(|_| {
+        queue_end_ms += 3;
+        queue_end_ms
+    });
+    assert!(put_count <= 75, "put_count is {put_count}");
+}
+
+#[test]
+fn lost_puts_are_all_sent_again_once_a_later_one_is_answered() {
+    let (_, end_ms) = land_slots(|time_ms| if time_ms < 1000 { u64::MAX } else { time_ms + 3 });
+    assert!(end_ms <= 1250, "end_ms is {end_ms}");
 }
