@@ -1,6 +1,6 @@
 //! Reads committed batches from the slots in the bucket without joining the cluster. It writes nothing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -20,7 +20,7 @@ use crate::ports::HistoryBucket;
 type Response = (ReaderTag, ObjectName, Result<StoreResponse, StorageError>);
 
 /// A leader copies zonal commits to the regional log ten times a second, and a successor takes over within a second.
-/// A scan that finds no new batch and no zonal slot for this long has no leader, or reaches too few zonal buckets.
+/// A scan fails if it finds no new batch and no zonal slot for this long, or gets answers from too few zonal buckets.
 const ZONAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most that one pass over the regional log counts towards [`ZONAL_TIMEOUT`]. A zonal scan needs the regional bucket to
 /// find the zonal ones and to verify its result, so a regional outage shows nothing about them or about the leader.
@@ -82,11 +82,23 @@ pub async fn read_slot_step(client: &impl HistoryBucket, unarchived: UnarchivedL
 struct ZonalTimer {
     elapsed: Duration,
     updated_at: Instant,
+    /// The scan has found a batch or a zonal slot since the timer's start.
+    has_progress: bool,
+    answered_bucket_ids: BTreeSet<ZonalBucketId>,
 }
 
 impl ZonalTimer {
     fn new(now: Instant) -> Self {
-        Self { elapsed: Duration::ZERO, updated_at: now }
+        Self { elapsed: Duration::ZERO, updated_at: now, has_progress: false, answered_bucket_ids: BTreeSet::new() }
+    }
+
+    fn record_response(&mut self, name: ObjectName, response: &StoreResponse) {
+        if let ObjectName::Zonal { bucket_id, .. } = name
+            && *response != StoreResponse::Failed
+        {
+            self.answered_bucket_ids.insert(bucket_id);
+            self.has_progress |= matches!(response, StoreResponse::Found(_));
+        }
     }
 
     fn record_pass(&mut self, now: Instant) {
@@ -110,6 +122,8 @@ pub struct LogScanner<B> {
     uncopied_batches: UncopiedBatches,
     /// The current round has scanned the zonal buckets, and the regional log lacks some of their batches.
     is_awaiting_copy: bool,
+    /// Runs from the first zonal request of a round.
+    zonal_timer: Option<ZonalTimer>,
     /// Once the scan has stopped waiting for their copy: those batches, and the ones that it has not yet returned.
     zonal_run: Option<(Vec<EncodedBatch>, VecDeque<EncodedBatch>)>,
 }
@@ -124,6 +138,7 @@ impl<B: HistoryBucket> LogScanner<B> {
             },
             uncopied_batches,
             is_awaiting_copy: false,
+            zonal_timer: None,
             zonal_run: None,
             requests: FuturesUnordered::new(),
             is_current: false,
@@ -159,7 +174,6 @@ impl<B: HistoryBucket> LogScanner<B> {
             self.reader.tail.expect_slots_below(read_complete_below(&self.client).await?);
             self.has_read_lease = true;
         }
-        let mut zonal_timer: Option<ZonalTimer> = None;
         loop {
             if let Some((_, remaining_batches)) = &mut self.zonal_run {
                 return remaining_batches.pop_front().map(decode_zonal_batch).transpose();
@@ -167,6 +181,7 @@ impl<B: HistoryBucket> LogScanner<B> {
             let next_batch = self.reader.tail.find_batch_after(self.get_cursor().head);
             self.last_slot_number = next_batch.map(|(slot_number, _)| slot_number);
             if let Some(batch) = self.reader.tail.poll_committed()? {
+                self.zonal_timer.iter_mut().for_each(|timer| timer.has_progress = true);
                 return Ok(Some(batch));
             }
             if let Some(damage) = self.damage.as_ref().filter(|_| !self.reader.is_reading()) {
@@ -177,24 +192,23 @@ impl<B: HistoryBucket> LogScanner<B> {
             }
             if !self.reader.is_reading() {
                 self.requests.clear();
-                self.is_awaiting_copy = false;
+                (self.is_awaiting_copy, self.zonal_timer) = (false, None);
                 self.reader.start_round(self.get_now());
             }
-            if zonal_timer.as_ref().is_some_and(|timer| timer.elapsed >= ZONAL_TIMEOUT) {
+            self.restart_timer_after_progress();
+            if self.zonal_timer.take_if(|timer| timer.elapsed >= ZONAL_TIMEOUT).is_some() {
                 self.stop_waiting_for_copy()?;
                 continue;
             }
             let has_zonal_request = self.start_requests();
             if has_zonal_request || self.is_awaiting_copy {
-                zonal_timer.get_or_insert_with(|| ZonalTimer::new(self.get_now()));
+                self.zonal_timer.get_or_insert_with(|| ZonalTimer::new(self.client.read_clock()));
             }
-            if self.wait_for_response().await? {
-                zonal_timer = Some(ZonalTimer::new(self.get_now()));
-            }
+            self.wait_for_response().await?;
             while let Some(event) = self.reader.poll_event() {
                 match event {
                     ReaderEvent::ReachedEnd { .. } => {
-                        zonal_timer.iter_mut().for_each(|timer| timer.record_pass(self.get_now()))
+                        self.zonal_timer.iter_mut().for_each(|timer| timer.record_pass(self.client.read_clock()))
                     }
                     ReaderEvent::Current { .. } => self.is_current = true,
                     ReaderEvent::AwaitingCopy => self.is_awaiting_copy = true,
@@ -209,8 +223,27 @@ impl<B: HistoryBucket> LogScanner<B> {
         }
     }
 
+    /// A scan that reaches too few zonal buckets still finds new batches, but never the end of the log.
+    fn restart_timer_after_progress(&mut self) {
+        let required_count = if self.needs_all_buckets() { 3 } else { 2 };
+        if let Some(timer) = &mut self.zonal_timer
+            && timer.has_progress
+            && (self.is_awaiting_copy || timer.answered_bucket_ids.len() >= required_count)
+        {
+            *timer = ZonalTimer::new(self.client.read_clock());
+        }
+    }
+
+    fn needs_all_buckets(&self) -> bool {
+        self.reader.tail.get_live_epoch().and_then(|epoch| epoch.zonal).is_some_and(|quorum| quorum.write_quorum < 3)
+    }
+
     fn stop_waiting_for_copy(&mut self) -> Result<(), StorageError> {
         let cause = match self.uncopied_batches {
+            _ if !self.is_awaiting_copy && self.needs_all_buckets() => {
+                "the log continues in zonal buckets with a write quorum of 2, so all three are needed, \
+                 and at least one has not answered"
+            }
             _ if !self.is_awaiting_copy => "the log continues in zonal buckets, and two of them have not answered",
             UncopiedBatches::Include => {
                 let run: Vec<_> = self.reader.iter_uncopied().cloned().collect();
@@ -240,17 +273,16 @@ impl<B: HistoryBucket> LogScanner<B> {
         has_zonal_request
     }
 
-    /// Returns whether it has found a zonal slot.
-    async fn wait_for_response(&mut self) -> Result<bool, StorageError> {
+    async fn wait_for_response(&mut self) -> Result<(), StorageError> {
         let retry_delay = (self.reader.get_deadline() - self.get_now()).min(Duration::from_secs(1));
         tokio::select! {
             biased;
             Some((tag, name, result)) = self.requests.next() => {
-                let has_found_slot = matches!((name, &result), (ObjectName::Zonal { .. }, Ok(StoreResponse::Found(_))));
-                self.handle_response(tag, result?)?;
-                Ok(has_found_slot)
+                let response = result?;
+                self.zonal_timer.iter_mut().for_each(|timer| timer.record_response(name, &response));
+                Ok(self.handle_response(tag, response)?)
             }
-            () = self.client.start_timer(retry_delay) => Ok(false),
+            () = self.client.start_timer(retry_delay) => Ok(()),
         }
     }
 

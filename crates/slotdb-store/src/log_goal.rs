@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest};
 use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::log::LogCursor;
@@ -72,14 +74,13 @@ impl Prober {
         }
         self.landed_slot = self.landed_slot.max(resume_slot);
         let slot_numbers: Vec<_> = (0..PROBE_COUNT).map(|exponent| self.landed_slot + (1 << exponent)).collect();
-        let read_slot = |number| try_join_all(log.list_names(number).into_iter().map(|name| read_object(client, name)));
-        let responses = try_join_all(slot_numbers.iter().copied().map(read_slot)).await?;
+        let responses = try_join_all(slot_numbers.iter().copied().map(|number| read_slot(client, log, number))).await?;
         let mut absent_slots = Vec::new();
         for (slot_number, responses) in slot_numbers.into_iter().zip(responses) {
-            match self.search.classify_slot(slot_number, &responses) {
+            match self.search.record_responses(slot_number, &responses) {
                 SlotProbe::Absent => absent_slots.push(slot_number),
-                SlotProbe::Landed { goal: Some(position) } => return Ok(Some(position)),
-                SlotProbe::Landed { goal: None } => self.landed_slot = slot_number,
+                SlotProbe::Found { goal: Some(position) } => return Ok(Some(position)),
+                SlotProbe::Found { goal: None } => self.landed_slot = slot_number,
                 SlotProbe::Undecided => {}
             }
         }
@@ -87,6 +88,25 @@ impl Prober {
         absent_slots.into_iter().for_each(|number| self.search.record_absent_slot(number, &floor_cursor));
         Ok(None)
     }
+}
+
+/// One response for each bucket. Once a read quorum has answered, the last bucket has [`PROBE_INTERVAL`] to do so.
+async fn read_slot(
+    client: &ObjectClient,
+    log: CommitLog,
+    slot_number: SlotNumber,
+) -> Result<Vec<StoreResponse>, StorageError> {
+    let names = log.list_names(slot_number).into_iter();
+    let mut requests: FuturesUnordered<_> = names.map(|name| read_object(client, name)).collect();
+    let mut responses = Vec::new();
+    for _ in 0..requests.len() {
+        let answer_count = responses.iter().filter(|response| **response != StoreResponse::Failed).count();
+        responses.push(tokio::select! {
+            Some(response) = requests.next() => response?,
+            () = tokio::time::sleep(PROBE_INTERVAL), if answer_count >= log.get_read_quorum() => StoreResponse::Failed,
+        });
+    }
+    Ok(responses)
 }
 
 async fn read_object(client: &ObjectClient, name: ObjectName) -> Result<StoreResponse, StorageError> {

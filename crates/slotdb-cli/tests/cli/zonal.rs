@@ -2,6 +2,8 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::{Mutex, MutexGuard};
@@ -11,7 +13,8 @@ use slotdb_emulator::{Fault, FaultKind, Operation};
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::FENCE_OBJECT;
 use slotdb_format::store::ObjectName;
-use slotdb_store::{Bucket, BucketOptions};
+use slotdb_store::maintenance::verify_database;
+use slotdb_store::{Bucket, BucketOptions, ObjectClient, find_log_goal};
 
 use crate::process::{Output, Server, create_command};
 use crate::store::*;
@@ -339,4 +342,46 @@ fn dev_commits_in_zonal_buckets_and_keeps_its_rows() {
     put_row(&server, &["seats", "1", "\"zonal\""]);
     server.stop(Signal::KILL);
     assert_eq!(scan_values(&start_dev("none"), &["seats"]), json!(["zonal"]));
+}
+
+/// Runs `task` beside a zonal leader that keeps writing. Only its requests to the buckets at `indexes` get `fault_kind`.
+/// Also returns the position of the last write before it.
+fn run_beside_writes<T>(
+    fault_kind: FaultKind,
+    indexes: &[usize],
+    task: impl AsyncFnOnce(ObjectClient) -> T,
+) -> (T, u64) {
+    let (_lock, store) = start_exclusive_store();
+    let node = start_zonal_leader(&store, &["--layer-age-ms", "100"]);
+    let position = put_row(&node, &["seats", "1", "1"]).as_u64().unwrap();
+    for index in indexes {
+        let fault = Fault::new(fault_kind).with_bucket(BUCKET_NAMES[*index]).with_client("command");
+        store.emulator.add_fault(fault).unwrap();
+    }
+    let options = BucketOptions::new(LIVE).with_endpoint(store.emulator.get_endpoint());
+    let bucket = Bucket::open(&options.with_credentials("command", "dummy")).unwrap();
+    std::thread::scope(|scope| {
+        let (node, (_stop_sender, stop_receiver)) = (&node, mpsc::channel::<()>());
+        scope.spawn(move || {
+            while stop_receiver.recv_timeout(Duration::from_millis(50)) == Err(mpsc::RecvTimeoutError::Timeout) {
+                put_row(node, &["seats", "1", "1"]);
+            }
+        });
+        let task =
+            async { tokio::time::timeout(Duration::from_secs(60), task(ObjectClient::from_bucket(&bucket))).await };
+        (store.runtime.block_on(task).expect("the task ends"), position)
+    })
+}
+
+#[test]
+fn scan_that_reaches_too_few_zones_fails_while_writes_continue() {
+    let (result, _) = run_beside_writes(FaultKind::Refuse, &[1, 2], async |client| verify_database(&client).await);
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains("two of them have not answered"), "{error}");
+}
+
+#[test]
+fn goal_is_found_while_one_zone_hangs() {
+    let (goal, acknowledged_position) = run_beside_writes(FaultKind::Hang, &[0], find_log_goal);
+    assert!(goal.0 > acknowledged_position, "{goal}");
 }

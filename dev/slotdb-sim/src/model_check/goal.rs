@@ -3,7 +3,8 @@
 //! The command starts at any time by finding any slot absent, and reads the floor at any later time. From then on, no
 //! slot may give a goal below a write that was acknowledged before that start. Further absent slots add no case, since
 //! only the lowest counts. The model reads the buckets of a zonal slot at one moment: a slot that each lacks at some
-//! time was absent at the start, and one that each has at some time has landed by the end.
+//! time was absent at the start, and one that each has at some time has landed by the end. Any one zonal bucket
+//! may fail to answer.
 
 use std::ops::Range;
 
@@ -71,7 +72,10 @@ impl<M: ObservedModel> State<M> {
                 false => self.system.read_object(name),
             };
             let responses: Vec<_> = log.list_names(slot_number).into_iter().map(read_object).collect();
-            GoalSearch::new(log).classify_slot(slot_number, &responses) == SlotProbe::Absent
+            (0..=responses.len()).any(|failed_index| {
+                let responses = fail_response(responses.clone(), failed_index);
+                GoalSearch::new(log).record_responses(slot_number, &responses) == SlotProbe::Absent
+            })
         };
         // A command probes only past a resume slot, so never slot 0, which a zonal log does not have. A higher slot than
         // these admits only a subset of the goals.
@@ -80,16 +84,29 @@ impl<M: ObservedModel> State<M> {
         slots.filter(is_absent).map(|(log, number)| Step::FindAbsentSlot(log, number)).collect()
     }
 
-    /// The lowest goal that a probe can find now.
+    /// The lowest goal that probes can find now.
     fn find_goal(&self) -> Option<Position> {
         let search = self.command?.search;
+        let bucket_count = search.get_log().list_names(SlotNumber(0)).len();
+        (0..=bucket_count).filter_map(|failed_index| self.probe_slots(search, failed_index)).min()
+    }
+
+    fn probe_slots(&self, mut search: GoalSearch, failed_index: usize) -> Option<Position> {
         let probe_slot = |slot_number| {
             let names = search.get_log().list_names(slot_number).into_iter();
-            let responses: Vec<_> = names.map(|name| self.system.read_object(name)).collect();
-            if let SlotProbe::Landed { goal } = search.classify_slot(slot_number, &responses) { goal } else { None }
+            let responses = fail_response(names.map(|name| self.system.read_object(name)).collect(), failed_index);
+            if let SlotProbe::Found { goal } = search.record_responses(slot_number, &responses) { goal } else { None }
         };
         (0..self.system.get_slot_count()).map(SlotNumber).filter_map(probe_slot).min()
     }
+}
+
+/// A `failed_index` past the end changes nothing.
+fn fail_response(mut responses: Vec<StoreResponse>, failed_index: usize) -> Vec<StoreResponse> {
+    if let Some(response) = responses.get_mut(failed_index) {
+        *response = StoreResponse::Failed;
+    }
+    responses
 }
 
 impl<M: ObservedModel> Model for State<M> {
