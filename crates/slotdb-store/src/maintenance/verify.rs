@@ -26,7 +26,7 @@ use super::scan::create_scanner;
 use super::time_lags::verify_lags;
 use crate::seal::count_abort_lists;
 use crate::zonal::parse_url_path;
-use crate::{ObjectClient, UncopiedBatches};
+use crate::{LogScanner, ObjectClient, UncopiedBatches};
 
 const CONCURRENT_READS: usize = 16;
 
@@ -94,9 +94,24 @@ pub(super) async fn verify_copy(
     record: &CheckpointRecord,
     verified_tables: &mut HashSet<TableName>,
 ) -> Result<(), StorageError> {
-    let (reader, roots) = (ArchiveReader::new(Arc::new(client.clone())), record.history.archive.iter_roots());
-    let mut scan = ArchiveScan::new(reader, roots, record.get_oldest_head().position, BatchFilter::default());
-    verify_chain(record, async || Ok(scan.read_batch().await?.map(|(_, batch)| batch.get_head()))).await?;
+    let (reader, history) = (ArchiveReader::new(Arc::new(client.clone())), &record.history);
+    let start_scan =
+        |after| ArchiveScan::new(reader.clone(), history.archive.iter_roots(), after, BatchFilter::default());
+    let mut scan = start_scan(record.get_oldest_head().position);
+    // A `HistoryScanner` would replace a missing object of `record` by those of the published checkpoint.
+    let mut unarchived =
+        history.unarchived.map(|log| (LogScanner::new(client.clone(), log.start, UncopiedBatches::Ignore), log.end));
+    let read_head = async || loop {
+        if let Some((_, batch)) = scan.read_batch().await? {
+            return Ok(Some(batch.get_head()));
+        }
+        let Some((scanner, end)) = &mut unarchived else { return Ok(None) };
+        if scanner.get_cursor().head.position < *end {
+            return Ok(scanner.read_batch().await?.map(|batch| batch.get_head()));
+        }
+        (scan, unarchived) = (start_scan(*end), None);
+    };
+    verify_chain(record, read_head).await?;
     let mut manifests = vec![record.decode_manifest()?];
     for checkpoint in &record.history.checkpoints {
         manifests.push(read_retained(client, checkpoint).await?.decode_manifest()?);

@@ -21,7 +21,7 @@ use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{History, HistorySize, read_slot_step};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{TableCursor, TableStore};
-use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database};
+use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database, verify_database};
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
 
 use crate::counting_store::CountingStore;
@@ -517,4 +517,33 @@ async fn a_purge_may_lie_in_the_log_that_an_earlier_format_has_retained() {
     let log_bytes = Vec::from_iter(read_record(&database).await.iter_retained().map(|retained| retained.log_bytes));
     assert!(log_bytes.is_sorted(), "{log_bytes:?}");
     assert_history(&database, Position(590)).await;
+}
+
+#[tokio::test]
+async fn an_unpublished_checkpoint_is_verified_against_its_unarchived_log() {
+    // With 0, the record is as one of format 2 is decoded. With 2, the archive continues after the slots.
+    for round_count in [0, 2] {
+        let mut database = create_database(0).await;
+        let client = database.client.clone();
+        let write_record = async |record: &CheckpointRecord| {
+            let path = get_checkpoint_path(record.number);
+            client.put_object(&path, record.encode(), PutCondition::Overwrite).await.unwrap();
+        };
+        database.write_batches(3).await;
+        let mut record = database.publish_through(&client).await.unwrap().unwrap().record;
+        (record.history.archive, record.history.log_bytes) = Default::default();
+        record.history.unarchived = Some(UnarchivedLog { start: Default::default(), end: record.cursor.head.position });
+        write_record(&record).await;
+        database.run_rounds(round_count).await;
+
+        let mut record = read_record(&database).await;
+        assert!(record.history.unarchived.is_some());
+        record.number = record.number.next();
+        write_record(&record).await;
+        assert_eq!(verify_database(&client).await.unwrap().problems, []);
+        record.cursor.head.time.0 += 1;
+        write_record(&record).await;
+        let [problem] = verify_database(&client).await.unwrap().problems.try_into().unwrap();
+        assert!(problem.to_string().contains(&get_checkpoint_path(record.number)), "{problem}");
+    }
 }
