@@ -109,7 +109,9 @@ pub async fn extend_backup(
         Err(error) => return Err(error),
     };
     obsolete_paths.extend(replaced_names.iter().map(ToString::to_string));
-    destination.delete_objects(obsolete_paths).await?;
+    if let Err(error) = destination.delete_objects(obsolete_paths).await {
+        tracing::warn!(%error, "the backup is complete, but some of its unused objects were not deleted");
+    }
     Ok(CopySummary { unconfirmed_after, ..summary })
 }
 

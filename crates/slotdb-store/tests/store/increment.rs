@@ -184,3 +184,21 @@ async fn an_increment_keeps_the_old_name_of_an_insert_until_the_source_has_folde
     extend_backup(&database.client, &backup, &drop).await.unwrap();
     assert_eq!(list_paths(&store, "inbox").await, [] as [String; 0]);
 }
+
+#[tokio::test]
+async fn a_published_increment_succeeds_if_its_deletions_fail() {
+    let emulator = Emulator::start(EmulatorConfig::default()).unwrap();
+    let proxy = Proxy::start(&emulator, |_, request| {
+        matches!(&*request.method, "DELETE" | "POST").then_some(Failure::Status(403))
+    })
+    .await;
+    let (mut database, bucket) = (create_source().await, proxy.open_bucket("backup"));
+    let backup = ObjectClient::from_bucket(&bucket);
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    for batch_count in [0, 1] {
+        database.write_batches(batch_count).await;
+        extend_backup(&database.client, &backup, &drop).await.unwrap();
+    }
+    assert_eq!(verify_database(&backup).await.unwrap().problems, []);
+    assert_eq!(recover_rows(&bucket.get_object_store()).await, recover_rows(&database.store).await);
+}
