@@ -24,7 +24,7 @@ from position 0 to derive them from. The error names the object and the remedies
   An interrupted run's objects can hold zonal entries that the source has discarded.
 - A seal with a damaged `floor` or `database`. No node starts there, so stopping the nodes replaces it.
 - A damaged `floor` of a backup that also has the checkpoint of an interrupted or losing run, unless the highest retains the others.
-- Damage that makes the object's version newer than this release's. A later release may have written it.
+- Damage that makes the object's version newer than this release's and changes other bytes too. A later release may have written it. Damage of [the version alone](damaged-version-reads-as-newer-format.md) is recognized.
 
 **Failed attempt.** The first fix used the parent's history as it was. That names the objects that the damaged checkpoint has merged or thinned, and it had to refuse any unfinished purge.
 

@@ -154,7 +154,8 @@ pub fn decode_envelope<T: DeserializeOwned>(kind: ObjectKind, bytes: &[u8]) -> R
     let mut prefix = &bytes[MAGIC.len() + size_of_val(&version)..PREFIX_BYTES];
     let found_kind = prefix.get_u8();
     let body_end = PREFIX_BYTES + prefix.get_u32_le() as usize;
-    if version > if kind == ObjectKind::Checkpoint { HASHED_KEYS_VERSION } else { FORMAT_VERSION } {
+    let max_version = if kind == ObjectKind::Checkpoint { HASHED_KEYS_VERSION } else { FORMAT_VERSION };
+    if version > max_version && !has_checksum_of_known_version(bytes, body_end, max_version) {
         return Err(DecodeError::NewerFormat(version));
     }
     let mut checksum = bytes.get(body_end..body_end + CHECKSUM_BYTES).ok_or(DecodeError::Truncated)?;
@@ -165,4 +166,14 @@ pub fn decode_envelope<T: DeserializeOwned>(kind: ObjectKind, bytes: &[u8]) -> R
         return Err(DecodeError::Malformed(format!("expected a {kind:?} object, found kind {found_kind}")));
     }
     Ok((decode_value(&bytes[PREFIX_BYTES..body_end])?, body_end + CHECKSUM_BYTES))
+}
+
+/// Whether only the version field is damaged. A mismatch alone does not show that: a newer format may have another layout.
+fn has_checksum_of_known_version(bytes: &[u8], body_end: usize, max_version: u16) -> bool {
+    let Some(checksum) = bytes.get(body_end..body_end + CHECKSUM_BYTES) else { return false };
+    let mut envelope = bytes[..body_end].to_vec();
+    (1..=max_version).any(|version| {
+        envelope[MAGIC.len()..][..size_of_val(&version)].copy_from_slice(&version.to_le_bytes());
+        xxh3_64(&envelope).to_le_bytes() == checksum
+    })
 }

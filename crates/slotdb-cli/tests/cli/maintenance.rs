@@ -223,6 +223,8 @@ fn a_node_refuses_a_newer_format() {
         store.upload_directory(&directory, &directory);
         let mut bytes = store.read_object(path);
         bytes[4..6].copy_from_slice(&(FORMAT_VERSION + 1).to_le_bytes());
+        // The checksum covers the version.
+        *bytes.last_mut().unwrap() ^= 1;
         store.write_object(path, bytes);
         for arguments in [&["serve", "--listen", "127.0.0.1:0"][..], &["verify"]] {
             store.run_command(LIVE, arguments).expect_error("upgrade slotdb");

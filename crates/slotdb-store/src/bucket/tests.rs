@@ -187,6 +187,8 @@ async fn a_newer_format_is_refused() {
     let bucket = Bucket::open(&BucketOptions::new("memory")).unwrap();
     let mut object = encode_object(ObjectKind::Database, &DatabaseId(1)).to_vec();
     object[4..6].copy_from_slice(&(FORMAT_VERSION + 1).to_le_bytes());
+    // The checksum covers the version.
+    *object.last_mut().unwrap() ^= 1;
     bucket.put_object(&Path::from("database"), vec![object.into()], PutCondition::CreateOnly).await.unwrap();
     let result = bucket.read_database_id().await;
     assert!(matches!(result, Err(BucketError::DatabaseObject(DecodeError::NewerFormat(_)))), "{result:?}");

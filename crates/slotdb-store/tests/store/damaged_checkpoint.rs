@@ -299,3 +299,12 @@ async fn a_later_checkpoint_of_another_log_does_not_replace_a_damaged_floor() {
     damage_floor(&database.store).await;
     assert_refused(&database.client, None, "floor").await;
 }
+
+#[tokio::test]
+async fn a_damaged_version_field_is_not_a_newer_format() {
+    let database = create_database(2).await;
+    let path = get_checkpoint_path(read_newest(&database.client).await.unwrap().record.number);
+    // The high byte of the format version.
+    database.flip_bit(&path, 5).await;
+    assert_restored(&database, &database.client, None).await;
+}

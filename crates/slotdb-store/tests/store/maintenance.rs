@@ -345,11 +345,13 @@ async fn a_newer_format_is_refused_by_name() {
     database.write_batches(1).await;
     let last_slot = list_paths(&database.store, "log").await.pop().unwrap();
     for path in ["floor".to_owned(), get_checkpoint_path(CheckpointNumber(1)), last_slot] {
-        // The high byte of the format version.
+        // The high byte of the format version, and the body, so that the checksum is not that of a known version.
         database.flip_bit(&path, 5).await;
+        database.flip_bit(&path, 11).await;
         let message = recover_state(database.store.clone()).await.err().unwrap().to_string();
         assert!(message.contains(&path) && message.contains("upgrade slotdb"), "{message}");
         database.flip_bit(&path, 5).await;
+        database.flip_bit(&path, 11).await;
     }
 }
 
