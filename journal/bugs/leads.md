@@ -20,4 +20,4 @@ The other leads concern latency, availability or leftover objects, and were not 
 | Lead | Result |
 |---|---|
 | A token that gains a right restarts its slow native upload | Reproduced with `hashes/gained_rights_fail_upload`, and it breaks no promise: security.md says that the client sends its requests again. A 7 s upload ends as unknown at the timeout of 10 s, as with nodes of 0.3.0, and commits with a timeout of 30 s |
-| A cursor beside a time replays history for each page | Reproduced with `cursor_with_time_repeats_replay`: two concurrent scans of 1.8 GB of changes took 6 to 9 s for each page after the first 512 MiB, where 0.3.0 took 17 s for all 438. None of those pages failed |
+| A cursor beside a time replays history for each page | Fixed: `cursor-with-time-repeats-replay.md` |

@@ -6,6 +6,7 @@
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use slotdb_format::codec::{append_value, decode_value};
 use slotdb_format::limits::MAX_PAGE_ROWS;
+use slotdb_format::model::Query;
 
 use super::scan::DEFAULT_PAGE_ROWS;
 use super::{Database, Page, Scan, create_mismatch_error};
@@ -61,7 +62,8 @@ impl Database {
             let (_, cursor_position) = decode_cursor(cursor, &scan)?;
             let position = match self.consistency {
                 Consistency::AtPosition(position) => position,
-                Consistency::AtTime(_) => self.read_cursor_page(scan.clone().limit(1), None).await?.page.position,
+                // A read of any row would need a replay, which can evict the one that the cursor's page needs.
+                Consistency::AtTime(_) => self.query(Query::Get { keys: Vec::new() }).await?.position,
                 _ => cursor_position,
             };
             if position != cursor_position {

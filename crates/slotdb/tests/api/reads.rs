@@ -1,12 +1,19 @@
 //! Snapshots, paging and consistency levels.
 
+use std::sync::mpsc;
 use std::time::Duration;
 
 use serde_json::json;
 use slotdb::limits::MAX_PAGE_BYTES;
-use slotdb::{Consistency, Database, IndexDefinition, KeyRange, Scan};
+use slotdb::{ConnectOptions, Consistency, Database, IndexDefinition, KeyRange, Scan};
+use slotdb_format::ids::{DatabaseId, Position};
+use slotdb_format::model::{Query, QueryResult, ReadResponse};
+use slotdb_format::time::Timestamp;
+use slotdb_format::wire::{ClientRequest, ClientResponse};
+use slotdb_net::{Connection, NetError};
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::cluster::{Cluster, connect_to, get_integer_keys, parse_json};
+use crate::cluster::{Cluster, TIMEOUT, connect_to, get_integer_keys, parse_json};
 
 async fn put_rows(database: &Database, keys: std::ops::Range<i64>) {
     let transaction =
@@ -119,4 +126,49 @@ async fn a_strong_scan_of_one_page_returns_the_last_rows_in_reverse() {
     put_rows(&cluster.database, 0..25).await;
     let page = cluster.connect().await.scan(Scan::new("rows", KeyRange::all()).reverse().limit(3)).await.unwrap();
     assert_eq!(get_integer_keys(&page.rows), [24, 23, 22]);
+}
+
+/// Answers each scan with an empty page that leaves the prefix 1, and sends the scan's range to `scanned_ranges`.
+async fn serve_empty_pages(stream: TcpStream, scanned_ranges: mpsc::Sender<KeyRange>) -> Result<(), NetError> {
+    let mut connection = Connection::accept(stream, None).await?;
+    connection.receive_hello(DatabaseId(1), |_| Ok(())).await?;
+    loop {
+        let response = match connection.reader.read_message().await? {
+            ClientRequest::Ping => ClientResponse::Pong,
+            ClientRequest::Read { request_id, request } => {
+                let result = if let Query::Scan { range, .. } = request.query {
+                    scanned_ranges.send(range).unwrap();
+                    QueryResult::Page { rows: Vec::new(), remaining: Some(KeyRange::prefix(1)) }
+                } else {
+                    QueryResult::Rows(Vec::new())
+                };
+                let response = ReadResponse { position: Position(7), time: Timestamp(1), result };
+                ClientResponse::Read { request_id, result: Ok(response) }
+            }
+            _ => continue,
+        };
+        connection.writer.send_message(&response).await?;
+    }
+}
+
+/// A node evicts the part of a large replay that a scan has left, so a read of an earlier key would replay it again.
+#[tokio::test]
+async fn a_cursor_with_a_time_scans_only_its_remaining_range() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, (sender, scanned_ranges)) = (listener.local_addr().unwrap().to_string(), mpsc::channel());
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(serve_empty_pages(stream, sender.clone()));
+        }
+    });
+    let options = ConnectOptions { timeout: TIMEOUT, ..Default::default() };
+    let database =
+        Database::connect_lazily([address], options).unwrap().with_consistency(Consistency::AtTime(Timestamp(1)));
+    let (range, position) = (KeyRange::prefix(1), Position(7));
+    let check = slotdb::Check::RangeUnchanged { table: "rows".into(), index: None, range: range.clone(), position };
+    let cursor = slotdb::json::encode_range_token(&check);
+    database.scan_page(Scan::new("rows", KeyRange::all()), Some(&cursor)).await.unwrap();
+    let mut scanned_ranges = Vec::from_iter(scanned_ranges.try_iter());
+    scanned_ranges.dedup();
+    assert_eq!(scanned_ranges, [range]);
 }
