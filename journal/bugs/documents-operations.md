@@ -20,4 +20,7 @@ needed a change of the product. The changelog's sections about earlier releases 
 The README also said that one fault was open, while `docs/guarantees.md` excused many. The README now lists every open bug, and the guarantees link to that list.
 They no longer have a window for direct inserts, a write quorum of 2, or an unbounded loss while the lease cannot be written.
 
+Two sentences promise less than in `c140838`, which kept neither. A purge clears the caches of the nodes that it can reach, since no command can delete a file on a node that is cut off; such a node serves no purged value, and clears its cache when it returns.
+A store's loss of an inbox object is not detected, since that would need a second durable record before each direct acknowledgement.
+
 **Cost.** A script that compares the status of a failed purge with 1 must accept 4.

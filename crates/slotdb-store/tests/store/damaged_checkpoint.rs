@@ -124,7 +124,9 @@ async fn run_round_with_damage(database: &mut TestDatabase) -> RetainedHistory {
     damage_newest_checkpoint(&database.store).await;
     let start = record.get_oldest_head().position.max(record.catalog.get_purge_position());
     let positions = start.0.max(1)..record.cursor.head.position.0;
-    for position in positions.step_by(10).map(Position).map(Some).chain([None]) {
+    let merged_positions = record.history.replaced_objects.iter().map(|(_, name)| name.position.next());
+    let merged_positions = merged_positions.filter(|position| *position >= start);
+    for position in positions.step_by(10).map(Position).chain(merged_positions).map(Some).chain([None]) {
         assert_restored(database, &database.client, position).await;
     }
     damage_newest_checkpoint(&database.store).await;
