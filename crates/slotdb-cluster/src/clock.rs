@@ -18,8 +18,8 @@ use std::time::Duration;
 use slotdb_format::ids::NodeId;
 use slotdb_format::store::{StoreResponse, StoredObject};
 use slotdb_format::stored::lease::{
-    ClockReading, RecordedPeriod, decode_clock_reading, decode_holder, decode_renewed_at, has_store_limit_flag,
-    select_latest_reading,
+    ClockReading, RecordedPeriod, decode_clock_reading, decode_holder, decode_renewed_at, has_store_lag_flag,
+    has_store_limit_flag, select_latest_reading,
 };
 use slotdb_format::stored::time_lags::LAG_MARGIN;
 use slotdb_format::time::{
@@ -47,6 +47,8 @@ pub(super) struct LogClock {
     sampled_at: Instant,
     /// How far the store's clock may be ahead of `reading.store_time`.
     store_uncertainty: Duration,
+    /// A slow start-up probe may hide a lead that exceeds the skew, which the next start would take for a step.
+    is_sample_due: bool,
     next_request_at: Instant,
     /// The estimate rests on the checkpoint alone, and the reading in the lease replaces it.
     is_provisional: bool,
@@ -83,6 +85,7 @@ impl LogClock {
             reading: ClockReading { log_time: store_time, wall_clock: now.wall_clock, store_time },
             sampled_at: sample.answered_at,
             store_uncertainty: STORE_RESOLUTION + (sample.answered_at - sample.sent_at),
+            is_sample_due: false,
             next_request_at: now.instant,
             is_provisional: true,
             is_awaiting_lease: false,
@@ -113,9 +116,9 @@ impl LogClock {
         self.is_provisional
     }
 
-    /// Whether log time keeps a lead on the store's clock as an error of that clock.
-    pub fn is_store_lagging(&self) -> bool {
-        self.store_lag_ms > MAX_CLOCK_SKEW_MS
+    /// The lead on the store's clock that log time keeps as an error of that clock.
+    pub fn get_store_lag_ms(&self) -> Option<i64> {
+        Some(self.store_lag_ms).filter(|lag_ms| *lag_ms > MAX_CLOCK_SKEW_MS)
     }
 
     /// Whether the wall clocks of two machines still confirm log time at `now`, within the skew.
@@ -151,6 +154,9 @@ impl LogClock {
                     self.record_lease(now, reading, renewed_at);
                     self.recorded_until = RecordedPeriod::from_lease(object);
                     if let Some(reading) = reading.filter(|_| renewed_at.is_some_and(has_store_limit_flag)) {
+                        if renewed_at.is_some_and(has_store_lag_flag) {
+                            self.store_lag_ms = reading.log_time.get_offset_ms(reading.store_time).max(0);
+                        }
                         self.limit_resumed_time(reading.log_time, object.modified_at);
                     }
                 }
@@ -197,6 +203,7 @@ impl LogClock {
     /// restarts. Its lease of `lease_time` is a sample too, which shows a step however slow the start-up probe was.
     fn limit_resumed_time(&mut self, lease_time: Timestamp, modified_at: Timestamp) {
         let ClockReading { log_time, store_time, .. } = self.reading;
+        let [store_time, modified_at] = [store_time, modified_at].map(|time| time.add_offset_ms(self.store_lag_ms));
         let max_lead_ms = log_time.get_offset_ms(store_time);
         let lease_lead_ms = lease_time.get_offset_ms(modified_at + STORE_RESOLUTION);
         let lead_ms = lease_lead_ms.clamp(max_lead_ms - self.store_uncertainty.as_millis() as i64, max_lead_ms);
@@ -205,6 +212,8 @@ impl LogClock {
         if lease_lead_ms <= MAX_CLOCK_SKEW_MS {
             let drift_ms = if lead_ms <= max_drift_ms { lead_ms } else { lease_lead_ms };
             self.reading.log_time = log_time.add_offset_ms(-drift_ms.max(0));
+            let hidden_lead_ms = (max_lead_ms - drift_ms.max(0)).min(self.store_uncertainty.as_millis() as i64);
+            self.is_sample_due = hidden_lead_ms > MAX_CLOCK_SKEW_MS;
         }
     }
 
@@ -226,7 +235,10 @@ impl LogClock {
     /// This node's estimate is the log's from now on.
     pub fn start_leading(&mut self) {
         (self.is_awaiting_lease, self.is_unanchored, self.deferred_drift_ms) = (false, false, 0);
-        self.accept_store_lag();
+        self.limit_store_lag();
+        if self.get_unexplained_lead_ms() > MAX_CLOCK_SKEW_MS {
+            self.accept_store_lag();
+        }
     }
 
     pub fn get_recorded_period(&self) -> Option<RecordedPeriod> {
@@ -302,12 +314,15 @@ impl LogClock {
             }
             self.record_accuracy(self.reading);
             (self.confirmed_until, self.recorded_until) = (self.accurate_until, None);
+            (self.store_lag_ms, self.is_sample_due) = (0, false);
         }
     }
 
     pub fn needs_sample(&self, now: Now, has_voters: bool) -> bool {
         let interval = if has_voters { SAMPLE_INTERVAL } else { TIE_SAMPLE_INTERVAL };
-        now.instant - self.sampled_at >= interval || self.get_wall_step_ms(now).abs() > MAX_CLOCK_SKEW_MS / 2
+        self.is_sample_due
+            || now.instant - self.sampled_at >= interval
+            || self.get_wall_step_ms(now).abs() > MAX_CLOCK_SKEW_MS / 2
     }
 
     /// A follower has voted, and the vote corrects log time by `drift_ms`.
@@ -371,15 +386,23 @@ impl LogClock {
     /// Gives up the lead that log time has gained on the store's clock. If that exceeds both the skew and the
     /// `max_drift` since the previous sample or vote, it is a step of that clock, and stays.
     fn limit_to_store_time(&mut self, max_drift: Duration) {
-        let max_lead_ms = self.reading.log_time.get_offset_ms(self.reading.store_time);
-        self.store_lag_ms = self.store_lag_ms.min(max_lead_ms.max(0));
-        let drift_ms = max_lead_ms - self.store_uncertainty.as_millis() as i64 - self.store_lag_ms;
+        self.limit_store_lag();
+        let drift_ms = self.get_unexplained_lead_ms();
         if drift_ms > MAX_CLOCK_SKEW_MS.max(max_drift.as_millis() as i64) {
             self.accept_store_lag();
         } else {
             let unconfirmed_ms = self.reading.log_time.get_offset_ms(self.get_min_real_time(self.read_at));
             self.reading.log_time = self.reading.log_time.add_offset_ms(-drift_ms.min(unconfirmed_ms).max(0));
         }
+    }
+
+    fn limit_store_lag(&mut self) {
+        self.store_lag_ms = self.store_lag_ms.min(self.reading.log_time.get_offset_ms(self.reading.store_time).max(0));
+    }
+
+    /// A lower bound on the lead of log time on the store's clock beyond `store_lag_ms`.
+    fn get_unexplained_lead_ms(&self) -> i64 {
+        self.reading.log_time.get_offset_ms(self.reading.store_time + self.store_uncertainty) - self.store_lag_ms
     }
 
     /// Takes a lead of log time on the store's clock that exceeds the skew for an error of that clock.
@@ -409,7 +432,7 @@ impl LogClock {
         // The width of the previous sample may have hidden as much drift.
         let max_drift = interval.min(now.instant - self.voted_at) / MAX_DRIFT_DIVISOR as u32 + self.store_uncertainty;
         self.reading = ClockReading { log_time, wall_clock: now.wall_clock, store_time: modified_at };
-        (self.read_at, self.sampled_at) = (now.instant, now.instant);
+        (self.read_at, self.sampled_at, self.is_sample_due) = (now.instant, now.instant, false);
         self.store_uncertainty = STORE_RESOLUTION + sample_duration;
         // A slow machine's wall clock confirms no lag, but the vote has.
         let real_time = match self.deferred_drift_ms {
@@ -458,6 +481,7 @@ impl LogClock {
     ///
     /// `monotonic_elapsed` is meaningful only if `previous` is from this boot of this machine, and matches neither
     /// clock otherwise. It overrules a shorter time that no wrong rate explains: that clock has stepped back.
+    /// At the lowest rate, it also bounds what the lower end of a wide range loses.
     fn resume_from(&mut self, previous: ClockReading, monotonic_elapsed: Option<Duration>) {
         let wall_elapsed_ms = self.reading.wall_clock.get_offset_ms(previous.wall_clock);
         let store_elapsed_ms = self.reading.store_time.get_offset_ms(previous.store_time);
@@ -471,14 +495,15 @@ impl LogClock {
             };
         let monotonic_ms = monotonic_elapsed.map(|elapsed| elapsed.as_millis() as i64).filter(|&monotonic_ms| {
             let store_ms = monotonic_ms.clamp(store_elapsed_ms, max_store_elapsed_ms);
-            let is_confirmed =
-                [wall_elapsed_ms, store_ms].iter().any(|ms| (ms - monotonic_ms).abs() <= MAX_CLOCK_SKEW_MS);
-            let shorter_ms = wall_elapsed_ms.min(max_store_elapsed_ms);
-            is_confirmed
-                && monotonic_ms - shorter_ms > monotonic_ms / MAX_DRIFT_DIVISOR
-                && monotonic_ms - elapsed_ms > MAX_CLOCK_SKEW_MS / 2
+            [wall_elapsed_ms, store_ms].iter().any(|ms| (ms - monotonic_ms).abs() <= MAX_CLOCK_SKEW_MS)
         });
-        self.reading.log_time = previous.log_time.add_offset_ms(monotonic_ms.unwrap_or(elapsed_ms).max(0));
+        let elapsed_ms = monotonic_ms.map_or(elapsed_ms, |monotonic_ms| {
+            let min_elapsed_ms = monotonic_ms - monotonic_ms / MAX_DRIFT_DIVISOR;
+            let has_step = wall_elapsed_ms.min(max_store_elapsed_ms) < min_elapsed_ms
+                && monotonic_ms - elapsed_ms > MAX_CLOCK_SKEW_MS / 2;
+            if has_step { monotonic_ms } else { elapsed_ms.max(min_elapsed_ms) }
+        });
+        self.reading.log_time = previous.log_time.add_offset_ms(elapsed_ms.max(0));
         self.is_unanchored = false;
     }
 
@@ -742,6 +767,34 @@ mod tests {
             clock.record_sample(now, sent_at, ORIGIN.add_offset_ms(true_ms / 1000 * 1000), false);
             let lead_ms = clock.get_time(now.instant).get_offset_ms(ORIGIN) - true_ms;
             assert!(lead_ms <= 1000 + put_ms, "lead_ms is {lead_ms} at {true_ms}");
+        }
+    }
+
+    /// The machine is 8% fast, and starts every 40 s for a term of 1 s. Its probe lands at the end of 2.9 s.
+    #[test]
+    fn drift_does_not_add_up_over_restarts_with_slow_probes() {
+        use slotdb_format::stored::lease::{Lease, set_store_limit_flag};
+
+        let get_now = |true_ms: i64| create_now(true_ms * 108 / 100, true_ms * 108 / 100);
+        let (mut response, mut clock) = (StoreResponse::NotFound, start_clock(0, 0, Timestamp(0)));
+        for true_ms in (0..20).map(|term_index| term_index * 40_000) {
+            let (now, modified_at) = (get_now(true_ms), ORIGIN.add_offset_ms(true_ms));
+            if true_ms > 0 {
+                let sent_at = get_now(true_ms - 2700).instant;
+                clock = LogClock::new(now, StoreClockSample { sent_at, answered_at: now.instant, modified_at }, ORIGIN);
+            }
+            clock.record_lease_response(now, now.instant, &response, None);
+            clock.start_leading();
+            if clock.needs_sample(now, false) {
+                clock.record_sample(now, now.instant, modified_at, false);
+            }
+            let (now, modified_at) = (get_now(true_ms + 1000).instant, modified_at.add_offset_ms(1000));
+            let lead_ms = clock.get_time(now).get_offset_ms(modified_at);
+            assert!(lead_ms <= MAX_CLOCK_SKEW_MS, "lead_ms is {lead_ms} at {true_ms}");
+            let renewed_at = set_store_limit_flag(now, true, false);
+            let lease = Lease { renewed_at, ..Lease::new_without_holder(Default::default()) };
+            let bytes = lease.encode(Some(clock.get_reading(now)));
+            response = StoreResponse::Found(StoredObject { bytes, version: Default::default(), modified_at });
         }
     }
 

@@ -561,18 +561,21 @@ impl Leader {
         {
             self.renew_lease_at = now + timeouts.get_store_timeout() * 2;
             let has_followers = self.followers.get_count() > 0;
-            let is_limited_to_store =
-                !self.clock_votes.has_voters() && !clock.is_store_lagging() && !clock.is_confirmed_by_machines(now);
+            let is_limited_to_store = !self.clock_votes.has_voters() && !clock.is_confirmed_by_machines(now);
+            let store_lag_ms = clock.get_store_lag_ms().filter(|_| is_limited_to_store);
             let lease = Lease {
                 node_id: self.config.node_id,
                 address: self.config.address.clone(),
-                renewed_at: set_store_limit_flag(now, is_limited_to_store),
+                renewed_at: set_store_limit_flag(now, is_limited_to_store, store_lag_ms.is_some()),
                 has_followers,
                 resume_slot,
                 is_idle,
             };
             self.is_lease_idle = is_idle;
             let (mut reading, lag_ms) = (clock.get_reading(now), self.clock_votes.get_unconfirmed_lag_ms());
+            if let Some(store_lag_ms) = store_lag_ms {
+                reading.store_time = reading.log_time.add_offset_ms(-store_lag_ms);
+            }
             // A restart would otherwise count the lag of a slow machine as downtime.
             reading.store_time = reading.store_time.add_offset_ms(lag_ms);
             effects.start_store_request(

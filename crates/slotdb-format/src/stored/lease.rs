@@ -136,9 +136,14 @@ pub fn decode_renewed_at(bytes: &[u8]) -> Option<Instant> {
 }
 
 /// The `renewed_at` of a renewal at `now`. Its lowest bit says that the holder limits log time to the store's clock,
-/// because release 0.3.0 cannot decode another field.
-pub fn set_store_limit_flag(now: Instant, is_limited_to_store: bool) -> Instant {
-    Instant(now.0 & !1 | u64::from(is_limited_to_store))
+/// because release 0.3.0 cannot decode another field. See [`has_store_lag_flag`] for the next bit.
+pub fn set_store_limit_flag(now: Instant, is_limited_to_store: bool, has_store_lag: bool) -> Instant {
+    Instant(now.0 & !3 | u64::from(has_store_lag) << 1 | u64::from(is_limited_to_store))
+}
+
+/// Whether the holder keeps the lead of its reading's `log_time` on `store_time` as an error of the store's clock.
+pub fn has_store_lag_flag(renewed_at: Instant) -> bool {
+    renewed_at.0 & 2 == 2
 }
 
 /// The result is arbitrary for the lease of a candidate or of release 0.3.0.

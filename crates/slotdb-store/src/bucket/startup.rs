@@ -9,7 +9,7 @@ use object_store::path::Path;
 use slotdb_format::codec::{ObjectKind, decode_object, encode_object};
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::store::{PutCondition, StoredObject};
-use slotdb_format::time::{self, MAX_CLOCK_SAMPLE_DURATION, StoreClockSample, Timestamp};
+use slotdb_format::time::{self, MAX_CLOCK_SAMPLE_DURATION, STORE_RESOLUTION, StoreClockSample, Timestamp};
 use tokio_util::sync::CancellationToken;
 
 use super::retry::{Access, Backoff, MAX_DELAY, attempt_put, retry_transient_errors};
@@ -196,7 +196,9 @@ impl Bucket {
             }
             _ => match samples
                 .into_iter()
-                .find(|sample| sample.taken_at - sample.started_at <= MAX_CLOCK_SAMPLE_DURATION)
+                // The start-up counts towards a takeover from `started_at`, so the first of two fast samples is better.
+                .min_by_key(|sample| STORE_RESOLUTION.max(sample.taken_at - sample.started_at))
+                .filter(|sample| sample.taken_at - sample.started_at <= MAX_CLOCK_SAMPLE_DURATION)
             {
                 Some(sample) => Ok(sample),
                 None => retry_request(|| self.sample_clock(raced_path)).await,

@@ -130,6 +130,15 @@ async fn the_probe_needs_no_further_put_for_the_clock_after_slow_creates() {
 }
 
 #[tokio::test]
+async fn the_probe_reads_the_store_clock_from_its_fastest_put() {
+    let emulator = start_emulator();
+    let fault = Fault::new(FaultKind::Delay { delay_ms: 2500 }).with_operation(Operation::Put).with_count(5);
+    emulator.add_fault(fault).unwrap();
+    let sample = open_bucket(&emulator, "db").probe_conditional_puts().await.unwrap();
+    assert!(sample.taken_at - sample.started_at < Duration::from_millis(2500));
+}
+
+#[tokio::test]
 async fn the_probe_deletes_only_abandoned_probe_objects() {
     let emulator = start_emulator();
     let bucket = open_bucket(&emulator, "db");

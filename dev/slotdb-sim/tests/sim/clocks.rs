@@ -372,7 +372,11 @@ fn second_restart_before_an_unrecorded_period_is_stored_selects_no_later_write()
 fn second_restart_selects_no_later_write_that_only_zonal_buckets_had() {
     let scenario = Scenario::new_healthy(0, 3).with_zonal_policy(crate::zonal::create_policy(3));
     let failing_kinds = ["PUT lease", "PUT clock-reading", "PUT log"];
-    restart_after_slow_leader_with(scenario, &failing_kinds, restart_without_storing_lags);
+    restart_after_slow_leader_with(scenario, &failing_kinds, |simulation| {
+        let delay = NodeFault::DelayRequests { kind: "GET zones", delay: SECOND / 2, percentage: 100 };
+        simulation.inject_fault(Fault::Node(Target::AllNodes, delay));
+        restart_without_storing_lags(simulation);
+    });
 }
 
 #[test]
@@ -456,6 +460,25 @@ fn drift_does_not_add_up_over_restarts_of_a_cluster() {
 fn drift_does_not_add_up_over_restarts_of_a_fast_single_node() {
     for term_seconds in [3, 2, 1] {
         check_short_terms(1, 8, term_seconds, 0);
+    }
+}
+
+/// The first restart takes the lead for a step of the store's clock, and keeps it.
+#[test]
+fn drift_does_not_add_up_over_restarts_after_a_lead_that_counts_as_a_step() {
+    for (term_seconds, downtime_seconds) in [(3, 0), (2, 5)] {
+        let (mut simulation, rate) = WrongRate::start(1, NodeRole::Leader, 8);
+        fail_requests(&mut simulation, &["GET"]);
+        rate.run_seconds(&mut simulation, 100);
+        let first_lag_ms = measure_lag_ms(&mut simulation);
+        for term_index in 0..25 {
+            let downtime = downtime_seconds * SECOND + SECOND / 10;
+            simulation.inject_fault(Fault::Node(rate.target, NodeFault::Kill { downtime, closes_sockets: true }));
+            simulation.inject_fault(Fault::ReconnectStore);
+            rate.run_seconds(&mut simulation, downtime_seconds + term_seconds);
+            let gain_ms = first_lag_ms - measure_lag_ms(&mut simulation);
+            assert!(gain_ms.abs() <= 2000, "term {term_index} of {term_seconds} s: gain_ms is {gain_ms}");
+        }
     }
 }
 
