@@ -35,7 +35,7 @@ pub enum StreamTag {
         sent_at: Instant,
         byte_count: usize,
     },
-    /// A read after the PUT's condition failed.
+    /// A read after the PUT's condition failed, or after any failure of the claim's PUT.
     Compare(SlotNumber),
     Probe {
         slot_number: SlotNumber,
@@ -267,6 +267,10 @@ impl SlotStream {
     fn handle_put_failure(&mut self, now: Instant, slot_number: SlotNumber, sent_at: Instant) {
         let Some(missing) = self.missing_slots.get_mut(&slot_number) else { return };
         self.pacer.record_put_failure(sent_at, missing.is_retried);
+        // The PUT may have landed, and a store that limits the writes of a key can refuse the retries for long.
+        if slot_number == self.claim_slot {
+            self.reads.push_back((StreamTag::Compare(slot_number), slot_number));
+        }
         // A hedge that fails leaves the other PUT its time.
         if missing.in_flight_count == 0 {
             missing.retry.record_failure(now);

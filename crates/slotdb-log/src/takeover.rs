@@ -435,6 +435,9 @@ impl Takeover {
         let has_failed = *response == StoreResponse::Failed;
         if !(has_failed && is_early_hedge) {
             self.failures.record_response(has_failed);
+        } else if self.unknown_slots.contains_key(&slot_number) && self.speculative_reads.insert(slot_number) {
+            // A PUT may have landed without a response, and those in flight may hang until their timeout.
+            self.queued_reads.push_back(self.create_read(slot_number, true));
         }
     }
 

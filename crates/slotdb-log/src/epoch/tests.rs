@@ -183,3 +183,25 @@ fn fences_that_wait_in_a_queue_are_hedged_with_a_backoff() {
     }
     assert!(queue.len() <= 2 * WINDOW as usize, "{} requests are queued", queue.len());
 }
+
+#[test]
+fn fence_that_lands_at_its_timeout_is_read_while_its_hedge_hangs() {
+    let mut bucket = Bucket::default();
+    let (_, cursor) = start_leader(&mut bucket);
+    let (mut tail, delays) = (LogTail::new(cursor), HedgeDelays::default());
+    let mut takeover = Takeover::new(&tail, cursor.resume_slot, 0);
+    let now = Instant(0) + Duration::from_secs(1);
+    let [mut fences, mut hedges] = [Instant(0), now]
+        .map(|time| std::iter::from_fn(|| takeover.poll_request(time, &mut tail, delays)).collect::<Vec<_>>());
+    // All first PUTs hang, and so does the hedge of the highest slot.
+    for (tag, request) in hedges.split_off(1) {
+        takeover.handle_response(now, &mut tail, tag, bucket.execute_request(request)).unwrap();
+    }
+    assert!(takeover.poll_request(now, &mut tail, delays).is_none());
+    let (tag, request) = fences.remove(0);
+    bucket.execute_request(request);
+    takeover.handle_response(now, &mut tail, tag, StoreResponse::Failed).unwrap();
+    let (tag, request) = takeover.poll_request(now, &mut tail, delays).expect("a read is due");
+    takeover.handle_response(now, &mut tail, tag, bucket.execute_request(request)).unwrap();
+    assert!(takeover.are_slots_known(&tail));
+}

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand_distr::StandardNormal;
 use slotdb_format::ids::SlotNumber;
-use slotdb_format::store::StoreResponse;
+use slotdb_format::store::{StoreResponse, StoredObject};
 use slotdb_format::time::Instant;
 
-use super::SlotStream;
 use super::store_model::{Load, Model, Report, Scenario};
+use super::{SlotStream, StreamEvent};
 use crate::policy::{Pacer, SlotPolicy};
 
 /// Asserts a condition on a report, and prints the report if it does not hold.
@@ -240,6 +241,20 @@ fn is_in_episode(seconds: f64) -> bool {
 
 fn sample_degraded_ms(random: &mut StdRng, seconds: f64, kilobytes: f64) -> f64 {
     sample_size_dependent_ms(random, seconds, kilobytes) * if is_in_episode(seconds) { 4.0 } else { 1.0 }
+}
+
+#[test]
+fn claim_whose_put_timed_out_is_read_while_its_hedge_is_in_flight() {
+    let (mut stream, bytes) = (SlotStream::new(SlotPolicy::default(), SlotNumber(0)), Bytes::from("claim"));
+    stream.start_unpaced_slot(Instant(1), vec![bytes.clone()]);
+    let (first_tag, _) = stream.poll_request(Instant(1)).unwrap();
+    let now = stream.get_deadline();
+    stream.poll_request(now).unwrap();
+    assert_eq!(stream.handle_response(now, first_tag, StoreResponse::Failed), None);
+    let (read_tag, _) = stream.poll_request(now).expect("a read is due");
+    let object = StoredObject { bytes, version: Default::default(), modified_at: Default::default() };
+    let event = stream.handle_response(now, read_tag, StoreResponse::Found(object));
+    assert_eq!(event, Some(StreamEvent::Landed(SlotNumber(0))));
 }
 
 #[test]
