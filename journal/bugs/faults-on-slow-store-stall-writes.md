@@ -11,6 +11,9 @@ Those runs had the rule for overdue fences, and were not repeated without it.
 | 91218, 91227, 91229 | All nodes restarted, and the lease's holder did not come back. The others waited a takeover timeout after 2 s of start-up | They count their start-up, and claim beside their fences | `restarted_follower_counts_its_start_up_unless_the_holder_of_the_lease_runs` |
 | 91238, in part | A replaced leader woke and renewed the lease | It first waits a store timeout | `leader_renews_the_lease_only_a_store_timeout_after_a_long_pause` |
 | Seen in 91207 | After an outage, the start-up probe wrote one key again to read the clock | It uses its last PUT | `the_probe_needs_no_further_put_for_the_clock_after_slow_creates` |
+| 93008, 93012, inferred from the logs | Each failed PUT of a fence doubled its hedge delay, so a retry that hung lasted until the request timeout | The delay starts again once all PUTs of the slot have failed | `failed_fences_lengthen_the_retry_delay_and_not_the_hedge_delay` |
+| 94009, inferred from the log | A fence or claim landed at its timeout, and was not read while another of its PUTs hung | A GET follows the failed PUT | `fence_that_lands_at_its_timeout_is_read_while_its_hedge_hangs`, `claim_whose_put_timed_out_is_read_while_its_hedge_is_in_flight` |
+| 93002, 94000, 94011, in part | The lease's winner fenced up to another window, and only then sent its claim | After an idle log it claims beside its fences | `winner_of_the_lease_claims_beside_its_fences` |
 
 **What failed.** The first version lost the start-up's credit at any stall of the node. It also hedged the claim early only after a later slot had landed,
 and with seed 91312 the claim took 7.7 s. Hedges cannot help against errors, since a failed PUT uses up its key's second.
@@ -26,8 +29,24 @@ Early hedges at first followed any landed fences, which [overloaded a queue](tak
 | 91227, 91238 | The candidate fails, and the only healthy node is cut off, so it needs the lease | A shorter wait after the last fence |
 | 91308 | The leader loses the store, and a break of its link for 60 ms restarts the standby's probes. The log does not show why they had not ended in the 4 s before | Keep the probes for the same leader |
 | 92006 | All nodes are killed during a takeover. The holder returns and does not take over, probably because a paused node might lead | Keep the others' credit until the holder acts |
+| 93002 | The lease rule takes 4 s. The winner's only follower is cut off, deposes it with a fence after 1.8 s, and loses the store. The lease rule and a takeover follow again | None is known that stays under 6 s |
+| 94211, 94219 | After a restart of all nodes, the start-up and 2 s before the first candidacy precede two or three takeovers. A follower deposes a candidate after a partition of about 0.1 s | Give a candidate its 320 ms also at a follower that has never been current |
+| 94216 | Two candidates are killed, and the lease's winner is paused as it starts to lead | None is known |
 | 92019 | After a restart of all nodes, one candidate loses the store and the next is killed | None is known |
 
-Without the flag, 3 of the seeds 93000 to 93019 failed at a load average of about 60: 93002, 93008 and 93012, with 11.2, 6.4 and 6.5 s. They were not analysed.
+Without the flag, 3 of the seeds 93000 to 93019 failed at a load average of about 60: 93002, 93008 and 93012, with 11.2, 6.4 and 6.5 s.
+
+**Result of the last three fixes.** With half of the only candidate's PUTs applied after their timeout, 72 takeovers took at most 3.8 s. Before them, 6 of 54 took 4.6 to 13.4 s.
+With all but the GET, 7 of 36 took 5.0 to 15.3 s. The audit shows no gain. Its cores were saturated, at load averages of 40 to 180, and only the last two rows ran side by side.
+
+| Build | Seeds | Runs with a stall over 6 s | Longest | Runs with unresolved writes |
+|---|---|---|---|---|
+| Before | 94000 to 94039 | 7 | 7.4 s | 7 |
+| After | 94100 to 94139 | 9 | 8.5 s | 14 |
+| Before | 94200 to 94219 | 3 | 6.6 s | 5 |
+| After | 94200 to 94219 | 3 | 7.6 s | 6 |
+
+The unresolved writes are another bug, whose cause is not known. In the three runs that were examined, resolves after the last fault timed out after 60 s.
 
 **Cost.** A fence that is slow is sent up to 16 more times, and a store that limits writes of a key answers those with status 429. Failover at peak load was not timed.
+Behind a queue of 8 requests, five writes after a crash took 6.0 to 10.2 s with the last three fixes (median 6.5), and 4.8 to 7.3 s before (median 6.4), in 9 runs each.
