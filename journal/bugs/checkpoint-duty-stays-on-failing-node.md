@@ -13,4 +13,4 @@ Not chosen: a leader that also writes checkpoints at half its memory limit. It w
 **Tests.** `checkpoint_duty_leaves_followers_that_cannot_write_or_delete` and `duty_is_declined_only_for_lasting_failures_and_less_often_each_time`.
 
 **Cost.** One input to the node for each poll, write and collection. Not timed. Each follower that reads the store but cannot write still holds the duty for 20 s.
-A zonal bucket that only the holder cannot reach moves the duty only during a purge.
+Later fixes cover [zonal buckets](zonal-collection-failure-keeps-duty.md) and [compactions](failing-compaction-keeps-duty.md).

@@ -9,8 +9,8 @@ use slotdb_format::time::Instant;
 /// A task that has only failed for this long does not work on this node.
 const TASK_FAILURE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A move of checkpoint duty cancels the running compactions. So the timeout doubles, up to this many times, whenever
-/// the duty returns and the task still fails, as it does if the fault is the store's.
-const MAX_TIMEOUT_DOUBLINGS: u32 = 8;
+/// the duty returns and the task still fails, as it does if the fault is the store's. The limit exceeds any compaction.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 16;
 
 #[derive(Default)]
 struct TaskFailure {

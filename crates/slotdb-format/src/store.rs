@@ -198,6 +198,12 @@ pub enum CheckpointTask {
     Write,
     /// Deletes the garbage of a checkpoint that the node has written.
     Collect,
+    /// Finds the zonal buckets to collect.
+    ListZones,
+    /// As `Collect`, in one zonal bucket.
+    CollectZone(ZonalBucketId),
+    /// The compactions, and the job that writes the base of a purge or an expiry.
+    Compact,
 }
 
 #[cfg(test)]

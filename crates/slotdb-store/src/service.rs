@@ -125,9 +125,9 @@ impl CheckpointService {
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_checkpoints(shared.clone(), reader, on_checkpoint));
         tasks.spawn(run_writer(shared.clone(), publication_sender));
-        tasks.spawn(run_zonal_collectors(shared.client.clone(), publications.clone()));
         let collector_shared = shared.clone();
-        let on_result = move |is_success| collector_shared.report_result(CheckpointTask::Collect, is_success);
+        let on_result = move |task, is_success| collector_shared.report_result(task, is_success);
+        tasks.spawn(run_zonal_collectors(shared.client.clone(), publications.clone(), on_result.clone()));
         tasks.spawn(run_collector(shared.client.clone(), publications, shared.collected.clone(), on_result));
         Ok((Self { shared, _tasks: Arc::new(tasks) }, checkpoint))
     }
@@ -363,6 +363,9 @@ async fn write_checkpoints(
                 (own_number, unarchived) = (record.number, record.history.unarchived);
                 if let Err(error) = checkpointer.start_background_work(&shared.client, record).await {
                     tracing::warn!(%error, "a compaction or a purge failed and is retried");
+                }
+                if let Some(is_success) = checkpointer.take_background_result() {
+                    shared.report_result(CheckpointTask::Compact, is_success);
                 }
                 publications.send_replace(Some(publication));
             }

@@ -480,6 +480,22 @@ async fn a_later_purge_replaces_one_that_needs_a_damaged_object() {
     database.assert_recoverable().await;
 }
 
+/// Every node would find the same damage, so it must not move checkpoint duty.
+#[tokio::test]
+async fn a_damaged_table_is_no_failure_of_the_checkpointer() {
+    let mut database = create_database(3).await;
+    database.flip_bit(&list_paths(&database.store, "tables").await[0], 20).await;
+    let (client, mut error_count) = (database.client.clone(), 0);
+    for _ in 0..12 {
+        database.write_batches(3).await;
+        let record = database.publish_through(&client).await.unwrap().unwrap().record;
+        error_count += usize::from(database.checkpointer.start_background_work(&client, &record).await.is_err());
+        assert_eq!(database.checkpointer.take_background_result(), None);
+        database.checkpointer.engine.wait_for_compactions().await;
+    }
+    assert!(error_count > 1, "error_count is {error_count}");
+}
+
 #[tokio::test]
 async fn the_archive_keeps_few_roots_during_a_long_purge() {
     let mut database = create_database(24).await;

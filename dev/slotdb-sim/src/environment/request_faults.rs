@@ -78,6 +78,16 @@ fn describe_request(command: &Command) -> String {
     format!("{method} {}", path.split('/').next().unwrap_or_default())
 }
 
+/// The kinds of request that only a node's fault or delay can select.
+fn find_subkind(command: &Command) -> Option<&'static str> {
+    let is_table = |path: &str| path.starts_with("tables/0");
+    match command {
+        Command::Put { path, bytes, .. } if is_table(path) && bytes.len() > 4096 => Some("PUT large tables"),
+        Command::Get { path, .. } if is_table(path) => Some("GET stored tables"),
+        _ => None,
+    }
+}
+
 impl RequestFaults {
     /// The result that the sender of `call_id` sees, if the store's is `result`.
     pub fn replace_result(&mut self, call_id: StoreCallId, result: CommandResult) -> CommandResult {
@@ -129,17 +139,16 @@ impl RequestFaults {
 
     fn draw_delay(&self, node_index: usize, command: &Command, random: &mut Random) -> Option<Duration> {
         let mut delays = self.node_delays.iter();
-        let (_, (delay, percentage)) =
-            delays.find(|((index, kind), _)| *index == node_index && describe_request(command) == *kind)?;
+        let (_, (delay, percentage)) = delays.find(|((index, kind), _)| {
+            *index == node_index && (describe_request(command) == *kind || find_subkind(command) == Some(kind))
+        })?;
         random.draw_bool(f64::from(*percentage) / 100.0).then_some(*delay)
     }
 
     fn draw_failure(&mut self, node_index: usize, command: &Command, random: &mut Random) -> Option<RequestFailure> {
-        if self
-            .node_faults
-            .iter()
-            .any(|(index, kind)| *index == node_index && describe_request(command).starts_with(kind))
-        {
+        if self.node_faults.iter().any(|(index, kind)| {
+            *index == node_index && (describe_request(command).starts_with(kind) || find_subkind(command) == Some(kind))
+        }) {
             return Some(RequestFailure::Error);
         }
         let (fault, kind) = (self.fault.as_ref()?, describe_request(command));

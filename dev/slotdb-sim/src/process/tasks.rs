@@ -58,7 +58,10 @@ impl Completion {
             Self::Opened(result) => (CheckpointTask::Open, result.is_ok()),
             Self::Written(_, result, _) => (CheckpointTask::Write, result.is_ok()),
             Self::Collected(_, result) => (CheckpointTask::Collect, result.is_ok()),
-            Self::Result(_) | Self::Published(_) | Self::ZoneCollected(..) => return None,
+            Self::ZoneCollected(index, _, result) => {
+                (CheckpointTask::CollectZone(ZONAL_BUCKET_IDS[*index]), result.is_ok())
+            }
+            Self::Result(_) | Self::Published(_) => return None,
         };
         Some(Input::TaskEnded { task, is_success })
     }
@@ -196,7 +199,11 @@ impl Tasks {
                 self.is_opening = false;
                 Ok(Some(TaskResult::Input(result?)))
             }
-            Completion::Written(checkpointer, result, background_result) => {
+            Completion::Written(mut checkpointer, result, background_result) => {
+                if let Some(is_success) = checkpointer.take_background_result() {
+                    let input = Input::TaskEnded { task: CheckpointTask::Compact, is_success };
+                    self.completions.borrow_mut().push_back(Completion::Result(TaskResult::Input(input)));
+                }
                 self.checkpointer = Some(checkpointer);
                 let Some(publication) = result? else {
                     self.open_checkpoint();

@@ -1,13 +1,16 @@
 //! A node without the store sends its clients away, gives up its duty and rank, and bounds its memory.
 
-use slotdb_format::model::Route;
+use slotdb_client::Request;
+use slotdb_format::model::{MutationKind, Operation, Route};
+use slotdb_format::store::{LOG_DIRECTORY, ZONAL_DIRECTORY};
 use slotdb_format::wire::NodeRole;
-use slotdb_sim::environment::Host;
+use slotdb_sim::environment::{Host, ZONAL_BUCKET_IDS, join_zone_path};
 use slotdb_sim::process::ClientSettings;
 use slotdb_sim::simulation::{Fault, NodeFault, Scenario, Simulation, Target};
-use slotdb_sim::workload::{Workload, create_order};
+use slotdb_sim::workload::{ORDERS, Workload, create_mutation, create_order, create_transaction};
 
 use crate::failover::{SECOND, start_cluster};
+use crate::zonal::create_policy;
 
 const PARTITION: NodeFault =
     NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
@@ -115,4 +118,101 @@ fn checkpoint_duty_leaves_followers_that_cannot_write_or_delete() {
         simulation.run_for(5 * SECOND).unwrap();
         assert!(simulation.get_node_status(leader_index).unwrap().checkpoint_position > position, "{kind}");
     }
+}
+
+/// Three nodes with a short retention. Their clients have written enough rows for a large table, and have finished.
+fn start_collecting_cluster(is_zonal: bool) -> (Simulation, usize) {
+    let mut scenario = Scenario::new_healthy(1, 3);
+    for node in &mut scenario.nodes {
+        (node.tuning.layer_age, node.retention.default_ms, node.retention.recent_ms) = (SECOND, 0, 2000);
+    }
+    let (mut simulation, leader_index) =
+        start_cluster(if is_zonal { scenario.with_zonal_policy(create_policy(2)) } else { scenario });
+    simulation.run_for(60 * SECOND).unwrap();
+    (simulation, leader_index)
+}
+
+fn inject_follower_fault(simulation: &mut Simulation, fault: NodeFault) {
+    for node_index in simulation.list_nodes(NodeRole::Follower) {
+        simulation.inject_fault(Fault::Node(Target::Node(node_index), fault));
+    }
+}
+
+fn delete_order(simulation: &mut Simulation) {
+    let deletion = create_transaction(Vec::new(), vec![create_mutation(ORDERS, 10_000, MutationKind::Delete)]);
+    simulation.run_scripts(0..1, |_| vec![deletion.clone()]).unwrap();
+}
+
+fn start_purge(simulation: &mut Simulation) {
+    let purge = Request::Write { operation: Operation::Purge { position: None }, route: Route::Log };
+    simulation.run_scripts(0..1, |_| vec![purge.clone()]).unwrap();
+}
+
+/// Writes for `duration_s`, and asserts that the slot of the first write in `directory` has been collected by then.
+fn assert_slot_collected(simulation: &mut Simulation, directory: &str, duration_s: u32) {
+    delete_order(simulation);
+    let path = simulation.get_bucket_mut().list_objects(directory, None).into_iter().map(|object| object.path).max();
+    for _ in 0..duration_s / 2 {
+        simulation.run_for(2 * SECOND).unwrap();
+        delete_order(simulation);
+    }
+    assert!(simulation.get_bucket_mut().get_object(path.as_ref().unwrap()).is_none(), "{path:?} still exists");
+}
+
+#[test]
+fn checkpoint_duty_leaves_followers_that_cannot_reach_a_zonal_bucket() {
+    let (mut simulation, _) = start_collecting_cluster(true);
+    inject_follower_fault(&mut simulation, NodeFault::DisconnectBucket(Some(ZONAL_BUCKET_IDS[0])));
+    assert_slot_collected(&mut simulation, &join_zone_path(ZONAL_BUCKET_IDS[0], ZONAL_DIRECTORY), 120);
+}
+
+/// Without a deletion, only the base of the purge fails.
+#[test]
+fn checkpoint_duty_leaves_followers_whose_compactions_fail() {
+    for has_deletion in [false, true] {
+        let (mut simulation, _) = start_collecting_cluster(false);
+        inject_follower_fault(&mut simulation, NodeFault::FailRequests("PUT large tables"));
+        if has_deletion {
+            delete_order(&mut simulation);
+        }
+        start_purge(&mut simulation);
+        simulation.run_for(150 * SECOND).unwrap();
+        assert_eq!(simulation.get_statistics().finished_purge_count, 1, "has_deletion: {has_deletion}");
+    }
+}
+
+#[test]
+fn task_that_fails_on_every_node_affects_no_leader_client_or_regional_collection() {
+    let zone_fault = NodeFault::DisconnectBucket(Some(ZONAL_BUCKET_IDS[3]));
+    for (is_zonal, fault) in [(true, zone_fault), (false, NodeFault::FailRequests("PUT large tables"))] {
+        let (mut simulation, leader_index) = start_collecting_cluster(is_zonal);
+        add_writers(&mut simulation, &[0, 1, 2], 1);
+        simulation.run_for(5 * SECOND).unwrap();
+        let get_state =
+            |simulation: &Simulation| (simulation.get_client_node(4), simulation.get_statistics().epoch_count);
+        let expected_state = get_state(&simulation);
+        simulation.inject_fault(Fault::Node(Target::AllNodes, fault));
+        start_purge(&mut simulation);
+        for _ in 0..8 {
+            assert_slot_collected(&mut simulation, LOG_DIRECTORY, 16);
+            assert_eq!(get_state(&simulation), expected_state, "{fault:?}");
+        }
+        simulation.inject_fault(Fault::ReconnectStore);
+        simulation.run_for(40 * SECOND).unwrap();
+        let result = (simulation.list_nodes(NodeRole::Leader), simulation.get_statistics().finished_purge_count);
+        assert_eq!(result, (vec![leader_index], 1), "{fault:?}");
+    }
+}
+
+/// Each move of the duty cancels the compaction, which takes longer than the first timeouts.
+#[test]
+fn slow_compaction_finishes_while_a_zonal_bucket_fails_for_every_node() {
+    let (mut simulation, _) = start_collecting_cluster(true);
+    let delay = NodeFault::DelayRequests { kind: "PUT large tables", delay: 60 * SECOND, percentage: 100 };
+    for fault in [NodeFault::DisconnectBucket(Some(ZONAL_BUCKET_IDS[0])), delay] {
+        simulation.inject_fault(Fault::Node(Target::AllNodes, fault));
+    }
+    start_purge(&mut simulation);
+    simulation.run_for(900 * SECOND).unwrap();
+    assert_eq!(simulation.get_statistics().finished_purge_count, 1);
 }
