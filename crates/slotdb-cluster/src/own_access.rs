@@ -64,8 +64,9 @@ impl Node {
         let is_full = self.replica.is_memory_above(limit_bytes);
         let is_log_stalled = matches!(&self.role, Role::Leader(leader)
             if leader.get_log_stall(now) >= get_max_log_stall(&self.timeouts));
-        let is_memory_blocked = is_full && self.task_failures.is_open_failing(now);
-        let is_lost = self.access_watch.is_store_lost() || is_log_stalled || is_memory_blocked;
+        let needs_new_checkpoint = is_full || self.replica.state.get_checkpoint().reader.has_missing_table();
+        let is_open_blocked = needs_new_checkpoint && self.task_failures.is_open_failing(now);
+        let is_lost = self.access_watch.is_store_lost() || is_log_stalled || is_open_blocked;
         match (std::mem::replace(&mut self.is_store_lost, is_lost), is_lost) {
             (false, true) => tracing::warn!("not ready: this node cannot use the store, and sends its clients away"),
             (true, false) => {
@@ -85,7 +86,7 @@ impl Node {
         let is_impaired = self.is_access_impaired();
         match &mut self.role {
             Role::Follower(follower) => follower.report_store_loss(is_impaired, &mut self.effects),
-            Role::Leader(leader) => leader.record_own_access(now, is_memory_blocked, &self.access_watch),
+            Role::Leader(leader) => leader.record_own_access(now, is_open_blocked, &self.access_watch),
             Role::Stopped => {}
         }
     }

@@ -73,6 +73,11 @@ pub trait BaseReader: Send + Sync {
         keys.iter().map(|key| self.get_cached(&to_state_key(*key)) != Some(None)).collect()
     }
 
+    /// Whether a read has found that a table of this checkpoint does not exist, as after its garbage collection.
+    fn has_missing_table(&self) -> bool {
+        false
+    }
+
     fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>>;
 
     /// As `get`. A request with many keys passes [`ReadPriority::Bulk`], so that it does not delay small ones.

@@ -100,6 +100,10 @@ impl BaseReader for HashedKeyReader {
         may_exist
     }
 
+    fn has_missing_table(&self) -> bool {
+        self.inner.has_missing_table()
+    }
+
     fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
         self.get_with_priority(key, ReadPriority::Interactive)
     }

@@ -162,8 +162,8 @@ impl Leader {
         }
     }
 
-    pub fn record_own_access(&mut self, now: Instant, is_memory_blocked: bool, access_watch: &AccessWatch) {
-        self.store_watch.is_memory_blocked = is_memory_blocked;
+    pub fn record_own_access(&mut self, now: Instant, is_open_blocked: bool, access_watch: &AccessWatch) {
+        self.store_watch.is_open_blocked = is_open_blocked;
         self.store_watch.record_table_access(now, access_watch.are_tables_lost());
         self.store_watch.is_table_probe_overdue = access_watch.is_table_probe_overdue();
     }

@@ -45,8 +45,8 @@ pub(super) struct StoreWatch {
     silence: StoreSilence,
     next_probe_at: Instant,
     pub is_taking_over: bool,
-    /// The node's memory is full, and it fails to open the checkpoint that would release it.
-    pub is_memory_blocked: bool,
+    /// The node fails to open a new checkpoint, and its memory is full or a table of its own checkpoint is missing.
+    pub is_open_blocked: bool,
     /// The node's check of its own access has had no answer to a GET of a table.
     are_tables_lost: bool,
     pub is_table_probe_overdue: bool,
@@ -70,7 +70,7 @@ impl StoreWatch {
         lost_kinds
             .map(|(kind, _)| if *kind == ProbeKind::InboxDelete { DELETES_FAILING_FLAG } else { BLOCKED_FLAG })
             .chain(self.latency.is_slow().then_some(SLOW_FLAG))
-            .fold(if self.is_memory_blocked { BLOCKED_FLAG } else { 0 }, BitOr::bitor)
+            .fold(if self.is_open_blocked { BLOCKED_FLAG } else { 0 }, BitOr::bitor)
     }
 
     pub fn record_request(&mut self, now: Instant, request: &StoreRequest) {

@@ -2,10 +2,11 @@
 //! or, once a table is deleted or damaged, an error.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 use slotdb_format::block::{BlockSlice, Extent, Record, RecordHeader, RowBlock};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::StateKey;
@@ -26,6 +27,7 @@ pub struct TableReader {
     cache: Arc<TableCache>,
     /// Newest first.
     runs: Vec<SortedRun>,
+    has_missing_table: AtomicBool,
 }
 
 /// The newest entry of a key.
@@ -40,7 +42,7 @@ impl TableCache {
     /// Performs no I/O. Tables that another open checkpoint has keep their filters and cached data.
     pub fn open_reader(self: &Arc<Self>, manifest: &Manifest) -> Arc<TableReader> {
         let runs = self.open_runs(manifest).into_iter().map(SortedRun::new).collect();
-        Arc::new(TableReader { cache: self.clone(), runs })
+        Arc::new(TableReader { cache: self.clone(), runs, has_missing_table: AtomicBool::new(false) })
     }
 }
 
@@ -57,6 +59,11 @@ impl TableReader {
 
     pub fn has_all_metadata(&self) -> bool {
         self.runs.iter().flat_map(|run| &run.tables).all(|table| table.get_metadata().is_some())
+    }
+
+    fn record_error(&self, error: TableError) -> LoadError {
+        self.has_missing_table.fetch_or(matches!(error, TableError::Missing(_)), Ordering::Relaxed);
+        error.into()
     }
 
     /// The table of each run whose key range may include `key`, newest first.
@@ -166,6 +173,10 @@ impl BaseReader for TableReader {
         may_exist
     }
 
+    fn has_missing_table(&self) -> bool {
+        self.has_missing_table.load(Ordering::Relaxed)
+    }
+
     fn get<'a>(&'a self, key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
         self.get_with_priority(key, ReadPriority::Interactive)
     }
@@ -175,7 +186,7 @@ impl BaseReader for TableReader {
         key: &'a StateKey,
         priority: ReadPriority,
     ) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
-        async move { Ok(self.load_record(key, priority).await?) }.boxed()
+        self.load_record(key, priority).map_err(|error| self.record_error(error)).boxed()
     }
 
     fn get_header<'a>(
@@ -183,7 +194,7 @@ impl BaseReader for TableReader {
         key: &'a StateKey,
         priority: ReadPriority,
     ) -> BoxFuture<'a, Result<Option<RecordHeader>, LoadError>> {
-        async move { Ok(self.load_entry(key, ReadDepth::Headers, priority).await?.and_then(|entry| entry.get_header())) }.boxed()
+        async move { Ok(self.load_entry(key, ReadDepth::Headers, priority).await?.and_then(|entry| entry.get_header())) }.map_err(|error| self.record_error(error)).boxed()
     }
 
     fn get_run_count(&self) -> usize {
@@ -196,7 +207,8 @@ impl BaseReader for TableReader {
         request: &'a ScanRequest,
         is_sequential: bool,
     ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>> {
-        async move { Ok(read_first_block(&self.runs[run_index], request, is_sequential, ReadDepth::Values).await?) }
+        read_first_block(&self.runs[run_index], request, is_sequential, ReadDepth::Values)
+            .map_err(|error| self.record_error(error))
             .boxed()
     }
 
@@ -206,7 +218,8 @@ impl BaseReader for TableReader {
         request: &'a ScanRequest,
         is_sequential: bool,
     ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>> {
-        async move { Ok(read_first_block(&self.runs[run_index], request, is_sequential, ReadDepth::Headers).await?) }
+        read_first_block(&self.runs[run_index], request, is_sequential, ReadDepth::Headers)
+            .map_err(|error| self.record_error(error))
             .boxed()
     }
 

@@ -113,9 +113,18 @@ fn candidate_whose_reads_fail_after_a_slow_period_is_replaced_among_sporadic_err
     }
 }
 
-/// The leader's GETs of tables work, but find that those of its old checkpoint have been collected.
 #[test]
 fn leader_that_cannot_read_the_floor_is_replaced_once_its_tables_are_collected() {
+    assert_leader_replaced_after_collection("GET floor");
+}
+
+#[test]
+fn leader_that_cannot_read_checkpoints_is_replaced_once_its_tables_are_collected() {
+    assert_leader_replaced_after_collection("GET checkpoints");
+}
+
+/// The leader's GETs of tables work, but find that those of its old checkpoint have been collected.
+fn assert_leader_replaced_after_collection(failing_kind: &'static str) {
     for seed in 0..SEED_COUNT {
         let mut scenario = Scenario::new_healthy(seed, 3);
         for node in &mut scenario.nodes {
@@ -126,12 +135,38 @@ fn leader_that_cannot_read_the_floor_is_replaced_once_its_tables_are_collected()
         let (mut simulation, leader_index) = start_cluster(scenario);
         simulation.run_scripts(0..1, |_| vec![create_order(1, 0, Route::Log)]).unwrap();
         simulation.run_for(3 * SECOND).unwrap();
-        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::FailRequests("GET floor")));
+        simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::FailRequests(failing_kind)));
         simulation.run_for(20 * SECOND).unwrap();
         // Its verdict needs the stored row.
         simulation.run_scripts([(leader_index + 1) % 3], |_| vec![create_order(1, 1, Route::Log)]).unwrap();
         assert!(!simulation.list_nodes(NodeRole::Leader).contains(&leader_index), "seed {seed}");
     }
+}
+
+/// Loads fail too, but no table is missing.
+#[test]
+fn checkpoint_that_no_node_can_read_deposes_nobody() {
+    let (mut simulation, leader_index) = start_loaded_cluster(0, 0.0);
+    for kind in ["GET checkpoints", "GET stored tables"] {
+        simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests(kind)));
+    }
+    use_request_kind(&mut simulation, leader_index, "GET tables");
+    simulation.run_for(40 * SECOND).unwrap();
+    simulation.inject_fault(Fault::ReconnectStore);
+    simulation.run_for(5 * SECOND).unwrap();
+    assert_eq!(simulation.get_statistics().epoch_count, 1);
+}
+
+/// The probe reads an absent object, so it succeeds on a path that stalls only large responses.
+#[test]
+#[should_panic(expected = "the leader was kept")]
+fn known_issue_leader_that_can_read_only_absent_tables_is_replaced() {
+    let (mut simulation, leader_index) = start_loaded_cluster(0, 0.0);
+    let fault = NodeFault::DelayRequests { kind: "GET stored tables", delay: 600 * SECOND, percentage: 100 };
+    simulation.inject_fault(Fault::Node(Target::Leaders, fault));
+    use_request_kind(&mut simulation, leader_index, "GET tables");
+    run_with_slow_load(&mut simulation, leader_index, 20_000);
+    assert_eq!(simulation.get_statistics().epoch_count, 2, "the leader was kept");
 }
 
 #[test]
