@@ -103,6 +103,14 @@ impl<B: HistoryBucket> History<B> {
         if self.source.get_newest().find_checkpoint(point).is_ok_and(|start| start.cursor.head.time > expiry_time) {
             return Ok(());
         }
+        // The entry's own time decides. Lookups of entries share a scan, whereas each search for a time has its own.
+        if let Query::Results { position, .. } = request.query {
+            let batch = self.read_batch(position).await.map_err(|error| classify_error(request, error))?;
+            return match batch.time > expiry_time {
+                true => Ok(()),
+                false => Err(Refusal::NotRetained { oldest_position: position }.into()),
+            };
+        }
         let oldest = self.find_oldest_head(expiry_time, head).await.map_err(|error| classify_error(request, error))?;
         match point.is_at_or_after(&oldest) {
             true => Ok(()),

@@ -13,6 +13,8 @@ use slotdb_format::model::{
     Consistency, Mutation, MutationKind, Operation, Query, QueryResult, TableOptions, Transaction,
 };
 use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::time::Timestamp;
+use slotdb_format::wire::Refusal;
 use slotdb_history::History;
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
 use tokio::time::{Instant, advance, sleep, timeout};
@@ -185,6 +187,30 @@ async fn lookups_in_a_large_unarchived_log_share_one_scan() {
         assert_eq!(history.read_batch(position).await.unwrap().first_position, position);
     }
     assert!(store.get_read_bytes() < 2 * byte_counts[0]);
+}
+
+#[tokio::test]
+async fn expiry_checks_of_results_share_one_scan() {
+    let store = Arc::new(CountingStore::new(Arc::new(InMemory::new())));
+    let mut database = TestDatabase::create_in(store.clone()).await;
+    let mut heads = Vec::new();
+    for _ in 0..40 {
+        database.write_batches(1).await;
+        heads.push(database.cursor.head);
+    }
+    let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
+    let history = History::new(database.client.clone(), cache, 1);
+    history.read_batch(database.cursor.head.position).await.unwrap();
+    let scan_bytes = store.get_read_bytes();
+    for LogHead { position, time, .. } in heads {
+        let query = Query::Results { position, idempotency_key: None };
+        let request = create_request(query, Consistency::AtPosition(position));
+        history.require_unexpired(&request, Timestamp(time.0 - 1), database.cursor.head).await.unwrap();
+        let result = history.require_unexpired(&request, time, database.cursor.head).await;
+        assert_eq!(result, Err(Refusal::NotRetained { oldest_position: position }.into()));
+    }
+    let read_bytes = store.get_read_bytes();
+    assert!(read_bytes < 2 * scan_bytes, "read_bytes is {read_bytes}, and scan_bytes is {scan_bytes}");
 }
 
 #[tokio::test]
