@@ -1,7 +1,7 @@
 # Checks that were loosened, or that fail on other seeds
 
-Listed by the reviewers of c140838, which were models. No script. A second reader has yet to confirm the rows marked †.
-One, also a model, has confirmed `ecafd63`, and `cffd371` for a rebooted or different machine.
+Listed by the reviewers of c140838, which were models. No script. Second readers, also models, have confirmed `ecafd63`, `cffd371` for a rebooted or different machine,
+and the arguments marked †, whose measurements they did not repeat.
 
 ## Limits that were raised after a failure
 
@@ -70,7 +70,7 @@ The simulation is deterministic, so these fail only after a change moves the ran
 | `overlapping_faults_stall...` † | 8 of 1,232 over 3.5 s on `5959c13`. The worst takes 6.0 s | 256, 1004 and 1248: [a resumed leader renewed the lease](resumed-leader-renews-lease.md). 842: [two takeovers at once](late-pre-vote-starts-two-takeovers.md). 361, 1080, 1147 and 1214: tolerances of 1.0 to 2 s, and no pre-vote or no rank |
 
 After both fixes, 256 takes 2.0 s and 842 takes 3.3 s. The other six still exceed the limit, at 3.6 to 4.4 s. So do 15 of 2,467 new seeds, which were not traced, so the rate has not measurably changed. The worst, 5149, takes 5.4 s. In 1004 and 1248, a node whose PUTs land without replies
-wins the lease first and cannot finish its takeover. It reaches no other node, so the healthy one waits for the lease a second time. No fix was tried for that, or for the long tolerances.
+wins the lease first and cannot finish its takeover. It reaches no other node, so the healthy one waits for the lease a second time. No fix was tried for that. Some of the long tolerances were [a bug](takeovers-renew-old-delay.md); with its fix, 2 of 640 seeds exceed the limit.
 
 A second timeout hides the leader's real delay, so it counts as twice the longest one plus 320 ms. With pauses of up to 300 ms that gives a tolerance of up to 920 + 40 + 600 ms, above the test's limit.
 Doubling the observed silence instead would, by calculation, gain only 60 ms in seed 425, so it was not built. Followers could withdraw the guess when the old leader returns; that was not tried.
@@ -102,3 +102,6 @@ Still outside the simulation, with tests of their own and no planted bug: a clie
 | `restarted_follower_counts_its_start_up_unless_the_holder_of_the_lease_runs` | Its upper limits rose when it gained a stall | The limits are restored without the stall. With it, both limits of the takeover timeout move by 100 ms |
 | `the_probe_needs_no_further_put_for_the_clock_after_slow_creates` | A delay replaced its hanging PUTs | It has both |
 | The expected failure of [a partial purge](partial-purge-keeps-key-text.md) | Its replacement accepts exit status 4 with the text still stored | Kept. An entry under the hash chain cannot lose its text, so the command can only fail |
+| `candidate_whose_fences_mostly_hang_is_replaced` | It became an expected failure, which is weaker | Its rule [deposed healthy candidates](sporadic-errors-depose-candidates.md), and was never released. The case is a known issue |
+| The tests of `api/direct.rs` | [They raise the age of a search](direct-tests-need-a-recent-search.md) | Accepted: the assertions are the same, and no other test changes that setting |
+| The expected failure of a late last lease | Its replacement requires a refusal only if the last slot is late too | Accepted: a correct leader of 0.3.0 leaves the same lease |

@@ -9,16 +9,15 @@ The README lists them for users, except the last, which is an upgrade step of th
 | `links/probe_signals`, through `enumerate`, `zip` or a generator | The wrapper holds the item when the interpreter discards its result, so the client sees a delivery | None is known: a repeat would get the wrong index or partner, or repeat a generator's work; see `python-signal-after-forwarding-frame.md` |
 | `records/fast_single_node_after_outage`, during the outage; a slow clock without a third vote; a backward step while all machines reboot, or below an eighth of the downtime | No other clock can be read, or the readings fit two different faults | None is possible without stopping writes; see `clock-drift-expires-rows-early.md` and `fast-machine-clock-expires-rows-early.md` |
 | `core_fixes/failover_without_listings_stops_all_writes`, if the leader dies before it closes `direct-path` | Only a listing shows that the log lacks no confirmed insert | Inbox names that a successor can read with GETs; see `failover-without-listings-stops-all-writes.md` |
-| `timers/fast_leader_gains_with_each_restart`, with slow start-up probes or after a lead that was taken for a step | The downtime is only as exact as the probes, and the lease has no room for the size of that lead | Store that lead in `clock-reading`; see `fast-single-node-gains-with-each-restart.md` |
+| `timers/fast_leader_gains_with_each_restart`, for one restart with slow start-up probes or after a period without GETs | The downtime is only as exact as the probes | None is possible; see `fast-single-node-gains-with-each-restart.md` |
 | `timers/unrecorded_lag_selects_later_writes`, if all GETs and the PUTs of `lease` and `clock-reading` fail until the restart | The lag is in no object, and a late PUT of the last slot with right clocks leaves the same ones | None is possible for the expiries without stopping writes; see `restart-resumes-from-stale-lease.md` |
 | `slotdb-audit run --storage-profile slow`: 3 of 20 runs on a loaded machine stalled for 6.4 to 11.2 s beside a healthy node; the limit is 6 s | Start-up, the lease rule and takeovers add up, and a candidate whose fences mostly hang is kept | Replacing that candidate was tried and undone; see `faults-on-slow-store-stall-writes.md` |
-| `fences/slow_leader_is_kept_by_sporadic_delays` | One slow probe restarts the follower's test | See `slow-leader-is-kept-among-sporadic-delays.md` |
-| `readings/unrecorded_period_selects_later_write`, with `MODE=candidate` | The first new leader's lease hides the period before `time-lags` has it | See `second-restart-forgets-unrecorded-period.md` |
-| `queues/slow_release_leader_selects_later_write`, and a last lease that lands late | A correct leader of 0.3.0 leaves the same lease | A refusal was tried and undone; see `slow-release-leader-selects-later-write.md` |
-| `queues/key_retention_during_purge_exits_with_4` | An expiry of hashed keys counts as one by text | See `key-retention-during-purge-fails-check.md` |
-| `queues/shared_scan_restarts_past_64_mib` | A lookup before the kept batches restarts the scan | Keep cursors into the slots; see `resolves-time-out-on-stale-node.md` |
 | `operator/old_node_without_store_blocks_successor`, with two linked nodes | It looks like an outage during which a node starts with a wrong bucket | None is possible; the refusal names the remedies |
-| `exports/damaged_checkpoint_blocks_earlier_restore`, with a backup, an unfinished purge, a merged archive, or a damaged `floor` or `database` | The earlier checkpoint or its archive is gone, or nothing shows that it was published | See `damaged-checkpoint-blocks-restore.md` |
+| `orders/leader_without_large_responses_is_kept` | Every probe has a small response | A probe of a stored table that does not decide readiness; see `stalled-large-responses-keep-leader.md` |
+| `replicas/copy_beside_earlier_nodes_skips_insert`, with 1,000 inbox objects or more | Nodes of 0.3.0 record no order of their inserts | None is known; the smaller case is fixed in `copy-beside-earlier-nodes-skips-insert.md` |
+| `replicas/restore_by_time_omits_earlier_release_insert` | An insert of 0.3.0 has no time until it is logged | None is possible in `restore`; see `restore-by-time-omits-earlier-release-insert.md` |
 | `copy_fixes/node_refuses_earlier_restore` | A plain `restore` of formats 1 and 2 wrote the same objects as `backup` | None is possible; the error names the remedy |
 
-Three groups of tests can fail: [those of direct inserts](direct-tests-need-a-recent-search.md) if their process stalls, and `slow_cluster_replaces...` and `overlapping_faults_stall...` on about 0.6% of other seeds.
+Probes prolong [the queue of a store with 150 requests a second](store-with-low-request-rate-stops-commits.md). That has no test, and is among the README's limits.
+
+These tests can fail: [`.ci/upgrade`](starved-upgrade-refuses-old-clients.md), [`.ci/stores`](azurite-accepts-no-connections.md) and the audits on a machine without free CPU time, and `slow_cluster_replaces...` and `overlapping_faults_stall...` on under 1% of other seeds.
