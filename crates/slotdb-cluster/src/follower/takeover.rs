@@ -23,10 +23,6 @@ impl Follower {
         let is_lease_won = self.search.as_ref().is_some_and(|search| search.lease.is_won);
         let is_resuming = self.search.as_ref().is_some_and(|search| search.is_resuming);
         let has_holder_ended = is_resuming || self.search.as_ref().is_some_and(|search| search.is_holder_refusing);
-        // The lease has picked this node, and nobody has written a slot for a takeover timeout.
-        let is_log_idle = is_lease_won
-            && (self.search.as_ref())
-                .is_some_and(|search| now - search.activity.seen_at >= timeouts.get_takeover_timeout());
         let reason = match &self.search {
             None => {
                 let follower = (self.node_id, self.get_rank().unwrap_or(1), self.store_loss_link.is_some());
@@ -70,15 +66,17 @@ impl Follower {
             now,
             silent_leader.map(|address| (address, self.silence_started_at + self.get_ping_interval())),
         );
-        let next_slot = self.succession.as_ref().map_or(SlotNumber(0), |succession| succession.next_slot);
-        // The round has then found every slot of the lease's holder, so the claim goes beside the fences.
-        let is_log_complete = has_holder_ended || is_log_idle;
         Some(TakeoverPlan {
             is_lease_won,
             put_latency: self.succession.as_ref().map(|succession| succession.put_latency),
-            started_below: if is_log_complete { next_slot.max(replica.get_cursor().resume_slot) } else { next_slot },
+            started_below: match &self.succession {
+                Some(succession) => succession.next_slot,
+                // The round has found every slot of the lease's holder, so the claim goes beside the fences.
+                None if has_holder_ended => replica.get_cursor().resume_slot,
+                None => SlotNumber(0),
+            },
             // A leader of several followers has stopped starting slots. Two standbys must not claim one slot.
-            is_leader_alive: self.succession.as_ref().filter(|_| !is_log_idle).is_some_and(|succession| {
+            is_leader_alive: (self.succession.as_ref()).is_some_and(|succession| {
                 (is_sending && !succession.has_other_follower)
                     || succession.rank != Some(0)
                     || succession.deposed_at.is_some()

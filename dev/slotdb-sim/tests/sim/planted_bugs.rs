@@ -37,7 +37,7 @@ fn run_stale_takeover(seed: u64) -> CheckResult<RunReport> {
     run_scenario(Scenario::new_stale_takeover(seed))
 }
 
-/// A candidate pauses before its first fence. The leader, which it cannot reach, writes a few slots
+/// A candidate pauses before its first fence. The leader, which was only slow, writes a few slots
 /// and collects the first of them, so the candidate's fences replace deleted slots.
 fn run_fencing_of_deleted_slots(seed: u64) -> CheckResult<RunReport> {
     let mut scenario = Scenario::new_healthy(seed, 2);
@@ -57,16 +57,10 @@ fn run_fencing_of_deleted_slots(seed: u64) -> CheckResult<RunReport> {
     };
     simulation.inject_fault(Fault::Arm(trigger));
     simulation.inject_fault(Fault::Node(Target::Followers, NodeFault::BlockPathTo(leader_index)));
-    // A candidate without a rank sends its claim after its fences if the log is not idle.
+    // A candidate without a rank sends its claim after its fences.
     let restart = NodeFault::Kill { downtime: Duration::ZERO, closes_sockets: true };
     simulation.inject_fault(Fault::Node(Target::Followers, restart));
-    for order_id in 2..100 {
-        simulation.run_for(Duration::from_millis(250))?;
-        if !simulation.list_nodes(NodeRole::Candidate).is_empty() {
-            break;
-        }
-        simulation.run_scripts(leader_index..leader_index + 1, |_| vec![create_order(order_id, 0, Route::Log)])?;
-    }
+    simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Pause(Duration::from_secs(3))));
     for order_id in 0..2 {
         simulation.run_scripts(leader_index..leader_index + 1, |_| vec![create_order(order_id, 0, Route::Log)])?;
         simulation.run_for(Duration::from_secs(2))?;

@@ -86,19 +86,3 @@ fn candidate_is_kept_while_requests_hang_or_fail_for_every_node() {
         }
     }
 }
-
-/// The only survivor was cut off, so it has no rank. A claim after the fences would need two PUTs in a row.
-#[test]
-fn winner_of_the_lease_claims_beside_its_fences() {
-    check_durations(SECOND * 3 / 4, |seed| {
-        let (mut simulation, leader_index) = start_slow_cluster(seed, 3);
-        let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
-        simulation.inject_fault(Fault::Node(Target::Node((leader_index + 1) % 3), partition));
-        simulation.run_for(3 * SECOND).unwrap();
-        for node_index in [leader_index, (leader_index + 2) % 3] {
-            simulation.inject_fault(Fault::Node(Target::Node(node_index), KILL));
-        }
-        wait_for_role(&mut simulation, NodeRole::Candidate);
-        wait_for_role(&mut simulation, NodeRole::Leader)
-    });
-}
