@@ -7,7 +7,7 @@ Backups, increments and restores share that function.
 
 **Fix.** Every source now gets passes until one finds nothing new, which replaces the special case for backups. A later pass reads only what may precede a found
 object that is still listed: lower numbers of its term, or lower unreserved numbers. After a pass that found an unreserved object it also reads every reserved one.
-Writes that start later have higher numbers, so the passes end under continuous inserts. Unreserved objects needed [another fix](copy-beside-earlier-nodes-skips-insert.md).
+Writes that start later have higher numbers, so the passes end under continuous inserts.
 
 **Rejected without a run.** Unbounded passes do not end under load. Nor does a bound in fold order, since each new term sorts first. A bound on modification times
 would make the result depend on the store's clocks.

@@ -13,13 +13,15 @@ Those runs had the rule for overdue fences, and were not repeated without it.
 | Seen in 91207 | After an outage, the start-up probe wrote one key again to read the clock | It uses its last PUT | `the_probe_needs_no_further_put_for_the_clock_after_slow_creates` |
 | 93008, 93012, inferred from the logs | Each failed PUT of a fence doubled its hedge delay, so a retry that hung lasted until the request timeout | The delay starts again once all PUTs of the slot have failed | `failed_fences_lengthen_the_retry_delay_and_not_the_hedge_delay` |
 | 94009, inferred from the log | A fence or claim landed at its timeout, and was not read while another of its PUTs hung | A GET follows the failed PUT | `fence_that_lands_at_its_timeout_is_read_while_its_hedge_hangs`, `claim_whose_put_timed_out_is_read_while_its_hedge_is_in_flight` |
-| 93002, 94000, 94011, in part | The lease's winner fenced up to another window, and only then sent its claim | After an idle log it claims beside its fences | `winner_of_the_lease_claims_beside_its_fences` |
 
 **What failed.** The first version lost the start-up's credit at any stall of the node. It also hedged the claim early only after a later slot had landed,
 and with seed 91312 the claim took 7.7 s. Hedges cannot help against errors, since a failed PUT uses up its key's second.
 
 A flag for an overdue fence let a follower take over if none of 32 or more PUTs failed for it. It [deposed healthy candidates](sporadic-errors-depose-candidates.md) and is removed.
 Early hedges at first followed any landed fences, which [overloaded a queue](takeover-collapses-behind-request-limit.md).
+
+The lease's winner also claimed beside its fences after an idle log, for the seeds 93002, 94000 and 94011. The `hedges` tester, a model, found that writes then resumed after a median of 6.9 s instead of 5.0
+when a partitioned node won the lease from a running leader. That change was the suspect, and is undone. The results below include it.
 
 **What remains.** On this profile a start-up takes 2.2 s, a takeover 1 to 2 s, and the lease rule 3 to 4 s. Several in a row pass the limit.
 
@@ -46,7 +48,7 @@ With all but the GET, 7 of 36 took 5.0 to 15.3 s. The audit shows no gain. Its c
 | Before | 94200 to 94219 | 3 | 6.6 s | 5 |
 | After | 94200 to 94219 | 3 | 7.6 s | 6 |
 
-The unresolved writes are another bug, whose cause is not known. In the three runs that were examined, resolves after the last fault timed out after 60 s.
+The unresolved writes were [another bug](expiry-checks-of-results-repeat-scan.md). With its fix, 4 of 20 of those seeds stalled for 6.0 to 11.8 s.
 
 **Cost.** A fence that is slow is sent up to 16 more times, and a store that limits writes of a key answers those with status 429. Failover at peak load was not timed.
 Behind a queue of 8 requests, five writes after a crash took 6.0 to 10.2 s with the last three fixes (median 6.5), and 4.8 to 7.3 s before (median 6.4), in 9 runs each.

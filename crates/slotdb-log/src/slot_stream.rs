@@ -271,7 +271,7 @@ impl SlotStream {
         if slot_number == self.claim_slot {
             self.reads.push_back((StreamTag::Compare(slot_number), slot_number));
         }
-        // A hedge that fails leaves the other PUT its time.
+        // A hedge that fails leaves the other PUT its time. Only the claim is sent again, if that read finds nothing.
         if missing.in_flight_count == 0 {
             missing.retry.record_failure(now);
         }

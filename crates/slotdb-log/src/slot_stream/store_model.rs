@@ -222,8 +222,12 @@ impl<L: Fn(&mut StdRng, f64, f64) -> f64 + Copy, F: Fn(f64) -> f64 + Copy> Model
 
     /// A PUT of a slot that exists is answered as if it had created the slot, which saves the comparison.
     fn execute_put(&mut self, tag: StreamTag) {
-        // The only other request is the read after a failed PUT of the first slot, and such a PUT stores nothing here.
-        let StreamTag::Put { slot_number, byte_count, .. } = tag else { return };
+        // The first slot counts as the claim, which is read after a failed PUT. Such a PUT stores nothing here.
+        if matches!(tag, StreamTag::Compare(SlotNumber(0))) {
+            self.stream.handle_response(self.now, tag, StoreResponse::NotFound);
+            return;
+        }
+        let StreamTag::Put { slot_number, byte_count, .. } = tag else { panic!("unexpected request {tag:?}") };
         let (now, seconds, scenario) = (self.now, self.get_seconds(), self.scenario);
         while self.recent_puts.pop_front_if(|(sent_at, _)| now - *sent_at >= Duration::from_secs(1)).is_some() {}
         let is_key_limited = scenario.limits_keys && self.recent_puts.iter().any(|(_, number)| *number == slot_number);

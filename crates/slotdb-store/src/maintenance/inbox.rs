@@ -19,13 +19,11 @@ use slotdb_format::model::Submission;
 use slotdb_format::store::{INBOX_DIRECTORY, InboxName, ObjectName, PutCondition, StoredObject};
 use slotdb_format::stored::inbox::{decode_inbox_object, get_fold_order};
 
-use super::destination::{create_object, is_backup};
+use super::destination::create_object;
 use crate::ObjectClient;
 use crate::seal::{is_live_epoch_zonal, read_tail};
 
 pub(super) const CONCURRENT_INBOX_COPIES: usize = 64;
-/// A listing of fewer objects takes one request.
-const LISTING_PAGE_SIZE: usize = 1000;
 
 pub(super) struct InboxObject {
     pub name: InboxName,
@@ -52,13 +50,9 @@ pub(super) async fn list_inbox(client: &ObjectClient) -> Result<Vec<InboxName>, 
 ///
 /// A pass is not a snapshot: while nodes or an increment write the inbox, it can find an object and miss an earlier one.
 /// Each further pass reads the possible predecessors of the found objects, and one that finds none shows that none was missed.
-///
-/// The numbers of unreserved objects order the writes of two nodes only if those are over 1 s apart. So if one was found,
-/// the next listing that has one page is read whole, and counts as a snapshot. An increment writes a backup in fold order.
 pub(super) fn read_inbox(client: &ObjectClient) -> impl Stream<Item = Result<InboxObject, StorageError>> {
-    let found_names = Arc::new(Mutex::new(Vec::<InboxName>::new()));
-    let state = (found_names, None, false);
-    let passes = stream::try_unfold(state, move |(found_names, previous_count, mut has_snapshot)| async move {
+    let found_names = Arc::new(Mutex::new(Vec::new()));
+    let passes = stream::try_unfold((found_names, None), move |(found_names, previous_count)| async move {
         let found_count = found_names.lock().len();
         let is_done = match previous_count {
             // An insert may depend on the omitted commits.
@@ -70,19 +64,9 @@ pub(super) fn read_inbox(client: &ObjectClient) -> impl Stream<Item = Result<Inb
         }
         let mut names = list_inbox(client).await?;
         if let Some(previous_count) = previous_count {
-            let needs_snapshot = !has_snapshot && found_names.lock().iter().any(|name| !name.is_reserved());
-            if needs_snapshot && names.len() < LISTING_PAGE_SIZE && !is_backup(client).await? {
-                let found_names: HashSet<_> = found_names.lock().iter().copied().collect();
-                names.retain(|name| !found_names.contains(name));
-                has_snapshot = true;
-            } else if has_snapshot {
-                names.retain(|name| name.is_reserved());
-                retain_predecessors(&mut names, &found_names.lock(), found_count);
-            } else {
-                retain_predecessors(&mut names, &found_names.lock(), previous_count);
-            }
+            retain_predecessors(&mut names, &found_names.lock(), previous_count);
         }
-        let state = (found_names.clone(), Some(found_count), has_snapshot);
+        let state = (found_names.clone(), Some(found_count));
         Ok(Some((read_objects(client, names).inspect_ok(move |object| found_names.lock().push(object.name)), state)))
     });
     passes.try_flatten()

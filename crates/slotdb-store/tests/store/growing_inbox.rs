@@ -9,13 +9,11 @@ use futures::stream::BoxStream;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions,
+    PutOptions, PutPayload, PutResult, Result,
 };
-use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{NodeId, SlotNumber};
-use slotdb_format::model::Submission;
-use slotdb_format::store::{INBOX_DIRECTORY, InboxName, ObjectName};
+use slotdb_format::store::{INBOX_DIRECTORY, InboxName};
 use slotdb_store::ObjectClient;
 use slotdb_store::maintenance::{back_up_database, extend_backup, restore_database};
 
@@ -83,10 +81,8 @@ fn create_unreserved_name(number: u64) -> InboxName {
     InboxName { node_id: NodeId(u128::from(number) << 64), number }
 }
 
-/// The source starts with `listed_name` and `empty_count` objects without a submission. Each kind of copy must have
-/// exactly the objects with `expected_numbers`.
+/// The source starts with `listed_name`. Each kind of copy must have exactly the objects with `expected_numbers`.
 async fn assert_copied_numbers(
-    empty_count: u64,
     listed_name: InboxName,
     list_missed_names: fn(u64) -> Vec<InboxName>,
     expected_numbers: &[u64],
@@ -98,11 +94,6 @@ async fn assert_copied_numbers(
             back_up_database(&database.client, &destination, None, &drop).await.unwrap();
         }
         write_named_insert(&database.store, listed_name).await;
-        for number in 0..empty_count {
-            let path = ObjectName::Inbox(create_reserved_name(0, number)).to_string();
-            let bytes = encode_object(ObjectKind::Inbox, &Vec::<Submission>::new());
-            database.store.put(&path.into(), bytes.into()).await.unwrap();
-        }
         let source = GrowingInboxStore { inner: database.store, listing_count: AtomicU64::new(0), list_missed_names };
         let source = ObjectClient::new(Arc::new(source));
         match command {
@@ -124,7 +115,7 @@ async fn a_copy_has_the_predecessor_of_a_reserved_insert_and_ends() {
             vec![create_reserved_name(1, 2 + index), create_reserved_name(1 + index, 0), create_unreserved_name(index)]
         }
     };
-    assert_copied_numbers(0, create_reserved_name(1, 2), list_missed_names, &[1, 2]).await;
+    assert_copied_numbers(create_reserved_name(1, 2), list_missed_names, &[1, 2]).await;
 }
 
 #[tokio::test]
@@ -134,25 +125,13 @@ async fn a_copy_has_the_predecessors_of_an_unreserved_write_and_ends() {
         _ => vec![create_unreserved_name(2 + index), create_reserved_name(1, 100 + index)],
     };
     // The second listing finds write 1, which may follow insert 101.
-    assert_copied_numbers(1000, create_unreserved_name(2), list_missed_names, &[1, 2, 100, 101]).await;
+    assert_copied_numbers(create_unreserved_name(2), list_missed_names, &[1, 2, 100, 101]).await;
 }
 
-/// Nodes of 0.3.0 acknowledge insert 3 and then insert 1. Likewise, each reserved insert follows an unreserved one.
-fn list_unordered_names(listing_index: u64) -> Vec<InboxName> {
-    match listing_index {
-        0 => vec![create_unreserved_name(3), create_unreserved_name(1), create_reserved_name(1, 100)],
-        _ => vec![create_unreserved_name(3 + listing_index), create_reserved_name(1, 100 + listing_index)],
-    }
-}
-
-#[tokio::test]
-async fn a_copy_has_an_unreserved_predecessor_with_a_higher_number_and_ends() {
-    assert_copied_numbers(0, create_unreserved_name(2), list_unordered_names, &[1, 2, 3, 100]).await;
-}
-
+/// Nodes of 0.3.0 acknowledge insert 3 and then insert 1.
 #[tokio::test]
 #[should_panic(expected = "left: [1, 2]")]
-async fn known_issue_copy_of_a_paged_inbox_lacks_an_unreserved_predecessor_with_a_higher_number() {
+async fn known_issue_copy_lacks_an_unreserved_predecessor_with_a_higher_number() {
     let list_missed_names = |_| [3, 1].map(create_unreserved_name).into();
-    assert_copied_numbers(1000, create_unreserved_name(2), list_missed_names, &[1, 2, 3]).await;
+    assert_copied_numbers(create_unreserved_name(2), list_missed_names, &[1, 2, 3]).await;
 }
