@@ -156,6 +156,27 @@ def test_datetime_with_nanoseconds_is_refused(database: slotdb.Database, table: 
             database.transaction().put(table, 1, {"at": time})
 
 
+def test_nanosecond_of_whole_microseconds_is_accepted(database: slotdb.Database, table: str) -> None:
+    class DatetimeWithNanoseconds(datetime):
+        """As in proto-plus, where `nanosecond` is the whole fraction of the second."""
+
+        nanosecond = 500_000_000
+
+    assert database.transaction().put(table, DatetimeWithNanoseconds(2027, 1, 2, 3, 4, 5, 500_000, UTC), 0).commit()
+    assert database.get(table, "2027-01-02T03:04:05.500000Z")
+
+
+@pytest.mark.parametrize("actual_year", [-1, 0, 10_000])
+def test_datetime_with_year_out_of_range_is_refused(database: slotdb.Database, table: str, actual_year: int) -> None:
+    class Timestamp(datetime):
+        """As in pandas, where the base class has a placeholder for such a `year`."""
+
+        year = actual_year
+
+    with pytest.raises(slotdb.InvalidInputError, match="outside the years 1 to 9999"):
+        database.transaction().put(table, Timestamp(1970, 1, 2, tzinfo=UTC), 0)
+
+
 def test_numpy_scalar_with_a_unit_is_not_a_number_of_seconds(database: slotdb.Database, table: str) -> None:
     class Scalar:
         """As in NumPy, where `float` of a `timedelta64` in months or nanoseconds discards the unit."""
