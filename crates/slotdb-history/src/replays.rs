@@ -130,7 +130,8 @@ impl Replays {
         // The entries of an index are later replayed again with their rows, so they get half of that read's limit.
         let is_index = scan.as_ref().is_some_and(|scan| scan.is_index);
         let max_bytes = self.max_replay_bytes / if is_index { 4 } else { 2 };
-        let has_start = |part: &ScanPart| part.has_start(&filter, scan.as_ref(), resolved.head.position);
+        let has_keys = !filter.list_keyspaces().is_empty();
+        let has_start = |part: &ScanPart| has_keys && part.has_start(&filter, scan.as_ref(), resolved.head.position);
         let mut permit = None;
         if !is_index
             && self.scan_parts.find_item(has_start).is_none()
@@ -222,7 +223,8 @@ impl Replays {
         let head = resolved.head;
         let is_minimal = |replay: &Replay| replay.checkpoint == checkpoint && replay.filter == *filter;
         // A shared replay may pass the limit because it has more keys or an older checkpoint than this read needs.
-        let mut is_shared = true;
+        // Every replay covers an empty `filter`, whose read must not wait for their locks.
+        let mut is_shared = !filter.list_keyspaces().is_empty();
         loop {
             let is_usable = |replay: &Replay| {
                 replay.checkpoint.cursor.head.position <= head.position

@@ -158,6 +158,19 @@ async fn an_abandoned_replay_blocks_no_other_while_its_start_is_read() {
     tokio::spawn(timeout(2 * replay_duration, read)).await.unwrap().unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_read_of_no_keys_waits_for_no_replay() {
+    for max_replay_bytes in [2000, 2_100_000] {
+        let fixture = Fixture::create(max_replay_bytes).await;
+        let replay_duration = fixture.measure_replay().await;
+        let replay = tokio::spawn(fixture.check_row(0, POSITION));
+        sleep(replay_duration / 4).await;
+        tokio::spawn(timeout(replay_duration / 4, fixture.execute_get(&[], POSITION))).await.unwrap().unwrap();
+        assert!(!replay.is_finished());
+        replay.await.unwrap();
+    }
+}
+
 /// Positions 2 to 81 have 1 MB each, and no checkpoint follows them.
 async fn create_large_unarchived_log() -> (Arc<CountingStore>, TestDatabase, History<ObjectClient>) {
     let store = Arc::new(CountingStore::new(Arc::new(InMemory::new())));
