@@ -187,3 +187,28 @@ fn second_header_of_joined_dumps_is_refused() {
         assert_eq!(values, json!([{ "id": "a", "n": "b" }, { "id": "id", "n": "n" }, { "id": "n", "n": "id" }]));
     }
 }
+
+#[test]
+fn second_header_of_joined_dumps_is_refused_after_a_byte_order_mark() {
+    let fixture = Fixture::start(&["t"]);
+    for (format, input) in [
+        ("postgres-csv", "\u{feff}id,a\n1,x\n\u{feff}a,id\ny,2\n"),
+        ("postgres-csv", "\u{feff}\"id\",\"a\"\n1,x\n\u{feff}\"id\",\"a\"\n2,y\n"),
+        ("postgres-text", "\u{feff}id\n1\n\u{feff}id\n2\n"),
+        ("mysql-csv", "\u{feff}\"id\",\"a\"\n1,\"x\"\n\u{feff}\"id\",\"a\"\n2,\"y\"\n"),
+        ("mysql-text", "id\ta\n1\tx\n\u{feff}ID\tA\n2\ty\n"),
+    ] {
+        let output = fixture.run_with_input(&format!("import t - --key id --format {format}"), input.as_bytes());
+        output.expect_exit_code(1).expect_error("line 3: this may be a record, or a header");
+    }
+    let values = fixture.import_values("--format postgres-csv", "a,id\n\u{feff}a,1\n".as_bytes());
+    assert_eq!(values, json!([{ "id": 1, "a": "\u{feff}a" }]));
+}
+
+#[test]
+fn name_of_the_only_column_is_data_in_a_file_without_a_header() {
+    let fixture = Fixture::start(&[]);
+    let import_ids = |input: &str| fixture.import_values("--format csv --columns id", input.as_bytes());
+    assert_eq!(import_ids("en\nid\nfr\n"), json!([{ "id": "en" }, { "id": "fr" }, { "id": "id" }]));
+    assert_eq!(import_ids("\nid\nen\nid\nfr\n"), json!([{ "id": "en" }, { "id": "fr" }]));
+}

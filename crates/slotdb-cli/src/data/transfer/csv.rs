@@ -175,11 +175,12 @@ impl Layout {
             RecordReader::new(text, self.format, *delimiter, &self.rules.null_texts, skipped_line_count + 1)
                 .with_skipped_spaces(self.skips_spaces);
         let mut record = Record::default();
-        // All lines of a dump that starts without a header are data.
-        let mut may_be_header = true;
+        // All lines are data in a dump, or a file of one column, that starts without a header.
+        let (mut may_be_header, mut has_header) = (true, false);
         while reader.read_record(&mut record)? {
             let describe_line = || format!("line {}", record.line_number);
-            let is_header = self.header.is_equal_to(&record, self.rules.is_exported);
+            let is_header = may_be_header && self.header.is_equal_to(&record, self.rules.is_exported);
+            has_header |= is_header;
             let is_skipped = match self.format.is_dump() {
                 true => is_header && record.line_number == 1,
                 false if self.rules.is_exported => is_header || record.iter_cells().all(is_absent),
@@ -196,6 +197,7 @@ impl Layout {
                     may_be_header &= record.line_number > 1;
                 } else if !self.rules.is_exported {
                     self.header.check_distinct(&record).with_context(describe_line)?;
+                    may_be_header &= has_header || self.args.columns.len() != 1;
                 }
                 self.check_cell_count(&record).with_context(describe_line)?;
                 consume_record(&record)?;

@@ -171,6 +171,10 @@ impl Header {
     /// Whether `record` has the header's names. If there are several, their order and letter case may differ.
     pub fn has_same_names(&self, record: &Record) -> bool {
         match self.cells.len() {
+            // A dump's reader keeps a byte order mark, which may be data, and the quotes after it.
+            _ if record.get_cell(0).text.starts_with('\u{feff}') => self.names.iter().all(|name| {
+                record.iter_cells().any(|cell| cell.text.trim_matches(['\u{feff}', '"']).eq_ignore_ascii_case(name))
+            }),
             1 => self.is_equal_to(record, false),
             _ => self.compare_cells(record, str::eq_ignore_ascii_case) || self.has_reordered_names(record),
         }
