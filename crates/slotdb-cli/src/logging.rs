@@ -1,6 +1,6 @@
 //! Structured logs on standard error.
 //!
-//! A separate thread writes them and drops lines when its queue is full, so a blocked terminal or
+//! In a node, a separate thread writes them and drops lines when its queue is full, so a blocked terminal or
 //! pipe cannot stall the node.
 
 use std::io::IsTerminal;
@@ -46,4 +46,14 @@ impl LogArgs {
         tracing_subscriber::registry().with(layer).with(targets).with(library_limit).try_init()?;
         Ok(guard)
     }
+}
+
+/// Prints the warnings of a maintenance command. Those of store requests are omitted: a request is retried, or its
+/// error ends the command.
+pub fn start_maintenance_logging() -> anyhow::Result<()> {
+    let targets = ["slotdb_store::maintenance", "slotdb_history"].map(|target| (target, LevelFilter::WARN));
+    let layer = tracing_subscriber::fmt::layer().without_time().with_target(false).with_ansi(false);
+    // The report of a failed write to standard error would panic, and replace the exit status.
+    let layer = layer.with_writer(std::io::stderr).log_internal_errors(false);
+    Ok(tracing_subscriber::registry().with(layer).with(Targets::from_iter(targets)).try_init()?)
 }

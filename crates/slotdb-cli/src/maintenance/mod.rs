@@ -16,6 +16,7 @@ use slotdb_store::{Bucket, BucketError, ObjectClient, StorageError};
 
 use crate::bucket_args::BucketArgs;
 use crate::data::output::Printer;
+use crate::logging::start_maintenance_logging;
 
 /// For a damaged `database` or `floor`. No node starts without them, so a stopped database needs no seal.
 const RESTORE_ADVICE: &str = "stop the nodes, and run `slotdb restore` without --seal-source";
@@ -65,6 +66,7 @@ struct Source {
 }
 
 pub fn run_maintenance_command(command: MaintenanceCommand) -> anyhow::Result<ExitCode> {
+    start_maintenance_logging()?;
     // An incremental backup also reads the floor of its destination.
     let is_backup = matches!(command, MaintenanceCommand::Backup(_));
     let result = tokio::runtime::Runtime::new()?.block_on(async {

@@ -229,6 +229,20 @@ fn a_cut_over_with_a_damaged_floor_names_the_restore_that_succeeds() {
 }
 
 #[test]
+fn a_command_warns_of_damage_but_not_of_retries() {
+    let store = Store::start();
+    run_client(&store.start_node(LIVE, "600000"), &["create-table", "seats"]);
+    let run_backup = || store.run_command(LIVE, &["backup", "--to", COPY, "--incremental"]).expect_exit_code(0).stderr;
+    store.emulator.add_fault(Fault::new(FaultKind::InternalError).with_count(1)).unwrap();
+    assert_eq!([run_backup(), run_backup()], ["", ""]);
+
+    store.wait_for_checkpoint(&put_row(&store.start_node(LIVE, "100"), &["seats", "1", "1"]));
+    store.write_object("floor", Vec::new());
+    let stderr = store.run_command(LIVE, &["restore", "--to", "s3://test/restored"]).expect_exit_code(0).stderr;
+    assert!(stderr.contains("object floor cannot be read"), "{stderr:?}");
+}
+
+#[test]
 fn a_database_with_a_damaged_id_is_restored_unless_the_id_is_needed() {
     let store = Store::start();
     store.write_object("database", Vec::new());
