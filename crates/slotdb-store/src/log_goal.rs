@@ -10,10 +10,11 @@ use slotdb_checkpoint::{CheckpointBucket, StorageError, read_newest};
 use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::log::LogCursor;
 use slotdb_format::store::{ObjectName, StoreRequest, StoreResponse};
+use slotdb_history::UncopiedBatches;
 use slotdb_log::{CommitLog, GoalSearch, SlotProbe};
 
-use crate::ObjectClient;
 use crate::maintenance::find_readable_checkpoint;
+use crate::{LogScanner, ObjectClient};
 
 /// The time before each round of probes. It doubles while the log does not grow.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,8 +24,8 @@ const PROBE_COUNT: u32 = 16;
 struct Prober {
     search: GoalSearch,
     landed_slot: SlotNumber,
-    /// The error of a damaged newest checkpoint, and the cursor of its parent.
-    fallback: Option<(StorageError, LogCursor)>,
+    /// The error of a damaged newest checkpoint, and a scan of the regional log from its parent.
+    fallback: Option<(StorageError, LogScanner)>,
 }
 
 /// Returns a position that is at least that of every write that was acknowledged before the call. The log may never
@@ -32,7 +33,7 @@ struct Prober {
 pub async fn find_log_goal(client: ObjectClient) -> Position {
     let (mut prober, mut interval) = (Prober::new(CommitLog::Regional), PROBE_INTERVAL);
     loop {
-        tokio::time::sleep(interval).await;
+        _ = tokio::join!(tokio::time::sleep(interval), tokio::time::timeout(interval, prober.advance_fallback()));
         let previous_slot = prober.landed_slot;
         // The caller's own reads report a failing store.
         if let Ok(Some(position)) = prober.run_round(&client).await {
@@ -47,15 +48,27 @@ impl Prober {
         Self { search: GoalSearch::new(log), landed_slot: SlotNumber(0), fallback: None }
     }
 
-    /// The cursor of a published checkpoint, and one that the floor has not passed.
+    /// No checkpoint follows a damaged one, so only the regional log shows a later epoch.
+    async fn advance_fallback(&mut self) {
+        let Some((_, scanner)) = &mut self.fallback else { return };
+        while let Ok(Some(_)) = scanner.read_batch().await {}
+    }
+
+    /// A cursor of the committed log, and one that the floor has not passed.
     async fn read_cursors(&mut self, client: &ObjectClient) -> Result<(LogCursor, LogCursor), StorageError> {
-        match (read_newest(client).await, &self.fallback) {
-            (Ok(newest), _) => Ok((newest.record.cursor, newest.record.history.floor_cursor)),
-            (Err(error), Some((damage, cursor))) if error == *damage => Ok((*cursor, *cursor)),
+        match (read_newest(client).await, &mut self.fallback) {
+            (Ok(newest), _) => {
+                self.fallback = None;
+                Ok((newest.record.cursor, newest.record.history.floor_cursor))
+            }
+            (Err(error), Some((damage, scanner))) if error == *damage => {
+                Ok((scanner.get_cursor(), scanner.get_cursor()))
+            }
             (Err(StorageError::Damaged { .. }), _) => {
                 let checkpoint = find_readable_checkpoint(client, None).await?;
                 let cursor = checkpoint.record.cursor;
-                self.fallback = checkpoint.damage.map(|damage| (damage, cursor));
+                let scanner = LogScanner::new(client.clone(), cursor, UncopiedBatches::Ignore);
+                self.fallback = checkpoint.damage.map(|damage| (damage, scanner));
                 Ok((cursor, cursor))
             }
             (Err(error), _) => Err(error),
@@ -70,7 +83,7 @@ impl Prober {
             CommitLog::from_cursor(&cursor)
         };
         if log != self.search.get_log() {
-            *self = Self::new(log);
+            *self = Self { fallback: self.fallback.take(), ..Self::new(log) };
         }
         self.landed_slot = self.landed_slot.max(resume_slot);
         let slot_numbers: Vec<_> = (0..PROBE_COUNT).map(|exponent| self.landed_slot + (1 << exponent)).collect();

@@ -9,6 +9,7 @@ use futures::TryStreamExt;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use slotdb_checkpoint::{get_checkpoint_path, read_newest};
 use slotdb_emulator::{Fault, FaultKind, Operation};
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::FENCE_OBJECT;
@@ -358,10 +359,14 @@ fn run_beside_writes<T>(
         let fault = Fault::new(fault_kind).with_bucket(BUCKET_NAMES[*index]).with_client("command");
         store.emulator.add_fault(fault).unwrap();
     }
+    (run_task_during_writes(&store, &node, task), position)
+}
+
+fn run_task_during_writes<T>(store: &Store, node: &Server, task: impl AsyncFnOnce(ObjectClient) -> T) -> T {
     let options = BucketOptions::new(LIVE).with_endpoint(store.emulator.get_endpoint());
     let bucket = Bucket::open(&options.with_credentials("command", "dummy")).unwrap();
     std::thread::scope(|scope| {
-        let (node, (_stop_sender, stop_receiver)) = (&node, mpsc::channel::<()>());
+        let (_stop_sender, stop_receiver) = mpsc::channel::<()>();
         scope.spawn(move || {
             while stop_receiver.recv_timeout(Duration::from_millis(50)) == Err(mpsc::RecvTimeoutError::Timeout) {
                 put_row(node, &["seats", "1", "1"]);
@@ -369,7 +374,7 @@ fn run_beside_writes<T>(
         });
         let task =
             async { tokio::time::timeout(Duration::from_secs(60), task(ObjectClient::from_bucket(&bucket))).await };
-        (store.runtime.block_on(task).expect("the task ends"), position)
+        store.runtime.block_on(task).expect("the task ends")
     })
 }
 
@@ -383,5 +388,22 @@ fn scan_that_reaches_too_few_zones_fails_while_writes_continue() {
 #[test]
 fn goal_is_found_while_one_zone_hangs() {
     let (goal, acknowledged_position) = run_beside_writes(FaultKind::Hang, &[0], find_log_goal);
+    assert!(goal.0 > acknowledged_position, "{goal}");
+}
+
+#[test]
+fn goal_is_found_in_an_epoch_after_a_damaged_checkpoint() {
+    let (_lock, store) = start_exclusive_store();
+    let mut node = start_zonal_leader(&store, &["--layer-age-ms", "100"]);
+    for _ in 0..2 {
+        store.wait_for_checkpoint(&put_row(&node, &["seats", "1", "1"]));
+    }
+    node.stop(Signal::TERM);
+    let node = start_node(&store, &[&create_zonal_flag(), "--layer-age-ms", "600000"]);
+    wait_until_zonal(&node);
+    let acknowledged_position = put_row(&node, &["seats", "1", "1"]).as_u64().unwrap();
+    let newest = store.runtime.block_on(read_newest(&store.client)).unwrap().record;
+    store.write_object(&get_checkpoint_path(newest.number), Vec::new());
+    let goal = run_task_during_writes(&store, &node, find_log_goal);
     assert!(goal.0 > acknowledged_position, "{goal}");
 }
