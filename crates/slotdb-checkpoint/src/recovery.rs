@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use slotdb_format::ids::CheckpointNumber;
-use slotdb_format::log::LogPoint;
+use slotdb_format::ids::{CheckpointNumber, Position};
+use slotdb_format::log::{LogHead, LogPoint};
 
-use crate::archive::{ArchiveListing, ArchiveReader};
+use crate::archive::{ArchiveListing, ArchiveReader, ArchiveScan, BatchFilter};
 use crate::collect_listed::{parse_name_with_id, parse_number};
 use crate::ports::{ArchiveStore, CheckpointBucket, StorageError};
 use crate::read::{read_record_at, read_retained};
@@ -22,9 +22,9 @@ pub async fn list_checkpoint_numbers(bucket: &impl CheckpointBucket) -> Result<V
     Ok(list_checkpoint_paths(bucket).await?.into_iter().filter_map(parse_path).collect())
 }
 
-/// Whether `record` retains every stored checkpoint, and no archive object continues its history.
+/// Whether `record` retains every stored checkpoint or has its log, and no archive object continues its history.
 pub async fn is_last_checkpoint(
-    bucket: &impl CheckpointBucket,
+    bucket: &(impl CheckpointBucket + ArchiveStore + Clone + 'static),
     record: &CheckpointRecord,
 ) -> Result<bool, StorageError> {
     // A checkpoint of another log can have the same numbers.
@@ -35,13 +35,42 @@ pub async fn is_last_checkpoint(
         };
     }
     let retained_numbers = Vec::from_iter(record.iter_retained().map(|checkpoint| checkpoint.number));
-    let end = record.history.archive.get_end().unwrap_or(record.cursor.head);
-    Ok(list_checkpoint_numbers(bucket).await?.iter().all(|number| retained_numbers.contains(number))
-        && !ArchiveListing::list_objects(bucket).await?.has_object_from(end.position))
+    for number in list_checkpoint_numbers(bucket).await? {
+        if retained_numbers.contains(&number) {
+            continue;
+        }
+        match includes_log(bucket, record, number).await {
+            Ok(false) | Err(StorageError::Missing { .. } | StorageError::Damaged { .. }) => return Ok(false),
+            result => result?,
+        };
+    }
+    Ok(!ArchiveListing::list_objects(bucket).await?.has_object_from(get_log_end(record).position))
+}
+
+/// Whether the history of `record` starts where that of checkpoint `number` does, and passes through its end.
+async fn includes_log(
+    bucket: &(impl CheckpointBucket + ArchiveStore + Clone + 'static),
+    record: &CheckpointRecord,
+    number: CheckpointNumber,
+) -> Result<bool, StorageError> {
+    let other = read_record_at(bucket, number, get_checkpoint_path(number)).await?;
+    let (start, end) = (other.get_oldest_head(), get_log_end(&other));
+    // All logs have the same head at position 0.
+    if start != record.get_oldest_head() || end.position == Position(0) {
+        return Ok(false);
+    }
+    let (reader, after) = (ArchiveReader::new(Arc::new(bucket.clone())), Position(end.position.0 - 1));
+    let mut scan = ArchiveScan::new(reader, record.history.archive.iter_roots(), after, BatchFilter::default());
+    Ok(start == end || scan.read_batch().await?.is_some_and(|(_, batch)| batch.get_head() == end))
+}
+
+fn get_log_end(record: &CheckpointRecord) -> LogHead {
+    record.history.archive.get_end().unwrap_or(record.cursor.head)
 }
 
 /// Repeats in the history of `parent` what its damaged successor may have done, as far as a read at `point` needs it:
-/// a merge of archive objects, the thinning or expiry of checkpoints, and the installation of a base.
+/// the archiving of an earlier format's slots, a merge of archive objects, the thinning or expiry of checkpoints, and
+/// the installation of a base.
 pub async fn recover_history(
     bucket: &(impl CheckpointBucket + ArchiveStore + Clone + 'static),
     parent: &mut CheckpointRecord,
@@ -49,8 +78,15 @@ pub async fn recover_history(
 ) -> Result<(), StorageError> {
     let (paths, listing) = futures::try_join!(list_checkpoint_paths(bucket), ArchiveListing::list_objects(bucket))?;
     let (start, settled_below) = (parent.get_oldest_head().position, parent.engine.settled_below);
+    let unarchived_heads = parent.history.unarchived.and_then(|log| {
+        let last = parent.iter_retained().find(|checkpoint| checkpoint.cursor.head.position == log.end)?;
+        Some((log.start.head, last.cursor.head))
+    });
     let (history, reader) = (&mut parent.history, ArchiveReader::new(Arc::new(bucket.clone())));
-    listing.add_merged_objects(bucket, &mut history.archive).await?;
+    if let Some((start, end)) = unarchived_heads {
+        listing.add_archived_slots(bucket, &mut history.archive, start, end).await?;
+    }
+    listing.add_merged_objects(bucket, &mut history.archive, unarchived_heads.map(|(_, end)| end)).await?;
     history
         .checkpoints
         .retain(|checkpoint| checkpoint.number.0 == 0 || paths.binary_search(&checkpoint.to_path()).is_ok());

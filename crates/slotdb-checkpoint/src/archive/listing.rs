@@ -31,19 +31,34 @@ impl ArchiveListing {
         self.0.range(position..).next().is_some()
     }
 
+    /// Adds the object that holds all the batches from `start` to `end`, which `archive` lacks, if there is one.
+    pub async fn add_archived_slots(
+        &self,
+        bucket: &impl CheckpointBucket,
+        archive: &mut Archive,
+        start: LogHead,
+        end: LogHead,
+    ) -> Result<(), StorageError> {
+        let blocks = self.find_blocks(bucket, start, None, &list_ends(archive, Some(end))).await?;
+        let index = archive.roots.partition_point(|root| root.span.end.position <= start.position);
+        archive.roots.splice(index..index, blocks);
+        Ok(())
+    }
+
     /// If a root of `archive` is deleted, puts each merged object before the roots that it replaces.
     pub async fn add_merged_objects(
         &self,
         bucket: &impl CheckpointBucket,
         archive: &mut Archive,
+        unarchived_end: Option<LogHead>,
     ) -> Result<(), StorageError> {
         if archive.iter_roots().all(|span| self.get_names(span.name.position).contains(&span.name)) {
             return Ok(());
         }
-        let ends = Vec::from_iter(archive.iter_roots().map(|span| span.end));
+        let ends = list_ends(archive, unarchived_end);
         for root in std::mem::take(&mut archive.roots) {
             if root.span.kind != SpanKind::Group {
-                archive.roots.extend(self.find_blocks(bucket, root.span.start, root.span.name, &ends).await?);
+                archive.roots.extend(self.find_blocks(bucket, root.span.start, Some(root.span.name), &ends).await?);
             }
             archive.roots.push(root);
         }
@@ -61,7 +76,7 @@ impl ArchiveListing {
     ) -> Result<bool, StorageError> {
         let Some(span) = reader.find_object(archive, start.position).await? else { return Ok(false) };
         let ends = Vec::from_iter([&span].into_iter().chain(archive.iter_roots()).map(|span| span.end));
-        let blocks = self.find_blocks(bucket, start, span.name, &ends).await?;
+        let blocks = self.find_blocks(bucket, start, Some(span.name), &ends).await?;
         if blocks.is_empty() && span.start != start {
             return Ok(false);
         }
@@ -79,11 +94,11 @@ impl ArchiveListing {
         &self,
         bucket: &impl CheckpointBucket,
         start: LogHead,
-        replaced_name: ArchiveName,
+        replaced_name: Option<ArchiveName>,
         ends: &[LogHead],
     ) -> Result<Vec<Root>, StorageError> {
         let (mut longest_blocks, mut longest_end) = (Vec::new(), start.position);
-        for &name in self.get_names(start.position).iter().filter(|name| **name != replaced_name) {
+        for &name in self.get_names(start.position).iter().filter(|name| Some(**name) != replaced_name) {
             let Some(object) = bucket.get_object(&name.to_string()).await? else { continue };
             let Some((blocks, heads)) = decode_blocks(name, &object.bytes, start) else { continue };
             let end = heads[heads.len() - 1];
@@ -94,6 +109,13 @@ impl ArchiveListing {
         }
         Ok(longest_blocks)
     }
+}
+
+/// The ends of the roots of `archive`, and `unarchived_end`, in log order.
+fn list_ends(archive: &Archive, unarchived_end: Option<LogHead>) -> Vec<LogHead> {
+    let mut ends = Vec::from_iter(archive.iter_roots().map(|span| span.end).chain(unarchived_end));
+    ends.sort_by_key(|end| end.position);
+    ends
 }
 
 /// The blocks in `bytes`, and every head from `start` on. `None` if their batches do not continue `start`.

@@ -78,11 +78,12 @@ async fn derive_floor(source: &ObjectClient) -> Result<ObjectClient, StorageErro
     let record = read_record(source, number).await?;
     let source = source.clone().with_substitute_floor(record.to_floor());
     if is_last_checkpoint(&source, &record).await?
-        || read_verified_parent(&source, record.to_floor()).await?.1 == record.cursor.head
+        || (!is_backup(&source).await?
+            && read_verified_parent(&source, record.to_floor()).await?.1 == record.cursor.head)
     {
         return Ok(source);
     }
-    Err(StorageError::InvalidArgument(format!("checkpoint {number} belongs to another log")))
+    Err(StorageError::InvalidArgument(format!("checkpoint {number} may not be the newest of this log")))
 }
 
 async fn read_parent(

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
-use slotdb_checkpoint::{Collector, RetainedHistory, Retention, get_checkpoint_path, read_newest};
+use slotdb_checkpoint::{Collector, RetainedHistory, Retention, UnarchivedLog, get_checkpoint_path, read_newest};
 use slotdb_format::ids::Position;
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::model::Operation;
+use slotdb_history::read_slot_step;
 use slotdb_store::maintenance::{LogPoint, back_up_database, cut_over_database, extend_backup, restore_database};
 use slotdb_store::{ObjectClient, StorageError, find_log_goal, seal_database};
 
@@ -287,6 +288,38 @@ async fn a_damaged_floor_is_replaced_only_if_the_other_objects_show_the_newest_c
     assert_refused(&backup, None, "floor").await;
 }
 
+#[tokio::test]
+async fn a_damaged_floor_of_a_backup_is_replaced_by_a_checkpoint_that_has_the_log_of_the_others() {
+    let (mut database, store) = (create_database(1).await, Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
+    let backup = ObjectClient::new(store.clone());
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    for batch_count in [0, 1, 0, 2] {
+        let replaced = read_newest(&backup).await.unwrap().record;
+        database.write_batches(batch_count).await;
+        extend_backup(&database.client, &backup, &drop).await.unwrap();
+        // As after a failed deletion.
+        store.put(&get_checkpoint_path(replaced.number).into(), replaced.encode().into()).await.unwrap();
+    }
+    let parent = read_newest(&backup).await.unwrap().record;
+    damage_floor(&store).await;
+    assert_restored(&database, &backup, None).await;
+
+    // Two runs start from `parent`. The unpublished one has the higher number and the shorter log.
+    let mut records = Vec::new();
+    for _ in 0..2 {
+        store.put(&"floor".into(), parent.to_floor().encode().into()).await.unwrap();
+        store.put(&get_checkpoint_path(parent.number).into(), parent.encode().into()).await.unwrap();
+        database.write_batches(1).await;
+        extend_backup(&database.client, &backup, &drop).await.unwrap();
+        records.push(read_newest(&backup).await.unwrap().record);
+    }
+    store.delete(&get_checkpoint_path(records[0].number).into()).await.unwrap();
+    records[0].number = records[1].number.next();
+    store.put(&get_checkpoint_path(records[0].number).into(), records[0].encode().into()).await.unwrap();
+    damage_floor(&store).await;
+    assert_refused(&backup, None, "floor").await;
+}
+
 /// A paused node of a deleted database can write its tables and its checkpoint into the reused prefix.
 #[tokio::test]
 async fn a_later_checkpoint_of_another_log_does_not_replace_a_damaged_floor() {
@@ -309,4 +342,43 @@ async fn a_damaged_version_field_is_not_a_newer_format() {
     // The high byte of the format version.
     database.flip_bit(&path, 5).await;
     assert_restored(&database, &database.client, None).await;
+}
+
+/// Positions 1 to 13 are in slots, as after an upgrade from format 2. The newest checkpoint has archived those up to
+/// `step_end`, whose slots are deleted, and is damaged.
+async fn create_upgraded_database(round_count: usize, step_end: Position) -> TestDatabase {
+    let mut database = create_database(0).await;
+    database.write_batches(4).await;
+    let mut record = database.publish_through(&database.client.clone()).await.unwrap().unwrap().record;
+    let unarchived = UnarchivedLog { start: Default::default(), end: record.cursor.head.position };
+    for path in list_paths(&database.store, "archive").await {
+        database.store.delete(&path.into()).await.unwrap();
+    }
+    (record.history.archive, record.history.log_bytes) = Default::default();
+    record.history.unarchived = Some(unarchived);
+    database.store.put(&get_checkpoint_path(record.number).into(), record.encode().into()).await.unwrap();
+    database.run_rounds(round_count).await;
+    let step = read_slot_step(&database.client, UnarchivedLog { end: step_end, ..unarchived }).await.unwrap();
+    database.checkpointer.slot_step = Some(step);
+    database.run_rounds(1).await;
+    damage_newest_checkpoint(&database.store).await;
+    database
+}
+
+#[tokio::test]
+async fn the_slots_of_an_earlier_format_that_a_damaged_checkpoint_has_archived_are_restored() {
+    // With some counts, the damaged checkpoint also merges the new archive object.
+    for round_count in 0..5 {
+        let database = create_upgraded_database(round_count, Position(13)).await;
+        for position in [1, 12, 14] {
+            assert_restored(&database, &database.client, Some(Position(position))).await;
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the other objects cannot replace it")]
+async fn known_issue_a_damaged_checkpoint_blocks_the_partly_archived_history_of_an_earlier_format() {
+    let database = create_upgraded_database(4, Position(6)).await;
+    assert_restored(&database, &database.client, Some(Position(5))).await;
 }
