@@ -106,4 +106,4 @@ Still outside the simulation, with tests of their own and no planted bug: a clie
 | The tests of `api/direct.rs` | [They raise the age of a search](direct-tests-need-a-recent-search.md) | Accepted: the assertions are the same, and no other test changes that setting |
 | The expected failure of a late last lease | Its replacement requires a refusal only if the last slot is late too | Accepted: a correct leader of 0.3.0 leaves the same lease |
 | `.ci/stores` | [Azurite starts its requests in order of arrival](azurite-accepts-no-connections.md) | The load and checks are the same, but the server is easier: unchanged, it fails 4 of 6 runs on a loaded machine. `docs/stores.md` says so |
-| Three tests of a newer format | A change of only the version now counts as damage, so they change a second byte | As strict. One also has a valid checksum |
+| Three tests of a newer format | A change of only the version now counts as damage, so they change a second byte | As strict. A fourth has a valid checksum |

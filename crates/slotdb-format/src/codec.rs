@@ -177,3 +177,18 @@ fn has_checksum_of_known_version(bytes: &[u8], body_end: usize, max_version: u16
         xxh3_64(&envelope).to_le_bytes() == checksum
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn newer_version_with_a_valid_checksum_is_a_newer_format() {
+        let mut object = encode_object(ObjectKind::Database, &1u8).to_vec();
+        object.truncate(object.len() - CHECKSUM_BYTES);
+        object[MAGIC.len()..][..2].copy_from_slice(&(FORMAT_VERSION + 1).to_le_bytes());
+        object.extend(xxh3_64(&object).to_le_bytes());
+        let result = decode_object::<u8>(ObjectKind::Database, &object);
+        assert_eq!(result, Err(DecodeError::NewerFormat(FORMAT_VERSION + 1)));
+    }
+}
