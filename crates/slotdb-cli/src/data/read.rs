@@ -173,7 +173,8 @@ pub async fn scan_rows(args: ScanArgs, database: &Database, printer: &mut Printe
 pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
     let after = match args.after {
         Some(position) => Position(position),
-        None => read_current_position(database).await?,
+        // `read_current_position` waits out a stall of writes, and would skip the changes that are sent meanwhile.
+        None => database.query(Query::Tables).await?.position,
     };
     let printed_position = Arc::new(AtomicU64::new(after.0));
     let mut stop_signal = register_stop_signals(printed_position.clone())?;
