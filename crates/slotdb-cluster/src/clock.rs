@@ -64,6 +64,8 @@ pub(super) struct LogClock {
     lag: Option<(Timestamp, Timestamp)>,
     /// The period of the latest stored reading, while no leader has confirmed the estimate.
     recorded_until: Option<RecordedPeriod>,
+    /// The latest head time for which [`crate::period_check`] has found no unrecorded period.
+    checked_until: Timestamp,
     /// The part of the lead of log time on the store's clock that no drift of this machine explains.
     store_lag_ms: i64,
     /// When a follower last voted on this machine's rate.
@@ -94,6 +96,7 @@ impl LogClock {
             confirmed_until: Timestamp(0),
             lag: None,
             recorded_until: None,
+            checked_until: Timestamp(0),
             store_lag_ms: 0,
             voted_at: now.instant,
             min_real_time: (Timestamp(0), now.instant),
@@ -179,6 +182,19 @@ impl LogClock {
         }
     }
 
+    /// `response` answers a GET of `clock-reading`. A reading with a lag does not count, as `time-lags` may lack that lag.
+    pub fn record_reading_response(&mut self, response: &StoreResponse, own_node_id: NodeId) {
+        if let StoreResponse::Found(object) = response
+            && decode_clock_reading(&object.bytes).is_some_and(|reading| !reading.may_lag())
+        {
+            self.extend_recorded_time(response, own_node_id);
+        }
+    }
+
+    pub fn record_checked_head(&mut self, head_time: Timestamp) {
+        self.checked_until = head_time;
+    }
+
     fn record_lease(&mut self, now: Now, previous: Option<ClockReading>, renewed_at: Option<Instant>) {
         let is_first = std::mem::take(&mut self.is_provisional) | std::mem::take(&mut self.is_awaiting_lease);
         if let (true, Some(previous)) = (is_first, previous) {
@@ -248,7 +264,7 @@ impl LogClock {
     /// Whether the next leader may add `time` to `time-lags`, if the log ends at `head_time`.
     pub fn may_be_unrecorded(&self, time: Timestamp, head_time: Timestamp) -> bool {
         let period = self.recorded_until.and_then(|period| period.find_possible_period(head_time));
-        period.is_some_and(|period| period.contains(&time))
+        time > self.checked_until && period.is_some_and(|period| period.contains(&time))
     }
 
     /// `head_time` is that of the previous leaders' last batch. Past their last reading, nothing shows whether they lagged.

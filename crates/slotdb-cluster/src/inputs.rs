@@ -224,6 +224,12 @@ impl Node {
             (Operation::ReadTimeLags { sent_at }, _) => {
                 self.reads.handle_lag_response(instant, sent_at, response, &mut self.effects)
             }
+            (Operation::ReadClockReading { sent_at }, _) => {
+                self.clock.record_reading_response(&response, self.config.node_id);
+                self.period_check
+                    .iter_mut()
+                    .for_each(|check| check.handle_reading_response(instant, sent_at, &response))
+            }
             (Operation::ReadLastSlot(slot_number), _) => self
                 .period_check
                 .iter_mut()

@@ -253,8 +253,14 @@ impl Node {
             let may_take_over =
                 !self.clock.is_provisional() && !self.seal_wait.is_waiting(instant, &self.ingress.abort_list);
             follower.may_replace_lease = self.period_check.as_mut().is_none_or(|check| {
-                let (is_due, lag_record) = (follower.is_acquisition_due(), &mut self.reads.lag_record);
-                check.run_due_work((instant, &self.clock), is_due, &self.replica, lag_record, &mut self.effects)
+                let is_due = follower.is_acquisition_due();
+                check.run_due_work(
+                    (instant, &mut self.clock),
+                    is_due,
+                    &self.replica,
+                    &mut self.reads,
+                    &mut self.effects,
+                )
             });
             if let Some(plan) = follower.run_due_work(
                 instant,

@@ -24,6 +24,9 @@ pub(crate) enum Operation {
         sent_at: Instant,
     },
     WriteTimeLags,
+    ReadClockReading {
+        sent_at: Instant,
+    },
     ReadLastSlot(SlotNumber),
     /// A probe of this node's own access to the store.
     CheckAccess {

@@ -2,6 +2,7 @@
 //!
 //! Only that lease shows the period, and this node may stop at any time after it has replaced it.
 //! The check sends no request unless the log runs well past the last reading of the clocks.
+//! A read as of a time in the possible period starts the same check, which then stores nothing.
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use crate::clock::LogClock;
 use crate::effects::Effects;
 use crate::lag_record::LagRecord;
 use crate::operation::Operation;
+use crate::reads::Reads;
 use crate::replica::Replica;
 
 /// How long a result covers the batches of a leader that still writes. It also limits the wait for a zonal scan,
@@ -39,14 +41,17 @@ pub(super) struct PeriodCheck {
 struct Attempt {
     started_at: Instant,
     head_time: Timestamp,
+    last_slot: Option<SlotNumber>,
+    is_for_read: bool,
     step: Step,
 }
 
 enum Step {
+    ReadClockReading(Backoff),
     ReadSlot(SlotNumber, Backoff),
     ReadLease { is_slot_late: bool },
     StorePeriod,
-    Finished { finished_at: Instant },
+    Finished { finished_at: Instant, has_period: bool },
 }
 
 impl PeriodCheck {
@@ -74,6 +79,19 @@ impl PeriodCheck {
         }
     }
 
+    pub fn handle_reading_response(&mut self, now: Instant, sent_at: Instant, response: &StoreResponse) {
+        if let Some(Attempt { step, started_at, last_slot, .. }) = &mut self.attempt
+            && let Step::ReadClockReading(retry) = step
+            && sent_at >= *started_at
+        {
+            match (response, *last_slot) {
+                (StoreResponse::Failed, _) => retry.record_failure(now),
+                (_, Some(slot_number)) => *step = Step::ReadSlot(slot_number, Backoff::default()),
+                (_, None) => *step = Step::ReadLease { is_slot_late: false },
+            }
+        }
+    }
+
     pub fn handle_slot_response(&mut self, now: Instant, slot_number: SlotNumber, response: &StoreResponse) {
         if let Some(Attempt { step, .. }) = &mut self.attempt
             && let Step::ReadSlot(expected_slot, retry) = step
@@ -92,12 +110,13 @@ impl PeriodCheck {
     /// Returns whether this node may replace the lease. `is_due` says that it otherwise would.
     pub fn run_due_work(
         &mut self,
-        (now, clock): (Instant, &LogClock),
+        (now, clock): (Instant, &mut LogClock),
         is_due: bool,
         replica: &Replica,
-        lag_record: &mut LagRecord,
+        reads: &mut Reads,
         effects: &mut Effects,
     ) -> bool {
+        let has_waiting_read = std::mem::take(&mut reads.needs_period_check);
         self.due_since = is_due.then(|| self.due_since.unwrap_or(now));
         let Some(recorded) = clock.get_recorded_period() else { return true };
         let cursor = replica.get_cursor();
@@ -114,32 +133,41 @@ impl PeriodCheck {
             self.attempt = None;
             return true;
         }
-        self.attempt.take_if(|attempt| {
-            attempt.head_time < head_time
-                && matches!(attempt.step, Step::Finished { finished_at } if now >= finished_at + CHECK_TIMEOUT)
+        self.attempt.take_if(|attempt| match attempt.step {
+            _ if attempt.is_for_read && is_due => true,
+            Step::Finished { finished_at, has_period } if attempt.is_for_read => {
+                !has_period || now >= finished_at + CHECK_TIMEOUT
+            }
+            Step::Finished { finished_at, .. } => attempt.head_time < head_time && now >= finished_at + CHECK_TIMEOUT,
+            _ => false,
         });
-        if is_due && self.attempt.is_none() {
-            let step = match self.last_data_slot.or(cursor.resume_slot.0.checked_sub(1).map(SlotNumber)) {
-                Some(slot_number) => Step::ReadSlot(slot_number, Backoff::default()),
-                None => Step::ReadLease { is_slot_late: false },
-            };
-            self.attempt = Some(Attempt { started_at: now, head_time, step });
+        if (is_due || has_waiting_read) && self.attempt.is_none() {
+            let last_slot = self.last_data_slot.or(cursor.resume_slot.0.checked_sub(1).map(SlotNumber));
+            let step = Step::ReadClockReading(Backoff::default());
+            self.attempt = Some(Attempt { started_at: now, head_time, last_slot, is_for_read: !is_due, step });
         }
         let Some(attempt) = &mut self.attempt else { return false };
-        attempt.run_due_work(now, (recorded, self.lease_read_at), lag_record, effects);
-        matches!(attempt.step, Step::Finished { .. })
+        attempt.run_due_work((now, clock), (recorded, self.lease_read_at), &mut reads.lag_record, effects);
+        !attempt.is_for_read && matches!(attempt.step, Step::Finished { .. })
     }
 }
 
 impl Attempt {
     fn run_due_work(
         &mut self,
-        now: Instant,
+        (now, clock): (Instant, &mut LogClock),
         (recorded, lease_read_at): (RecordedPeriod, Instant),
         lag_record: &mut LagRecord,
         effects: &mut Effects,
     ) {
         match &mut self.step {
+            Step::ReadClockReading(retry) => {
+                if effects.poll_deadline(now, retry.due_at) {
+                    retry.start_hedged_attempt(now, effects.store_latency.get.get_hedge_delay());
+                    let request = StoreRequest::Get(ObjectName::ClockReading);
+                    effects.start_store_request(Operation::ReadClockReading { sent_at: now }, request);
+                }
+            }
             Step::ReadSlot(slot_number, retry) => {
                 if effects.poll_deadline(now, retry.due_at) {
                     retry.start_hedged_attempt(now, effects.store_latency.get.get_hedge_delay());
@@ -148,15 +176,21 @@ impl Attempt {
                 }
             }
             Step::ReadLease { is_slot_late } => match recorded.find_unrecorded_period(self.head_time, *is_slot_late) {
-                None => self.step = Step::Finished { finished_at: now },
+                None => {
+                    clock.record_checked_head(self.head_time);
+                    self.step = Step::Finished { finished_at: now, has_period: false };
+                }
                 // A lease that was read before `head_time` was known may precede the leader of that batch.
-                Some(period) if lease_read_at >= self.started_at => {
+                Some(_) if lease_read_at < self.started_at => {}
+                Some(_) if self.is_for_read => self.step = Step::Finished { finished_at: now, has_period: true },
+                Some(period) => {
                     lag_record.add_lag(period);
                     self.step = Step::StorePeriod;
                 }
-                Some(_) => {}
             },
-            Step::StorePeriod if !lag_record.has_unsaved_lags() => self.step = Step::Finished { finished_at: now },
+            Step::StorePeriod if !lag_record.has_unsaved_lags() => {
+                self.step = Step::Finished { finished_at: now, has_period: true }
+            }
             Step::StorePeriod | Step::Finished { .. } => {}
         }
     }

@@ -67,6 +67,8 @@ pub(super) struct Reads {
     awaited_time: Option<Timestamp>,
     advance_requested_at: Instant,
     pub lag_record: LagRecord,
+    /// A read as of a time waits for [`crate::period_check`].
+    pub needs_period_check: bool,
 }
 
 impl Reads {
@@ -118,6 +120,10 @@ impl Reads {
                 Some(Err(message)) => Plan::Reject(InvalidInput(message)),
                 None => Plan::Wait("it has not read the object time-lags"),
             };
+        }
+        if let (Consistency::AtTime(time), Plan::Wait(_)) = (read.request.consistency, &plan) {
+            let head_time = replica.get_cursor().head.time;
+            self.needs_period_check |= time <= head_time && clock.may_be_unrecorded(time, head_time);
         }
         match plan {
             Plan::Reject(error) => effects.respond(read.connection_id, read.to_response(Err(error.into()))),

@@ -74,3 +74,45 @@ fn batch_of_a_leader_whose_lease_has_not_been_read_starts_no_period() {
     script.expect_takeover(0..=5000);
     assert!(!script.put_names.contains(&ObjectName::TimeLags));
 }
+
+/// The leader cannot write the lease, and this node has no link to it.
+fn check_partitioned_node(has_clock_reading: bool) {
+    let mut script = start_after_leader(0, 0);
+    script.set_peer(LEADER, Peer::Paused);
+    if has_clock_reading {
+        let lease = script.bucket[&ObjectName::Lease].clone();
+        store_lease(&mut script, -51_000, -51_000);
+        let reading = script.bucket.insert(ObjectName::Lease, lease).unwrap();
+        script.bucket.insert(ObjectName::ClockReading, reading);
+    }
+    assert!(script.wait_for_takeover(30_000).is_some());
+    script.run_for(3000);
+    assert!(!script.put_names.contains(&ObjectName::TimeLags), "the leader's times are invalid");
+}
+
+#[test]
+fn clock_reading_that_is_stored_after_the_start_leaves_no_period() {
+    check_partitioned_node(true);
+}
+
+/// A slow leader whose machine has stopped leaves the same objects.
+#[test]
+#[should_panic(expected = "the leader's times are invalid")]
+fn known_issue_partitioned_node_invalidates_the_times_of_a_leader_without_any_stored_reading() {
+    check_partitioned_node(false);
+}
+
+#[test]
+fn partitioned_node_serves_a_time_after_a_repeated_reading_unless_the_last_slot_is_late() {
+    for (lag_ms, is_refused) in [(0, false), (4000, true)] {
+        let mut script = start_after_leader(50_000, lag_ms);
+        script.set_peer(LEADER, Peer::Paused);
+        let time = script.get_now().wall_clock.add_offset_ms(-50_000);
+        script.run_for(200);
+        assert!(script.node.clock.may_be_unrecorded(time, time));
+        script.node.reads.needs_period_check = true;
+        script.run_for(100);
+        assert_eq!(script.node.clock.may_be_unrecorded(time, time), is_refused, "lag_ms is {lag_ms}");
+        assert_eq!(script.put_names, []);
+    }
+}
