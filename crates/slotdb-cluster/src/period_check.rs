@@ -20,8 +20,8 @@ use crate::operation::Operation;
 use crate::reads::Reads;
 use crate::replica::Replica;
 
-/// How long a result covers the batches of a leader that still writes. It also limits the wait for a zonal scan,
-/// since a takeover may succeed without the GETs that the scan needs.
+/// How long a result covers the batches of a leader that still writes. It also limits how long the whole check
+/// delays a takeover, which may succeed without the requests of the check. The leader then stores the period later.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -65,6 +65,8 @@ impl PeriodCheck {
                 slot.get_batches().last()
             }
             ReaderEvent::Current { .. } | ReaderEvent::AwaitingCopy => {
+                // An earlier attempt covers only the regional slots.
+                self.attempt.take_if(|_| !self.is_zonal_log_read);
                 self.is_zonal_log_read = true;
                 reader.iter_uncopied().last()
             }
@@ -116,22 +118,29 @@ impl PeriodCheck {
         reads: &mut Reads,
         effects: &mut Effects,
     ) -> bool {
-        let has_waiting_read = std::mem::take(&mut reads.needs_period_check);
         self.due_since = is_due.then(|| self.due_since.unwrap_or(now));
+        self.run_check((now, clock), replica, reads, effects)
+            || self.due_since.is_some_and(|due_since| effects.poll_deadline(now, due_since + CHECK_TIMEOUT))
+    }
+
+    /// Returns whether `time-lags` lacks no period.
+    fn run_check(
+        &mut self,
+        (now, clock): (Instant, &mut LogClock),
+        replica: &Replica,
+        reads: &mut Reads,
+        effects: &mut Effects,
+    ) -> bool {
+        let (is_due, has_waiting_read) = (self.due_since.is_some(), std::mem::take(&mut reads.needs_period_check));
         let Some(recorded) = clock.get_recorded_period() else { return true };
         let cursor = replica.get_cursor();
         let is_zonal = self.has_zonal_claim || cursor.epoch.is_some_and(|epoch| epoch.zonal.is_some());
-        if is_zonal
-            && !self.is_zonal_log_read
-            && recorded.find_possible_period(clock.get_time(now)).is_some()
-            && self.due_since.is_none_or(|due_since| now < due_since + CHECK_TIMEOUT)
-        {
-            return false;
-        }
+        let needs_zonal_scan =
+            is_zonal && !self.is_zonal_log_read && recorded.find_possible_period(clock.get_time(now)).is_some();
         let head_time = self.max_batch_time.max(cursor.head.time);
         if recorded.find_possible_period(head_time).is_none() {
             self.attempt = None;
-            return true;
+            return !needs_zonal_scan;
         }
         self.attempt.take_if(|attempt| match attempt.step {
             _ if attempt.is_for_read && is_due => true,
@@ -148,7 +157,7 @@ impl PeriodCheck {
         }
         let Some(attempt) = &mut self.attempt else { return false };
         attempt.run_due_work((now, clock), (recorded, self.lease_read_at), &mut reads.lag_record, effects);
-        !attempt.is_for_read && matches!(attempt.step, Step::Finished { .. })
+        !needs_zonal_scan && !attempt.is_for_read && matches!(attempt.step, Step::Finished { .. })
     }
 }
 

@@ -116,3 +116,17 @@ fn partitioned_node_serves_a_time_after_a_repeated_reading_unless_the_last_slot_
         assert_eq!(script.put_names, []);
     }
 }
+
+#[test]
+fn node_takes_over_while_a_request_of_the_check_hangs_and_stores_the_period_later() {
+    for name in [ObjectName::TimeLags, ObjectName::ClockReading] {
+        let mut script = start_after_leader(0, 0);
+        let time = script.get_now().wall_clock.add_offset_ms(-50_000);
+        script.hanging_name = Some(name);
+        script.expect_takeover(3000..=5000);
+        script.hanging_name = None;
+        script.run_for(3000);
+        let lags = TimeLags::from_object(script.bucket.get(&ObjectName::TimeLags));
+        assert!(lags.check_time(time).is_err(), "hanging_name is {name}");
+    }
+}

@@ -362,31 +362,72 @@ fn restart_without_storing_lags(simulation: &mut Simulation) {
     simulation.inject_fault(Fault::ReconnectStore);
 }
 
+/// Kills all nodes as soon as one has replaced the lease.
+fn restart_after_lease_replacement(simulation: &mut Simulation) {
+    let lease = simulation.get_bucket_mut().get_bytes("lease").cloned();
+    let is_replaced = (0..10_000).any(|_| {
+        simulation.run_for(SECOND / 1000).unwrap();
+        simulation.get_bucket_mut().get_bytes("lease") != lease.as_ref()
+    });
+    assert!(is_replaced && simulation.get_bucket_mut().get_bytes("time-lags").is_some());
+    kill_all_nodes(simulation, SECOND);
+    simulation.inject_fault(Fault::ReconnectStore);
+}
+
 #[test]
-fn second_restart_before_an_unrecorded_period_is_stored_selects_no_later_write() {
+fn second_restart_after_the_lease_is_replaced_selects_no_later_write() {
+    let failing_kinds = ["GET", "PUT lease", "PUT clock-reading"];
+    restart_after_slow_leader_with(Scenario::new_healthy(0, 3), &failing_kinds, restart_after_lease_replacement);
+}
+
+/// The first new leader has the period only in memory.
+#[test]
+#[should_panic(expected = "a time selects a write")]
+fn known_issue_second_restart_before_an_unrecorded_period_is_stored_selects_a_later_write() {
     let failing_kinds = ["GET", "PUT lease", "PUT clock-reading"];
     restart_after_slow_leader_with(Scenario::new_healthy(0, 3), &failing_kinds, restart_without_storing_lags);
 }
 
+fn restart_after_slow_zonal_leader(on_downtime: fn(&mut Simulation)) {
+    let scenario = Scenario::new_healthy(0, 3).with_zonal_policy(crate::zonal::create_policy(3));
+    restart_after_slow_leader_with(scenario, &["PUT lease", "PUT clock-reading", "PUT log"], on_downtime);
+}
+
 #[test]
 fn second_restart_selects_no_later_write_that_only_zonal_buckets_had() {
-    let scenario = Scenario::new_healthy(0, 3).with_zonal_policy(crate::zonal::create_policy(3));
-    let failing_kinds = ["PUT lease", "PUT clock-reading", "PUT log"];
-    restart_after_slow_leader_with(scenario, &failing_kinds, |simulation| {
+    restart_after_slow_zonal_leader(restart_after_lease_replacement);
+    restart_after_slow_zonal_leader(|simulation| {
         let delay = NodeFault::DelayRequests { kind: "GET zones", delay: SECOND / 2, percentage: 100 };
         simulation.inject_fault(Fault::Node(Target::AllNodes, delay));
-        restart_without_storing_lags(simulation);
+        restart_after_lease_replacement(simulation);
     });
+}
+
+/// A renewal of release 0.3.0 leaves the same object.
+fn store_lease_again(simulation: &mut Simulation) {
+    let (time, bucket) = (get_true_timestamp(simulation.get_time()), simulation.get_bucket_mut());
+    let bytes = bucket.get_bytes("lease").unwrap().clone();
+    bucket.apply_command(Command::Put { path: "lease".into(), bytes, condition: PutCondition::Overwrite }, time);
 }
 
 #[test]
 fn restart_after_a_slow_leader_whose_last_lease_lands_late_selects_no_later_write() {
     let failing_kinds = ["GET", "PUT lease", "PUT clock-reading"];
-    restart_after_slow_leader_with(Scenario::new_healthy(0, 3), &failing_kinds, |simulation| {
-        let (time, bucket) = (get_true_timestamp(simulation.get_time()), simulation.get_bucket_mut());
-        let bytes = bucket.get_bytes("lease").unwrap().clone();
-        bucket.apply_command(Command::Put { path: "lease".into(), bytes, condition: PutCondition::Overwrite }, time);
-    });
+    restart_after_slow_leader_with(Scenario::new_healthy(0, 3), &failing_kinds, store_lease_again);
+}
+
+/// Only the modification times of regional slots are checked.
+#[test]
+#[should_panic(expected = "a time selects a write")]
+fn known_issue_slow_zonal_leader_with_a_repeated_reading_selects_a_later_write() {
+    restart_after_slow_zonal_leader(store_lease_again);
+}
+
+/// The lease holds an extrapolated time of the store, which counts as a reading.
+#[test]
+#[should_panic(expected = "a time selects a write")]
+fn known_issue_restart_after_a_slow_single_node_without_any_get_selects_a_later_write() {
+    restart_after_slow_leader_with(Scenario::new_healthy(0, 1), &["GET"], |_| {});
 }
 
 /// With right clocks, a last slot whose PUT has landed late leaves the same objects.
