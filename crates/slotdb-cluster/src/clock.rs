@@ -268,12 +268,20 @@ impl LogClock {
     }
 
     /// `head_time` is that of the previous leaders' last batch. Past their last reading, nothing shows whether they lagged.
-    pub fn check_inherited_head(&mut self, head_time: Timestamp) {
+    pub fn check_inherited_head(&mut self, now: Instant, head_time: Timestamp) {
         if let Some(period) =
             self.recorded_until.take().and_then(|period| period.find_unrecorded_period(head_time, false))
         {
-            self.lag = Some(period.into_inner());
+            self.lag = Some(self.limit_to_present(now, period).into_inner());
         }
+    }
+
+    /// Ends `period` at an upper bound on the real time at `now`, by which every write of that period had started.
+    pub fn limit_to_present(&self, now: Instant, period: RangeInclusive<Timestamp>) -> RangeInclusive<Timestamp> {
+        let ClockReading { log_time, wall_clock, store_time } = self.get_reading(now);
+        let max_drift = self.get_sample_age(now) / MAX_DRIFT_DIVISOR as u32;
+        let max_real_time = log_time.max(wall_clock).max(store_time + self.store_uncertainty) + max_drift;
+        *period.start()..=max_real_time.clamp(*period.start(), *period.end())
     }
 
     /// Continues from `head_time`, the time of the last committed batch, if the estimate is well behind it.
@@ -650,7 +658,7 @@ mod tests {
         let object = StoredObject { bytes, version: Default::default(), modified_at: ORIGIN.add_offset_ms(stored_ms) };
         let (mut clock, now) = (start_clock(DAY_MS, DAY_MS, ORIGIN), create_now(0, DAY_MS));
         clock.record_lease_response(now, now.instant, &StoreResponse::Found(object), None);
-        clock.check_inherited_head(ORIGIN.add_offset_ms(head_ms));
+        clock.check_inherited_head(now.instant, ORIGIN.add_offset_ms(head_ms));
         clock.lag
     }
 

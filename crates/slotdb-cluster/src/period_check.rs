@@ -193,7 +193,7 @@ impl Attempt {
                 Some(_) if lease_read_at < self.started_at => {}
                 Some(_) if self.is_for_read => self.step = Step::Finished { finished_at: now, has_period: true },
                 Some(period) => {
-                    lag_record.add_lag(period);
+                    lag_record.add_lag(clock.limit_to_present(now, period));
                     self.step = Step::StorePeriod;
                 }
             },

@@ -383,7 +383,7 @@ impl Leader {
                 let event = self.epoch.handle_response(now, (tag, response), context.replica)?;
                 context.effects.counters.epoch_count += u64::from(event == Some(EpochEvent::Active));
                 if event == Some(EpochEvent::Active) {
-                    context.clock.check_inherited_head(context.replica.get_cursor().head.time);
+                    context.clock.check_inherited_head(now, context.replica.get_cursor().head.time);
                 }
                 if event == Some(EpochEvent::ClaimVoid) {
                     self.restart_scheduler(now, context.effects);

@@ -130,3 +130,25 @@ fn node_takes_over_while_a_request_of_the_check_hangs_and_stores_the_period_late
         assert!(lags.check_time(time).is_err(), "hanging_name is {name}");
     }
 }
+
+/// The last lease precedes a downtime of 850 s, after which a leader committed one batch and stored no reading.
+fn is_time_valid_after_downtime(offset_ms: i64) -> bool {
+    let mut script = start_after_leader(0, 0);
+    store_lease(&mut script, -900_000, -900_000);
+    let time = script.get_now().wall_clock.add_offset_ms(offset_ms);
+    script.expect_takeover(0..=3000);
+    script.run_for(3000);
+    TimeLags::from_object(script.bucket.get(&ObjectName::TimeLags)).check_time(time).is_ok()
+}
+
+#[test]
+fn period_ends_at_the_takeover() {
+    assert!(is_time_valid_after_downtime(4000));
+}
+
+/// The log does not tell a downtime from the term of an idle slow leader.
+#[test]
+#[should_panic(expected = "the downtime is invalid")]
+fn known_issue_term_without_a_stored_reading_invalidates_the_downtime_before_it() {
+    assert!(is_time_valid_after_downtime(-500_000), "the downtime is invalid");
+}
