@@ -21,3 +21,15 @@ Found by a developer, a model, in the seeds 184 and 413 of `slotdb-sim stalls`.
 | `slow_cluster_replaces...` | 6 of 800 before the fix, with up to 1.58 s | In the traced seed 131, a timeout of 10 s earlier counts as 0.9 s, and frequent delays add 0.6 s |
 
 **Cost.** None in requests.
+
+## Open: restarts still renew the delay
+
+Found by a tester, a model, with `inherited_delay_survives_restarts.py`.
+
+**How it showed.** All nodes paused once for 250 ms. The leader was then restarted every 5 s with two nodes, or every 3 s with three. After 50 s the tolerance was still 310 to 330 ms, against 65 to 138 ms in the control. Release 0.3.0 shows it too.
+
+**Cause.** A heartbeat does not carry the age of its delay, so `Timeouts::set_reported_delay` dates it by the first heartbeat that the process receives. Each new process that takes over reports it for another 13 s from then.
+
+**Fix.** None was tried. The age would have to be added to the heartbeat.
+
+**Test.** `timeouts::tests::known_issue_inherited_delay_does_not_expire_while_replaced_leaders_restart` in `slotdb-cluster` is expected to fail. With a restart every 20 s, the delay expires.

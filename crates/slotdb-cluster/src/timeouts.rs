@@ -289,4 +289,35 @@ mod tests {
             assert_eq!(timeouts.get_longest_delay().as_millis(), expected_ms);
         }
     }
+
+    /// The longest delay 60 s after one of 250 ms, if a process that has followed the leader for `restart_interval_ms`
+    /// replaces it at the end of each such interval.
+    fn get_longest_delay_after_restarts(restart_interval_ms: u64) -> Duration {
+        let [mut leader, mut follower] = [(); 2].map(|()| Timeouts::new(Instant(0)));
+        leader.record_delay(Instant(250_000), Duration::from_millis(250));
+        for now_ms in (260..=60_250).step_by(10) {
+            let now = Instant(now_ms * 1000);
+            leader.record_delay(now, Duration::ZERO);
+            follower.record_delay(now, Duration::ZERO);
+            follower.set_reported_delay(now, leader.get_longest_delay());
+            if now_ms.is_multiple_of(restart_interval_ms) {
+                follower.record_takeover(now, None);
+                leader = std::mem::replace(&mut follower, Timeouts::new(now));
+            }
+        }
+        leader.get_longest_delay()
+    }
+
+    #[test]
+    fn delay_expires_between_infrequent_restarts() {
+        assert!(get_longest_delay_after_restarts(20_000) < MIN_TOLERANCE);
+    }
+
+    /// See `journal/bugs/takeovers-renew-old-delay.md`.
+    #[test]
+    #[should_panic(expected = "longest_delay is still 250ms")]
+    fn known_issue_inherited_delay_does_not_expire_while_replaced_leaders_restart() {
+        let longest_delay = get_longest_delay_after_restarts(5000);
+        assert!(longest_delay < MIN_TOLERANCE, "longest_delay is still {longest_delay:?}");
+    }
 }
