@@ -57,6 +57,8 @@ pub(super) struct Silence {
     pub fence_found_at: Instant,
     /// The start of the latest round that reached the end of the log.
     pub log_read_at: Option<Instant>,
+    /// The slot of the last valid claim that this node has applied, possibly while it still heard the leader.
+    pub last_claim_slot: Option<SlotNumber>,
 }
 
 impl Succession {
@@ -83,6 +85,7 @@ impl Succession {
             || self.pre_vote_at.is_some_and(|voted_at| voted_at > silence.started_at.max(now - silence.timeout));
         let (failed_at, reason) = match self.deposed_at {
             _ if !self.is_standby() => return None,
+            Some(_) if silence.last_claim_slot > self.claim_slot => return None,
             // A successor's claim would have ended this node's rank, had the round found one.
             Some(deposed_at) if silence.log_read_at >= Some(deposed_at) => (
                 deposed_at.max(silence.fence_found_at) + timeouts.get_takeover_timeout(),

@@ -43,6 +43,7 @@ impl Follower {
                     timeout,
                     fence_found_at: search.fence_found_at,
                     log_read_at: search.log_read_at,
+                    last_claim_slot: replica.get_cursor().epoch.map(|epoch| epoch.id.claim_slot),
                 };
                 let (due_at, reason) =
                     self.succession.as_ref()?.get_takeover_time(now, &silence, &self.links, timeouts)?;

@@ -141,6 +141,56 @@ fn rival_successors_do_not_depose_each_other_in_turn() {
     }
 }
 
+/// A partitioned node wins the lease. The standby reads its claim while it still hears the old leader, which has lost
+/// the store. Returns the successor's index too.
+fn start_partitioned_successor(seed: u64) -> (Simulation, usize) {
+    let mut simulation = Simulation::new(Scenario::new_healthy(seed, 3));
+    simulation.run_scripts(0..1, |_| create_schema()).unwrap();
+    simulation.run_for(3 * SECOND).unwrap();
+    let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+    let [successor_index, standby_index] = [1, 2].map(|offset| (leader_index + offset) % 3);
+    let orders = (0..500).map(|number| create_order(number, 0, Route::Log));
+    simulation.add_client(ClientSettings::new_pinned(leader_index), Workload::new_scripted(orders.collect()));
+    simulation.inject_fault(Fault::Node(Target::Node(successor_index), PARTITION));
+    simulation.run_for(3 * SECOND).unwrap();
+    simulation.inject_fault(Fault::Node(Target::Node(leader_index), NodeFault::FailRequests("GET")));
+    for node_index in [leader_index, standby_index] {
+        simulation.inject_fault(Fault::Node(Target::Node(node_index), NodeFault::FailRequests("PUT")));
+    }
+    wait_for_successor(&mut simulation, leader_index, 0);
+    simulation.run_for(SECOND / 2).unwrap();
+    assert_eq!(simulation.list_nodes(NodeRole::Leader).len(), 2, "seed {seed}");
+    simulation.inject_fault(Fault::ReconnectStore);
+    // The successor would fold an inbox object into a data slot, which also ends the standby's rank.
+    simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::FailRequests("PUT inbox")));
+    (simulation, successor_index)
+}
+
+#[test]
+fn standby_that_read_the_claim_before_its_leader_was_deposed_keeps_the_successor() {
+    let epoch_counts: [u64; 10] = std::array::from_fn(|seed| {
+        let (mut simulation, _) = start_partitioned_successor(seed as u64);
+        simulation.run_for(2 * SECOND).unwrap();
+        assert_eq!(simulation.list_nodes(NodeRole::Leader).len(), 1, "seed {seed}");
+        simulation.get_statistics().epoch_count
+    });
+    assert_eq!(epoch_counts, [2; 10]);
+}
+
+#[test]
+fn successor_that_is_killed_after_the_standby_read_its_claim_is_replaced() {
+    for seed in 0..10 {
+        let (mut simulation, successor_index) = start_partitioned_successor(seed);
+        let kill = NodeFault::Kill { downtime: 60 * SECOND, closes_sockets: false };
+        simulation.inject_fault(Fault::Node(Target::Node(successor_index), kill));
+        let start = simulation.get_time();
+        simulation.run_scripts([(successor_index + 1) % 3], |_| vec![create_order(1000, 0, Route::Log)]).unwrap();
+        let duration = simulation.get_time() - start;
+        assert!(duration < 3 * SECOND, "seed {seed} took {duration:?}");
+        assert_eq!(simulation.get_statistics().epoch_count, 3, "seed {seed}");
+    }
+}
+
 /// The followers cannot reach each other until the turns of both standbys have passed.
 #[test]
 fn late_pre_vote_starts_only_one_takeover() {
