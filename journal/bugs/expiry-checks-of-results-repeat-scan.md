@@ -13,4 +13,5 @@ Concurrent searches shared nothing, so up to 256 read the same unarchived slots.
 **Test.** `expiry_checks_of_results_share_one_scan`. It read 481,360 bytes without the fix, where one scan has 6,017.
 Twenty seeds of the audit that had left writes unresolved left none afterwards, on a similarly loaded machine.
 
-**Cost.** Results that have expired but are still stored are read before they are refused. Not timed.
+**Cost.** Results that have expired but are still stored are read before they are refused, so an unreadable archive object delays that answer until it is collected. Not timed.
+The `duties` tester, a model, showed that on an idle database: `duties/expired_results_need_archive`. A log that has wholly expired is no longer read.

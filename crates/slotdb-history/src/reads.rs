@@ -104,7 +104,9 @@ impl<B: HistoryBucket> History<B> {
             return Ok(());
         }
         // The entry's own time decides. Lookups of entries share a scan, whereas each search for a time has its own.
-        if let Query::Results { position, .. } = request.query {
+        if let Query::Results { position, .. } = request.query
+            && head.time > expiry_time
+        {
             let batch = self.read_batch(position).await.map_err(|error| classify_error(request, error))?;
             return match batch.time > expiry_time {
                 true => Ok(()),

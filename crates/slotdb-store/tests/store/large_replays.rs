@@ -213,11 +213,17 @@ async fn expiry_checks_of_results_share_one_scan() {
     }
     let cache = create_table_cache(database.client.clone(), &StorageConfig::default());
     let history = History::new(database.client.clone(), cache, 1);
-    history.read_batch(database.cursor.head.position).await.unwrap();
+    let create_results_request = |position| {
+        create_request(Query::Results { position, idempotency_key: None }, Consistency::AtPosition(position))
+    };
+    let (head, initial_bytes) = (database.cursor.head, store.get_read_bytes());
+    history.require_unexpired(&create_results_request(head.position), head.time, head).await.unwrap_err();
+    assert_eq!(store.get_read_bytes(), initial_bytes, "a wholly expired log was read");
+
+    history.read_batch(head.position).await.unwrap();
     let scan_bytes = store.get_read_bytes();
     for LogHead { position, time, .. } in heads {
-        let query = Query::Results { position, idempotency_key: None };
-        let request = create_request(query, Consistency::AtPosition(position));
+        let request = create_results_request(position);
         history.require_unexpired(&request, Timestamp(time.0 - 1), database.cursor.head).await.unwrap();
         let result = history.require_unexpired(&request, time, database.cursor.head).await;
         assert_eq!(result, Err(Refusal::NotRetained { oldest_position: position }.into()));
