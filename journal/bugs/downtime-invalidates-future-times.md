@@ -11,6 +11,7 @@ Found by the `periods` tester, a model: `periods/downtime_invalidates_future_tim
 **What remains.** The downtime itself stays invalid, because the last reading and the last batch do not tell it from the term of an idle slow leader.
 Starting the period at the first batch after the reading could fix that, and was not tried. A backup that is made before the next start still gets the longer period.
 
-**Tests.** `period_ends_at_the_takeover`; `known_issue_term_without_a_stored_reading_invalidates_the_downtime_before_it`.
+**Tests.** `period_ends_at_the_takeover`; `known_issue_term_without_a_stored_reading_invalidates_the_downtime_before_it`;
+`known_issue_backup_after_a_term_without_a_stored_reading_invalidates_future_times`.
 
 **Cost.** None.

@@ -4,7 +4,7 @@ use slotdb_format::codec::FORMAT_VERSION;
 use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
 use slotdb_format::log::{Entry, EpochHeader, LogHead, SealedBatch, Slot};
 use slotdb_format::store::ObjectName;
-use slotdb_format::stored::lease::{ClockReading, Lease};
+use slotdb_format::stored::lease::{ClockReading, Lease, decode_clock_reading, raise_store_time};
 use slotdb_format::stored::time_lags::TimeLags;
 
 use super::script::{LEADER, Peer, Script};
@@ -151,4 +151,27 @@ fn period_ends_at_the_takeover() {
 #[should_panic(expected = "the downtime is invalid")]
 fn known_issue_term_without_a_stored_reading_invalidates_the_downtime_before_it() {
     assert!(is_time_valid_after_downtime(-500_000), "the downtime is invalid");
+}
+
+/// The slot was stored at -46 s, 4 s after its log time. With right clocks, the next reading is not before that.
+#[test]
+fn late_slot_shows_a_lag_only_if_it_was_stored_after_the_log_time_of_the_next_reading() {
+    for (reading_ms, stored_ms, has_lag) in
+        [(-46_000, -40_000, false), (-50_000, -46_000, true), (-50_000, -47_000, false)]
+    {
+        let mut script = start_after_leader(0, 4000);
+        store_lease(&mut script, reading_ms, stored_ms);
+        let mut object = script.bucket[&ObjectName::Lease].clone();
+        raise_store_time(&mut object, SlotNumber(1), &script.bucket[&DATA_SLOT]);
+        assert_eq!(decode_clock_reading(&object.bytes).unwrap().may_lag(), has_lag, "stored_ms is {stored_ms}");
+    }
+}
+
+/// A slow leader of release 0.3.0 leaves the same objects.
+#[test]
+#[should_panic(expected = "the leader's times are invalid")]
+fn known_issue_late_last_slot_invalidates_the_times_after_a_repeated_reading() {
+    let mut script = start_after_leader(50_000, 4000);
+    script.expect_takeover(0..=3000);
+    assert!(!script.put_names.contains(&ObjectName::TimeLags), "the leader's times are invalid");
 }

@@ -113,8 +113,8 @@ pub fn decode_clock_reading(bytes: &[u8]) -> Option<ClockReading> {
 /// Of the objects `lease` and `clock-reading`, the one with the later reading. `lease` if either has none.
 pub fn select_latest_reading<'a>(lease: &'a StoredObject, clock_reading: Option<&'a StoredObject>) -> &'a StoredObject {
     let is_later = |other: &&StoredObject| match (decode_body(&lease.bytes), decode_body(&other.bytes)) {
-        (Ok((first, Some(_))), Ok((second, Some(_)))) if first.node_id == second.node_id => {
-            second.renewed_at > first.renewed_at
+        (Ok((first, Some(first_reading))), Ok((second, Some(second_reading)))) if first.node_id == second.node_id => {
+            (second.renewed_at, second_reading.store_time) > (first.renewed_at, first_reading.store_time)
         }
         // A late PUT or a step of the store's clock would defeat the first comparison alone, and a correction the second.
         (Ok((_, Some(first))), Ok((_, Some(second)))) => {
@@ -123,6 +123,24 @@ pub fn select_latest_reading<'a>(lease: &'a StoredObject, clock_reading: Option<
         _ => false,
     };
     clock_reading.filter(is_later).unwrap_or(lease)
+}
+
+/// The last slot that had landed before the reading in the object `clock-reading`, if it could show a lag.
+pub fn find_preceding_slot(clock_reading: &StoredObject) -> Option<SlotNumber> {
+    let (lease, reading) = decode_body(&clock_reading.bytes).ok()?;
+    let is_late = clock_reading.modified_at.get_offset_ms(reading?.log_time) > MAX_CLOCK_SKEW_MS;
+    lease.resume_slot.0.checked_sub(1).filter(|_| is_late).map(SlotNumber)
+}
+
+/// A leader without GETs extrapolates `store_time`. The modification time of `slot`, from [`find_preceding_slot`], is
+/// a true lower bound however late a PUT lands. That does not hold for `lease`, in which release 0.3.0 repeats a reading.
+pub fn raise_store_time(clock_reading: &mut StoredObject, slot_number: SlotNumber, slot: &StoredObject) {
+    if let Ok((lease, Some(reading))) = decode_body(&clock_reading.bytes)
+        && is_slot_late(slot_number, slot) == Some(true)
+        && (reading.store_time..=clock_reading.modified_at).contains(&slot.modified_at)
+    {
+        clock_reading.bytes = lease.encode(Some(ClockReading { store_time: slot.modified_at, ..reading }));
+    }
 }
 
 /// `None` for a damaged lease, and for that of a copy.

@@ -10,7 +10,8 @@ use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::FENCE_OBJECT;
 use slotdb_format::store::{LOG_DIRECTORY, ObjectName, PutCondition, StoredObject};
 use slotdb_format::stored::lease::{
-    RecordedPeriod, decode_clock_reading, decode_holder, is_slot_late, select_latest_reading,
+    RecordedPeriod, decode_clock_reading, decode_holder, find_preceding_slot, is_slot_late, raise_store_time,
+    select_latest_reading,
 };
 use slotdb_format::stored::time_lags::TimeLags;
 use slotdb_format::time::{MAX_CLOCK_SKEW_MS, Timestamp};
@@ -18,7 +19,13 @@ use slotdb_format::time::{MAX_CLOCK_SKEW_MS, Timestamp};
 use crate::ObjectClient;
 
 pub async fn read_clock_reading(client: &ObjectClient) -> Result<Option<StoredObject>, StorageError> {
-    client.get_object(&ObjectName::ClockReading.to_string()).await
+    let Some(mut object) = client.get_object(&ObjectName::ClockReading.to_string()).await? else { return Ok(None) };
+    if let Some(slot_number) = find_preceding_slot(&object)
+        && let Some(slot) = client.get_object(&ObjectName::Slot(slot_number).to_string()).await?
+    {
+        raise_store_time(&mut object, slot_number, &slot);
+    }
+    Ok(Some(object))
 }
 
 /// The lease, or `clock-reading` if that is later.

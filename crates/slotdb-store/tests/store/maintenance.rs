@@ -206,6 +206,26 @@ async fn restore_refuses_a_time_after_a_repeated_reading_only_if_the_last_slot_i
     }
 }
 
+/// The last lease precedes a downtime of an hour.
+#[tokio::test]
+#[should_panic(expected = "a future time is invalid")]
+async fn known_issue_backup_after_a_term_without_a_stored_reading_invalidates_future_times() {
+    let mut database = TestDatabase::create().await;
+    let now = Timestamp(0) + std::time::UNIX_EPOCH.elapsed().unwrap();
+    database.outage_ms = now.add_offset_ms(-3000).0 - database.cursor.head.time.0;
+    database.write_batches(3).await;
+    let mut lease = Lease::new_without_holder(database.cursor.resume_slot);
+    lease.node_id.0 = 1;
+    let log_time = now.add_offset_ms(-3_600_000);
+    let reading = ClockReading { log_time, wall_clock: log_time, store_time: log_time };
+    database.store.put(&"lease".into(), lease.encode(Some(reading)).into()).await.unwrap();
+    let (store, backup) = create_destination();
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    let bytes = store.get(&"time-lags".into()).await.unwrap().bytes().await.unwrap();
+    let lags = slotdb_format::stored::time_lags::TimeLags::decode(&bytes).unwrap();
+    assert!(lags.check_time(now.add_offset_ms(400_000)).is_ok(), "a future time is invalid");
+}
+
 #[tokio::test]
 async fn verify_names_a_damaged_record_of_the_direct_path() {
     let database = TestDatabase::create().await;

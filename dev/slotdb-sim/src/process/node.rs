@@ -8,7 +8,7 @@ use slotdb_checkpoint::Retention;
 use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink, ReadOutcome};
 use slotdb_format::ids::{ConnectionId, NodeId};
 use slotdb_format::store::{ObjectName, StoreRequest};
-use slotdb_format::stored::lease::decode_renewed_at;
+use slotdb_format::stored::lease::{decode_renewed_at, find_preceding_slot, raise_store_time};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, NodeRole, NodeStatus};
 use slotdb_log::ZonalPolicy;
@@ -307,8 +307,15 @@ impl Machine {
                     let renewed_at = lease.and_then(|bytes| decode_renewed_at(bytes));
                     context.oracle.time_model.record_node_start(true_time, self.index, config.store_clock, renewed_at);
                     let node = process.node.insert(Box::new(Node::new(now, config, checkpoint)));
-                    let path = ObjectName::ClockReading.to_string();
-                    node.set_clock_reading(context.environment.store.bucket.get_object(&path).cloned());
+                    let get_object = |name: ObjectName| context.environment.store.bucket.get_object(&name.to_string());
+                    let mut clock_reading = get_object(ObjectName::ClockReading).cloned();
+                    if let Some(object) = &mut clock_reading
+                        && let Some(slot_number) = find_preceding_slot(object)
+                        && let Some(slot) = get_object(ObjectName::Slot(slot_number))
+                    {
+                        raise_store_time(object, slot_number, slot);
+                    }
+                    node.set_clock_reading(clock_reading);
                 }
                 (None, _) => unreachable!("only a checkpoint is opened before the node starts"),
             }

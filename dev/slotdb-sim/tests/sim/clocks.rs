@@ -423,11 +423,40 @@ fn known_issue_slow_zonal_leader_with_a_repeated_reading_selects_a_later_write()
     restart_after_slow_zonal_leader(store_lease_again);
 }
 
-/// The lease holds an extrapolated time of the store, which counts as a reading.
+/// The lease holds only an extrapolated time of the store.
+#[test]
+fn restart_after_a_busy_slow_single_node_without_any_get_selects_no_later_write() {
+    let mut scenario = Scenario::new_healthy(0, 1);
+    scenario.nodes[0].retention.default_ms = 3_600_000;
+    let (mut simulation, rate) = WrongRate::start_scenario(scenario, NodeRole::Leader, -8);
+    fail_requests(&mut simulation, &["GET"]);
+    for _ in 0..70 {
+        rate.run_seconds(&mut simulation, 1);
+        measure_lag_ms(&mut simulation);
+    }
+    let earlier_time = get_true_timestamp(simulation.get_time()).add_offset_ms(-3000);
+    assert!(measure_lag_ms(&mut simulation) > 3000);
+    simulation.inject_fault(Fault::Node(rate.target, NodeFault::SetWallClockOffset { offset_ms: 0 }));
+    kill_all_nodes(&mut simulation, SECOND);
+    simulation.inject_fault(Fault::ReconnectStore);
+    simulation.inject_fault(Fault::Node(rate.target, NodeFault::SetClockRate { rate_ppm: 1_000_000 }));
+    simulation.run_for(600 * SECOND).unwrap();
+    simulation.run_scripts(0..1, |_| vec![read_hold(Consistency::AtTime(earlier_time))]).unwrap();
+    assert_eq!(simulation.get_statistics().read_count, 0, "a time selects a write that started 3 s later");
+}
+
+/// No reading follows the only slot that shows the lag.
 #[test]
 #[should_panic(expected = "a time selects a write")]
-fn known_issue_restart_after_a_slow_single_node_without_any_get_selects_a_later_write() {
+fn known_issue_restart_at_the_first_write_of_a_slow_single_node_without_any_get_selects_a_later_write() {
     restart_after_slow_leader_with(Scenario::new_healthy(0, 1), &["GET"], |_| {});
+}
+
+/// A leader of release 0.3.0 with right clocks leaves the same lease.
+#[test]
+#[should_panic(expected = "a time selects a write")]
+fn known_issue_slow_single_node_without_any_get_or_clock_reading_selects_a_later_write() {
+    restart_after_slow_leader_with(Scenario::new_healthy(0, 1), &["GET", "PUT clock-reading"], |_| {});
 }
 
 /// With right clocks, a last slot whose PUT has landed late leaves the same objects.
