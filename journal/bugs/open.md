@@ -14,6 +14,8 @@ The README lists them for users, except the last, which is an upgrade step of th
 | `slotdb-audit run --storage-profile slow`: 3 of 20 runs on a loaded machine stalled for 6.4 to 11.2 s beside a healthy node; the limit is 6 s | Start-up, the lease rule and takeovers add up, and a candidate whose fences mostly hang is kept | Replacing that candidate was tried and undone; see `faults-on-slow-store-stall-writes.md` |
 | `operator/old_node_without_store_blocks_successor`, with two linked nodes | It looks like an outage during which a node starts with a wrong bucket | None is possible; the refusal names the remedies |
 | `orders/leader_without_large_responses_is_kept` | Every probe has a small response | A probe of a stored table that does not decide readiness; see `stalled-large-responses-keep-leader.md` |
+| `hedges/inherited_delay_survives_restarts` | A heartbeat's delay has no age, so each new process renews it | Send the age; see `takeovers-renew-old-delay.md` |
+| `sources/damaged_checkpoint_after_upgrade_blocks_history`, if the old slots are only partly archived | The fallback accepts one archive object between two known heads | See `damaged-checkpoint-blocks-history-of-earlier-format.md` |
 | `slotdb watch` without `--after`, a lead of `drivers` | A strong read of the catalog can have an earlier position than a follower has served | A strong snapshot was tried and undone; see `command-takes-stale-position-as-current.md` |
 | `replicas/copy_beside_earlier_nodes_skips_insert` | Nodes of 0.3.0 record no order of their inserts | A fix was tried and undone; see `copy-beside-earlier-nodes-skips-insert.md` |
 | `replicas/restore_by_time_omits_earlier_release_insert` | An insert of 0.3.0 has no time until it is logged | None is possible in `restore`; see `restore-by-time-omits-earlier-release-insert.md` |
