@@ -35,6 +35,8 @@ struct FollowerLink {
     is_store_lost: bool,
     /// Its release cannot read or write hashed keys.
     is_older_release: bool,
+    /// It has failed at checkpoint duty in this round, which ends when the leader fails too or the holder leaves.
+    has_failed_duty: bool,
 }
 
 /// What a heartbeat reports of the leader's writer.
@@ -142,6 +144,7 @@ impl Followers {
                 link_delay: LinkDelay::default(),
                 is_store_lost: false,
                 is_older_release,
+                has_failed_duty: false,
             };
             self.links.push(follower);
             self.links.len() - 1
@@ -329,13 +332,22 @@ impl Followers {
         let is_overdue =
             std::mem::take(&mut self.is_duty_declined) || now - self.checkpoint_progress.1 >= CHECKPOINT_TIMEOUT;
         if (index.is_none() && !self.is_leader_checkpointer) || is_overdue {
-            // The standby has the duty after the other followers, so that it stays ready.
-            let next_index = index.map_or(1, |index| index + 1);
-            self.is_leader_checkpointer = index == Some(0);
-            let next_follower = candidates.get(next_index).or(candidates.first());
-            self.checkpointer = next_follower.filter(|_| !self.is_leader_checkpointer).map(|follower| follower.link);
+            self.move_duty(index);
             self.checkpoint_progress.1 = now;
         }
+    }
+
+    /// `failed_index` is the index in `links` of the follower that has failed at the duty. `None` starts a new round.
+    fn move_duty(&mut self, failed_index: Option<usize>) {
+        match failed_index {
+            Some(index) => self.links[index].has_failed_duty = true,
+            None => self.links.iter_mut().for_each(|follower| follower.has_failed_duty = false),
+        }
+        // The standby has the duty after the other followers, so that it stays ready.
+        let mut followers = self.links.iter().skip(1).chain(self.links.first());
+        let next_follower = followers.find(|follower| !follower.is_store_lost && !follower.has_failed_duty);
+        self.checkpointer = next_follower.map(|follower| follower.link);
+        self.is_leader_checkpointer = failed_index.is_some() && self.checkpointer.is_none();
     }
 
     pub fn announce_step_down(&self, is_deposed: bool, effects: &mut Effects) {
@@ -390,6 +402,27 @@ mod tests {
         assert_eq!(find_roles(purge(), [HASHED_KEYS_FLAG; 2]), links);
         assert_eq!(find_roles(purge(), [Duration::ZERO, HASHED_KEYS_FLAG]), [links[1]; 2]);
         assert_eq!(find_roles(purge(), [HASHED_KEYS_FLAG, Duration::ZERO]), [links[0]; 2]);
+    }
+
+    /// The first six holders of checkpoint duty if each declines it. `None` is the leader. `initial_count` of the three
+    /// followers have joined when the duty is first assigned.
+    fn list_duty_holders(initial_count: usize) -> [Option<usize>; 6] {
+        let (now, links) = (Instant(0), [0, 1, 2].map(|number| PeerLink::Inbound(ConnectionId(number))));
+        let (mut followers, script) = (Followers::new(now, 4), create_follower([Operation::Abort]));
+        std::array::from_fn(|step| {
+            for link in &links[..if step == 0 { initial_count } else { links.len() }] {
+                followers.record_ping(now, *link, (String::new(), Duration::from_millis(10)), Position(0), Position(0));
+            }
+            followers.run_due_work(now, &Timeouts::new(now), &script.node.replica, &mut Effects::default());
+            followers.record_access(followers.checkpointer, AccessReport::DutyFailed);
+            links.iter().position(|link| followers.checkpointer == Some(*link))
+        })
+    }
+
+    #[test]
+    fn checkpoint_duty_passes_each_follower_before_the_leader() {
+        assert_eq!(list_duty_holders(3), [Some(1), Some(2), Some(0), None, Some(1), Some(2)]);
+        assert_eq!(list_duty_holders(1), [Some(0), Some(1), Some(2), None, Some(1), Some(2)]);
     }
 
     #[test]
