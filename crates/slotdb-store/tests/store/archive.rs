@@ -496,6 +496,26 @@ async fn a_damaged_table_is_no_failure_of_the_checkpointer() {
     assert!(error_count > 1, "error_count is {error_count}");
 }
 
+/// A node has a new checkpointer when the duty returns. Only a reported success resets its doubled failure timeout.
+#[tokio::test]
+#[should_panic(expected = "no success was reported")]
+async fn known_issue_purge_of_a_new_checkpointer_does_not_reset_the_timeout_of_compactions() {
+    let mut database = create_database(8).await;
+    restart_checkpointer(&mut database);
+    let (position, mut has_success) = (database.cursor.head.position, false);
+    database.commit_operation(Operation::Purge { position: Some(position) }).await;
+    for round in 0.. {
+        assert!(round < 200, "the purge has not finished");
+        database.run_rounds(1).await;
+        has_success |= database.checkpointer.take_background_result() == Some(true);
+        if read_record(&database).await.history.purge.finished_position == position {
+            break;
+        }
+        database.checkpointer.wait_for_base().await;
+    }
+    assert!(has_success, "no success was reported");
+}
+
 #[tokio::test]
 async fn the_archive_keeps_few_roots_during_a_long_purge() {
     let mut database = create_database(24).await;
