@@ -13,10 +13,13 @@ The README lists them for users, except the last, which is an upgrade step of th
 | `timers/unrecorded_lag_selects_later_writes`, if all GETs and the PUTs of `lease` and `clock-reading` fail until the restart | The lag is in no object, and a late PUT of the last slot with right clocks leaves the same ones | None is possible for the expiries without stopping writes; see `restart-resumes-from-stale-lease.md` |
 | `slotdb-audit run --storage-profile slow`: 3 of 20 runs on a loaded machine stalled for 6.4 to 11.2 s beside a healthy node; the limit is 6 s | Start-up, the lease rule and takeovers add up, and a candidate whose fences mostly hang is kept | Replacing that candidate was tried and undone; see `faults-on-slow-store-stall-writes.md` |
 | `operator/old_node_without_store_blocks_successor`, with two linked nodes | It looks like an outage during which a node starts with a wrong bucket | None is possible; the refusal names the remedies |
-| `readings/unrecorded_period_selects_later_write`, if `time-lags` fails until a second restart | The period is only in the new leader's memory | Waiting for that object was tried, and stopped the cluster; see `second-restart-forgets-unrecorded-period.md` |
+| `restarts/check_timeout_forgets_period`, and `readings/unrecorded_period_selects_later_write` if `time-lags` fails until a second restart | The period is only in the new leader's memory | Waiting for that object was tried, and stopped the cluster; see `second-restart-forgets-unrecorded-period.md` |
 | `periods/slow_machine_time_selects_later_write`, without a later `clock-reading`, or with a zonal leader of 0.3.0 | No object that the check reads shows the lag | The case with a later reading is fixed. For the zonal one, see `slow-zonal-release-leader-selects-later-write.md` |
 | `periods/detached_node_invalidates_times` without any stored reading, `downtime_invalidates_future_times` for the downtime itself, and `late_slot_invalidates_release_times` | A slow leader leaves the same objects | See `partitioned-node-invalidates-times.md`, `downtime-invalidates-future-times.md` and `late-slot-invalidates-release-times.md` |
 | `orders/leader_without_large_responses_is_kept` | Every probe has a small response | A probe of a stored table that does not decide readiness; see `stalled-large-responses-keep-leader.md` |
+| `duties/history_reads_stay_on_impaired_node` | Nothing watches the reads of history | See `node-without-history-reads-keeps-clients.md` |
+| `duties/compaction_timeout_never_resets` | A new checkpointer reports no success | See `compaction-timeout-stays-doubled.md` |
+| `floors/interrupted_increment_disables_fallback` | The fallback tries one checkpoint | See `killed-increment-limits-fallback.md` |
 | `hedges/inherited_delay_survives_restarts` | A heartbeat's delay has no age, so each new process renews it | Send the age; see `takeovers-renew-old-delay.md` |
 | `sources/damaged_checkpoint_after_upgrade_blocks_history`, if the old slots are only partly archived | The fallback accepts one archive object between two known heads | See `damaged-checkpoint-blocks-history-of-earlier-format.md` |
 | `slotdb watch` without `--after`, a lead of `drivers` | A strong read of the catalog can have an earlier position than a follower has served | A strong snapshot was tried and undone; see `command-takes-stale-position-as-current.md` |

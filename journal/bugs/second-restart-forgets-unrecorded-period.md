@@ -23,3 +23,5 @@ A restart before it is stored forgets it: `known_issue_second_restart_before_an_
 
 **Cost.** No request unless the log runs over 16 s past the last reading. If there is a period, the takeover waits for about 1 s, and for 3 s if `time-lags` cannot be read or written.
 With zonal buckets, a start after over 16 s without a leader waits for the scan. No format changes.
+
+The `restarts` tester, a model, showed the cases of followers, of restores and of an unread last slot with `restarts/check_timeout_forgets_period`: the selected writes were 4.6 to 5.5 s late. They have no test of their own.

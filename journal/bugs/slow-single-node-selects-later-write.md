@@ -18,3 +18,6 @@ The lag is then handled like one that followers have reported. A late PUT cannot
 `known_issue_restart_at_the_first_write_of_a_slow_single_node_without_any_get_selects_a_later_write`.
 
 **Cost.** One more GET, only if `clock-reading` was stored over 2 s after its log time. No format changes.
+
+**A further cost.** The `restarts` tester, a model, showed with `restarts/slow_puts_block_later_start` that a node then cannot start while its GETs of the log fail, if the last `clock-reading` landed over 2 s late.
+That is kept, since a start without the slot would allow the wrong answer. Skipping the GET when the lease is later was not tried, and this has no test.

@@ -183,9 +183,11 @@ impl LogClock {
     }
 
     /// `response` answers a GET of `clock-reading`. A reading with a lag does not count, as `time-lags` may lack that lag.
+    /// Nor does one that was stored late, since a leader without GETs extrapolates the store's time.
     pub fn record_reading_response(&mut self, response: &StoreResponse, own_node_id: NodeId) {
         if let StoreResponse::Found(object) = response
-            && decode_clock_reading(&object.bytes).is_some_and(|reading| !reading.may_lag())
+            && let Some(reading) = decode_clock_reading(&object.bytes)
+            && !(ClockReading { store_time: reading.store_time.max(object.modified_at), ..reading }).may_lag()
         {
             self.extend_recorded_time(response, own_node_id);
         }

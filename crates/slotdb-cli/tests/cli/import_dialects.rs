@@ -194,6 +194,10 @@ fn second_header_of_joined_dumps_is_refused_after_a_byte_order_mark() {
     for (format, input) in [
         ("postgres-csv", "\u{feff}id,a\n1,x\n\u{feff}a,id\ny,2\n"),
         ("postgres-csv", "\u{feff}\"id\",\"a\"\n1,x\n\u{feff}\"id\",\"a\"\n2,y\n"),
+        ("postgres-csv", "\u{feff}id, a\n1,x\n\u{feff}id, a\n2,y\n"),
+        ("mysql-text", "id\ta\n1\tx\n\u{feff}id\ta\r\n2\ty\r\n"),
+        ("csv", "id,a\n1,x\n\u{feff}\u{feff}a,id\ny,2\n"),
+        ("csv", "id,état\n1,a\n\u{feff}État,Id\nb,2\n"),
         ("postgres-text", "\u{feff}id\n1\n\u{feff}id\n2\n"),
         ("mysql-csv", "\u{feff}\"id\",\"a\"\n1,\"x\"\n\u{feff}\"id\",\"a\"\n2,\"y\"\n"),
         ("mysql-text", "id\ta\n1\tx\n\u{feff}ID\tA\n2\ty\n"),

@@ -69,17 +69,18 @@ fn batch_of_a_leader_whose_lease_has_not_been_read_starts_no_period() {
     script.run_for(10);
     script.hanging_name = Some(ObjectName::Lease);
     script.run_for(3000);
-    store_lease(&mut script, -51_000, -51_000);
+    store_lease(&mut script, -51_000, delay_ms - 51_000);
     script.hanging_name = None;
     script.expect_takeover(0..=5000);
     assert!(!script.put_names.contains(&ObjectName::TimeLags));
 }
 
 /// The leader cannot write the lease, and this node has no link to it.
-fn check_partitioned_node(has_clock_reading: bool) {
+/// Returns whether it stores a period. `reading_delay_ms` is the delay of the leader's `clock-reading`, if it has one.
+fn run_partitioned_node(reading_delay_ms: Option<i64>) -> bool {
     let mut script = start_after_leader(0, 0);
     script.set_peer(LEADER, Peer::Paused);
-    if has_clock_reading {
+    if let Some(delay_ms) = reading_delay_ms {
         let lease = script.bucket[&ObjectName::Lease].clone();
         store_lease(&mut script, -51_000, -51_000);
         let reading = script.bucket.insert(ObjectName::Lease, lease).unwrap();
@@ -87,19 +88,24 @@ fn check_partitioned_node(has_clock_reading: bool) {
     }
     assert!(script.wait_for_takeover(30_000).is_some());
     script.run_for(3000);
-    assert!(!script.put_names.contains(&ObjectName::TimeLags), "the leader's times are invalid");
+    script.put_names.contains(&ObjectName::TimeLags)
+}
+
+#[test]
+fn clock_reading_that_is_stored_late_leaves_the_period() {
+    assert!(run_partitioned_node(Some(5000)));
 }
 
 #[test]
 fn clock_reading_that_is_stored_after_the_start_leaves_no_period() {
-    check_partitioned_node(true);
+    assert!(!run_partitioned_node(Some(0)), "the leader's times are invalid");
 }
 
 /// A slow leader whose machine has stopped leaves the same objects.
 #[test]
 #[should_panic(expected = "the leader's times are invalid")]
 fn known_issue_partitioned_node_invalidates_the_times_of_a_leader_without_any_stored_reading() {
-    check_partitioned_node(false);
+    assert!(!run_partitioned_node(None), "the leader's times are invalid");
 }
 
 #[test]

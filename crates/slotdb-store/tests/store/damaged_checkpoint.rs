@@ -382,3 +382,18 @@ async fn known_issue_a_damaged_checkpoint_blocks_the_partly_archived_history_of_
     let database = create_upgraded_database(4, Position(6)).await;
     assert_restored(&database, &database.client, Some(Position(5))).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the last earlier run is refused")]
+async fn known_issue_an_unpublished_checkpoint_hides_an_earlier_run_of_a_damaged_backup() {
+    let (mut database, store) = (create_database(1).await, Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
+    let backup = ObjectClient::new(store.clone());
+    back_up_database(&database.client, &backup, None, &drop).await.unwrap();
+    let mut unpublished = read_newest(&backup).await.unwrap().record;
+    let end = run_increments(&mut database, &backup).await;
+    unpublished.number.0 = read_newest(&backup).await.unwrap().record.number.0 - 1;
+    damage_newest_checkpoint(&store).await;
+    assert_restored(&database, &backup, Some(end)).await;
+    store.put(&get_checkpoint_path(unpublished.number).into(), unpublished.encode().into()).await.unwrap();
+    restore_rows(&backup, Some(end)).await.expect("the last earlier run is refused");
+}

@@ -158,7 +158,7 @@ impl Header {
         ensure!(
             self.cells.len() == 1
                 || record.iter_cells().any(|cell| cell.form == CellForm::Quoted)
-                || !self.compare_cells(record, str::eq_ignore_ascii_case),
+                || !self.compare_cells(record, is_equal_ignoring_case),
             "this may be a record, or the header in another letter case; quote a cell of a record, or remove a header"
         );
         ensure!(
@@ -173,20 +173,21 @@ impl Header {
         match self.cells.len() {
             // A dump's reader keeps a byte order mark, which may be data, and the quotes after it.
             _ if record.get_cell(0).text.starts_with('\u{feff}') => self.names.iter().all(|name| {
-                record.iter_cells().any(|cell| cell.text.trim_matches(['\u{feff}', '"']).eq_ignore_ascii_case(name))
+                let is_padding = |character: char| character.is_whitespace() || matches!(character, '\u{feff}' | '"');
+                record.iter_cells().any(|cell| is_equal_ignoring_case(cell.text.trim_matches(is_padding), name.trim()))
             }),
             1 => self.is_equal_to(record, false),
-            _ => self.compare_cells(record, str::eq_ignore_ascii_case) || self.has_reordered_names(record),
+            _ => self.compare_cells(record, is_equal_ignoring_case) || self.has_reordered_names(record),
         }
     }
 
     fn has_reordered_names(&self, record: &Record) -> bool {
         let names = || self.cells.iter().map(|(text, _)| text.trim()).filter(|name| !name.is_empty());
         let texts = || record.iter_cells().map(|cell| cell.text.trim()).filter(|text| !text.is_empty());
-        names().all(|name| texts().any(|text| text.eq_ignore_ascii_case(name)))
+        names().all(|name| texts().any(|text| is_equal_ignoring_case(text, name)))
             && names().count() > 1
             && names().count() == texts().count()
-            && !self.compare_cells(record, str::eq_ignore_ascii_case)
+            && !self.compare_cells(record, is_equal_ignoring_case)
     }
 
     fn compare_cells(&self, record: &Record, is_match: impl Fn(&str, &str) -> bool) -> bool {
@@ -224,4 +225,8 @@ fn list_delimiters(format: Format, delimiter: Option<char>) -> anyhow::Result<Ve
         None if matches!(format, Format::PostgresText | Format::MysqlText) => vec![b'\t'],
         None => DELIMITERS.to_vec(),
     })
+}
+
+fn is_equal_ignoring_case(text: &str, name: &str) -> bool {
+    text.chars().flat_map(char::to_uppercase).eq(name.chars().flat_map(char::to_uppercase))
 }

@@ -111,7 +111,7 @@ impl<R: BufRead> RecordReader<R> {
             self.skip_line_breaks()?;
         }
         // Joined files have a byte order mark before each header.
-        if self.format == Format::Csv && self.input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+        while self.format == Format::Csv && self.input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
             self.input.consume(BYTE_ORDER_MARK.len());
             self.skip_line_breaks()?;
         }
