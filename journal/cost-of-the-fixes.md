@@ -34,4 +34,20 @@ The same commands and seeds, on `0a2acb8`.
 | Slowest order of a run with pauses | 169-171 | 272-303 |
 | Direct order p50 / p99 | 80-81 / 111-112 | 84-85 / 113-115 |
 
-No run had a violation or a failed write. The median CPU time was 2% lower, again within the release's range. Later commits were not timed.
+No run had a violation or a failed write. The median CPU time was 2% lower, again within the release's range.
+
+## Release 0.4.0
+
+The same commands and seeds, on `de59488`. The later product changes are a condition on `clock-reading` and import's comparison of headers.
+
+| | `c140838` | `de59488` |
+|---|---|---|
+| Hold p99 on `brief` | 52.2-52.9 | 53.5-53.8 |
+| Hold p99 with zonal buckets | 12.9-13.7 | 12.8-13.2 |
+| Slowest hold when the leader is killed, median / worst of 18 | 143 / 166 | 146 / 170 |
+| Slowest hold when it pauses, median / worst of 18 | 160 / 170 | 194 / 211 |
+| Slowest order of a run with kills | 159-168 | 252-273 |
+| Slowest order of a run with pauses | 171-173 | 281-317 |
+| Direct order p50 / p99 | 80-82 / 111 | 84 / 113-115 |
+
+No run had a violation or a failed write. The median CPU time was 6.8% higher, above the release's range.

@@ -69,7 +69,7 @@ fn batch_of_a_leader_whose_lease_has_not_been_read_starts_no_period() {
     script.run_for(10);
     script.hanging_name = Some(ObjectName::Lease);
     script.run_for(3000);
-    store_lease(&mut script, -51_000, delay_ms - 51_000);
+    store_lease(&mut script, -51_000, -51_000);
     script.hanging_name = None;
     script.expect_takeover(0..=5000);
     assert!(!script.put_names.contains(&ObjectName::TimeLags));
@@ -82,7 +82,7 @@ fn run_partitioned_node(reading_delay_ms: Option<i64>) -> bool {
     script.set_peer(LEADER, Peer::Paused);
     if let Some(delay_ms) = reading_delay_ms {
         let lease = script.bucket[&ObjectName::Lease].clone();
-        store_lease(&mut script, -51_000, -51_000);
+        store_lease(&mut script, -51_000, delay_ms - 51_000);
         let reading = script.bucket.insert(ObjectName::Lease, lease).unwrap();
         script.bucket.insert(ObjectName::ClockReading, reading);
     }
