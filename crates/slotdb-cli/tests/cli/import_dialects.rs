@@ -196,14 +196,16 @@ fn second_header_of_joined_dumps_is_refused_after_a_byte_order_mark() {
         ("postgres-csv", "\u{feff}\"id\",\"a\"\n1,x\n\u{feff}\"id\",\"a\"\n2,y\n"),
         ("postgres-csv", "\u{feff}id, a\n1,x\n\u{feff}id, a\n2,y\n"),
         ("mysql-text", "id\ta\n1\tx\n\u{feff}id\ta\r\n2\ty\r\n"),
-        ("csv", "id,a\n1,x\n\u{feff}\u{feff}a,id\ny,2\n"),
-        ("csv", "id,état\n1,a\n\u{feff}État,Id\nb,2\n"),
         ("postgres-text", "\u{feff}id\n1\n\u{feff}id\n2\n"),
         ("mysql-csv", "\u{feff}\"id\",\"a\"\n1,\"x\"\n\u{feff}\"id\",\"a\"\n2,\"y\"\n"),
         ("mysql-text", "id\ta\n1\tx\n\u{feff}ID\tA\n2\ty\n"),
     ] {
         let output = fixture.run_with_input(&format!("import t - --key id --format {format}"), input.as_bytes());
         output.expect_exit_code(1).expect_error("line 3: this may be a record, or a header");
+    }
+    for input in ["id,a\n1,x\n\u{feff}\u{feff}a,id\ny,2\n", "id,état\n1,a\nÉtat,Id\nb,2\n"] {
+        let output = fixture.run_with_input("import t - --key id --format csv", input.as_bytes());
+        output.expect_exit_code(1).expect_error("line 3: this may be a record, or the header in another order");
     }
     let values = fixture.import_values("--format postgres-csv", "a,id\n\u{feff}a,1\n".as_bytes());
     assert_eq!(values, json!([{ "id": 1, "a": "\u{feff}a" }]));
