@@ -20,6 +20,7 @@ The README lists them for users, except the last, which is an upgrade step of th
 | `duties/history_reads_stay_on_impaired_node` | Nothing watches the reads of history | See `node-without-history-reads-keeps-clients.md` |
 | `duties/compaction_timeout_never_resets` | A new checkpointer reports no success | See `compaction-timeout-stays-doubled.md` |
 | `floors/interrupted_increment_disables_fallback` | The fallback tries one checkpoint | See `killed-increment-limits-fallback.md` |
+| Simulation seeds 80015149 and 80061766 | A leader stored no reading; not traced | See `failing-seeds.md` |
 | `hedges/inherited_delay_survives_restarts` | A heartbeat's delay has no age, so each new process renews it | Send the age; see `takeovers-renew-old-delay.md` |
 | `sources/damaged_checkpoint_after_upgrade_blocks_history`, if the old slots are only partly archived | The fallback accepts one archive object between two known heads | See `damaged-checkpoint-blocks-history-of-earlier-format.md` |
 | `slotdb watch` without `--after`, a lead of `drivers` | A strong read of the catalog can have an earlier position than a follower has served | A strong snapshot was tried and undone; see `command-takes-stale-position-as-current.md` |
