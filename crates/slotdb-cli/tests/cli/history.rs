@@ -60,7 +60,7 @@ pub fn read_objects(store: &Store, url: &str) -> (BTreeSet<&'static str>, Vec<St
                 // A running compaction writes only what its checkpoint has.
                 undecoded_paths
                     .extend((path < format!("tables/{:020}", newest.engine.settled_below.0)).then(|| path.clone()));
-            } else if path.starts_with("log/") || path.contains("zonal/") {
+            } else if (path.starts_with("log/") || path.contains("zonal/")) && !path.contains("probe") {
                 let slot = Slot::decode(SlotNumber(path.rsplit('/').next().unwrap().parse().unwrap()), &bytes).unwrap();
                 for batch in slot.get_batches() {
                     contents.extend_from_slice(batch.clone().decode().unwrap().batch.entries.as_encoded());
