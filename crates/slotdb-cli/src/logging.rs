@@ -51,7 +51,7 @@ impl LogArgs {
 /// Prints the warnings of a maintenance command. Those of store requests are omitted: a request is retried, or its
 /// error ends the command.
 pub fn start_maintenance_logging() -> anyhow::Result<()> {
-    let targets = ["slotdb_store::maintenance", "slotdb_history"].map(|target| (target, LevelFilter::WARN));
+    let targets = ["slotdb_backup", "slotdb_history"].map(|target| (target, LevelFilter::WARN));
     let layer = tracing_subscriber::fmt::layer().without_time().with_target(false).with_ansi(false);
     // The report of a failed write to standard error would panic, and replace the exit status.
     let layer = layer.with_writer(std::io::stderr).log_internal_errors(false);

@@ -10,9 +10,9 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use futures::StreamExt;
+use slotdb_net::check_request_origin;
 use slotdb_node::security::Grant;
 use slotdb_node::{Access, Permission, Security};
-use slotdb_origin::check_request_origin;
 
 use crate::error::ApiError;
 

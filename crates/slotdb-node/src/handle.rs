@@ -5,12 +5,12 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use slotdb_backup::read_clock_reading;
 use slotdb_cluster::{Input, Node, NodeConfig, NodeTuning, OlderFormat};
 use slotdb_format::ids::{DatabaseId, NodeId};
 use slotdb_format::wire::{FlowStatus, NodeStatus, ZonalNodeStatus};
 use slotdb_format::writer_day::WriterOwner;
 use slotdb_net::NetError;
-use slotdb_store::maintenance::read_clock_reading;
 use slotdb_store::{BucketError, ObjectClient, read_complete_below};
 use tokio::io::DuplexStream;
 use tokio::sync::oneshot;

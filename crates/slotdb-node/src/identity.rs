@@ -4,11 +4,11 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use slotdb_backup::{PrefixKind, classify_prefix};
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::time::MAX_CLOCK_SKEW_MS;
 use slotdb_net::NetError;
-use slotdb_store::maintenance::{PrefixKind, classify_prefix};
 use slotdb_store::{Bucket, ClockSample, ObjectClient};
 
 use crate::clock::measure_store_skew_ms;

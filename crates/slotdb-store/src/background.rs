@@ -31,7 +31,7 @@ pub fn start_checkpointer(
 }
 
 /// The threads end when the last clone of the result is dropped.
-pub(crate) fn start_threads(thread_name: &str) -> Result<Spawner, StorageError> {
+pub fn start_threads(thread_name: &str) -> Result<Spawner, StorageError> {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from).clamp(2, MAX_ENGINE_THREADS);
     Ok(Arc::new(BackgroundRuntime::new(thread_name, thread_count)?))
 }

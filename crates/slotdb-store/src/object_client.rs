@@ -53,7 +53,7 @@ pub struct ObjectClient {
     /// Without it, every request to a zonal bucket fails.
     zonal_buckets: Option<ZonalBuckets>,
     /// See [`Self::ignore_zonal_buckets`].
-    pub(crate) is_regional_only: bool,
+    pub is_regional_only: bool,
     /// If set, when the floor may next be written.
     floor_due_at: Option<Arc<Mutex<Instant>>>,
     /// See [`Self::with_substitute_floor`].
@@ -86,7 +86,7 @@ impl ObjectClient {
         Self { rate_limits, counters, zonal_buckets, ..Self::new(bucket.get_object_store()) }
     }
 
-    /// Makes the tasks of [`crate::maintenance`] read the regional bucket alone, which lacks the latest zonal commits.
+    /// Makes the tasks of `slotdb_backup` read the regional bucket alone, which lacks the latest zonal commits.
     #[must_use]
     pub fn ignore_zonal_buckets(self) -> Self {
         Self { is_regional_only: true, ..self }
@@ -97,7 +97,7 @@ impl ObjectClient {
     }
 
     /// One attempt of a request for an [`ObjectName::Zonal`].
-    pub(crate) async fn execute_zonal_request(&self, request: StoreRequest) -> StoreResponse {
+    pub async fn execute_zonal_request(&self, request: StoreRequest) -> StoreResponse {
         let Some(buckets) = self.zonal_buckets.clone() else { return StoreResponse::Failed };
         self.spawn_request(async move { buckets.execute(request).await }).await.unwrap_or(StoreResponse::Failed)
     }
@@ -114,7 +114,7 @@ impl ObjectClient {
     }
 
     /// A GET of a floor that cannot be decoded returns `floor` instead. Only for a client that does not write.
-    pub(crate) fn with_substitute_floor(self, floor: Floor) -> Self {
+    pub fn with_substitute_floor(self, floor: Floor) -> Self {
         Self { substitute_floor: Some(floor), ..self }
     }
 
@@ -139,7 +139,7 @@ impl ObjectClient {
         })
     }
 
-    pub(crate) fn spawn_request<T: Send + 'static>(
+    pub fn spawn_request<T: Send + 'static>(
         &self,
         request: impl Future<Output = T> + Send + 'static,
     ) -> AbortOnDropHandle<T> {

@@ -17,7 +17,7 @@ type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 #[tokio::main(worker_threads = 8)]
 async fn main() -> Result<()> {
-    slotdb_descriptors::reserve_descriptors();
+    slotdb_net::reserve_descriptors();
     let data_directory = std::env::args_os().nth(1).map(Into::into);
     let key_count = if data_directory.is_some() { 50_000 } else { 1_000_000 };
     let emulator = Emulator::start(EmulatorConfig { data_directory, ..EmulatorConfig::default() })?;

@@ -12,7 +12,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use slotdb_origin::check_request_origin;
+use slotdb_net::check_request_origin;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 
@@ -31,7 +31,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     };
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    slotdb_descriptors::reserve_descriptors();
+    slotdb_net::reserve_descriptors();
     socket.listen(LISTEN_BACKLOG)
 }
 

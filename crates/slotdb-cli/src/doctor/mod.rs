@@ -61,7 +61,7 @@ pub async fn run_doctor(args: DoctorArgs) -> anyhow::Result<()> {
             "--rate times --row-bytes is {byte_rate}, above the limit of {MAX_LOG_BYTES_PER_SECOND} bytes a second"
         );
     }
-    slotdb_descriptors::reserve_descriptors();
+    slotdb_net::reserve_descriptors();
     let (regional, zonal) = (args.bucket.open_bucket()?, args.zonal.create_options()?);
     let zonal_buckets = zonal.as_ref().map(|zonal| zonal.open_buckets(&regional)).transpose()?.unwrap_or_default();
     for bucket in [&regional].into_iter().chain(&zonal_buckets) {

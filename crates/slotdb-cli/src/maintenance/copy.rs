@@ -6,12 +6,13 @@ use anyhow::{Context, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use slotdb::Position;
-use slotdb_format::time::Timestamp;
-use slotdb_store::maintenance::{
+use slotdb_backup::check_sealable;
+use slotdb_backup::{
     CopySummary, LogPoint, back_up_database, check_history_start, cut_over_database, extend_backup, is_backup,
     restore_database, validate_destination,
 };
-use slotdb_store::{Bucket, ObjectClient, check_sealable};
+use slotdb_format::time::Timestamp;
+use slotdb_store::{Bucket, ObjectClient};
 
 use super::Source;
 use super::seal::{confirm_seal, seal_source};

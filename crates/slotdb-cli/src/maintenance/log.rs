@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use serde::Serialize;
 use slotdb::json::{JsonKey, JsonValue, JsonVerdict};
 use slotdb::{Key, Position, Verdict};
+use slotdb_backup::{LogEntry, scan_log};
 use slotdb_format::log::{Effect, StoredValue};
 use slotdb_format::model::Name;
-use slotdb_store::maintenance::{LogEntry, scan_log};
 use slotdb_txn::Catalog;
 
 use super::Source;

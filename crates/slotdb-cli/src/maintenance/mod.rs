@@ -8,10 +8,10 @@ mod verify;
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, ensure};
+use slotdb_backup::has_log;
 use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::store::ObjectName;
-use slotdb_store::maintenance::has_log;
 use slotdb_store::{Bucket, BucketError, ObjectClient, StorageError};
 
 use crate::bucket_args::BucketArgs;

@@ -5,9 +5,10 @@ use std::process::ExitCode;
 use anyhow::ensure;
 use serde::Serialize;
 use slotdb::Position;
+use slotdb_backup::{PrefixKind, classify_prefix};
+use slotdb_backup::{check_sealable, seal_database, validate_seal};
 use slotdb_format::log::DatabaseSeal;
-use slotdb_store::maintenance::{PrefixKind, classify_prefix};
-use slotdb_store::{StorageError, check_sealable, seal_database, validate_seal};
+use slotdb_store::StorageError;
 
 use super::{Source, require_database};
 use crate::confirmation::ConfirmationArgs;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 use slotdb::Position;
-use slotdb_store::maintenance::verify_database;
+use slotdb_backup::verify_database;
 
 use super::Source;
 use crate::data::NoArgs;

@@ -33,7 +33,7 @@ pub struct DevArgs {
 
 /// Prints the bucket and `http on URL,URL,URL`, then `listening on ADDRESS,ADDRESS,ADDRESS` once ready.
 pub fn run_dev(args: DevArgs) -> anyhow::Result<()> {
-    slotdb_descriptors::reserve_descriptors();
+    slotdb_net::reserve_descriptors();
     let _log_guard = args.log.start_logging()?;
     let get_address = |index: u16| (Ipv4Addr::LOCALHOST, if args.port == 0 { 0 } else { args.port + index }).into();
     let emulator = Emulator::start(EmulatorConfig {

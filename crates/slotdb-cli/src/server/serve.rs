@@ -65,7 +65,7 @@ pub fn run_node(
     args: ServeArgs,
     start_node: impl AsyncFnOnce(NodeOptions) -> Result<NodeHandle, NodeError>,
 ) -> anyhow::Result<()> {
-    slotdb_descriptors::reserve_descriptors();
+    slotdb_net::reserve_descriptors();
     let _log_guard = args.log.start_logging()?;
     let mut options = NodeOptions {
         zonal: args.zonal.create_options()?,

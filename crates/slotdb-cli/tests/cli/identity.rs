@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use slotdb::{ConnectOptions, Database, Error, RefusalReason, Route, TableOptions};
+use slotdb_backup::check_sealable;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, StorageProfile};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::stored::abort_list::create_closing_request;
-use slotdb_store::{Bucket, BucketOptions, ObjectClient, check_sealable};
+use slotdb_store::{Bucket, BucketOptions, ObjectClient};
 
 use crate::process::{Output, SECRET_ACCESS_KEY, Server, create_command};
 

@@ -9,13 +9,14 @@ use futures::TryStreamExt;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use slotdb_backup::find_log_goal;
+use slotdb_backup::verify_database;
 use slotdb_checkpoint::{get_checkpoint_path, read_newest};
 use slotdb_emulator::{Fault, FaultKind, Operation};
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::FENCE_OBJECT;
 use slotdb_format::store::ObjectName;
-use slotdb_store::maintenance::verify_database;
-use slotdb_store::{Bucket, BucketOptions, ObjectClient, find_log_goal};
+use slotdb_store::{Bucket, BucketOptions, ObjectClient};
 
 use crate::process::{Output, Server, create_command};
 use crate::store::*;

@@ -1,7 +1,7 @@
 //! Tells the leader when this node cannot do what its rank or its checkpoint duty requires.
 
 use super::Follower;
-use crate::effects::Effects;
+use crate::node::effects::Effects;
 use crate::wire::{AccessReport, PeerMessage, RESERVATIONS_FLAG};
 
 impl Follower {

@@ -11,7 +11,7 @@ use slotdb_format::ids::SlotNumber;
 use slotdb_format::time::Instant;
 
 use super::links::Links;
-use crate::timeouts::Timeouts;
+use crate::election::timeouts::Timeouts;
 use crate::wire::STANDBY_COUNT;
 
 pub(crate) struct TakeoverPlan {

@@ -10,7 +10,7 @@ use slotdb_format::stored::lease::{Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::Instant;
 
 use super::lease_watch::LeaseWatch;
-use crate::timeouts::Timeouts;
+use crate::election::timeouts::Timeouts;
 
 /// What a node has observed of leaders that it does not hear.
 pub(super) struct LeaderActivity {

@@ -9,9 +9,9 @@ use slotdb_format::stored::lease::{ClockReading, Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::Instant;
 
 use crate::clock::LogClock;
-use crate::effects::Effects;
-use crate::operation::{LeaseTag, Operation};
-use crate::store_access::StoreSilence;
+use crate::election::store_access::StoreSilence;
+use crate::node::effects::Effects;
+use crate::node::operation::{LeaseTag, Operation};
 
 const POLL_INTERVAL: Duration = RENEWAL_INTERVAL.checked_div(5).expect("the divisor is not 0");
 

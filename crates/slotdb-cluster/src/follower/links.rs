@@ -7,8 +7,8 @@ use std::time::Duration;
 use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::time::Instant;
 
-use crate::effects::Effects;
-use crate::io::{CloseCause, Output, PeerLink};
+use crate::node::effects::Effects;
+use crate::node::io::{CloseCause, Output, PeerLink};
 use crate::wire::{HASHED_KEYS_FLAG, LINK_TIMEOUT, PeerMessage};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);

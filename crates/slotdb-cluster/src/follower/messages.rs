@@ -9,11 +9,11 @@ use super::Follower;
 use super::election::Succession;
 use super::session::LeaderSession;
 use super::store_check::StoreChecks;
-use crate::effects::Effects;
-use crate::io::PeerLink;
+use crate::election::store_access::is_log_writable;
+use crate::election::timeouts::Timeouts;
+use crate::node::effects::Effects;
+use crate::node::io::PeerLink;
 use crate::replica::Replica;
-use crate::store_access::is_log_writable;
-use crate::timeouts::Timeouts;
 use crate::wire::{Barrier, BarrierKeys, Heartbeat, PeerMessage};
 
 pub(crate) enum FollowerEvent {

@@ -33,13 +33,13 @@ use self::search::Search;
 use self::session::LeaderSession;
 use self::store_check::StoreChecks;
 use crate::clock::LogClock;
-use crate::config::NodeConfig;
-use crate::effects::Effects;
-use crate::io::{CloseCause, PeerLink};
-use crate::leader_view::{LeaderHealth, LeaderView};
-use crate::operation::{CheckTag, LeaseTag};
+use crate::election::leader_view::{LeaderHealth, LeaderView};
+use crate::election::timeouts::Timeouts;
+use crate::node::config::NodeConfig;
+use crate::node::effects::Effects;
+use crate::node::io::{CloseCause, PeerLink};
+use crate::node::operation::{CheckTag, LeaseTag};
 use crate::replica::Replica;
-use crate::timeouts::Timeouts;
 use crate::wire::{LINK_TIMEOUT, PeerMessage, STANDBY_PING_INTERVAL};
 
 /// Multiples of `STANDBY_PING_INTERVAL`, for the followers that are no standby.

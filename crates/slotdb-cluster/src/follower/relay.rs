@@ -7,9 +7,9 @@ use std::time::Duration;
 use slotdb_format::ids::{Position, SlotNumber};
 use slotdb_format::time::Instant;
 
-use crate::effects::Effects;
+use crate::election::timeouts::Timeouts;
+use crate::node::effects::Effects;
 use crate::replica::Replica;
-use crate::timeouts::Timeouts;
 use crate::wire::{LINK_TIMEOUT, PeerMessage};
 use crate::{Output, PeerLink};
 

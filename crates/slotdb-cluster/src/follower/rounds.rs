@@ -9,9 +9,9 @@ use std::time::Duration;
 use slotdb_format::ids::Position;
 use slotdb_format::time::Instant;
 
-use crate::effects::Effects;
+use crate::election::timeouts::Timeouts;
+use crate::node::effects::Effects;
 use crate::replica::Replica;
-use crate::timeouts::Timeouts;
 
 /// Keeps the local reads of a node that is cut off within their staleness bound.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);

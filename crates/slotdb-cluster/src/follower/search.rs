@@ -12,8 +12,8 @@ use slotdb_log::LogTail;
 
 use super::lease_rule::{LeaderActivity, get_acquisition_time, get_upgrade_time};
 use super::lease_watch::LeaseWatch;
-use crate::older_format::OlderFormat;
-use crate::timeouts::Timeouts;
+use crate::election::timeouts::Timeouts;
+use crate::node::older_format::OlderFormat;
 
 pub(super) struct Search {
     pub lease: LeaseWatch,

@@ -1,6 +1,6 @@
 //! A follower's link to the leader that it follows, and that leader's latest heartbeat.
 
-use crate::io::PeerLink;
+use crate::node::io::PeerLink;
 use crate::wire::Heartbeat;
 
 pub(super) struct LeaderSession {

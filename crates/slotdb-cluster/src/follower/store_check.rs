@@ -12,14 +12,14 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
 
-use crate::effects::Effects;
-use crate::operation::{CheckTag, Operation};
-use crate::probes::ProbeKind;
-use crate::store_access::{
+use crate::election::probes::ProbeKind;
+use crate::election::store_access::{
     LeaderFault, SLOW_REQUEST_LATENCY, get_failure_timeout, get_kind_probe_interval, get_latency_round_duration,
     get_probe_delay, get_probe_interval, get_probe_timeout,
 };
-use crate::timeouts::Timeouts;
+use crate::election::timeouts::Timeouts;
+use crate::node::effects::Effects;
+use crate::node::operation::{CheckTag, Operation};
 use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, Heartbeat, SLOW_FLAG};
 
 /// A round of empty PUTs waits for the slowest of this many, while the leader needs only one answer. As many failures

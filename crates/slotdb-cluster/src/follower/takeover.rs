@@ -7,10 +7,10 @@ use slotdb_format::time::Instant;
 
 use super::Follower;
 use super::election::{Silence, TakeoverPlan};
-use crate::effects::Effects;
+use crate::election::store_access::LeaderFault;
+use crate::election::timeouts::Timeouts;
+use crate::node::effects::Effects;
 use crate::replica::Replica;
-use crate::store_access::LeaderFault;
-use crate::timeouts::Timeouts;
 
 impl Follower {
     pub(super) fn find_takeover(

@@ -10,8 +10,8 @@ use std::time::Duration;
 use slotdb_format::store::InboxName;
 use slotdb_format::time::Instant;
 
-use crate::effects::Effects;
-use crate::operation::InboxDelete;
+use crate::node::effects::Effects;
+use crate::node::operation::InboxDelete;
 
 const KEY_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// A deferred delete that has failed counts as in flight for another `KEY_WRITE_INTERVAL`.

@@ -10,8 +10,8 @@ use slotdb_format::time::Instant;
 use slotdb_log::Backoff;
 
 use super::MAX_SEARCH_AGE;
-use crate::effects::Effects;
-use crate::operation::{InboxTag, Operation};
+use crate::node::effects::Effects;
+use crate::node::operation::{InboxTag, Operation};
 
 /// No node counts this far. Ignoring higher numbers keeps a stray object from causing an overflow.
 const MAX_LISTED_NUMBER: u64 = u64::MAX / 2;

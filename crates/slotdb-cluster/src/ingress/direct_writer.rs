@@ -20,10 +20,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::pending::{Forwarding, Pending, decode_insert};
 use super::pending_table::PendingTable;
-use crate::abort_list_reader::AbortListReader;
-use crate::effects::Effects;
+use crate::inbox::abort_list_reader::AbortListReader;
 use crate::inbox::{SubmissionQueue, get_object_interval};
-use crate::operation::{ListCheck, Operation};
+use crate::node::effects::Effects;
+use crate::node::operation::{ListCheck, Operation};
 use crate::wire::{PeerMessage, ReservationReply};
 
 enum Step {

@@ -10,10 +10,10 @@ use slotdb_txn::LoadedRecords;
 use super::Ingress;
 use super::pending::{Forwarding, Pending, Stage};
 use crate::Output;
-use crate::effects::Effects;
-use crate::operation::InboxTag;
+use crate::inbox::resolver::create_abort;
+use crate::node::effects::Effects;
+use crate::node::operation::InboxTag;
 use crate::replica::Replica;
-use crate::resolver::create_abort;
 use crate::wire::{PeerMessage, ReservationReply};
 
 impl Ingress {

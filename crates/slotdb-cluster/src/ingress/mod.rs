@@ -8,11 +8,13 @@
 mod credits;
 mod direct_writer;
 mod inbox_results;
+pub(crate) mod pacing;
 mod pending;
 mod pending_table;
 mod routing;
 mod sweep;
 mod verdicts;
+pub(crate) mod write_runs;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -32,19 +34,19 @@ use self::pending::{ForwardQueue, Lookup, Pending, Stage};
 use self::pending_table::PendingTable;
 use self::sweep::Sweep;
 use self::verdicts::send_verdict;
-use super::abort_list_reader::AbortListReader;
-use super::direct_path::DirectPath;
-use super::effects::Effects;
 use super::inbox::InboxWriter;
-use super::leader_view::{LeaderHealth, LeaderView};
-use super::pacing::Pacing;
-use super::purge_check::PurgeCheck;
 use super::replica::Replica;
-use super::resolver::Resolver;
-use super::retirement::Retirements;
 use super::{NodeConfig, Output, RepeatedVerdict};
+use crate::election::leader_view::{LeaderHealth, LeaderView};
+use crate::inbox::abort_list_reader::AbortListReader;
+use crate::inbox::direct_path::DirectPath;
+use crate::inbox::resolver::Resolver;
+use crate::inbox::retirement::Retirements;
+use crate::ingress::pacing::Pacing;
+use crate::ingress::write_runs::{CommittedRun, ReceivedSubmission};
+use crate::node::effects::Effects;
+use crate::reads::purge_check::PurgeCheck;
 use crate::wire::{PeerMessage, RESERVATIONS_FLAG};
-use crate::write_runs::{CommittedRun, ReceivedSubmission};
 
 pub(super) struct Ingress {
     pub credits: Credits,

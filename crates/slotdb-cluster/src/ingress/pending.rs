@@ -9,8 +9,8 @@ use slotdb_format::wire::{ClientResponse, EncodedSubmission, get_timeout_ms};
 use slotdb_format::writer_day::WriterDay;
 
 use super::credits::AccountedUsage;
-use crate::effects::Effects;
 use crate::inbox::{MAX_SEARCH_AGE, SubmissionQueue};
+use crate::node::effects::Effects;
 
 /// The leader keeps an attempt for at most this long, which bounds its work for a connection that has closed.
 /// The node renews an unanswered one at four fifths of it.

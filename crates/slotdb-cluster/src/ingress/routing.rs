@@ -12,9 +12,9 @@ use slotdb_txn::{DirectAdmission, IntentStatus, LoadRequest, LoadedRecords};
 use super::Ingress;
 use super::pending::{Lookup, Stage};
 use crate::Output;
-use crate::effects::Effects;
-use crate::leader_view::LeaderHealth;
-use crate::operation::Operation;
+use crate::election::leader_view::LeaderHealth;
+use crate::node::effects::Effects;
+use crate::node::operation::Operation;
 use crate::replica::Replica;
 
 impl Ingress {

@@ -11,8 +11,8 @@ use slotdb_txn::LoadedRecords;
 use super::Ingress;
 use super::pending::{Forwarding, Lookup, Pending};
 use super::pending_table::ArrivalNumber;
-use crate::effects::Effects;
-use crate::leader_view::LeaderHealth;
+use crate::election::leader_view::LeaderHealth;
+use crate::node::effects::Effects;
 use crate::replica::Replica;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);

@@ -9,11 +9,11 @@ use slotdb_format::model::{Row, Verdict};
 use slotdb_format::wire::ClientResponse;
 use slotdb_txn::Snapshot;
 
-use crate::effects::Effects;
-use crate::io::Output;
-use crate::purge_check::PurgeCheck;
+use crate::node::effects::Effects;
+use crate::node::io::Output;
+use crate::reads::purge_check::PurgeCheck;
+use crate::reads::verdict_job::{RepeatedVerdict, VerdictJob};
 use crate::replica::Replica;
-use crate::verdict_job::{RepeatedVerdict, VerdictJob};
 
 /// A response is about this large anyway if its key is, so such a row needs no flow control.
 const MAX_INLINE_VALUE_BYTES: usize = MAX_KEY_BYTES;

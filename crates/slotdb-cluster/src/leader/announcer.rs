@@ -6,7 +6,7 @@ use slotdb_format::log::{LogCursor, SealedBatch};
 use slotdb_log::LogWriter;
 
 use crate::PeerLink;
-use crate::effects::Effects;
+use crate::node::effects::Effects;
 use crate::wire::PeerMessage;
 
 #[derive(Default)]

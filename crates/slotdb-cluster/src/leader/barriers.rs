@@ -10,7 +10,7 @@ use slotdb_log::LogWriter;
 use slotdb_txn::{BatchWrites, SortBudget, State, WriteSummary, WrittenKeys};
 
 use crate::PeerLink;
-use crate::effects::Effects;
+use crate::node::effects::Effects;
 use crate::wire::{Barrier, BarrierKeys, PeerMessage};
 
 const BARRIER_PROBE_INTERVAL: Duration = Duration::from_millis(3);

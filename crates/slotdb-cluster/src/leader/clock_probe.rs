@@ -8,9 +8,9 @@ use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse
 use slotdb_format::stored::lease::{ClockReading, Lease, RENEWAL_INTERVAL};
 use slotdb_format::time::{Instant, MAX_CLOCK_SAMPLE_DURATION, Timestamp};
 
-use crate::effects::Effects;
-use crate::operation::{ClockProbeTag, LeaderTag, Operation};
-use crate::probes::SLOT_PROBE_PAYLOAD;
+use crate::election::probes::SLOT_PROBE_PAYLOAD;
+use crate::node::effects::Effects;
+use crate::node::operation::{ClockProbeTag, LeaderTag, Operation};
 
 #[derive(Default)]
 pub(super) struct ClockProbe {

@@ -12,7 +12,7 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{MAX_CREDIT_LIMIT, WRITE_OVERHEAD_COST};
 use slotdb_log::MAX_LINK_DELAY;
 
-use crate::io::PeerLink;
+use crate::node::io::PeerLink;
 use crate::wire::{CreditUsage, MIN_CLUSTER_COST};
 
 /// The n-th increase after a decrease is n times this fraction, up to a doubling.

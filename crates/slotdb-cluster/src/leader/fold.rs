@@ -22,11 +22,11 @@ use slotdb_log::LogWriter;
 use super::reservations::Reservations;
 use super::scheduler_link::SchedulerLink;
 use super::takeover_listings::TakeoverListings;
-use crate::effects::Effects;
 use crate::inbox::MAX_SEARCH_AGE;
 use crate::inbox::deletion::InboxDeletes;
-use crate::inbox_search::{FoundObject, InboxSearch, SearchError};
-use crate::operation::{FoldTag, LeaderTag, Operation};
+use crate::inbox::search::{FoundObject, InboxSearch, SearchError};
+use crate::node::effects::Effects;
+use crate::node::operation::{FoldTag, LeaderTag, Operation};
 
 /// Finds the objects of nodes that died or cannot reach the leader, within a second in all.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(400);

@@ -9,9 +9,9 @@ use slotdb_format::time::Instant;
 use super::announcer::Announcer;
 use super::link_delay::{CommitTimes, LinkDelay};
 use super::relays::{Delivery, RelayCandidate, get_direct_count};
-use crate::effects::Effects;
+use crate::election::timeouts::{PeerDelay, Timeouts};
+use crate::node::effects::Effects;
 use crate::replica::Replica;
-use crate::timeouts::{PeerDelay, Timeouts};
 use crate::wire::{AccessReport, CreditGrant, HASHED_KEYS_FLAG, Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT};
 use crate::{Output, PeerLink};
 

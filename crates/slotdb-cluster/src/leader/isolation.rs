@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use slotdb_format::time::Instant;
 
-use crate::timeouts::Timeouts;
+use crate::election::timeouts::Timeouts;
 use crate::wire::STANDBY_PING_INTERVAL;
 
 #[derive(Default)]

@@ -10,11 +10,11 @@ use slotdb_format::ids::NodeId;
 use slotdb_format::log::LogCursor;
 use slotdb_format::time::Instant;
 
-use crate::effects::Effects;
-use crate::operation::{LeaderTag, Operation};
-use crate::probes::ProbeKind;
-use crate::store_access::{SLOW_REQUEST_LATENCY, get_latency_round_duration};
-use crate::timeouts::Timeouts;
+use crate::election::probes::ProbeKind;
+use crate::election::store_access::{SLOW_REQUEST_LATENCY, get_latency_round_duration};
+use crate::election::timeouts::Timeouts;
+use crate::node::effects::Effects;
+use crate::node::operation::{LeaderTag, Operation};
 
 /// If all nodes have the same share of slow requests, half of this many are slow for the leader and none of as many
 /// for a follower with a probability below one in a million.

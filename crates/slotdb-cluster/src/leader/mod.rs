@@ -39,19 +39,19 @@ use self::isolation::Isolation;
 use self::resume_record::ResumeRecord;
 use self::scheduler_link::SchedulerLink;
 use self::store_watch::{StoreWatch, find_read_kind};
-use super::access_watch::AccessWatch;
 use super::clock::LogClock;
-use super::clock_votes::ClockVotes;
-use super::effects::Effects;
 use super::follower::TakeoverPlan;
-use super::leader_view::{LeaderHealth, LeaderView};
 use super::replica::Replica;
-use super::store_access::{is_log_writable, is_probe_late};
-use super::timeouts::Timeouts;
 use super::{NodeConfig, OperationId, Output, PeerLink};
-use crate::operation::{FoldTag, LeaderTag, Operation, SearchTag};
-use crate::probes::ProbeKind;
-use crate::purge_refusal::format_purge_refusal;
+use crate::clock::votes::ClockVotes;
+use crate::election::access_watch::AccessWatch;
+use crate::election::leader_view::{LeaderHealth, LeaderView};
+use crate::election::probes::ProbeKind;
+use crate::election::store_access::{is_log_writable, is_probe_late};
+use crate::election::timeouts::Timeouts;
+use crate::node::effects::Effects;
+use crate::node::operation::{FoldTag, LeaderTag, Operation, SearchTag};
+use crate::node::purge_refusal::format_purge_refusal;
 use crate::wire::{AccessReport, Barrier, BarrierKeys, CreditGrant, PeerMessage, RESERVATIONS_FLAG, ReservationReply};
 
 /// No slot starts while this much is written and not committed.

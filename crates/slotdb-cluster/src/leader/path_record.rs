@@ -15,8 +15,8 @@ use slotdb_format::stored::direct_path::DirectPathRecord;
 use slotdb_format::time::Instant;
 use slotdb_log::Backoff;
 
-use crate::effects::Effects;
-use crate::operation::{FoldTag, LeaderTag, Operation};
+use crate::node::effects::Effects;
+use crate::node::operation::{FoldTag, LeaderTag, Operation};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RecordState {

@@ -23,8 +23,8 @@ use slotdb_format::time::{Instant, Timestamp};
 
 use super::path_record::PathRecord;
 use crate::PeerLink;
-use crate::effects::Effects;
 use crate::inbox::MAX_SEARCH_AGE;
+use crate::node::effects::Effects;
 use crate::wire::{PeerMessage, ReservationReply};
 
 /// A term ends at either limit, which bounds its memory. The inserts that are in flight then wait for their verdicts.

@@ -8,9 +8,9 @@ use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse
 use slotdb_format::stored::lease::{RENEWAL_INTERVAL, encode_lease_without_holder};
 use slotdb_format::time::Instant;
 
-use crate::effects::Effects;
-use crate::operation::{LeaderTag, Operation};
-use crate::timeouts::Timeouts;
+use crate::election::timeouts::Timeouts;
+use crate::node::effects::Effects;
+use crate::node::operation::{LeaderTag, Operation};
 
 pub(super) struct ResumeRecord {
     stored_slot: SlotNumber,

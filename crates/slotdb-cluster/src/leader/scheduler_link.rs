@@ -12,7 +12,7 @@ use slotdb_format::wire::SubmissionGroup;
 use slotdb_txn::scheduler::{BACKGROUND_INTERVAL, BacklogStatus, Command, QueuedBytes, Scheduler, SchedulerLimits};
 use slotdb_txn::{Sequencer, Snapshot, State};
 
-use crate::effects::Effects;
+use crate::node::effects::Effects;
 use crate::{OperationId, Output};
 
 /// Bounds each part of [`QueuedBytes`]. Credit keeps it far lower. A submission that does not fit stays

@@ -1,7 +1,7 @@
 //! Measures how long the store has answered none of the leader's PUTs, and which other kinds of its requests fail.
 //!
 //! A slow PUT does not show that the leader has lost the store, and a failed read may be the fault of one object. So
-//! it sends probes beside either. Its followers compare the result with their own access; see [`crate::store_access`].
+//! it sends probes beside either. Its followers compare the result with their own access; see [`crate::election::store_access`].
 
 use std::collections::BTreeMap;
 use std::ops::BitOr;
@@ -14,14 +14,14 @@ use slotdb_format::time::Instant;
 use slotdb_log::{EpochTag, StreamTag, TakeoverTag};
 
 use super::latency_watch::LatencyWatch;
-use crate::effects::Effects;
-use crate::operation::{LeaderTag, Operation};
-use crate::probes::ProbeKind;
-use crate::store_access::{
+use crate::election::probes::ProbeKind;
+use crate::election::store_access::{
     SLOW_REQUEST_LATENCY, StoreSilence, get_failure_timeout, get_kind_probe_interval, get_probe_delay,
     get_probe_interval,
 };
-use crate::timeouts::Timeouts;
+use crate::election::timeouts::Timeouts;
+use crate::node::effects::Effects;
+use crate::node::operation::{LeaderTag, Operation};
 use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, SLOW_FLAG};
 
 /// The kind of probe that stands for an epoch's request, if that reads the regional bucket.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use slotdb_format::store::{MAX_LISTED_INBOX_OBJECTS, StoreRequest, StoreResponse};
 use slotdb_format::time::{Instant, Timestamp};
 
-use crate::effects::Effects;
-use crate::operation::{FoldTag, LeaderTag, Operation};
+use crate::node::effects::Effects;
+use crate::node::operation::{FoldTag, LeaderTag, Operation};
 
 /// This many overlap, so a write waits for a fraction of a listing longer than for its own.
 const MAX_LISTINGS_IN_FLIGHT: u32 = 8;

@@ -22,9 +22,9 @@ use slotdb_format::wire::{Advice, ClientResponse, Placement};
 
 use self::queueing::{QueueingDelay, select_send_interval};
 use self::shares::Shares;
-use crate::effects::Effects;
-use crate::io::PeerLink;
-use crate::leader_view::{LeaderHealth, LeaderView};
+use crate::election::leader_view::{LeaderHealth, LeaderView};
+use crate::node::effects::Effects;
+use crate::node::io::PeerLink;
 use crate::wire::{LINK_TIMEOUT, LoadAssignment, LoadReport, PeerMessage, STANDBY_PING_INTERVAL};
 
 /// A node keeps this fraction more than its target. In one round it also advises this fraction of its clients at most,

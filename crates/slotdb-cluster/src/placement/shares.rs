@@ -10,7 +10,7 @@ use std::time::Duration;
 use slotdb_format::time::Instant;
 
 use super::queueing::QUEUE_THRESHOLD;
-use crate::io::PeerLink;
+use crate::node::io::PeerLink;
 use crate::wire::{LINK_TIMEOUT, LoadReport};
 
 /// The followers' weight falls to 0 in this many rounds without a queue, and recovers in this many with one.

@@ -1,7 +1,7 @@
 //! Three advisors, of which the first leads, and clients that follow their advice at once.
 
 use super::*;
-use crate::io::Output;
+use crate::node::io::Output;
 
 const PUT_LATENCY: Duration = Duration::from_millis(128);
 

@@ -46,7 +46,7 @@ use slotdb_format::time::Timestamp;
 pub use counters::RequestCounts;
 pub use measurement::{RequestOutcome, TimedRequest};
 pub use options::{BucketError, BucketOptions, Credentials};
-pub(crate) use providers::parse_bucket_url;
+pub use providers::parse_bucket_url;
 pub use startup::ClockSample;
 pub(crate) use startup::retry_request;
 

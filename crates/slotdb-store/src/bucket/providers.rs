@@ -55,14 +55,14 @@ pub(super) fn create_stores(
     Ok(clients.map(|client| Arc::new(PrefixStore::new(client, prefix.clone())) as Arc<dyn ObjectStore>))
 }
 
-pub(crate) struct BucketUrl {
+pub struct BucketUrl {
     /// `s3`, `gs` or `az`.
     pub scheme: String,
     pub bucket_name: String,
     pub prefix: Path,
 }
 
-pub(crate) fn parse_bucket_url(url: &str) -> Result<BucketUrl, BucketError> {
+pub fn parse_bucket_url(url: &str) -> Result<BucketUrl, BucketError> {
     let url = Url::parse(url).map_err(|error| BucketError::InvalidUrl(error.to_string()))?;
     let scheme @ ("s3" | "gs" | "az") = url.scheme() else {
         return Err(BucketError::InvalidUrl(format!("the scheme {:?} is not supported", url.scheme())));

@@ -16,7 +16,7 @@ use super::responses::find_element_text;
 use super::{BucketError, to_put_error, to_put_mode};
 
 /// Counts from the first failure, so that an attempt that stalled for longer is retried too.
-pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+pub const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_DELAY: Duration = Duration::from_millis(50);
 /// Also the delay after a write gets status 429, with which some stores limit a key to one write a second.
 pub(super) const MAX_DELAY: Duration = Duration::from_secs(1);

@@ -11,4 +11,4 @@ mod tests;
 
 pub use options::ZonalOptions;
 pub use router::ZonalBuckets;
-pub(crate) use router::parse_url_path;
+pub use router::parse_url_path;

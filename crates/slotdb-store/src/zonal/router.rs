@@ -147,7 +147,7 @@ fn create_url_path(bucket_id: ZonalBucketId) -> Path {
 }
 
 /// The inverse of `create_url_path`.
-pub(crate) fn parse_url_path(path: &str) -> Option<ZonalBucketId> {
+pub fn parse_url_path(path: &str) -> Option<ZonalBucketId> {
     let name = path.strip_prefix(ZONAL_BUCKET_DIRECTORY)?.strip_prefix('/')?;
     u64::from_str_radix(name, 16).ok().map(ZonalBucketId)
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use object_store::ObjectStore;
+use slotdb_backup::{LogPoint, back_up_database, restore_database, verify_database};
 use slotdb_checkpoint::{
     CheckpointBucket, CheckpointRecord, Newest, PurgeProgress, PurgeStage, Retention, UnarchivedLog, decode_block,
     get_checkpoint_path, publish_record, read_newest, read_retained,
@@ -21,7 +22,6 @@ use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{History, HistorySize, read_slot_step};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{TableCursor, TableStore};
-use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database, verify_database};
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
 
 use crate::counting_store::CountingStore;

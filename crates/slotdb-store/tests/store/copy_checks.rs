@@ -5,6 +5,10 @@ use std::sync::Arc;
 use futures::FutureExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
+use slotdb_backup::{
+    LogPoint, PrefixKind, back_up_database, classify_prefix, cut_over_database, extend_backup, restore_database,
+    verify_database,
+};
 use slotdb_checkpoint::{CheckpointBucket, Collector, INCOMPLETE_COPY, Newest, Retention, publish_record, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig};
 use slotdb_format::ids::Position;
@@ -12,10 +16,6 @@ use slotdb_format::log::Floor;
 use slotdb_format::model::{Operation, Query};
 use slotdb_format::time::Timestamp;
 use slotdb_history::retry_if_collected;
-use slotdb_store::maintenance::{
-    LogPoint, PrefixKind, back_up_database, classify_prefix, cut_over_database, extend_backup, restore_database,
-    verify_database,
-};
 use slotdb_store::{ObjectClient, StorageError, recover_state};
 
 use crate::database::{RETENTION, TestDatabase, create_checkpointer, list_paths, recover_rows};
@@ -97,7 +97,7 @@ async fn a_cut_over_ignores_probe_objects_and_foreign_objects() {
         database.store.put(&path.into(), "foreign".into()).await.unwrap();
     }
     let seal = slotdb_format::log::DatabaseSeal { successor: None };
-    let seal_source = async || slotdb_store::seal_database(&database.client, &seal).await.map(drop);
+    let seal_source = async || slotdb_backup::seal_database(&database.client, &seal).await.map(drop);
     cut_over_database(&database.client, &destination, seal_source, &drop).await.unwrap();
     assert_eq!(Some(&recover_rows(&store).await.1), database.history.last());
     let [copied_path] = list_paths(&store, "inbox").await.try_into().unwrap();

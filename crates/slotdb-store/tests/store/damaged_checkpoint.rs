@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
+use slotdb_backup::{LogPoint, back_up_database, cut_over_database, extend_backup, restore_database};
+use slotdb_backup::{find_log_goal, seal_database};
 use slotdb_checkpoint::{Collector, RetainedHistory, Retention, UnarchivedLog, get_checkpoint_path, read_newest};
 use slotdb_format::ids::Position;
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::model::Operation;
 use slotdb_history::read_slot_step;
-use slotdb_store::maintenance::{LogPoint, back_up_database, cut_over_database, extend_backup, restore_database};
-use slotdb_store::{ObjectClient, StorageError, find_log_goal, seal_database};
+use slotdb_store::{ObjectClient, StorageError};
 
 use crate::database::{RETENTION, Rows, TestDatabase, create_checkpointer, list_paths, recover_restored_rows};
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
+use slotdb_backup::CopySummary;
 use slotdb_checkpoint::{
     ArchiveConfig, CheckpointBucket, Checkpointer, Collector, Publication, Retention, StorageError,
 };
@@ -20,7 +21,6 @@ use slotdb_format::model::{
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_store::maintenance::CopySummary;
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, recover_state, start_checkpointer, start_engine};
 use slotdb_txn::{Checkpoint, KeyProbe, LoadedRecords, Sequencer, State};
 
@@ -148,7 +148,7 @@ impl TestDatabase {
 
     pub async fn assert_recoverable(&self) {
         assert_eq!(recover_rows(&self.store).await, (self.cursor.head.position, self.history.last().unwrap().clone()));
-        let report = slotdb_store::maintenance::verify_database(&self.client).await.unwrap();
+        let report = slotdb_backup::verify_database(&self.client).await.unwrap();
         assert_eq!(report.problems, []);
     }
 

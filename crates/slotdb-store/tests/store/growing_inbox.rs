@@ -12,10 +12,10 @@ use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions,
     PutOptions, PutPayload, PutResult, Result,
 };
+use slotdb_backup::{back_up_database, extend_backup, restore_database};
 use slotdb_format::ids::{NodeId, SlotNumber};
 use slotdb_format::store::{INBOX_DIRECTORY, InboxName};
 use slotdb_store::ObjectClient;
-use slotdb_store::maintenance::{back_up_database, extend_backup, restore_database};
 
 use crate::database::{TestDatabase, list_paths};
 use crate::interruptions::{parse_inbox_number, write_named_insert};

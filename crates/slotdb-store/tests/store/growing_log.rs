@@ -6,6 +6,8 @@ use std::time::Duration;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use slotdb_backup::verify_database;
+use slotdb_backup::{check_sealable, find_log_goal, seal_database};
 use slotdb_checkpoint::{CheckpointBucket, publish_record, read_newest};
 use slotdb_format::codec::FORMAT_VERSION;
 use slotdb_format::ids::{EpochId, NodeId, Position, SlotNumber};
@@ -13,8 +15,7 @@ use slotdb_format::log::DatabaseSeal;
 use slotdb_format::log::{Entry, EpochHeader, LogHead, SealedBatch, Slot};
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::time::Timestamp;
-use slotdb_store::maintenance::verify_database;
-use slotdb_store::{ObjectClient, check_sealable, find_log_goal, seal_database};
+use slotdb_store::ObjectClient;
 
 const SLOT_INTERVAL: Duration = Duration::from_millis(5);
 /// At most 128 slots are read at once, so a reader gains nothing on the leader.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use slotdb_backup::back_up_database;
 use slotdb_checkpoint::read_newest;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, StorageProfile};
 use slotdb_format::ids::Position;
@@ -14,7 +15,6 @@ use slotdb_format::time::Timestamp;
 use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{History, HistoryBucket};
 use slotdb_lsm::compaction::TreeConfig;
-use slotdb_store::maintenance::back_up_database;
 use slotdb_store::{Bucket, BucketOptions, CheckpointService, ObjectClient, StorageConfig, create_table_cache};
 use slotdb_txn::State;
 

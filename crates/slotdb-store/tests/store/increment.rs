@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
+use slotdb_backup::{LogPoint, back_up_database, extend_backup, restore_database, verify_database};
 use slotdb_checkpoint::{CheckpointRecord, Retention, get_checkpoint_path, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
 use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::model::Operation;
 use slotdb_store::ObjectClient;
-use slotdb_store::maintenance::{LogPoint, back_up_database, extend_backup, restore_database, verify_database};
 
 use crate::database::*;
 use crate::interruptions::{parse_inbox_number, write_insert};

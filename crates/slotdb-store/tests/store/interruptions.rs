@@ -6,6 +6,11 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
+use slotdb_backup::{
+    LogPoint, PrefixKind, back_up_database, classify_prefix, cut_over_database, extend_backup, restore_database,
+    verify_database,
+};
+use slotdb_backup::{check_sealable, seal_database};
 use slotdb_checkpoint::{CheckpointBucket, get_checkpoint_path, read_newest};
 use slotdb_format::codec::{ObjectKind, encode_object};
 use slotdb_format::ids::{IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
@@ -13,11 +18,7 @@ use slotdb_format::log::DatabaseSeal;
 use slotdb_format::model::{Insert, Intent, Operation, Submission};
 use slotdb_format::store::{InboxName, ObjectName};
 use slotdb_format::stored::inbox::{decode_inbox_object, get_fold_order};
-use slotdb_store::maintenance::{
-    LogPoint, PrefixKind, back_up_database, classify_prefix, cut_over_database, extend_backup, restore_database,
-    verify_database,
-};
-use slotdb_store::{ObjectClient, StorageError, check_sealable, recover_state, seal_database};
+use slotdb_store::{ObjectClient, StorageError, recover_state};
 
 use crate::database::{Rows, TestDatabase, list_paths, recover_rows};
 use crate::interrupting_store::InterruptingStore;

@@ -1,11 +1,11 @@
 //! The lease and `resume-slot` both show how far the log reached, and either may be damaged, outdated or absent.
 
 use bytes::Bytes;
+use slotdb_backup::{back_up_database, verify_database};
 use slotdb_checkpoint::CheckpointBucket;
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::lease::encode_lease_without_holder;
-use slotdb_store::maintenance::{back_up_database, verify_database};
 use slotdb_store::{Bucket, BucketOptions, ObjectClient};
 
 use crate::database::TestDatabase;

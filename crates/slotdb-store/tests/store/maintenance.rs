@@ -9,6 +9,7 @@ use futures::FutureExt;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
+use slotdb_backup::{LogPoint, back_up_database, extend_backup, restore_database, scan_log, verify_database};
 use slotdb_checkpoint::{get_checkpoint_path, read_newest};
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind};
 use slotdb_format::ids::{CheckpointNumber, IntentId, Position, Sequence};
@@ -17,9 +18,6 @@ use slotdb_format::store::ObjectName;
 use slotdb_format::stored::lease::{ClockReading, Lease, encode_lease_without_holder};
 use slotdb_format::stored::time_lags::TimeLags;
 use slotdb_format::time::Timestamp;
-use slotdb_store::maintenance::{
-    LogPoint, back_up_database, extend_backup, restore_database, scan_log, verify_database,
-};
 use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageError, recover_state};
 use slotdb_txn::{IntentStatus, LoadedRecords};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use slotdb_backup::{LogPoint, back_up_database, restore_database, scan_log, verify_database};
 use slotdb_checkpoint::CheckpointBucket;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, Operation, StorageProfile};
 use slotdb_format::ids::Position;
-use slotdb_store::maintenance::{LogPoint, back_up_database, restore_database, scan_log, verify_database};
 use slotdb_store::{Bucket, ObjectClient, StorageError};
 
 use crate::database::{TestDatabase, list_paths, recover_restored_rows, recover_rows};

@@ -1,10 +1,10 @@
 //! Every HTTP status and a lost reply, on the real client: a write that the store rejected never counts as written.
 
 use futures::{StreamExt, stream};
+use slotdb_backup::{back_up_database, verify_database};
 use slotdb_checkpoint::{CheckpointBucket, read_newest};
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
-use slotdb_store::maintenance::{back_up_database, verify_database};
 
 use crate::database::{RETENTION, TestDatabase, create_checkpointer};
 use crate::proxy::{Failure, Proxy, Request, open_bucket};

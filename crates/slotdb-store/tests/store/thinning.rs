@@ -7,13 +7,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
+use slotdb_backup::{back_up_database, extend_backup, restore_database, verify_database};
 use slotdb_checkpoint::{Retention, TABLE_DIRECTORY};
 use slotdb_emulator::{Emulator, EmulatorConfig};
 use slotdb_format::ids::Position;
 use slotdb_format::model::{Key, Mutation, MutationKind, Operation, TableOptions, Transaction};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_store::ObjectClient;
-use slotdb_store::maintenance::{back_up_database, extend_backup, restore_database, verify_database};
 use tokio::sync::Notify;
 
 use crate::database::{Rows, TestDatabase, create_checkpointer, recover_restored_rows, recover_rows};

@@ -9,7 +9,7 @@ use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::{HeaderReader, LoadError, ScanRequest, Scanner, break_if, get_successor};
 
-use crate::state_view::RangeWatch;
+use crate::state::view::RangeWatch;
 use crate::{Snapshot, StateView};
 
 /// One listing ends after this many entries, those of deleted and expired rows included.

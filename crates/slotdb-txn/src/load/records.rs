@@ -12,8 +12,8 @@ use slotdb_format::model::Value;
 use slotdb_lsm::{BaseReader, LoadError};
 
 use super::value_need::{ValueNeed, create_valueless_record};
-use crate::base_reads::{MAX_CONCURRENT_READS, select_load_priority};
-use crate::state_view::KeyWatch;
+use crate::load::base_reads::{MAX_CONCURRENT_READS, select_load_priority};
+use crate::state::view::KeyWatch;
 
 #[derive(Clone)]
 pub(super) struct LoadedRecord {

@@ -8,7 +8,7 @@ use slotdb_format::log::{Batch, StateKey, StoredVerdict};
 use slotdb_format::model::{MutationResult, Name, QueryResult};
 use slotdb_lsm::{LoadError, RangeTombstone};
 
-use crate::hashed_keys::filter_expired_key;
+use crate::erasure::hashed_keys::filter_expired_key;
 use crate::keyspace::{
     FIRST_USER_KEYSPACE, IDEMPOTENCY_KEYS, KeyRecord, RANGE_TOMBSTONES, decode_stored_value, get_creation_position,
 };

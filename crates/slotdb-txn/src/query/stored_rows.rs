@@ -10,7 +10,7 @@ use slotdb_lsm::yield_once;
 
 use super::rows::{ReserveBytes, RowReader, UnfoldedRecords, detach_row};
 use crate::Snapshot;
-use crate::base_reads::{MAX_CONCURRENT_READS, select_priority};
+use crate::load::base_reads::{MAX_CONCURRENT_READS, select_priority};
 
 impl Snapshot {
     /// The rows of the first of `keys` at `position`, up to the one that takes them past `MAX_PAGE_BYTES`.

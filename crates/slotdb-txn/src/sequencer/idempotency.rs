@@ -11,7 +11,7 @@ use super::Decision;
 use super::payload_hash::compute_payload_hash;
 use super::transaction::evaluate_transaction;
 use super::view::View;
-use crate::hashed_keys::filter_expired_key;
+use crate::erasure::hashed_keys::filter_expired_key;
 use crate::keyspace::{
     IDEMPOTENCY_KEY_TIMES, IDEMPOTENCY_KEYS, KeyRecord, create_effect, create_ordered_key, decode_stored_value,
 };

@@ -7,7 +7,7 @@ use slotdb_format::log::{Effect, StateKey, StoredValue};
 use slotdb_format::model::InvalidInput;
 use slotdb_format::time::Timestamp;
 
-use crate::index::{DUPLICATE_ERROR, Index, UNINDEXABLE_ERROR, create_entry_value};
+use crate::catalog::index::{DUPLICATE_ERROR, Index, UNINDEXABLE_ERROR, create_entry_value};
 
 /// A row that the index does not omit.
 pub(super) struct IndexedRow {

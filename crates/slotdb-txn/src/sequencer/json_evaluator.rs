@@ -17,7 +17,7 @@ use slotdb_format::model::{Comparison, InvalidInput, MutationKind, Value};
 
 use super::field_cache::{FieldCache, FieldId, FieldText, MAX_FIELD_BYTES, MIN_ROW_BYTES};
 use crate::catalog::Table;
-use crate::index::Index;
+use crate::catalog::index::Index;
 use crate::load::Deferred;
 
 /// What one field access costs in addition to its operand, in bytes of scanned text.

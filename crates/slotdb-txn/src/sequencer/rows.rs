@@ -10,7 +10,7 @@ use slotdb_format::model::{FailureReason, InvalidInput};
 use super::json_evaluator::EntryKeys;
 use super::view::{Stop, View};
 use crate::catalog::Table;
-use crate::index::{Index, create_entry_value};
+use crate::catalog::index::{Index, create_entry_value};
 use crate::keyspace::{create_effect, create_expiry_key};
 
 /// Up to this many rows, a linear search finds an earlier write faster than a hash map.

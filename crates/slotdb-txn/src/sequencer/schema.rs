@@ -10,9 +10,9 @@ use slotdb_lsm::{RangeTombstone, get_successor};
 
 use super::indexed_row::{IndexedRow, create_entry_effects};
 use super::view::{Stop, View};
+use crate::catalog::index::{Index, IndexStatus};
 use crate::catalog::{Catalog, PURGE_KEY, Retention, Table, WRITER_DAY_KEY};
-use crate::hashing_pass::create_hashing_request;
-use crate::index::{Index, IndexStatus};
+use crate::erasure::hashing_pass::create_hashing_request;
 use crate::keyspace::{
     CATALOG, FIRST_USER_KEYSPACE, allocate_keyspace, create_effect, create_tombstone_effects, get_creation_position,
 };

@@ -5,7 +5,7 @@
 use std::task::Context;
 use std::time::Duration;
 
-use slotdb_timer::PreciseTimer;
+use slotdb_net::PreciseTimer;
 use tokio::time::Instant;
 
 /// Setting the timer is a system call, so a busy client postpones it at most this often.

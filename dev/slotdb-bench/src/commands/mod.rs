@@ -63,7 +63,7 @@ pub fn run_demo(args: DemoArgs) -> anyhow::Result<()> {
 /// A signal drops `command`, which kills its child processes and removes its temporary files.
 fn run_until_interrupted<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     // Each child process needs three descriptors, and a neighbour opens thousands of connections while it measures.
-    slotdb_descriptors::reserve_descriptors();
+    slotdb_net::reserve_descriptors();
     create_runtime()?.block_on(async {
         tokio::select! {
             biased;

@@ -10,7 +10,7 @@ use rand_distr::Exp1;
 use reqwest::Method;
 use serde_json::json;
 use slotdb_emulator::{EmulatorClient, Operation};
-use slotdb_timer::PreciseTimer;
+use slotdb_net::PreciseTimer;
 
 use super::client::{COMMITTED, Client, REJECTED, TABLE, create_put};
 use super::wait_for_start;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use slotdb_format::model::KeyRange;
-use slotdb_timer::PreciseTimer;
+use slotdb_net::PreciseTimer;
 
 use super::session::{Scan, Session, get_balance};
 use super::{LoadArgs, ReadConsistency, TransactionKind};

@@ -6,8 +6,8 @@ use anyhow::{Context, bail, ensure};
 use slotdb::json::{JsonKey, JsonMembers, JsonText};
 use slotdb::{Pages, Position, Row, Value};
 
-use super::notation::{escape_text, format_header, quote_text};
 use crate::data::output::format_key;
+use slotdb_import::notation::{escape_text, format_header, quote_text};
 
 /// The most that a spreadsheet opens. It bounds the output for values that use data as field names.
 const MAX_COLUMNS: usize = 16_384;

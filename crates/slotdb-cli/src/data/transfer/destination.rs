@@ -15,7 +15,7 @@ use rustix::fs::{AtFlags, CWD, FallocateFlags};
 use rustix::io::Errno;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::is_standard_stream;
+use slotdb_import::is_standard_stream;
 
 /// Linux follows this many symbolic links in one path.
 const MAX_LINK_COUNT: usize = 40;

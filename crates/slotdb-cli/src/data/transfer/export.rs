@@ -12,11 +12,12 @@ use slotdb::json::{JsonKey, JsonObject, JsonValue, append_object, estimate_row_b
 use slotdb::{Consistency, Database, Error, Pages, Position, RefusalReason, Row, Scan, Value};
 
 use super::columns::ColumnArgs;
+use super::create_progress_bar;
 use super::destination::Destination;
-use super::notation::escape_text;
-use super::{EXPORT_COLUMNS, Format, create_progress_bar};
 use crate::data::output::Printer;
 use crate::data::read::{RangeArgs, SnapshotArgs};
+use slotdb_import::notation::escape_text;
+use slotdb_import::{EXPORT_COLUMNS, Format};
 
 /// Pages that are encoded on other threads while the next one is read.
 const ENCODING_PAGES: usize = 4;

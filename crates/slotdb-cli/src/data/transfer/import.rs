@@ -26,10 +26,10 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::attempts::{AttemptId, StateFile, WINDOW_BATCHES};
 use super::create_progress_bar;
-use super::row::SourceRow;
-use super::source::{Source, SourceArgs};
 use crate::data::output::{Incomplete, Printer, format_key};
 use crate::data::pinned_table::PinnedTable;
+use slotdb_import::SourceRow;
+use slotdb_import::{Source, SourceArgs};
 
 /// A batch ends with the row that takes it to this size.
 pub(super) const BATCH_BYTES: usize = 256 << 10;

@@ -2,7 +2,7 @@ use slotdb_format::ids::{Sequence, WriterId};
 use slotdb_format::model::{Insert, Intent, Operation, Submission};
 
 use super::*;
-use crate::io::Output;
+use crate::node::io::Output;
 
 const FLOODING: ConnectionId = ConnectionId(1);
 const OTHER: ConnectionId = ConnectionId(2);

@@ -13,7 +13,7 @@ use slotdb_lsm::{LoadError, ScanRequest, break_if, get_successor};
 
 use super::pipeline::{JobBudget, Pipeline};
 use crate::catalog::Table;
-use crate::index::{Index, IndexStatus};
+use crate::catalog::index::{Index, IndexStatus};
 use crate::sequencer::indexed_row::IndexedRow;
 use crate::{Catalog, LoadRequest, Snapshot};
 

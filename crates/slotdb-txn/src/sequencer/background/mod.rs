@@ -18,7 +18,7 @@ use self::queue::TimeQueue;
 use super::Sequencer;
 use super::indexed_row::create_entry_effects;
 use super::schema::{create_status_effects, delete_obsolete_keyspaces};
-use crate::index::IndexStatus;
+use crate::catalog::index::IndexStatus;
 use crate::keyspace::{EXPIRIES, FIRST_USER_KEYSPACE, IDEMPOTENCY_KEY_TIMES, create_tombstone_effects, get_key_time};
 use crate::{Catalog, LoadRequest};
 

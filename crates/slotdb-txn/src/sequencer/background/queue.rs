@@ -7,7 +7,7 @@
 //! The queue keeps a lower bound of its earliest time, so nothing is read until a key may be due.
 //!
 //! No entry after a purge may have the text of an idempotency key from before it. So the queue waits at such a key until
-//! a checkpoint has [hashed](crate::hashed_keys) it, and its range tombstone ends at a time alone. The next purge may
+//! a checkpoint has [hashed](crate::erasure::hashed_keys) it, and its range tombstone ends at a time alone. The next purge may
 //! name any position, so later keys expire by their hashes too.
 
 use std::collections::VecDeque;
@@ -22,8 +22,8 @@ use slotdb_lsm::{LoadError, RangeTombstone, ScanRequest, break_if, get_successor
 
 use super::expiry::ExpiredRows;
 use super::pipeline::{JobBudget, Pipeline};
-use crate::expired_keys::to_hashed_name;
-use crate::hashed_keys::{filter_expired_key, is_hashed_key};
+use crate::erasure::expired_keys::to_hashed_name;
+use crate::erasure::hashed_keys::{filter_expired_key, is_hashed_key};
 use crate::keyspace::{EXPIRIES, IDEMPOTENCY_KEYS, create_ordered_key, get_key_time, split_ordered_key};
 use crate::{Catalog, LoadRequest, Snapshot};
 

@@ -1,0 +1,284 @@
+//! A new database under construction in an empty prefix, or the next checkpoint of a backup.
+//!
+//! Until a new copy is finished its floor names a checkpoint that never exists, so no node can open a
+//! partial copy and no second copy can start in the same prefix.
+//!
+//! Invariants:
+//! - A run owns its destination while the floor has the version that the run started with. It publishes by `If-Match`
+//!   on that version, after it has read the whole copy back.
+//! - Any write of a run may land after the prefix was deleted and written again. It then fails its condition, repeats
+//!   an object of the source, or has a random name. A run deletes no table, since any copy of the source can have
+//!   the same one.
+
+use std::collections::HashSet;
+use std::future::ready;
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use slotdb_checkpoint::{
+    ARCHIVE_DIRECTORY, CheckpointBucket, CheckpointRecord, INCOMPLETE_COPY, RetainedHistory, StorageError, TableName,
+    publish_own_record, read_floor,
+};
+use slotdb_format::codec::{ObjectKind, encode_object};
+use slotdb_format::ids::{DatabaseId, Position, SlotNumber};
+use slotdb_format::log::{Floor, LogCursor};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::stored::lease::encode_lease_without_holder;
+use slotdb_history::read_recorded_slot;
+
+use super::destination::{DATABASE_PATH, create_object};
+use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, read_inbox, reserve_names};
+use super::time_lags::{copy_lags, find_unrecorded_period, read_latest_lease};
+use super::verify::verify_copy;
+use slotdb_store::ObjectClient;
+
+/// Each is held in memory whole.
+const CONCURRENT_TABLE_COPIES: usize = 8;
+/// A database adopts any checkpoint object with its next number. A copy's number has a random gap of up to this size,
+/// so that the late checkpoint of another copy is not among those.
+const MAX_NUMBER_GAP: u64 = 1 << 44;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopySummary {
+    /// The id of the copy, which differs from the source's.
+    pub database_id: DatabaseId,
+    /// The copy can be read and restored at every position from this one to `last_position`.
+    pub first_position: Position,
+    pub last_position: Position,
+    /// The position at which the source has the state that the copy has at `last_position`.
+    pub source_position: Position,
+    pub copied_bytes: u64,
+    /// Set if no leader had copied the entries after this position from the zonal buckets. They include every
+    /// acknowledged write, and may end in unacknowledged ones that the database later discards.
+    pub unconfirmed_after: Option<Position>,
+}
+
+pub(super) struct DatabaseCopy<'a> {
+    source: &'a ObjectClient,
+    pub destination: &'a ObjectClient,
+    /// Holds while this run owns the destination.
+    floor_condition: PutCondition,
+    /// The source's object `database` at the start of the run.
+    source_id: Option<Bytes>,
+    /// The id of the destination's database.
+    copy_id: DatabaseId,
+    verified_tables: tokio::sync::Mutex<HashSet<TableName>>,
+    copied_paths: Mutex<HashSet<String>>,
+    copied_bytes: Mutex<u64>,
+    on_progress: &'a (dyn Fn(u64) + Sync),
+}
+
+impl<'a> DatabaseCopy<'a> {
+    /// `on_progress` gets the number of bytes copied so far.
+    pub async fn start(
+        source: &'a ObjectClient,
+        destination: &'a ObjectClient,
+        on_progress: &'a (dyn Fn(u64) + Sync),
+    ) -> Result<Self, StorageError> {
+        let refuse = |path: &str| {
+            StorageError::InvalidArgument(format!("the destination is not empty: it has {path:?}; use a new prefix"))
+        };
+        // A provider's console creates a "folder" as an object that is named like the prefix itself. The objects of a
+        // probe can outlast it, and nothing reads them.
+        let is_content = |path: &str| !path.is_empty() && !is_probe_object(path);
+        let objects = destination.list_objects("", None).try_filter(|object| ready(is_content(&object.path)));
+        if let Some(object) = Box::pin(objects).try_next().await? {
+            return Err(refuse(&object.path));
+        }
+        // A retried PUT reports a failed condition even if it landed, so a random position identifies this one.
+        let checkpoint_position = Position(rand::random());
+        let floor = Floor { checkpoint_number: INCOMPLETE_COPY, checkpoint_position, ..Floor::default() };
+        let path = ObjectName::Floor.to_string();
+        let marker = create_object(destination, &path, floor.encode()).await?;
+        if marker.bytes != floor.encode() {
+            return Err(refuse(&path));
+        }
+        // A node creates this object before it reads the floor, so it or this run sees the other. The marker
+        // stays, since a DELETE could remove that node's floor; `read_floor` ignores it once the node has a log.
+        if destination.get_object(DATABASE_PATH).await?.is_some() {
+            return Err(refuse(DATABASE_PATH));
+        }
+        Self::resume(
+            source,
+            destination,
+            PutCondition::IfMatch(marker.version),
+            DatabaseId(rand::random()),
+            on_progress,
+        )
+        .await
+    }
+
+    /// As [`Self::start`], for a `destination` that holds a finished copy whose floor satisfies `floor_condition`.
+    pub async fn resume(
+        source: &'a ObjectClient,
+        destination: &'a ObjectClient,
+        floor_condition: PutCondition,
+        copy_id: DatabaseId,
+        on_progress: &'a (dyn Fn(u64) + Sync),
+    ) -> Result<Self, StorageError> {
+        let source_id = read_id(source).await?;
+        let (verified_tables, copied_paths, copied_bytes) = Default::default();
+        Ok(Self {
+            source,
+            destination,
+            floor_condition,
+            source_id,
+            copy_id,
+            verified_tables,
+            copied_paths,
+            copied_bytes,
+            on_progress,
+        })
+    }
+
+    pub async fn require_ownership(&self) -> Result<(), StorageError> {
+        let is_owned = read_floor(self.destination).await?.1 == self.floor_condition;
+        is_owned.then_some(()).ok_or_else(create_ownership_error)
+    }
+
+    /// Copies the tables that are not here yet. The newest go first, since they are compacted and
+    /// deleted soonest.
+    pub async fn copy_tables(&self, record: &CheckpointRecord) -> Result<(), StorageError> {
+        let paths = record.engine.tables.iter().map(ToString::to_string);
+        let paths: Vec<String> = paths.filter(|path| !self.copied_paths.lock().contains(path)).collect();
+        // A missing table cancels no other copy, whose PUT could land without being recorded.
+        let missing_path = Mutex::new(None);
+        let copy_table = async |path: String| {
+            if missing_path.lock().is_none() && !self.copy_object(&path).await? {
+                *missing_path.lock() = Some(path);
+            }
+            Ok::<_, StorageError>(())
+        };
+        stream::iter(paths).map(Ok).try_for_each_concurrent(CONCURRENT_TABLE_COPIES, copy_table).await?;
+        missing_path.into_inner().map_or(Ok(()), |path| Err(StorageError::Missing { path }))
+    }
+
+    /// Call it before reading the log; see [`read_inbox`].
+    pub async fn copy_inbox(&self) -> Result<(), StorageError> {
+        let mut chunks = pin!(read_inbox(self.source).chunks(CONCURRENT_INBOX_COPIES));
+        while let Some(objects) = chunks.next().await {
+            let reservations = self.reserve_inbox(objects.into_iter().collect::<Result<_, _>>()?).await?;
+            self.require_ownership().await?;
+            try_join_all(reservations.into_iter().map(|reservation| reservation.write_object(self.destination)))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Reserves the copy's names for the source's `objects`, which then count as copied.
+    pub async fn reserve_inbox(&self, mut objects: Vec<InboxObject>) -> Result<Vec<Reservation>, StorageError> {
+        for object in &mut objects {
+            object.name = object.name.to_copied_name(self.copy_id);
+            self.record_object(ObjectName::Inbox(object.name).to_string(), object.bytes.len() as u64);
+        }
+        reserve_names(self.destination, objects).await
+    }
+
+    /// Makes an object that the caller has written count as a copied one.
+    pub fn record_object(&self, path: String, byte_count: u64) {
+        self.copied_paths.lock().insert(path);
+        let mut copied_bytes = self.copied_bytes.lock();
+        *copied_bytes += byte_count;
+        (self.on_progress)(*copied_bytes);
+    }
+
+    /// Deletes the archive objects of this run that `is_needed` rejects. No other run uses their names.
+    pub async fn retain_archive_objects(&self, is_needed: impl Fn(&str) -> bool) -> Result<(), StorageError> {
+        let is_unused = |path: &String| path.starts_with(ARCHIVE_DIRECTORY) && !is_needed(path);
+        let paths: Vec<String> = self.copied_paths.lock().extract_if(is_unused).collect();
+        self.destination.delete_objects(paths).await
+    }
+
+    /// Reads back the archive of `record`, its checkpoints, and the tables that no earlier call has read.
+    pub async fn verify_record(&self, record: &CheckpointRecord) -> Result<(), StorageError> {
+        // A deleted source reads as an empty database.
+        if read_id(self.source).await? != self.source_id {
+            return Err(StorageError::InvalidArgument("the source was deleted or replaced during the copy".to_owned()));
+        }
+        let result = verify_copy(self.destination, record, &mut *self.verified_tables.lock().await).await;
+        self.require_ownership().await?;
+        result.map_err(|error| match error {
+            StorageError::Unavailable(_) => error,
+            _ => StorageError::InvalidArgument(format!(
+                "the copy is damaged: {error}; run `slotdb verify` on the source, and copy it into a new prefix"
+            )),
+        })
+    }
+
+    /// Publishes `record` as the only checkpoint of a database with a new id. The copy's log is the archive of `record`.
+    pub async fn finish(&self, record: CheckpointRecord) -> Result<CopySummary, StorageError> {
+        self.verify_record(&record).await?;
+        create_object(self.destination, &ObjectName::Lease.to_string(), self.create_lease(&record).await?).await?;
+        read_recorded_slot(self.destination, ObjectName::Lease).await?;
+        let database_id = encode_object(ObjectKind::Database, &self.copy_id);
+        create_object(self.destination, DATABASE_PATH, database_id).await?;
+        let number = record.number + rand::random_range(1..=MAX_NUMBER_GAP);
+        self.publish_checkpoint(CheckpointRecord { number, ..record }).await
+    }
+
+    /// The copy's lease, which keeps log time from jumping to real time. Also copies the lags that it no longer shows.
+    /// `record` holds the end of the copy's log.
+    pub async fn create_lease(&self, record: &CheckpointRecord) -> Result<Bytes, StorageError> {
+        let source_lease = read_latest_lease(self.source).await?;
+        let head = record.history.archive.get_end().unwrap_or(record.cursor.head);
+        let unrecorded_period = find_unrecorded_period(self.source, source_lease.as_ref(), head.time).await?;
+        copy_lags(self.source, self.destination, unrecorded_period).await?;
+        Ok(encode_lease_without_holder(SlotNumber(0), source_lease.as_ref().map(|object| &object.bytes[..])))
+    }
+
+    /// Makes `record`, which [`Self::verify_record`] has accepted, the copy's newest checkpoint.
+    pub async fn publish_checkpoint(&self, record: CheckpointRecord) -> Result<CopySummary, StorageError> {
+        let cursor = LogCursor { head: record.cursor.head, ..LogCursor::default() };
+        let record = CheckpointRecord {
+            cursor,
+            collected_below: SlotNumber(0),
+            history: RetainedHistory { floor_cursor: cursor, ..record.history },
+            ..record
+        };
+        let floor_condition = match is_planted(PlantedBug::PublishCopyOverAnyFloor) {
+            true => PutCondition::Overwrite,
+            false => self.floor_condition.clone(),
+        };
+        if publish_own_record(self.destination, record.clone(), floor_condition).await?.is_none() {
+            return Err(create_ownership_error());
+        }
+        let copied_bytes = *self.copied_bytes.lock();
+        let (first_position, last_position) =
+            (record.get_oldest_head().position, record.history.archive.get_end().unwrap_or(cursor.head).position);
+        Ok(CopySummary {
+            database_id: self.copy_id,
+            first_position,
+            last_position,
+            source_position: last_position,
+            copied_bytes,
+            unconfirmed_after: None,
+        })
+    }
+
+    /// Returns `false` if the source has no such object.
+    async fn copy_object(&self, path: &str) -> Result<bool, StorageError> {
+        let Some(object) = self.source.get_object(path).await? else { return Ok(false) };
+        let byte_count = object.bytes.len() as u64;
+        self.require_ownership().await?;
+        self.destination.put_object(path, object.bytes, PutCondition::Overwrite).await?;
+        self.record_object(path.to_owned(), byte_count);
+        Ok(true)
+    }
+}
+
+async fn read_id(client: &ObjectClient) -> Result<Option<Bytes>, StorageError> {
+    Ok(client.get_object(DATABASE_PATH).await?.map(|object| object.bytes))
+}
+
+fn create_ownership_error() -> StorageError {
+    StorageError::InvalidArgument("another process has written to the destination, or has deleted it".to_owned())
+}
+
+/// Excludes the objects of a database under a nested prefix.
+fn is_probe_object(path: &str) -> bool {
+    path.strip_prefix("probe/").is_some_and(|name| u128::from_str_radix(name, 16).is_ok())
+}

@@ -1,0 +1,151 @@
+//! Extends a backup by what its source has committed since.
+//!
+//! The new objects are written and the whole backup is read back first, and a new checkpoint then publishes them by
+//! `If-Match`. So a run that stops before that, or loses to a concurrent one, leaves the backup as it was. The inbox
+//! follows the log that precedes it, in fold order. The hash chain proves that the source continues the backup's log.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use slotdb_checkpoint::{
+    ArchiveReader, CheckpointBucket, CheckpointRecord, Newest, RetainedTables, StorageError, get_checkpoint_path,
+    read_newest, require_floor,
+};
+use slotdb_format::ids::Position;
+use slotdb_format::log::LogHead;
+use slotdb_format::store::{ObjectName, PutCondition};
+use slotdb_format::stored::inbox::get_fold_order;
+use slotdb_history::{UncopiedBatches, read_recorded_slot, retry_if_collected};
+use slotdb_lsm::table::{TableInfo, TableName};
+
+use super::backup::copy_log;
+use super::copy::{CopySummary, DatabaseCopy};
+use super::destination::{is_backup, read_copy_id, require_finished_copy};
+use super::inbox::{InboxObject, list_inbox, may_omit_commits, read_inbox};
+use super::retry::{CheckpointChoice, retry_with_older_checkpoints};
+use super::scan::create_scanner;
+use slotdb_store::ObjectClient;
+
+/// The random gap between the numbers of a backup's checkpoints, which avoids those of interrupted runs.
+const MAX_NUMBER_GAP: u64 = 1 << 24;
+
+/// Adds every write that `source` had acknowledged before the call to the backup in `destination`, which can then
+/// be restored at every position from its first on.
+pub async fn extend_backup(
+    source: &ObjectClient,
+    destination: &ObjectClient,
+    on_progress: &(dyn Fn(u64) + Sync),
+) -> Result<CopySummary, StorageError> {
+    if !is_backup(destination).await? {
+        return Err(StorageError::InvalidArgument("the destination is not a backup".to_owned()));
+    }
+    futures::try_join!(require_floor(source), require_floor(destination), require_finished_copy(destination))?;
+    let copy_id = read_copy_id(destination).await?;
+    if is_backup(source).await? && read_copy_id(source).await? == copy_id {
+        return Err(StorageError::InvalidArgument("the source and the destination are the same backup".to_owned()));
+    }
+    let Newest { record: ref previous, floor_condition } = read_newest(destination).await?;
+    let previous_end = previous.history.archive.get_end().unwrap_or(previous.cursor.head);
+    retry_if_collected(source, |newest| check_source(source, newest, previous, previous_end)).await?;
+
+    let copy = &DatabaseCopy::resume(source, destination, floor_condition, copy_id, on_progress).await?;
+    let old_tables = &RetainedTables::default().list_tables(destination, previous).await?;
+    old_tables.keys().for_each(|name| copy.record_object(name.to_string(), 0));
+    // An object that has left the source's inbox since this listing is in the log that this run copies, unless it omits
+    // zonal commits.
+    let old_names = list_inbox(destination).await?;
+    let mut inbox: Vec<InboxObject> = read_inbox(source).try_collect().await?;
+    inbox.sort_by_key(|object| get_fold_order(object.name));
+    // Earlier releases kept the source's names, and a concurrent restore may have listed only those.
+    let unfolded_names: HashSet<_> =
+        list_inbox(source).await?.into_iter().flat_map(|name| [name, name.to_copied_name(copy_id)]).collect();
+    let has_all_folds = !may_omit_commits(source).await?;
+    let obsolete_names = old_names.into_iter().filter(|name| has_all_folds && !unfolded_names.contains(name));
+    let mut obsolete_paths: Vec<_> = obsolete_names.map(|name| ObjectName::Inbox(name).to_string()).collect();
+
+    let (mut record, replaced_names, unconfirmed_after) =
+        retry_with_older_checkpoints(source, |newest, choice| async move {
+            let mut history = previous.history.clone();
+            let mut scanner = create_scanner(source, newest.clone(), previous_end, UncopiedBatches::Include);
+            let replaced_names = copy_log(&mut scanner, &mut history.archive, copy).await?;
+            let new_tables = list_new_tables(&newest, |name| old_tables.contains_key(name))?;
+            // A checkpoint is worth its tables once a restore would replay as much of the log without it.
+            let table_bytes: u64 = new_tables.iter().map(|(_, info)| info.byte_count).sum();
+            let position = previous.cursor.head.position;
+            let log_bytes =
+                ArchiveReader::new(Arc::new(destination.clone())).measure_bytes(&history.archive, position).await?;
+            let mut record = previous.clone();
+            // The log alone completes a run that keeps losing the newest checkpoint.
+            if choice == CheckpointChoice::LATEST && newest.cursor.head.position > position && log_bytes >= table_bytes
+            {
+                copy.copy_tables(&newest).await?;
+                history.checkpoints.push(previous.to_retained());
+                record = newest;
+            }
+            Ok((CheckpointRecord { history, ..record }, replaced_names, scanner.get_unconfirmed_after()))
+        })
+        .await?;
+    let reservations = copy.reserve_inbox(inbox).await?;
+    copy.verify_record(&record).await?;
+    let lease_path = ObjectName::Lease.to_string();
+    let (old_lease, lease) = (destination.get_object(&lease_path).await?, copy.create_lease(&record).await?);
+
+    // A checkpoint's number is at least the generations of its tables.
+    record.number = record.number.max(previous.number) + rand::random_range(1..=MAX_NUMBER_GAP);
+    if record.history.checkpoints.len() == previous.history.checkpoints.len() {
+        obsolete_paths.push(get_checkpoint_path(previous.number));
+    }
+    let summary = copy.publish_checkpoint(record).await?;
+    for reservation in reservations {
+        reservation.write_object(destination).await?;
+    }
+    let lease_condition = old_lease.map_or(PutCondition::CreateOnly, |object| PutCondition::IfMatch(object.version));
+    match destination.put_object(&lease_path, lease, lease_condition).await {
+        // The lease of any run continues the source's log time.
+        Ok(()) | Err(StorageError::ConditionFailed { .. }) => {
+            read_recorded_slot(destination, ObjectName::Lease).await?
+        }
+        Err(error) => return Err(error),
+    };
+    obsolete_paths.extend(replaced_names.iter().map(ToString::to_string));
+    if let Err(error) = destination.delete_objects(obsolete_paths).await {
+        tracing::warn!(%error, "the backup is complete, but some of its unused objects were not deleted");
+    }
+    Ok(CopySummary { unconfirmed_after, ..summary })
+}
+
+/// Fails unless the database of `newest` continues the log of `backup` at `end`, and has erased nothing that it holds.
+async fn check_source(
+    source: &ObjectClient,
+    newest: CheckpointRecord,
+    backup: &CheckpointRecord,
+    end: LogHead,
+) -> Result<(), StorageError> {
+    let (oldest, purge_position) = (newest.get_oldest_head(), newest.catalog.get_purge_position());
+    let problem = if purge_position > backup.history.purge.finished_position {
+        format!("the backup may hold values that the purge at position {purge_position} has erased from the source")
+    } else if oldest.position > end.position {
+        format!("the backup ends at position {}, but the source's history starts at {}", end.position, oldest.position)
+    } else {
+        let start = LogHead { position: Position(end.position.0.saturating_sub(1)), ..end };
+        let mut scanner = create_scanner(source, newest, start, UncopiedBatches::Include);
+        let found = if oldest.position == end.position {
+            Some(oldest)
+        } else {
+            scanner.read_batch().await?.map(|batch| batch.get_head())
+        };
+        if found == Some(end) {
+            return Ok(());
+        }
+        format!("the source's log differs from the backup's at position {}", end.position)
+    };
+    Err(StorageError::InvalidArgument(format!("{problem}; start a new backup in an empty prefix")))
+}
+
+fn list_new_tables(
+    record: &CheckpointRecord,
+    is_old: impl Fn(&TableName) -> bool,
+) -> Result<Vec<(TableName, TableInfo)>, StorageError> {
+    Ok(record.decode_manifest()?.runs.into_iter().flatten().filter(|(name, _)| !is_old(name)).collect())
+}

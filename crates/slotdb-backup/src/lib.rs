@@ -1,0 +1,29 @@
+//! Operator tasks that work on the bucket alone. Except for a seal, they only read their source, which may be live.
+
+mod backup;
+mod copy;
+mod destination;
+mod fallback;
+mod fencing;
+mod inbox;
+mod increment;
+mod log;
+mod log_goal;
+mod restore;
+mod retry;
+mod scan;
+mod seal;
+mod time_lags;
+mod verify;
+
+pub use backup::{back_up_database, check_history_start};
+pub use copy::CopySummary;
+pub use destination::{PrefixKind, classify_prefix, has_log, is_backup, validate_destination};
+pub use increment::extend_backup;
+pub use log::{LogEntry, scan_log};
+pub use log_goal::find_log_goal;
+pub use restore::{cut_over_database, restore_database};
+pub use seal::{check_sealable, seal_database, validate_seal};
+pub use slotdb_format::log::LogPoint;
+pub use time_lags::read_clock_reading;
+pub use verify::{VerifyReport, verify_database};

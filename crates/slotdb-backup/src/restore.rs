@@ -1,0 +1,150 @@
+//! Creates a database that holds another's state at one position, with an empty log.
+//!
+//! Invariant: the new log starts far past that position. The source may have used the positions in between for other
+//! entries, and consumers may have stored them. The new database refuses them like any history that it does not retain,
+//! and none of its rows gets one as a version.
+
+use std::future::ready;
+
+use futures::TryStreamExt;
+use slotdb_checkpoint::{
+    BatchFilter, CheckpointRecord, PurgeProgress, REPLAY_STEP_BYTES, RetainedHistory, StorageError, require_floor,
+};
+use slotdb_format::ids::Position;
+use slotdb_format::log::LogPoint;
+use slotdb_history::UncopiedBatches;
+use slotdb_lsm::compaction::TreeConfig;
+use tokio::sync::OnceCell;
+
+use super::copy::{CopySummary, DatabaseCopy};
+use super::fallback::{find_readable_checkpoint, substitute_damaged_floor};
+use super::inbox::read_inbox;
+use super::retry::CheckpointChoice;
+use super::scan::create_scanner;
+use super::time_lags::{check_time, check_time_is_recorded};
+use slotdb_store::{ObjectClient, StorageConfig, create_table_cache, start_engine};
+
+/// Positions stay below this, so that JavaScript and JSON tools read them exactly.
+const POSITION_LIMIT: u64 = 1 << 53;
+
+/// Writes the state of `source` at `point` into the empty `destination`. It includes the verdicts and idempotency
+/// keys up to `point`, and nothing from the inbox. Without a `point` it has every write that was acknowledged before the call.
+pub async fn restore_database(
+    source: &ObjectClient,
+    destination: &ObjectClient,
+    point: Option<LogPoint>,
+    on_progress: &(dyn Fn(u64) + Sync),
+) -> Result<CopySummary, StorageError> {
+    require_floor(source).await?;
+    let source = &substitute_damaged_floor(source).await?;
+    if let Some(LogPoint::Time(time)) = point {
+        check_time(source, time).await?;
+    }
+    let copy = OnceCell::new();
+    let start_copy = || copy.get_or_try_init(|| DatabaseCopy::start(source, destination, on_progress));
+    // A source that cannot be read is refused before anything is written.
+    let checkpoint = find_readable_checkpoint(source, point).await?;
+    let progress = checkpoint.record.history.purge;
+    if point.is_none() {
+        start_copy().await?.copy_inbox().await?;
+    }
+    let attempt = |newest, choice| write_state(source, destination, newest, choice, point, progress, start_copy());
+    // Another attempt starts from another checkpoint before `point`, if one is retained.
+    let (record, unconfirmed_after) = checkpoint.run_attempts(source, attempt).await?;
+    let copy = copy.into_inner().expect("a successful attempt has started the copy");
+    finish_restore(&copy, record, unconfirmed_after).await
+}
+
+/// As [`restore_database`] without a point, for a source that `seal_source` seals. A seal cannot be undone, so it is
+/// called only after a restore into `destination` has succeeded but for its publication.
+pub async fn cut_over_database<E: From<StorageError>>(
+    source: &ObjectClient,
+    destination: &ObjectClient,
+    seal_source: impl AsyncFnOnce() -> Result<(), E>,
+    on_progress: &(dyn Fn(u64) + Sync),
+) -> Result<CopySummary, E> {
+    require_floor(source).await?;
+    let checkpoint = find_readable_checkpoint(source, None).await?;
+    let progress = checkpoint.record.history.purge;
+    let copy = &DatabaseCopy::start(source, destination, on_progress).await?;
+    let write_last_state = || {
+        checkpoint.run_attempts(source, |newest, choice| {
+            write_state(source, destination, newest, choice, None, progress, ready(Ok(copy)))
+        })
+    };
+    // The second pass copies and verifies only the tables that have changed.
+    copy.verify_record(&write_last_state().await?.0).await?;
+    read_inbox(source).try_for_each(|_| ready(Ok(()))).await?;
+    seal_source().await?;
+    copy.copy_inbox().await?;
+    let (record, unconfirmed_after) = write_last_state().await?;
+    Ok(finish_restore(copy, record, unconfirmed_after).await?)
+}
+
+async fn finish_restore(
+    copy: &DatabaseCopy<'_>,
+    mut record: CheckpointRecord,
+    unconfirmed_after: Option<Position>,
+) -> Result<CopySummary, StorageError> {
+    let source_position = record.cursor.head.position;
+    record.cursor.head.position = draw_start_position(source_position);
+    // The source's erasure may be unfinished, and must continue even if the new database gets no write.
+    record.engine.next_due_at = Some(record.cursor.head.time);
+    Ok(CopySummary { source_position, unconfirmed_after, ..copy.finish(record).await? })
+}
+
+/// The gap is random, so that two restores of one source do not share positions either. It is 2^40 to 2^44 after a small
+/// `source_position`, and shrinks with the remaining positions, so that no chain of restores exhausts them.
+fn draw_start_position(source_position: Position) -> Position {
+    let max_gap = POSITION_LIMIT.saturating_sub(source_position.0) / 512;
+    source_position + rand::random_range(max_gap / 16..=max_gap)
+}
+
+/// Writes the tables of the state at `point` and returns its checkpoint, and [`CopySummary::unconfirmed_after`].
+/// `start_copy` is awaited after the first step of the replay, so that a bad `point` is refused before anything is written.
+/// `progress` is the source's before the first attempt, whose tables stay in `destination` until it collects them.
+async fn write_state<'a, 'b: 'a>(
+    source: &ObjectClient,
+    destination: &ObjectClient,
+    newest: CheckpointRecord,
+    choice: CheckpointChoice,
+    point: Option<LogPoint>,
+    progress: PurgeProgress,
+    start_copy: impl Future<Output = Result<&'a DatabaseCopy<'b>, StorageError>>,
+) -> Result<(CheckpointRecord, Option<Position>), StorageError> {
+    let mut record = choice.read_checkpoint(source, &newest, point).await?;
+    // A purge that the checkpoint has not finished starts again in the new database. A purge's base records no
+    // progress, but every checkpoint that is retained after a purge is free of its values.
+    let erased_position = if progress.is_collecting() { progress.position } else { progress.finished_position };
+    let position = erased_position.min(record.catalog.get_purge_position());
+    let purge = PurgeProgress { position, finished_position: position, ..PurgeProgress::default() };
+    record.history = RetainedHistory { purge, ..RetainedHistory::default() };
+    let scanner = create_scanner(source, newest, record.cursor.head, UncopiedBatches::Include);
+    let mut scanner = scanner.with_filter(BatchFilter { end: point, ..BatchFilter::default() });
+    // Returns the batches, and whether they are the last.
+    let mut read_step = async || {
+        let batches = scanner.read_step(REPLAY_STEP_BYTES).await?;
+        let is_last = batches.iter().map(|batch| batch.get_byte_count()).sum::<usize>() < REPLAY_STEP_BYTES;
+        if is_last { scanner.require_end() } else { Ok(()) }.map(|()| (batches, is_last))
+    };
+    let (mut batches, mut is_last) = read_step().await?;
+    if let Some(LogPoint::Time(time)) = point
+        && record.cursor.head.position == Position(0)
+        && batches.is_empty()
+    {
+        return Err(StorageError::InvalidArgument(format!("time {} ms is before the first entry of the log", time.0)));
+    }
+    // The error for a time after the end of the log takes precedence.
+    if let Some(LogPoint::Time(time)) = point {
+        check_time_is_recorded(source, time).await?;
+    }
+    start_copy.await?.copy_tables(&record).await?;
+
+    let cache = create_table_cache(destination.clone(), &StorageConfig::default());
+    let mut engine = start_engine(cache, TreeConfig::default())?;
+    while !is_last {
+        let (applied, step) = futures::join!(engine.apply_batches(record, batches), read_step());
+        (record, (batches, is_last)) = (applied?, step?);
+    }
+    Ok((engine.apply_batches(record, batches).await?, scanner.get_unconfirmed_after()))
+}

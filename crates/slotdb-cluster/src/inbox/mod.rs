@@ -1,0 +1,151 @@
+//! The writer that packs the submissions of a node without a leader into inbox objects.
+//!
+//! Every attempt uses a new name, so an ambiguous PUT needs no read and no object is overwritten.
+//! A duplicate is folded as a no-op.
+
+pub(crate) mod abort_list_reader;
+pub(crate) mod abort_list_writer;
+pub(super) mod deletion;
+pub(crate) mod direct_path;
+mod numbering;
+pub(crate) mod resolver;
+pub(crate) mod retirement;
+pub(crate) mod search;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use slotdb_format::ids::{IntentId, NodeId};
+use slotdb_format::store::{InboxName, ObjectName, PutCondition, StoreRequest, StoreResponse};
+use slotdb_format::time::Instant;
+use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
+use slotdb_log::{Backoff, get_transfer_time};
+
+use self::numbering::Numbering;
+use crate::node::effects::Effects;
+use crate::node::operation::{InboxTag, Operation};
+
+/// A node of an earlier release acknowledges direct inserts without a reservation. Those keep their keys against the
+/// writes that arrive this much later, since a write of a direct table needs a search that is no older.
+pub(super) const MAX_SEARCH_AGE: Duration = Duration::from_secs(1);
+const MAX_OBJECTS_IN_FLIGHT: usize = 32;
+/// Every search reads each object, and more objects would shorten a write by only a small share of its PUT.
+const MAX_OBJECTS_PER_PUT_LATENCY: u32 = 8;
+/// An inbox object or a forwarded message ends before the submission that would exceed this size.
+const GROUP_BYTES: usize = 1 << 20;
+
+/// The time between two inbox objects of one node.
+pub(super) fn get_object_interval(min_interval: Duration, effects: &Effects) -> Duration {
+    min_interval.max(effects.store_latency.put.get_typical() / MAX_OBJECTS_PER_PUT_LATENCY)
+}
+
+/// Submissions in arrival order, taken in groups of bounded size.
+#[derive(Default)]
+pub(super) struct SubmissionQueue(VecDeque<SubmissionGroup>);
+
+impl SubmissionQueue {
+    pub fn push(&mut self, submission: EncodedSubmission) {
+        match self.0.back_mut() {
+            Some(group) if group.get_byte_count() + submission.get_byte_count() <= GROUP_BYTES => {
+                group.push(submission)
+            }
+            _ => self.0.push_back(vec![submission].into()),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn take_group(&mut self) -> Option<SubmissionGroup> {
+        self.0.pop_front()
+    }
+}
+
+struct UnstoredObject {
+    submissions: SubmissionGroup,
+    bytes: Bytes,
+    retry: Backoff,
+}
+
+pub(super) struct InboxWriter {
+    node_id: NodeId,
+    pub queue: SubmissionQueue,
+    /// Submissions that wait for a listing, with the time at which they left `queue`.
+    unlisted: VecDeque<(Instant, SubmissionGroup)>,
+    listed: SubmissionQueue,
+    unstored: BTreeMap<u64, UnstoredObject>,
+    numbering: Numbering,
+    next_object_at: Instant,
+}
+
+impl InboxWriter {
+    pub fn new(node_id: NodeId) -> Self {
+        Self {
+            node_id,
+            queue: SubmissionQueue::default(),
+            unlisted: VecDeque::new(),
+            listed: SubmissionQueue::default(),
+            unstored: BTreeMap::new(),
+            numbering: Numbering::default(),
+            next_object_at: Instant(0),
+        }
+    }
+
+    /// `object_interval` is the shortest time between two objects.
+    pub fn run_due_work(&mut self, now: Instant, object_interval: Duration, effects: &mut Effects) {
+        self.unlisted.extend(std::iter::from_fn(|| self.queue.take_group()).map(|group| (now, group)));
+        self.numbering.run_due_work(now, self.unlisted.back().map(|(arrived_at, _)| *arrived_at), effects);
+        while let Some((_, group)) = self.unlisted.pop_front_if(|(time, _)| self.numbering.is_covered(*time)) {
+            group.into_iter().for_each(|submission| self.listed.push(submission));
+        }
+        if !self.listed.is_empty()
+            && self.unstored.len() < MAX_OBJECTS_IN_FLIGHT
+            && effects.poll_deadline(now, self.next_object_at)
+            && let Some(submissions) = self.listed.take_group()
+        {
+            let bytes = submissions.encode_inbox_object();
+            let object = UnstoredObject { submissions, bytes, retry: Backoff::default() };
+            self.unstored.insert(self.numbering.allocate_number(), object);
+            self.next_object_at = now + get_object_interval(object_interval, effects);
+            effects.wake_at(self.next_object_at);
+        }
+        for (&object_number, object) in &mut self.unstored {
+            if effects.poll_deadline(now, object.retry.due_at) {
+                let hedge_delay = effects.store_latency.put.get_hedge_delay();
+                object.retry.start_hedged_attempt(now, hedge_delay + get_transfer_time(object.bytes.len()));
+                let name = InboxName { node_id: self.node_id, number: self.numbering.allocate_number() };
+                let (chunks, condition) = (vec![object.bytes.clone()], PutCondition::CreateOnly);
+                let request = StoreRequest::Put { name: ObjectName::Inbox(name), chunks, condition };
+                effects.start_store_request(Operation::WriteInbox(InboxTag::Put { object_number, name }), request);
+            }
+        }
+    }
+
+    /// Returns the submissions that have just become durable, and the object that holds them.
+    pub fn handle_response(
+        &mut self,
+        now: Instant,
+        tag: InboxTag,
+        response: &StoreResponse,
+    ) -> Option<(InboxName, SubmissionGroup)> {
+        match tag {
+            InboxTag::List { started_at } => self.numbering.handle_response(now, started_at, response),
+            InboxTag::Put { object_number, name } if *response == StoreResponse::Done => {
+                return Some((name, self.unstored.remove(&object_number)?.submissions));
+            }
+            InboxTag::Put { object_number, .. } => self.unstored.get_mut(&object_number)?.retry.record_failure(now),
+        }
+        None
+    }
+
+    /// Stops working on submissions that nobody waits for, which bounds memory in an outage.
+    pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
+        let has_pending = |group: &SubmissionGroup| group.iter().any(|submission| is_pending(&submission.get_id()));
+        self.queue.0.retain(has_pending);
+        self.unlisted.retain(|(_, group)| has_pending(group));
+        self.listed.0.retain(has_pending);
+        self.unstored.retain(|_, object| has_pending(&object.submissions));
+    }
+}

@@ -1,0 +1,292 @@
+//! Passes each input of a node to the component that waits for it.
+
+use slotdb_format::ids::ConnectionId;
+use slotdb_format::model::InvalidInput;
+use slotdb_format::store::StoreResponse;
+use slotdb_format::time::{Instant, Now};
+use slotdb_format::wire::{ClientRequest, ClientResponse, EncodedSubmission};
+use slotdb_log::{LogError, WriterEvent};
+use slotdb_lsm::LoadError;
+use slotdb_txn::LoadedRecords;
+
+use super::Role;
+use crate::Node;
+use crate::election::store_access::is_probe_late;
+use crate::follower::FollowerEvent;
+use crate::ingress::write_runs::ReceivedSubmission;
+use crate::leader::LeaderContext;
+use crate::node::io::{Input, OperationId, PeerLink};
+use crate::node::operation::{LeaseTag, Operation};
+use crate::wire::{PeerMessage, STANDBY_PING_INTERVAL};
+
+impl Node {
+    pub(crate) fn dispatch_input(&mut self, now: Now, input: Input) -> Result<(), LogError> {
+        let instant = now.instant;
+        self.discount_own_stall(instant);
+        if let Input::Submit { connection_id, .. }
+        | Input::Client { connection_id, request: ClientRequest::Submit { .. } } = &input
+        {
+            self.advisor.record_submissions(*connection_id, &mut self.effects);
+        }
+        match input {
+            Input::Client { connection_id, request } => self.handle_client_request(now, connection_id, request),
+            Input::Submit { connection_id, accepts_credit, submissions } => self.ingress.handle_submissions(
+                instant,
+                (connection_id, accepts_credit),
+                submissions,
+                &mut self.replica,
+                &mut self.effects,
+            ),
+            Input::ClientClosed(connection_id) => {
+                self.advisor.handle_closed(connection_id);
+                self.reads.handle_closed(connection_id);
+                self.ingress.handle_closed(connection_id);
+            }
+            Input::Peer { link, message: PeerMessage::RequestLogTime { requested_at } } => {
+                if let Role::Leader(_) = self.role {
+                    self.effects.send(link, self.clock.answer_request(instant, requested_at));
+                }
+                match (&self.role, link) {
+                    (Role::Leader(_), PeerLink::Inbound(_)) => {
+                        self.effects.send(link, PeerMessage::RequestLogTime { requested_at: instant })
+                    }
+                    (Role::Follower(_), PeerLink::Outbound(_)) => self
+                        .effects
+                        .send(link, PeerMessage::ClockVote { requested_at, instant, wall_clock: now.wall_clock }),
+                    _ => {}
+                }
+            }
+            Input::Peer { link, message: PeerMessage::ClockVote { requested_at, instant, wall_clock } } => {
+                if let Role::Leader(leader) = &mut self.role
+                    && let Some(drift_ms) =
+                        leader.clock_votes.record_follower(now, link, requested_at, Now { instant, wall_clock })
+                {
+                    self.clock.record_vote(now.instant, drift_ms);
+                    self.clock.record_other_wall_clock(now, wall_clock);
+                    leader.clock_votes.check_inherited_drift(now.instant, &mut self.clock);
+                    if let PeerLink::Inbound(_) = link {
+                        let (requested_at, Now { instant, wall_clock }) = (instant, now);
+                        self.effects.send(link, PeerMessage::ClockVote { requested_at, instant, wall_clock });
+                    }
+                } else if let PeerLink::Outbound(_) = link {
+                    self.clock.record_other_wall_clock(now, wall_clock);
+                }
+            }
+            Input::Peer { message: PeerMessage::LogTime { requested_at, time, store_time }, .. } => {
+                if let Role::Follower(_) = self.role {
+                    self.clock.record_leader_time(now, requested_at, time, store_time);
+                }
+            }
+            Input::Peer { link, message: PeerMessage::ReportLoad(report) } => {
+                self.advisor.handle_report(instant, link, report, &mut self.effects)
+            }
+            Input::Peer { message: PeerMessage::AssignLoad(assignment), .. } => {
+                self.advisor.handle_assignment(instant, assignment)
+            }
+            Input::Peer { message: PeerMessage::Reservation { request_number, reply }, .. } => {
+                self.ingress.handle_reservation(request_number, reply, &mut self.effects)
+            }
+            Input::Peer { link, message } => {
+                if let PeerMessage::NotLeader { is_deposed: true, .. } = message {
+                    self.seal_wait.record_deposal();
+                }
+                self.handle_peer_message(instant, link, message)
+            }
+            Input::PeerClosed { link, cause } => match &mut self.role {
+                Role::Leader(leader) => leader.handle_closed(instant, link),
+                Role::Follower(follower) => follower.handle_closed(instant, link, cause),
+                Role::Stopped => {}
+            },
+            Input::Store { operation_id, response } => self.handle_store_response(now, operation_id, response)?,
+            Input::Loaded { operation_id, result } => self.handle_loaded(now, operation_id, result),
+            Input::Scheduled { operation_id, report } => {
+                if let Role::Leader(leader) = &mut self.role {
+                    leader.handle_report(instant, (operation_id, report), &mut self.replica, &mut self.effects);
+                }
+            }
+            Input::RetryRead(retry) => {
+                self.reads.handle_retry((instant, &self.clock), *retry, &self.replica, &mut self.effects)
+            }
+            Input::Decoded(result) => self.replica.replay.handle_decoded(result),
+            Input::Checkpoint(checkpoint) => self.replica.offer_checkpoint(checkpoint),
+            Input::TaskEnded { task, is_success } => self.handle_task_result(instant, task, is_success),
+            Input::Shutdown => self.stop(Ok(())),
+        }
+        self.answer_committed();
+        Ok(())
+    }
+
+    pub(crate) fn handle_client_request(&mut self, now: Now, connection_id: ConnectionId, request: ClientRequest) {
+        let instant = now.instant;
+        if let ClientRequest::Read { request_id, request } = &request
+            && request.query.get_probed_purge_position().is_some()
+            && let Some(message) = self.find_purge_refusal(instant)
+        {
+            let response = ClientResponse::Read { request_id: *request_id, result: Err(InvalidInput(message).into()) };
+            return self.effects.respond(connection_id, response);
+        }
+        let (replica, effects) = (&mut self.replica, &mut self.effects);
+        match request {
+            ClientRequest::Submit { submission, route } => {
+                let submissions = vec![ReceivedSubmission::new((&*submission).into(), route)];
+                self.ingress.handle_submissions(instant, (connection_id, false), submissions, replica, effects);
+            }
+            ClientRequest::SubmitWithTimeout { timeout_ms, route, submission } => {
+                let submission = EncodedSubmission::from(&*submission).with_timeout_ms(timeout_ms);
+                let submissions = vec![ReceivedSubmission::new(submission, route)];
+                self.ingress.handle_submissions(instant, (connection_id, true), submissions, replica, effects);
+            }
+            ClientRequest::Read { request_id, request } => {
+                let arrival = (instant, &self.clock);
+                self.reads.handle_read(arrival, connection_id, request_id, request, replica, effects);
+            }
+            ClientRequest::Status { request_id } => {
+                let status = Box::new(self.get_status(now));
+                self.effects.respond(connection_id, ClientResponse::Status { request_id, status });
+            }
+            ClientRequest::ZonalStatus { .. } | ClientRequest::Statistics { .. } => {
+                unreachable!("the driver answers it")
+            }
+            ClientRequest::Subscribe { is_movable } => self.advisor.add_subscriber(connection_id, is_movable, effects),
+            ClientRequest::Ping => effects.respond(connection_id, ClientResponse::Pong),
+        }
+    }
+
+    /// Time in which this node did not run says nothing about the other nodes.
+    pub(crate) fn discount_own_stall(&mut self, now: Instant) {
+        let delay = now - self.due_at;
+        (self.ran_at, self.due_at) = (now, self.due_at.max(now));
+        if delay >= self.timeouts.get_store_timeout() {
+            self.effects.store_latency.discard_requests();
+        }
+        self.timeouts.record_delay(now, delay);
+        // A busy node is always a little late, and must still notice a failure.
+        let stall = delay.saturating_sub(STANDBY_PING_INTERVAL / 2);
+        match &mut self.role {
+            _ if stall.is_zero() => {}
+            Role::Leader(leader) => leader.discount_own_stall(now, stall, &self.timeouts),
+            Role::Follower(follower) => follower.discount_own_stall(now, stall, &self.timeouts),
+            Role::Stopped => {}
+        }
+    }
+
+    fn handle_peer_message(&mut self, now: Instant, link: PeerLink, message: PeerMessage) {
+        let (replica, effects) = (&mut self.replica, &mut self.effects);
+        if let PeerMessage::Ping { address, .. } = &message {
+            self.timeouts.record_ping(now, address);
+        }
+        match (&mut self.role, link) {
+            (Role::Leader(leader), PeerLink::Inbound(_)) => match message {
+                // Only a follower's takeover ends this epoch. Two candidates would otherwise both step down.
+                PeerMessage::TakingOver { address, started_below } if leader.is_own_follower(link, started_below) => {
+                    self.step_down(now, WriterEvent::Deposed, Some(&address))
+                }
+                message => leader.handle_message(now, link, message, &self.timeouts, replica, effects),
+            },
+            (Role::Follower(follower), _) => {
+                let Some(message) = replica.announcements.resolve_message(message) else { return };
+                match follower.handle_message(now, (link, message), &mut self.timeouts, replica, effects) {
+                    Some(FollowerEvent::LeaderChanged) => self.handle_leader_change(now),
+                    Some(FollowerEvent::Barrier(barrier, keys)) => {
+                        self.reads.handle_barrier(&barrier, &keys, &replica.state)
+                    }
+                    Some(FollowerEvent::Forward(submissions)) => self.ingress.relay_submissions(submissions),
+                    None => {}
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_store_response(
+        &mut self,
+        now: Now,
+        operation_id: OperationId,
+        response: StoreResponse,
+    ) -> Result<(), LogError> {
+        self.effects.store_latency.record_response(now.instant, operation_id, &response);
+        let Some(operation) = self.effects.finish_operation(operation_id) else { return Ok(()) };
+        if response == StoreResponse::Failed && !matches!(operation, Operation::CheckAccess { .. }) {
+            self.access_watch.request_check(Some(&operation));
+        }
+        let instant = now.instant;
+        if let Operation::Lease(LeaseTag::Read { sent_at }) = operation {
+            self.clock.record_lease_response(now, sent_at, &response, self.clock_reading.as_ref());
+            self.clock.extend_recorded_time(&response, self.config.node_id);
+            self.period_check.iter_mut().for_each(|check| check.handle_lease_response(sent_at, &response));
+        }
+        match (operation, &mut self.role) {
+            (Operation::ReadLog(tag), _) => self.replica.reader.handle_response(instant, tag, response)?,
+            (Operation::WriteInbox(tag), _) => self.ingress.handle_inbox_response(instant, tag, &response),
+            (Operation::ReadAbortList(tag), _) => self.ingress.abort_list.handle_response(instant, tag, response)?,
+            (Operation::WriteReserved { request_number }, _) => {
+                self.ingress.handle_reserved_put(request_number, &response)
+            }
+            (Operation::ReadTimeLags { sent_at }, _) => {
+                self.reads.handle_lag_response(instant, sent_at, response, &mut self.effects)
+            }
+            (Operation::ReadClockReading { sent_at }, _) => {
+                self.clock.record_reading_response(&response, self.config.node_id);
+                self.period_check
+                    .iter_mut()
+                    .for_each(|check| check.handle_reading_response(instant, sent_at, &response))
+            }
+            (Operation::ReadLastSlot(slot_number), _) => self
+                .period_check
+                .iter_mut()
+                .for_each(|check| check.handle_slot_response(instant, slot_number, &response)),
+            (Operation::Retire(tag), _) => {
+                self.ingress.retirements.handle_response(instant, tag, response, &mut self.ingress.abort_list)
+            }
+            (Operation::Resolve(tag), _) => {
+                self.ingress.resolver.handle_response(instant, tag, response, &mut self.ingress.abort_list)
+            }
+            (Operation::CheckAccess { kind, sent_at }, role) => {
+                self.access_watch.handle_response(instant, kind, sent_at, &response);
+                if let Role::Leader(leader) = role {
+                    let is_success = kind.is_success(&response) && !is_probe_late(instant - sent_at, &self.timeouts);
+                    leader.record_access_probe(instant, kind, is_success);
+                }
+            }
+            (Operation::CheckStore(tag), Role::Follower(follower)) => {
+                follower.handle_probe_response(instant, tag, &response)
+            }
+            (Operation::Lease(tag), Role::Follower(follower)) => {
+                follower.handle_lease_response(instant, (tag, response), &self.clock, &self.timeouts, &mut self.replica)
+            }
+            (Operation::Lead(tag), Role::Leader(leader)) => {
+                let context = LeaderContext {
+                    now,
+                    replica: &mut self.replica,
+                    clock: &mut self.clock,
+                    timeouts: &self.timeouts,
+                    effects: &mut self.effects,
+                };
+                if let Some(event) = leader.handle_store_response(tag, response, context)? {
+                    self.step_down(instant, event, None);
+                }
+                if let Some(range) = self.clock.take_lag() {
+                    self.reads.lag_record.add_lag(range);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_loaded(&mut self, now: Now, operation_id: OperationId, result: Result<LoadedRecords, LoadError>) {
+        let loaded = result.inspect_err(|error| tracing::warn!(%error, "a load failed and will be retried")).ok();
+        let (replica, effects) = (&mut self.replica, &mut self.effects);
+        if loaded.is_none() {
+            self.access_watch.request_check(None);
+            replica.handle_failed_load(now.instant, effects);
+        }
+        match effects.finish_operation(operation_id) {
+            Some(Operation::LoadForIngress(intent_id)) => {
+                self.ingress.handle_loaded(now.instant, intent_id, loaded, replica, effects)
+            }
+            Some(Operation::LoadWriterRecords) => replica.warm_writer_records(now.instant, loaded, effects),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,377 @@
+//! [`Node`], which owns every component and runs them in order.
+
+pub(crate) mod config;
+pub(crate) mod effects;
+pub(crate) mod inputs;
+pub(crate) mod io;
+pub(crate) mod older_format;
+pub(crate) mod operation;
+pub(crate) mod own_access;
+pub(crate) mod purge_refusal;
+pub(crate) mod refusals;
+pub(crate) mod seal_wait;
+pub(crate) mod status;
+
+use std::time::Duration;
+
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::log::{LogHead, Slot};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::store::StoredObject;
+use slotdb_format::time::{Instant, Now};
+use slotdb_log::{LogError, ReaderEvent, WriterEvent};
+use slotdb_txn::Checkpoint;
+
+use crate::clock::LogClock;
+use crate::clock::period_check::PeriodCheck;
+use crate::election::access_watch::AccessWatch;
+use crate::election::leader_view::{LeaderHealth, LeaderView};
+use crate::election::task_failures::TaskFailures;
+use crate::election::timeouts::Timeouts;
+use crate::follower::Follower;
+use crate::ingress::Ingress;
+use crate::leader::{Leader, LeaderContext};
+use crate::node::effects::Effects;
+use crate::node::seal_wait::SealWait;
+use crate::placement::Advisor;
+use crate::reads::Reads;
+use crate::replica::Replica;
+use crate::{Input, NodeConfig, OlderFormat, Output, ReadView};
+
+/// `handle_timeout` runs at least this often, so coarse timers need no deadline of their own.
+const TICK_INTERVAL: Duration = Duration::from_millis(25);
+
+enum Role {
+    Follower(Box<Follower>),
+    /// Includes a candidate that is still taking over.
+    Leader(Box<Leader>),
+    Stopped,
+}
+
+pub struct Node {
+    config: NodeConfig,
+    started_at: Instant,
+    /// The latest input or timeout.
+    ran_at: Instant,
+    /// The node should have run again by this time.
+    due_at: Instant,
+    role: Role,
+    pub(crate) replica: Replica,
+    pub(crate) ingress: Ingress,
+    advisor: Advisor,
+    pub(crate) reads: Reads,
+    pub(crate) clock: LogClock,
+    clock_reading: Option<StoredObject>,
+    /// `None` once this node has started a takeover, whose own batches would count as the last leader's.
+    period_check: Option<PeriodCheck>,
+    timeouts: Timeouts,
+    older_format: Option<OlderFormat>,
+    seal_wait: SealWait,
+    access_watch: AccessWatch,
+    task_failures: TaskFailures,
+    is_store_lost: bool,
+    is_abort_list_lost: bool,
+    effects: Effects,
+}
+
+impl Node {
+    pub fn new(now: Now, config: NodeConfig, checkpoint: Checkpoint) -> Self {
+        let mut node = Self {
+            started_at: now.instant,
+            ran_at: now.instant,
+            due_at: now.instant,
+            role: Role::Follower(Box::new(Follower::new(now.instant, &config))),
+            clock: LogClock::new(now, config.store_clock, checkpoint.cursor.head.time),
+            clock_reading: None,
+            period_check: Some(PeriodCheck::default()),
+            replica: Replica::new(now.instant, config.tuning.clone(), checkpoint),
+            ingress: Ingress::new(&config),
+            advisor: Advisor::default(),
+            reads: Reads::default(),
+            timeouts: Timeouts::new(now.instant),
+            older_format: None,
+            seal_wait: SealWait::default(),
+            access_watch: AccessWatch::default(),
+            task_failures: TaskFailures::default(),
+            is_store_lost: false,
+            is_abort_list_lost: false,
+            effects: Effects::default(),
+            config,
+        };
+        node.update_older_format();
+        node
+    }
+
+    /// Makes a missing slot below `slot_number` stop the node before it answers anything. The
+    /// driver calls this at start-up with `decode_complete_below` of the lease.
+    pub fn expect_slots_below(&mut self, slot_number: SlotNumber) {
+        self.replica.reader.tail.expect_slots_below(slot_number);
+    }
+
+    /// The driver calls this at start-up with the object `clock-reading`.
+    pub fn set_clock_reading(&mut self, object: Option<StoredObject>) {
+        self.clock_reading = object;
+    }
+
+    pub fn handle_input(&mut self, now: Now, input: Input) {
+        if self.refuse_input(&input) {
+            return;
+        }
+        if self.get_seal().is_some() {
+            self.handle_input_after_seal(now, input);
+        } else if !matches!(self.role, Role::Stopped)
+            && let Err(error) = self.dispatch_input(now, input)
+        {
+            self.stop(Err(error));
+        }
+    }
+
+    /// Does the work that is due and returns the next deadline. Call it after each run of inputs,
+    /// and at the deadline; then drain `poll_output`.
+    pub fn handle_timeout(&mut self, now: Now) -> Instant {
+        if matches!(self.role, Role::Stopped) {
+            return Instant::NEVER;
+        }
+        self.effects.deadline = now.instant + TICK_INTERVAL;
+        if let Err(error) = self.run_due_work(now) {
+            self.stop(Err(error));
+        }
+        self.due_at = self.effects.deadline.max(now.instant);
+        self.effects.deadline
+    }
+
+    /// The state for `local` reads on other threads. `None` if the node has never been current, or serves no reads.
+    pub fn get_read_view(&self) -> Option<ReadView> {
+        let is_serving = !matches!(self.role, Role::Stopped) && self.older_format.is_none();
+        ReadView::new(&self.replica.state, self.replica.get_fresh_until(), self.clock).filter(|_| is_serving)
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        let output = self.effects.outputs.pop_front()?;
+        if let Output::Store { operation_id, request } = &output {
+            self.effects.store_latency.record_request(self.ran_at, *operation_id, request);
+        }
+        Some(output)
+    }
+
+    /// Whether this node could be asked to take over at short notice. Most nodes of a large cluster cannot.
+    pub fn is_potential_standby(&self) -> bool {
+        !matches!(&self.role, Role::Follower(follower) if !follower.is_potential_standby())
+    }
+
+    /// How many store requests would overlap if this node took over now.
+    pub fn get_takeover_request_count(&self) -> usize {
+        let (cursor, next_slot) = (self.replica.get_cursor(), self.replica.announcements.get_next_slot());
+        slotdb_log::get_takeover_request_count(cursor.window, next_slot.0.saturating_sub(cursor.resume_slot.0))
+    }
+
+    /// The end of the log that this node has applied.
+    pub fn get_log_head(&self) -> LogHead {
+        self.replica.get_cursor().head
+    }
+
+    fn run_due_work(&mut self, now: Now) -> Result<(), LogError> {
+        let instant = now.instant;
+        self.discount_own_stall(instant);
+        if let Role::Leader(_) = self.role {
+            self.timeouts.set_put_latency(self.effects.store_latency.put.get_rising_hedge_delay());
+        }
+        self.update_store_access(instant);
+        self.replica.apply_from_tail(instant, &mut self.effects)?;
+        self.answer_committed();
+        self.update_older_format();
+        self.handle_reader_events(instant);
+        let head_time = self.get_log_head().time;
+        // A leader's own batches would undo each correction of its estimate that exceeds the skew.
+        if !matches!(&self.role, Role::Leader(leader) if leader.has_reached_time(head_time)) {
+            self.clock.record_head(now, head_time);
+        }
+        let checkpoint_position = self.replica.state.get_checkpoint().cursor.head.position;
+        if self.replica.install_offered_checkpoint(!matches!(self.role, Role::Leader(_)), &mut self.effects) {
+            self.ingress.handle_skipped_entries(instant);
+        }
+        if self.replica.state.get_checkpoint().cursor.head.position > checkpoint_position {
+            self.task_failures.record_new_checkpoint();
+        }
+        if let Role::Leader(leader) = &self.role
+            && let Some(successor_address) = leader.find_unannounced_successor(instant, &self.timeouts)
+        {
+            self.step_down(instant, WriterEvent::Deposed, Some(&successor_address));
+        }
+        if let Role::Follower(follower) = &mut self.role {
+            let barrier_wait = self.reads.get_oldest_barrier_wait(instant);
+            self.seal_wait.run_due_work(instant, follower.get_leader_address().is_some(), &mut self.ingress.abort_list);
+            let may_take_over =
+                !self.clock.is_provisional() && !self.seal_wait.is_waiting(instant, &self.ingress.abort_list);
+            follower.may_replace_lease = self.period_check.as_mut().is_none_or(|check| {
+                let is_due = follower.is_acquisition_due();
+                check.run_due_work(
+                    (instant, &mut self.clock),
+                    is_due,
+                    &self.replica,
+                    &mut self.reads,
+                    &mut self.effects,
+                )
+            });
+            if let Some(plan) = follower.run_due_work(
+                instant,
+                (barrier_wait, self.ingress.get_pending_count() > 0, may_take_over),
+                &mut self.timeouts,
+                &mut self.replica,
+                &mut self.effects,
+            ) {
+                self.effects.cancel_role_operations();
+                let credit_limit = self.ingress.credits.get_leader_limit();
+                let leader =
+                    Leader::new(instant, &self.config, plan, credit_limit, &mut self.replica, &mut self.effects);
+                self.role = Role::Leader(Box::new(leader));
+                self.clock.start_leading();
+                self.period_check = None;
+                self.handle_leader_change(instant);
+            } else if follower.take_relay_loss() {
+                self.ingress.forward_pending();
+            }
+        }
+        self.run_role(now)?;
+        self.reads.run_due_work((instant, &self.clock), &self.replica, &mut self.effects);
+        self.reads.lag_record.run_due_work(instant, &mut self.effects);
+        let is_checkpointer = match &self.role {
+            Role::Leader(leader) => leader.is_checkpointer(),
+            Role::Follower(follower) => follower.is_checkpointer(),
+            Role::Stopped => false,
+        };
+        if !is_checkpointer {
+            self.task_failures.discard_duty_failures();
+        }
+        let log_time = self.clock.get_time(instant);
+        self.replica.log_time = if self.clock.is_provisional() { Default::default() } else { log_time };
+        self.replica.run_due_work((instant, log_time), is_checkpointer, &mut self.effects);
+        Ok(())
+    }
+
+    /// Passes this node's submissions and barrier requests to the leader, which may be itself.
+    fn run_role(&mut self, now: Now) -> Result<(), LogError> {
+        let view = self.get_leader_view(now.instant);
+        if view.is_taking_over {
+            self.timeouts.extend_failover(now.instant);
+        }
+        let (instant, replica, effects) = (now.instant, &mut self.replica, &mut self.effects);
+        let is_current = replica.get_fresh_until().is_some_and(|fresh_until| fresh_until > instant);
+        let load_report =
+            self.advisor.run_due_work(instant, &view, is_current, self.timeouts.get_put_latency(), effects);
+        while let Some(connection_id) = self.advisor.poll_disconnect() {
+            effects.push(Output::DisconnectClient(connection_id));
+            self.reads.handle_closed(connection_id);
+            self.ingress.handle_closed(connection_id);
+        }
+        self.ingress.run_due_work(instant, &view, replica, effects);
+        let barrier_request = self.reads.poll_barrier_request(instant, replica, effects);
+        let advance_request = self.reads.poll_advance_request(instant, effects);
+        let requests = [barrier_request, advance_request].into_iter().flatten();
+        let messages = std::iter::from_fn(|| self.ingress.poll_forward(instant)).chain(requests);
+        match &mut self.role {
+            Role::Leader(leader) => {
+                messages.for_each(|message| leader.handle_request(instant, None, message));
+                let context = LeaderContext { now, replica, clock: &mut self.clock, timeouts: &self.timeouts, effects };
+                for (barrier, keys) in leader.run_due_work(context)? {
+                    effects.wake_at(instant);
+                    self.reads.handle_barrier(&barrier, &keys, &replica.state);
+                }
+                while let Some((request_number, reply)) = leader.poll_own_reservation(effects) {
+                    self.ingress.handle_reservation(request_number, reply, effects);
+                    effects.wake_at(instant);
+                }
+            }
+            Role::Follower(follower) => messages
+                .chain(self.clock.poll_request(instant))
+                .chain(load_report)
+                .for_each(|message| follower.send_to_leader(message, effects)),
+            Role::Stopped => {}
+        }
+        self.answer_committed();
+        Ok(())
+    }
+
+    fn get_leader_view(&self, now: Instant) -> LeaderView {
+        let view = match &self.role {
+            Role::Leader(leader) => leader.get_view(now, &self.timeouts),
+            Role::Follower(follower) => follower.get_view(now, &self.timeouts),
+            Role::Stopped => LeaderView { health: LeaderHealth::Unreachable, ..LeaderView::default() },
+        };
+        // Without a checkpoint, only the log can show whether it has a claim.
+        let is_log_unread =
+            self.replica.get_cursor().get_claim_format_version().is_none() && self.replica.get_staleness(now).is_none();
+        LeaderView {
+            is_partitioned: view.is_partitioned || self.older_format.is_some(),
+            detection_delay: self.timeouts.get_detection_delay(),
+            is_access_impaired: self.is_access_impaired() && !is_planted(PlantedBug::KeepClientsWithoutStore),
+            is_format_unconfirmed: self.older_format.is_some() || is_log_unread,
+            ..view
+        }
+    }
+
+    fn handle_reader_events(&mut self, now: Instant) {
+        while !self.replica.is_replaying()
+            && let Some(event) = self.replica.reader.poll_event()
+        {
+            match &event {
+                ReaderEvent::Current { started_at } => {
+                    self.replica.mark_current(*started_at);
+                    self.reads.handle_current(*started_at);
+                }
+                ReaderEvent::BelowFloor => self.effects.push(Output::ReloadCheckpoint),
+                ReaderEvent::SlotFound(slot) if **slot == Slot::Fence => self.seal_wait.record_fence(now),
+                ReaderEvent::SlotFound(_) | ReaderEvent::ReachedEnd { .. } | ReaderEvent::AwaitingCopy => {}
+            }
+            self.period_check.iter_mut().for_each(|check| check.handle_reader_event(&event, &self.replica.reader));
+            if let Role::Follower(follower) = &mut self.role {
+                follower.handle_reader_event(now, &event, &self.timeouts);
+            }
+        }
+    }
+
+    fn answer_committed(&mut self) {
+        while let Some(batch) = self.replica.poll_applied() {
+            self.ingress.answer_batch(self.ran_at, &batch, &self.replica, &mut self.effects);
+        }
+    }
+
+    fn handle_leader_change(&mut self, now: Instant) {
+        if self.replica.get_staleness(now).is_some() {
+            self.timeouts.record_failover(now);
+        }
+        self.ingress.forward_pending();
+        self.reads.request_barrier_again();
+        self.clock.request_again(now);
+    }
+
+    fn step_down(&mut self, now: Instant, event: WriterEvent, successor_address: Option<&str>) {
+        tracing::warn!(reason = ?event, "no longer leading");
+        if let Role::Leader(leader) = &self.role {
+            self.timeouts.record_store_timeout(now, leader.get_store_silence(now));
+        }
+        if event == WriterEvent::BelowFloor {
+            self.effects.push(Output::ReloadCheckpoint);
+        }
+        self.seal_wait.record_own_deposal(now);
+        let is_partitioned = successor_address.is_none()
+            && matches!(&self.role, Role::Leader(leader) if leader.is_partitioned(now, &self.timeouts));
+        let follower = Follower::new_deposed(now, &self.config, successor_address, is_partitioned);
+        self.leave_role(Role::Follower(Box::new(follower)));
+    }
+
+    fn stop(&mut self, result: Result<(), LogError>) {
+        if let Err(LogError::Sealed(seal)) = &result {
+            return self.handle_seal(seal);
+        }
+        self.leave_role(Role::Stopped);
+        self.effects.push(Output::Stopped(result));
+    }
+
+    fn leave_role(&mut self, next_role: Role) {
+        self.effects.cancel_role_operations();
+        if let Role::Leader(leader) = std::mem::replace(&mut self.role, next_role) {
+            leader.announce_step_down(!matches!(self.role, Role::Stopped), &mut self.effects);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The purpose of each store request and load in flight, by which its result finds the component that started it.
+
+use slotdb_format::ids::{IntentId, SlotNumber};
+use slotdb_format::store::{InboxName, ObjectName};
+use slotdb_format::stored::abort_list::AbortList;
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_log::{EpochTag, ReaderTag};
+
+use crate::election::probes::ProbeKind;
+use crate::election::store_access::LeaderFault;
+
+pub(crate) enum Operation {
+    ReadLog(ReaderTag),
+    WriteInbox(InboxTag),
+    ReadAbortList(AbortListTag),
+    Resolve(ResolverTag),
+    Retire(ResolverTag),
+    WriteReserved {
+        request_number: u64,
+    },
+    LoadForIngress(IntentId),
+    LoadWriterRecords,
+    ReadTimeLags {
+        sent_at: Instant,
+    },
+    WriteTimeLags,
+    ReadClockReading {
+        sent_at: Instant,
+    },
+    ReadLastSlot(SlotNumber),
+    /// A probe of this node's own access to the store.
+    CheckAccess {
+        kind: ProbeKind,
+        sent_at: Instant,
+    },
+    Lease(LeaseTag),
+    /// A probe of a follower whose leader has lost the store.
+    CheckStore(CheckTag),
+    Lead(LeaderTag),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct CheckTag {
+    pub fault: LeaderFault,
+    pub round_started_at: Instant,
+    pub probe_index: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum LeaseTag {
+    Read { sent_at: Instant },
+    Acquire,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum LeaderTag {
+    Epoch(EpochTag),
+    Fold(FoldTag),
+    ProbeStore,
+    ProbeLatency {
+        kind: ProbeKind,
+        round_started_at: Instant,
+    },
+    RecordResumeSlot(SlotNumber),
+    /// Follows a failed request of that kind.
+    ProbeKind {
+        kind: ProbeKind,
+        sent_at: Instant,
+    },
+    RenewLease {
+        sent_at: Instant,
+    },
+    /// Reads the modification time of the lease that was sent at `sent_at`.
+    SampleClock {
+        sent_at: Instant,
+    },
+    ProbeClock(ClockProbeTag),
+}
+
+/// `sent_at` is when the PUT was sent.
+#[derive(Clone, Copy)]
+pub(crate) enum ClockProbeTag {
+    Put { name: ObjectName, sent_at: Instant },
+    Get { name: ObjectName, sent_at: Instant },
+    Delete,
+    WriteReading,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum FoldTag {
+    Search(SearchTag),
+    List { started_at: Instant, log_time: Timestamp },
+    PathRecord { request_number: u64 },
+    Delete(InboxDelete),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct InboxDelete {
+    pub name: InboxName,
+    pub is_deferred: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum InboxTag {
+    List {
+        started_at: Instant,
+    },
+    /// `object_number` is the same for every attempt at one object.
+    Put {
+        object_number: u64,
+        name: InboxName,
+    },
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SearchTag {
+    pub search_number: u64,
+    /// `None` for the listing.
+    pub name: Option<InboxName>,
+}
+
+/// Numbers the requests to read the list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ListCheck(pub u64);
+
+#[derive(Clone, Copy)]
+pub(crate) struct AbortListTag {
+    pub number: u64,
+    /// The latest check that was requested before the GET started.
+    pub check: ListCheck,
+}
+
+pub(crate) enum ResolverTag {
+    WriteList(ListWrite),
+    Search(SearchTag),
+}
+
+pub(crate) struct ListWrite {
+    pub number: u64,
+    pub list: AbortList,
+}

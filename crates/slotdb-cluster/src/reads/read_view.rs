@@ -1,0 +1,61 @@
+//! The state from which other threads answer `local` reads without the node.
+
+use std::sync::Arc;
+
+use slotdb_format::model::{Consistency, Query, ReadRequest};
+use slotdb_format::time::{Instant, Timestamp};
+use slotdb_txn::{Catalog, Snapshot, State};
+
+use crate::clock::LogClock;
+
+/// A snapshot that `local` reads may use until `fresh_until`, however far the node has moved on.
+#[derive(PartialEq, Eq)]
+pub struct ReadView {
+    pub(crate) snapshot: Snapshot,
+    catalog: Arc<Catalog>,
+    fresh_until: Instant,
+    clock: LogClock,
+}
+
+/// A view's snapshot for one read.
+pub struct LocalSnapshot {
+    pub(crate) snapshot: Snapshot,
+    pub(crate) found_at: Instant,
+    /// The node's estimate of log time at `found_at`.
+    pub(crate) log_time: Timestamp,
+}
+
+impl ReadView {
+    pub(crate) fn new(state: &State, fresh_until: Option<Instant>, clock: LogClock) -> Option<Self> {
+        let fresh_until = fresh_until.filter(|_| !clock.is_provisional())?;
+        let (snapshot, catalog) = (state.get_snapshot(), state.get_catalog().clone());
+        Some(Self { fresh_until, snapshot, catalog, clock })
+    }
+
+    pub fn get_catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    pub fn is_fresh_at(&self, instant: Instant) -> bool {
+        instant <= self.fresh_until
+    }
+
+    /// The snapshot that answers `request`, or `None` if the request must be given to the node.
+    pub fn find_snapshot(&self, now: Instant, request: &ReadRequest) -> Option<LocalSnapshot> {
+        let reads_log = request.query.get_watch_position().is_some() || matches!(request.query, Query::Results { .. });
+        let needs_node = matches!(request.query, Query::Retention | Query::IsDecided { .. } | Query::KeyErasure { .. })
+            || request.query.get_probed_purge_position().is_some();
+        let is_local = request.consistency == Consistency::Local && !needs_node && !reads_log;
+        let is_usable = self.is_fresh_at(now) && self.snapshot.get_position() >= request.min_position;
+        (is_local && is_usable && !is_index_rebuilding(request, &self.catalog)).then(|| LocalSnapshot {
+            snapshot: self.snapshot.clone(),
+            found_at: now,
+            log_time: self.clock.get_time(now),
+        })
+    }
+}
+
+/// Whether `request` scans an index that its program could use before the upgrade, and can again after the rebuild.
+pub(crate) fn is_index_rebuilding(request: &ReadRequest, catalog: &Catalog) -> bool {
+    matches!(&request.query, Query::Scan { table, index: Some(index), .. } if catalog.is_index_rebuilding(table, index))
+}

@@ -1,0 +1,433 @@
+//! Tables, indexes, settings and range tombstones. The catalog changes only through effects on its two keyspaces.
+//!
+//! Every request reaches a keyspace through the catalog at its position, so none can read a dropped one.
+//! Its maps are persistent: a clone shares them, and a change copies only a path of each tree.
+
+pub(crate) mod index;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
+use serde::{Deserialize, Serialize};
+use slotdb_format::ids::{KeyspaceId, Position, WriterId};
+use slotdb_format::limits::MAX_TABLES;
+use slotdb_format::log::{Effect, StateKey};
+use slotdb_format::model::{IndexBuildInfo, Insert, InvalidInput, Key, Name, TableInfo};
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
+use slotdb_format::stored::state::{StoredConflict, StoredTableOptions};
+use slotdb_format::writer_day::WriterDay;
+use slotdb_lsm::RangeTombstones;
+
+use super::keyspace::{CATALOG, RANGE_TOMBSTONES, create_effect, decode_stored_value, get_creation_position};
+use crate::catalog::index::{Index, IndexStatus};
+
+/// No name is one of these, because they are not UTF-8.
+pub(super) const DROP_KEY: &[u8] = &[0xFF];
+pub(super) const PURGE_KEY: &[u8] = &[0xFE];
+pub(super) const WRITER_DAY_KEY: &[u8] = &[0xFD];
+
+/// The part of the state that is always in memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredCatalog", into = "StoredCatalog")]
+pub struct Catalog {
+    tables: RedBlackTreeMapSync<Name, Arc<Table>>,
+    table_names: RedBlackTreeMapSync<KeyspaceId, Name>,
+    /// The keyspaces of the tables and of the indexes that writes maintain.
+    live_keyspaces: RedBlackTreeSetSync<KeyspaceId>,
+    /// The tables with an index to build or with obsolete keyspaces.
+    unfinished_names: RedBlackTreeSetSync<Name>,
+    pub(super) retention: Retention,
+    drops: DropHistory,
+    range_tombstones: RangeTombstones,
+    purge_position: Position,
+    first_writer_day: WriterDay,
+}
+
+/// The layout of a catalog in a checkpoint. The position is the last purge's.
+type StoredCatalog = (Format2Catalog, Position, WriterDay);
+
+/// A catalog as a checkpoint of format 2 stores it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Format2Catalog {
+    tables: BTreeMap<Name, Arc<Table>>,
+    table_names: BTreeMap<KeyspaceId, Name>,
+    retention: Retention,
+    last_drops: BTreeMap<Name, TableDrop>,
+    forgotten_position: Position,
+    range_tombstones: RangeTombstones,
+}
+
+/// A catalog as a checkpoint of format 1 stores it.
+#[derive(Deserialize)]
+pub struct Format1Catalog {
+    tables: BTreeMap<Name, Arc<Table>>,
+    table_names: BTreeMap<KeyspaceId, Name>,
+    retention: Retention,
+}
+
+/// When tables were dropped, so that a watch or range check does not continue in a later table of the same name.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct DropHistory {
+    /// The last drop of each of the `MAX_TABLES` names that were dropped most recently.
+    last_drops: RedBlackTreeMapSync<Name, TableDrop>,
+    /// The same names, by the position of that drop.
+    names: RedBlackTreeMapSync<Position, Name>,
+    /// No other name was dropped after this position.
+    forgotten_position: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct TableDrop {
+    position: Position,
+    was_direct: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Retention {
+    pub history_ms: Option<u64>,
+    pub idempotency_key_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Table {
+    pub name: Name,
+    pub keyspace: KeyspaceId,
+    pub options: StoredTableOptions,
+    pub indexes: Vec<Index>,
+    /// Keyspaces of failed index builds that a leader of format 1 had not finished deleting.
+    pub obsolete_keyspaces: Vec<(KeyspaceId, Bytes)>,
+}
+
+impl Catalog {
+    /// How long history stays readable, if an operator has set it.
+    pub fn get_history_retention_ms(&self) -> Option<u64> {
+        self.retention.history_ms
+    }
+
+    pub fn get_idempotency_key_retention_ms(&self) -> Option<u64> {
+        self.retention.idempotency_key_ms
+    }
+
+    /// The history before this position is given up, with the conflicts and the row keys of verdicts up to it.
+    pub fn get_purge_position(&self) -> Position {
+        self.purge_position
+    }
+
+    /// The writer ids dated before this day are refused, and their records may be gone.
+    pub fn get_first_writer_day(&self) -> WriterDay {
+        self.first_writer_day
+    }
+
+    #[inline]
+    pub fn is_writer_retired(&self, writer_id: WriterId) -> bool {
+        writer_id.is_dated_before(self.first_writer_day)
+    }
+
+    pub fn raise_purge_position(&mut self, position: Position) {
+        self.purge_position = self.purge_position.max(position);
+    }
+
+    pub fn get_range_tombstones(&self) -> &RangeTombstones {
+        &self.range_tombstones
+    }
+
+    /// The name of the table whose rows are in `keyspace`.
+    pub fn get_table_name(&self, keyspace: KeyspaceId) -> Option<&Name> {
+        self.table_names.get(&keyspace)
+    }
+
+    /// The keyspace that a scan of `table`, or of its `index`, reads. `None` if that scan is invalid.
+    pub fn find_keyspace(&self, table: &Name, index: Option<&Name>) -> Option<KeyspaceId> {
+        let table = self.get_table(table).ok()?;
+        index.map_or(Some(table.keyspace), |index| Some(table.get_ready_index(index).ok()?.keyspace))
+    }
+
+    /// Whether `index` of `table` was ready in format 1 and is not ready yet.
+    pub fn is_index_rebuilding(&self, table: &Name, index: &Name) -> bool {
+        let is_rebuilding = |candidate: &Index| candidate.name == *index && candidate.is_rebuilding();
+        self.get_table(table).is_ok_and(|table| table.indexes.iter().any(is_rebuilding))
+    }
+
+    /// Whether [`Self::is_index_rebuilding`] holds for any index.
+    pub fn has_rebuilding_index(&self) -> bool {
+        self.iter_unfinished_tables().flat_map(|table| &table.indexes).any(Index::is_rebuilding)
+    }
+
+    pub fn list_index_builds(&self) -> Vec<IndexBuildInfo> {
+        let tables = self.iter_unfinished_tables();
+        tables.flat_map(|table| table.indexes.iter().filter_map(|index| index.to_build_info(&table.name))).collect()
+    }
+
+    pub fn list_tables(&self) -> Vec<TableInfo> {
+        let describe_table = |table: &Table| TableInfo {
+            name: table.name.clone(),
+            options: table.options.into(),
+            indexes: table.indexes.iter().map(Index::to_info).collect(),
+        };
+        self.iter_tables().map(describe_table).collect()
+    }
+
+    /// Whether effects on `keyspace` change the catalog. Only those on [`CATALOG`] change the result of a request.
+    pub fn is_stored_in(keyspace: KeyspaceId) -> bool {
+        matches!(keyspace, CATALOG | RANGE_TOMBSTONES)
+    }
+
+    /// Ignores an effect that does not change the catalog.
+    pub fn apply_effect(&mut self, effect: &Effect) {
+        match (effect.key.keyspace, &effect.key.key[..], &effect.value) {
+            (RANGE_TOMBSTONES, _, Some(value)) => self.range_tombstones.insert(decode_stored_value(value)),
+            (CATALOG, [], Some(value)) => self.retention = decode_stored_value(value),
+            (CATALOG, PURGE_KEY, Some(value)) => self.raise_purge_position(decode_stored_value(value)),
+            (CATALOG, WRITER_DAY_KEY, Some(value)) => self.first_writer_day = decode_stored_value(value),
+            (CATALOG, DROP_KEY, Some(value)) => {
+                let (name, position): (Name, _) = decode_stored_value(value);
+                if let Some(table) = self.remove_table(&name) {
+                    self.drops.record_drop(name, TableDrop { position, was_direct: table.options.direct });
+                }
+            }
+            (CATALOG, _, Some(value)) => self.insert_table(Arc::new(decode_stored_value(value))),
+            _ => {}
+        }
+    }
+
+    fn insert_table(&mut self, table: Arc<Table>) {
+        self.remove_table(&table.name);
+        table.iter_live_keyspaces().for_each(|keyspace| self.live_keyspaces.insert_mut(keyspace));
+        if !table.obsolete_keyspaces.is_empty()
+            || table.indexes.iter().any(|index| index.get_next_build_key().is_some())
+        {
+            self.unfinished_names.insert_mut(table.name.clone());
+        }
+        self.table_names.insert_mut(table.keyspace, table.name.clone());
+        self.tables.insert_mut(table.name.clone(), table);
+    }
+
+    fn remove_table(&mut self, name: &str) -> Option<Arc<Table>> {
+        let table = self.tables.get(name)?.clone();
+        table.iter_live_keyspaces().for_each(|keyspace| _ = self.live_keyspaces.remove_mut(&keyspace));
+        self.unfinished_names.remove_mut(name);
+        self.table_names.remove_mut(&table.keyspace);
+        self.tables.remove_mut(name);
+        Some(table)
+    }
+
+    /// Whether an earlier table with the name of `table` may have been dropped after `position`.
+    pub(super) fn may_be_replaced_after(&self, table: &Table, position: Position) -> bool {
+        let last_drop = self.drops.last_drops.get(&table.name);
+        let drop_position = last_drop.map_or(self.drops.forgotten_position, |drop| drop.position);
+        position < get_creation_position(table.keyspace).min(drop_position)
+    }
+
+    /// Whether no purge has passed `conflict`, and its table exists. That is the table that had its name at its position.
+    pub(super) fn retains_conflict(&self, conflict: &StoredConflict) -> bool {
+        let table = self.tables.get(&conflict.table).filter(|_| conflict.position > self.purge_position);
+        table.is_some_and(|table| get_creation_position(table.keyspace) < conflict.position)
+    }
+
+    /// 0 if no table was ever dropped.
+    pub(super) fn get_last_drop_position(&self) -> Position {
+        self.drops.names.last().map_or(Position(0), |(position, _)| *position)
+    }
+
+    /// Whether no table has `name`, and the last one that had it was direct. Its inserts may still be in the inbox.
+    pub fn is_dropped_direct_table(&self, name: &str) -> bool {
+        !self.tables.contains_key(name) && self.drops.last_drops.get(name).is_some_and(|drop| drop.was_direct)
+    }
+
+    /// The table of `insert`, unless the insert was stored for an earlier table of that name.
+    pub(super) fn get_insert_table(&self, insert: &Insert) -> Result<&Table, InvalidInput> {
+        let table = self.get_table(&insert.table)?;
+        if insert.table_id.is_some_and(|id| id != table.keyspace) && !is_planted(PlantedBug::IgnoreTableId) {
+            return Err(InvalidInput(format!("table {:?} was dropped while the insert was in flight", table.name)));
+        }
+        Ok(table)
+    }
+
+    /// The table whose changes after the position `after` a watch reads.
+    pub(super) fn get_watched_table(&self, name: &str, after: Position) -> Result<&Table, InvalidInput> {
+        let table = self.get_table(name)?;
+        if self.may_be_replaced_after(table, after) {
+            let position = get_creation_position(table.keyspace);
+            return Err(InvalidInput(format!(
+                "table {name:?} was dropped after position {after}; the current table starts at position {position}"
+            )));
+        }
+        Ok(table)
+    }
+
+    /// The keyspace whose changes after the position `after` a watch of the table `name` reads.
+    pub fn get_watched_keyspace(&self, name: &str, after: Position) -> Result<KeyspaceId, InvalidInput> {
+        Ok(self.get_watched_table(name, after)?.keyspace)
+    }
+
+    /// Whether no table has had `name` at any position from `position` on.
+    pub fn is_absent_since(&self, name: &str, position: Position) -> bool {
+        let drop_position = self.drops.last_drops.get(name).map_or(self.drops.forgotten_position, |drop| drop.position);
+        !self.tables.contains_key(name) && drop_position <= position
+    }
+
+    pub(super) fn get_live_keyspaces(&self) -> &RedBlackTreeSetSync<KeyspaceId> {
+        &self.live_keyspaces
+    }
+
+    /// The tables with an index to build or with obsolete keyspaces.
+    pub(super) fn iter_unfinished_tables(&self) -> impl Iterator<Item = &Table> {
+        self.unfinished_names.iter().map(|name| &*self.tables[name])
+    }
+
+    pub(super) fn get_table(&self, name: &str) -> Result<&Table, InvalidInput> {
+        self.tables.get(name).map(Arc::as_ref).ok_or_else(|| InvalidInput(format!("table {name:?} does not exist")))
+    }
+
+    pub(super) fn find_table_by_keyspace(&self, keyspace: KeyspaceId) -> Option<&Table> {
+        self.tables.get(self.table_names.get(&keyspace)?).map(Arc::as_ref)
+    }
+
+    pub(super) fn iter_tables(&self) -> impl ExactSizeIterator<Item = &Table> {
+        self.tables.values().map(Arc::as_ref)
+    }
+}
+
+impl DropHistory {
+    fn record_drop(&mut self, name: Name, drop: TableDrop) {
+        if let Some(previous) = self.last_drops.get(&name) {
+            self.names.remove_mut(&previous.position);
+        }
+        self.names.insert_mut(drop.position, name.clone());
+        self.last_drops.insert_mut(name, drop);
+        if let Some((&position, name)) = self.names.first().filter(|_| self.last_drops.size() > MAX_TABLES) {
+            self.forgotten_position = position;
+            self.last_drops.remove_mut(name);
+            self.names.remove_mut(&position);
+        }
+    }
+}
+
+impl From<StoredCatalog> for Catalog {
+    fn from((stored, purge_position, first_writer_day): StoredCatalog) -> Self {
+        Self { purge_position, first_writer_day, ..stored.into() }
+    }
+}
+
+impl From<Format2Catalog> for Catalog {
+    fn from(stored: Format2Catalog) -> Self {
+        let Format2Catalog { retention, forgotten_position, range_tombstones, .. } = stored;
+        let drops = DropHistory { forgotten_position, ..DropHistory::default() };
+        let mut catalog = Self { retention, drops, range_tombstones, ..Self::default() };
+        stored.tables.into_values().for_each(|table| catalog.insert_table(table));
+        stored.last_drops.into_iter().for_each(|(name, drop)| catalog.drops.record_drop(name, drop));
+        catalog
+    }
+}
+
+impl From<Catalog> for StoredCatalog {
+    fn from(catalog: Catalog) -> Self {
+        fn copy_map<K: Ord + Clone, V: Clone>(map: &RedBlackTreeMapSync<K, V>) -> BTreeMap<K, V> {
+            map.iter().map(|(key, value)| (key.clone(), value.clone())).collect()
+        }
+        let stored = Format2Catalog {
+            tables: copy_map(&catalog.tables),
+            table_names: copy_map(&catalog.table_names),
+            retention: catalog.retention,
+            last_drops: copy_map(&catalog.drops.last_drops),
+            forgotten_position: catalog.drops.forgotten_position,
+            range_tombstones: catalog.range_tombstones,
+        };
+        (stored, catalog.purge_position, catalog.first_writer_day)
+    }
+}
+
+impl From<Format1Catalog> for Catalog {
+    fn from(Format1Catalog { tables, table_names, retention }: Format1Catalog) -> Self {
+        Format2Catalog { tables, table_names, retention, ..Format2Catalog::default() }.into()
+    }
+}
+
+impl Retention {
+    pub fn to_effect(self) -> Effect {
+        create_effect(StateKey { keyspace: CATALOG, key: Bytes::new() }, &self)
+    }
+}
+
+impl Table {
+    pub fn to_effect(&self) -> Effect {
+        create_effect(self.create_catalog_key(), self)
+    }
+
+    /// The effects that remove the table from the catalog in the entry at `position`.
+    pub fn create_drop_effects(&self, position: Position) -> [Effect; 2] {
+        let drop_key = StateKey { keyspace: CATALOG, key: Bytes::from_static(DROP_KEY) };
+        [Effect { key: self.create_catalog_key(), value: None }, create_effect(drop_key, &(&self.name, position))]
+    }
+
+    fn create_catalog_key(&self) -> StateKey {
+        StateKey { keyspace: CATALOG, key: Bytes::copy_from_slice(self.name.as_bytes()) }
+    }
+
+    pub fn iter_live_keyspaces(&self) -> impl Iterator<Item = KeyspaceId> {
+        self.iter_maintained_indexes().map(|index| index.keyspace).chain([self.keyspace])
+    }
+
+    pub fn create_row_key(&self, key: &Key) -> StateKey {
+        StateKey { keyspace: self.keyspace, key: key.as_bytes().clone() }
+    }
+
+    /// The indexes that every write to the table updates.
+    pub fn iter_maintained_indexes(&self) -> impl Iterator<Item = &Index> {
+        self.indexes.iter().filter(|index| !matches!(index.status, IndexStatus::Failed(_)))
+    }
+
+    pub fn get_ready_index(&self, name: &str) -> Result<&Index, InvalidInput> {
+        let problem = match self.indexes.iter().find(|index| &*index.name == name) {
+            Some(index) if index.is_ready() => return Ok(index),
+            Some(Index { status: IndexStatus::Failed(error), .. }) => format!("failed to build: {error}"),
+            Some(index) if index.is_rebuilding() => "is not yet rebuilt from format 1 at this position".to_owned(),
+            Some(_) => "is still being built".to_owned(),
+            None => "does not exist".to_owned(),
+        };
+        Err(InvalidInput(format!("index {name:?} of table {:?} {problem}", self.name)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::keyspace::allocate_keyspace;
+
+    fn create_table(number: u64) -> Table {
+        let (name, keyspace) = (format!("table{number}").into(), allocate_keyspace(Position(number)));
+        let options = StoredTableOptions { direct: false };
+        Table { name, keyspace, options, indexes: Vec::new(), obsolete_keyspaces: Vec::new() }
+    }
+
+    fn cycle_table(catalog: &mut Catalog, number: u64) {
+        let table = create_table(number);
+        catalog.apply_effect(&table.to_effect());
+        table.create_drop_effects(Position(number)).iter().for_each(|effect| catalog.apply_effect(effect));
+    }
+
+    #[test]
+    fn versions_share_the_entries_that_did_not_change() {
+        let mut catalog = Catalog::default();
+        (1..1000).for_each(|number| catalog.apply_effect(&create_table(number).to_effect()));
+        let mut versions = Vec::new();
+        for number in 1000..1100 {
+            versions.push(catalog.clone());
+            cycle_table(&mut catalog, number);
+        }
+        assert!(catalog.tables.values().all(|table| Arc::strong_count(table) == 1));
+        assert_eq!(Vec::from_iter(versions.iter().map(|version| version.drops.names.size())), Vec::from_iter(0..100));
+    }
+
+    #[test]
+    fn oldest_drops_are_forgotten_and_the_stored_layout_restores_the_indexes() {
+        let mut catalog = Catalog::default();
+        catalog.apply_effect(&create_table(1).to_effect());
+        (2..MAX_TABLES as u64 + 5).for_each(|number| cycle_table(&mut catalog, number));
+        assert_eq!((catalog.drops.forgotten_position, catalog.drops.last_drops.size()), (Position(4), MAX_TABLES));
+        assert_eq!(catalog.get_last_drop_position(), Position(MAX_TABLES as u64 + 4));
+        assert_eq!(Catalog::from(StoredCatalog::from(catalog.clone())), catalog);
+    }
+}

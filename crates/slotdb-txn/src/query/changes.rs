@@ -1,0 +1,271 @@
+//! The change feed: the rows that committed entries wrote in some ranges.
+//!
+//! The log has no record of its own for an expiry. An entry without an origin removes only expired rows, and any
+//! other entry that overwrites an expired row also removes that row's expiry entry, whose key has the time.
+//! Nor does the log hold previous rows: they come from earlier entries of the page, or from the state before it.
+
+use std::sync::Arc;
+
+use slotdb_format::block::Record;
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::{KeyspaceId, Position};
+use slotdb_format::limits::{MAX_PAGE_BYTES, MAX_PAGE_ROWS};
+use slotdb_format::log::{Batch, EffectRef, EntryRef, StateKey, StoredValue};
+use slotdb_format::model::{
+    Change, ChangeKind, ChangeSet, InvalidInput, Key, KeyRange, Name, Query, QueryResult, ReadResponse, TableChange,
+    TableChangeKind, TableChangeSet,
+};
+use slotdb_format::time::Timestamp;
+use slotdb_format::wire::RequestError;
+
+use crate::Snapshot;
+use crate::keyspace::{EXPIRIES, get_expiring_key, get_expiring_keyspace, get_key_time};
+
+/// The answer to `Query::Changes` or `Query::Watch`, before [`Self::load_previous`] completes it.
+#[derive(Clone)]
+pub struct ChangePage {
+    change_sets: Vec<TableChangeSet>,
+    /// The changes whose previous row is in the state before the page, as indexes of a change set and of its changes.
+    unread_indexes: Vec<(usize, usize)>,
+    /// The key of each of `unread_indexes`.
+    unread_keys: Vec<StateKey>,
+    /// The log was examined up to here.
+    position: Position,
+    time: Timestamp,
+    is_partial: bool,
+    /// Whether the query is `Query::Changes`.
+    is_single_table: bool,
+}
+
+type RowKey<'a> = (KeyspaceId, &'a [u8]);
+
+struct Collector<'a> {
+    ranges: Vec<(KeyspaceId, &'a Name, &'a KeyRange)>,
+    /// The last write of each row in the page. `None` unless the query includes previous rows.
+    last_writes: Option<HashMap<RowKey<'a>, (Position, EffectRef<'a>)>>,
+    /// The changes that are still to be left out of the first entry.
+    skipped_count: u32,
+    change_count: usize,
+    byte_count: usize,
+    page: ChangePage,
+}
+
+impl Snapshot {
+    /// Answers a watch from the committed batches after its position, of which those may be missing that write no
+    /// watched table. Uses only the snapshot's catalog. May stop early to bound the response.
+    pub fn collect_changes(&self, query: &Query, batches: &[Arc<Batch>]) -> Result<ChangePage, RequestError> {
+        self.collect_changes_except(query, batches, |_| false)
+    }
+
+    /// As [`Self::collect_changes`]. A table for which `is_ignored` is true need not exist, and has no changes.
+    pub fn collect_changes_except(
+        &self,
+        query: &Query,
+        batches: &[Arc<Batch>],
+        is_ignored: impl Fn(&Name) -> bool,
+    ) -> Result<ChangePage, RequestError> {
+        let after =
+            query.get_watch_position().ok_or_else(|| InvalidInput::new("the query does not ask for changes"))?;
+        let ranges = query.iter_watched_ranges().filter(|(table, _)| !is_ignored(table));
+        let ranges = ranges.map(|(table, range)| Ok((self.catalog.get_watched_keyspace(table, after)?, table, range)));
+        let watch = if let Query::Watch(watch) = query { Some(watch) } else { None };
+        let mut collector = Collector {
+            ranges: ranges.collect::<Result<_, InvalidInput>>()?,
+            last_writes: watch.filter(|watch| watch.include_previous).map(|_| HashMap::default()),
+            skipped_count: watch.map_or(0, |watch| watch.skipped_count),
+            change_count: 0,
+            byte_count: 0,
+            page: ChangePage {
+                change_sets: Vec::new(),
+                unread_indexes: Vec::new(),
+                unread_keys: Vec::new(),
+                position: after,
+                time: self.time,
+                is_partial: false,
+                is_single_table: watch.is_none(),
+            },
+        };
+        for batch in batches {
+            for (position, entry) in batch.iter_entry_refs().skip_while(|(position, _)| *position <= after) {
+                assert!(position > collector.page.position, "the batches of a change feed are in log order");
+                collector.add_entry(position, entry, batch);
+                if collector.change_count >= MAX_PAGE_ROWS || collector.byte_count > MAX_PAGE_BYTES {
+                    return Ok(collector.page);
+                }
+            }
+        }
+        Ok(collector.page)
+    }
+}
+
+impl<'a> Collector<'a> {
+    fn add_entry(&mut self, position: Position, entry: EntryRef<'a>, batch: &Batch) {
+        (self.page.position, self.page.time) = (position, batch.time);
+        let mut skipped_count = std::mem::take(&mut self.skipped_count);
+        let is_watched = |keyspace: KeyspaceId| self.ranges.iter().any(|(watched, ..)| *watched == keyspace);
+        if !entry.get_effect_locations().iter().any(|location| is_watched(location.keyspace)) {
+            return;
+        }
+        let expired_keys = list_expired_keys(entry, batch.time);
+        let mut changes = Vec::new();
+        for effect in entry.iter_effects() {
+            let Some(table) = self.find_table(effect) else { continue };
+            let row_key = (effect.keyspace, effect.key);
+            let value = effect.to_value(Some(batch.entries.get_buffer()));
+            let is_reclaimed = entry.get_intent().is_none() && !matches!(value, Some(StoredValue::Live { .. }));
+            let has_expired = is_reclaimed || expired_keys.binary_search(&row_key).is_ok();
+            let kind = match value {
+                Some(StoredValue::Live { value, expires_at }) => Some(TableChangeKind::Put { value, expires_at }),
+                Some(StoredValue::Tombstone) | None => (!has_expired).then_some(TableChangeKind::Delete),
+            };
+            let last_write = self.last_writes.as_mut().map(|writes| writes.insert(row_key, (position, effect)));
+            let kinds = has_expired.then_some(TableChangeKind::Expire).into_iter().chain(kind);
+            for (kind_index, kind) in kinds.enumerate() {
+                if skipped_count > 0 {
+                    skipped_count -= 1;
+                    continue;
+                }
+                let key = Key::from_encoded(effect.to_state_key().key);
+                let previous = match last_write.filter(|_| kind_index == 0) {
+                    Some(Some((version, write))) => write.to_record(version, None),
+                    Some(None) => {
+                        self.page.unread_indexes.push((self.page.change_sets.len(), changes.len()));
+                        self.page.unread_keys.push(StateKey { keyspace: effect.keyspace, key: key.as_bytes().clone() });
+                        None
+                    }
+                    None => None,
+                };
+                let convert_record = |record: Record| record.into_row(key.as_bytes().clone(), Timestamp(0));
+                let change =
+                    TableChange { table: table.clone(), previous: previous.and_then(convert_record), key, kind };
+                self.byte_count += change.get_byte_count();
+                changes.push(change);
+            }
+        }
+        if !changes.is_empty() {
+            self.change_count += changes.len();
+            self.page.change_sets.push(TableChangeSet { position, time: batch.time, changes });
+        }
+    }
+
+    fn find_table(&self, effect: EffectRef<'_>) -> Option<&'a Name> {
+        let mut ranges = self.ranges.iter();
+        let range =
+            ranges.find(|(keyspace, _, range)| *keyspace == effect.keyspace && range.contains_encoded(effect.key));
+        range.map(|(_, table, _)| *table)
+    }
+}
+
+/// The rows that had expired at `time` and whose expiry entries `entry` removes, sorted.
+fn list_expired_keys(entry: EntryRef<'_>, time: Timestamp) -> Vec<RowKey<'_>> {
+    if entry.get_effect_locations().iter().all(|location| location.keyspace != EXPIRIES) {
+        return Vec::new();
+    }
+    // The entry that a write adds has a later time.
+    let effects = entry.iter_effects().filter(|effect| effect.keyspace == EXPIRIES && get_key_time(effect.key) <= time);
+    let mut keys: Vec<_> =
+        effects.map(|effect| (get_expiring_keyspace(effect.key), get_expiring_key(effect.key))).collect();
+    keys.sort_unstable();
+    keys
+}
+
+impl ChangePage {
+    pub fn is_empty(&self) -> bool {
+        self.change_sets.is_empty()
+    }
+
+    /// The position up to which the log was examined.
+    pub fn get_position(&self) -> Position {
+        self.position
+    }
+
+    /// The position whose state [`Self::load_previous`] reads; `None` if it has nothing to read.
+    pub fn get_previous_position(&self) -> Option<Position> {
+        self.change_sets.first().filter(|_| !self.unread_keys.is_empty()).map(|first| Position(first.position.0 - 1))
+    }
+
+    /// The keys that [`Self::load_previous`] reads, in the order of their changes.
+    pub fn get_unread_keys(&self) -> &[StateKey] {
+        &self.unread_keys
+    }
+
+    /// Makes [`Self::load_previous`] end the page after `key_count` keys, which must be positive.
+    pub fn truncate_unread_keys(&mut self, key_count: usize) {
+        self.unread_keys.truncate(key_count);
+    }
+
+    /// Reads the previous rows. [`Self::get_previous_position`] must be between the positions of `snapshot` and of its
+    /// checkpoint. `reserve_bytes` is as for [`Snapshot::execute_bounded_query`].
+    pub async fn load_previous(
+        &mut self,
+        snapshot: &Snapshot,
+        reserve_bytes: &mut (dyn FnMut(usize) -> bool + Send),
+    ) -> Result<(), RequestError> {
+        let Some(position) = self.get_previous_position() else { return Ok(()) };
+        let held_bytes = self.get_byte_count();
+        let rows = snapshot.read_stored_rows(position, &self.unread_keys, held_bytes, reserve_bytes).await?;
+        let mut indexes = std::mem::take(&mut self.unread_indexes).into_iter();
+        for (row, (set_index, change_index)) in rows.into_iter().zip(&mut indexes) {
+            self.change_sets[set_index].changes[change_index].previous = row;
+        }
+        self.unread_keys.clear();
+        if let Some((set_index, change_index)) = indexes.next() {
+            self.truncate_changes(set_index, change_index);
+        }
+        Ok(())
+    }
+
+    /// Size of the changes.
+    pub fn get_byte_count(&self) -> usize {
+        self.change_sets.iter().flat_map(|change_set| &change_set.changes).map(TableChange::get_byte_count).sum()
+    }
+
+    pub fn into_response(mut self) -> ReadResponse {
+        assert!(self.unread_keys.is_empty(), "the previous rows of a page are loaded before it is returned");
+        if self.is_single_table {
+            let result = QueryResult::Changes(self.change_sets.into_iter().map(convert_to_single_table).collect());
+            return ReadResponse { position: self.position, time: self.time, result };
+        }
+        self.limit_size();
+        let result = QueryResult::Watch { change_sets: self.change_sets, is_partial: self.is_partial };
+        ReadResponse { position: self.position, time: self.time, result }
+    }
+
+    /// Ends the page with the change that takes it past `MAX_PAGE_BYTES`.
+    fn limit_size(&mut self) {
+        let mut byte_count = 0;
+        let first_excess = self.change_sets.iter().enumerate().find_map(|(set_index, change_set)| {
+            let is_past_limit = |change: &TableChange| {
+                byte_count += change.get_byte_count();
+                byte_count - change.get_byte_count() > MAX_PAGE_BYTES
+            };
+            Some((set_index, change_set.changes.iter().position(is_past_limit)?))
+        });
+        if let Some((set_index, change_index)) = first_excess {
+            self.truncate_changes(set_index, change_index);
+        }
+    }
+
+    /// Removes one change and all later ones.
+    fn truncate_changes(&mut self, set_index: usize, change_index: usize) {
+        let change_set = &mut self.change_sets[set_index];
+        change_set.changes.truncate(change_index);
+        (self.position, self.time) = (Position(change_set.position.0 - 1), change_set.time);
+        self.is_partial = change_index > 0;
+        self.change_sets.truncate(set_index + usize::from(self.is_partial));
+    }
+}
+
+/// An expiry is a `Delete`, or is implied by the `Put` that follows it.
+fn convert_to_single_table(TableChangeSet { position, time, changes }: TableChangeSet) -> ChangeSet {
+    let mut converted: Vec<Change> = Vec::with_capacity(changes.len());
+    for TableChange { key, kind, .. } in changes {
+        let kind = match kind {
+            TableChangeKind::Put { value, expires_at } => ChangeKind::Put { value, expires_at },
+            TableChangeKind::Delete | TableChangeKind::Expire => ChangeKind::Delete,
+        };
+        converted.pop_if(|expiry| expiry.key == key);
+        converted.push(Change { key, kind });
+    }
+    ChangeSet { position, time, changes: converted }
+}

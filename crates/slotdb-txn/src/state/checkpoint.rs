@@ -1,0 +1,222 @@
+//! Opened checkpoints, sealed layers, and the writes that turn one checkpoint into the next.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use slotdb_format::block::{BlockSlice, Record};
+use slotdb_format::ids::{Position, WriterId};
+use slotdb_format::log::{CommittedBatch, LogCursor, StateKey};
+use slotdb_format::time::Timestamp;
+use slotdb_lsm::compaction::{Change, RowSource};
+use slotdb_lsm::{BaseReader, Layer, LayerBatch, LoadError, ScanRequest, SharedBase};
+
+use super::sweep::{SweepStep, sweep_records};
+use crate::Catalog;
+use crate::erasure::expired_keys::ExpiredKeys;
+use crate::erasure::hashing_pass::{HashingStep, end_text_expiries, hash_keys};
+use crate::erasure::{ERASED_KEYSPACES, erase_copies};
+use crate::keyspace::{IDEMPOTENCY_KEY_TIMES, create_writer_key};
+use crate::load::base_reads::load_records;
+use crate::writers::record::WriterRecord;
+
+/// An opened checkpoint. `Checkpoint::empty()` is the state at position 0.
+#[derive(Clone)]
+pub struct Checkpoint {
+    pub cursor: LogCursor,
+    pub catalog: Arc<Catalog>,
+    pub reader: SharedBase,
+    /// When compaction or garbage collection needs another checkpoint. If the log has no entry from
+    /// that time on, the leader appends an empty one.
+    pub next_due_at: Option<Timestamp>,
+}
+
+impl Checkpoint {
+    pub fn empty() -> Self {
+        Self { cursor: LogCursor::default(), catalog: Arc::default(), reader: Arc::new(EmptyBase), next_due_at: None }
+    }
+
+    pub(crate) fn get_position(&self) -> Position {
+        self.cursor.head.position
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.get_position() == Position(0)
+    }
+}
+
+/// The immutable changes of the positions after `get_start_position()` up to `get_cursor().head.position`.
+pub struct SealedLayer {
+    pub(crate) layer: Arc<Layer>,
+    pub(crate) cursor: LogCursor,
+    pub(crate) catalog: Arc<Catalog>,
+    /// Possibly incomplete records of the writers with an entry in this layer.
+    pub(crate) writers: Vec<(WriterId, Position, Arc<WriterRecord>)>,
+    /// They share their buffers with `layer`.
+    pub(crate) batches: Vec<CommittedBatch>,
+    /// The rest of their memory.
+    pub(crate) batch_index_bytes: usize,
+}
+
+impl SealedLayer {
+    pub fn get_start_position(&self) -> Position {
+        self.layer.start_position
+    }
+
+    pub fn get_cursor(&self) -> LogCursor {
+        self.cursor
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.layer.get_memory_bytes() + self.batch_index_bytes
+    }
+
+    /// Those that [`crate::State::apply_committed`] has applied.
+    pub fn get_batches(&self) -> &[CommittedBatch] {
+        &self.batches
+    }
+
+    pub fn get_catalog(&self) -> Arc<Catalog> {
+        self.catalog.clone()
+    }
+}
+
+#[derive(Default)]
+pub struct CheckpointChanges {
+    /// In the order in which they apply.
+    pub sources: Vec<Box<dyn RowSource>>,
+    /// The sweep needs another checkpoint, even if that has no change.
+    pub is_sweep_pending: bool,
+    /// If set, the sweep has finished its part of the purges up to this position.
+    pub swept_position: Option<Position>,
+    /// The changes store a hashed key or permit hashed expiries, so this and every later checkpoint needs
+    /// [`Checkpoint::with_hashed_keys`].
+    pub has_hashed_keys: bool,
+}
+
+impl CheckpointChanges {
+    /// `hashing` has seen the purges of `base`, but none of a later entry.
+    fn from_steps(base: &Checkpoint, sweep: SweepStep, hashing: HashingStep) -> Self {
+        let hashed_position = hashing.unfinished_after.unwrap_or(base.catalog.get_purge_position());
+        Self {
+            sources: vec![Box::new(sweep.changes), Box::new(hashing.changes)],
+            is_sweep_pending: sweep.is_pending || hashing.unfinished_after.is_some(),
+            swept_position: sweep.swept_position.map(|position| position.min(hashed_position)),
+            has_hashed_keys: hashing.has_hashed_keys,
+        }
+    }
+}
+
+/// The writes that turn `base` into the state at the end of the last of `layers`.
+/// `layers` are consecutive, and the first starts at or before `base`'s position. Includes the
+/// writer records, merged with their stored form, and one step of the sweep. Runs off the sequencer thread.
+pub async fn collect_changes(base: &Checkpoint, layers: &[Arc<SealedLayer>]) -> Result<CheckpointChanges, LoadError> {
+    let mut covered_position = base.get_position();
+    for layer in layers {
+        assert!(layer.get_start_position() <= covered_position, "no layer holds the position after {covered_position}");
+        covered_position = covered_position.max(layer.cursor.head.position);
+    }
+    let Some(last_layer) = layers.last() else { return Ok(CheckpointChanges::default()) };
+    let writer_changes = collect_writer_changes(base, layers, &last_layer.catalog).await?;
+    let (head, catalog) = (last_layer.cursor.head, &*last_layer.catalog);
+    let sweep = sweep_records(&*base.reader, head, catalog, !writer_changes.is_empty()).await?;
+    let batches: Vec<_> = layers.iter().flat_map(|sealed| sealed.layer.list_batches(base.get_position())).collect();
+    let expired_keys = ExpiredKeys::new(&batches, catalog);
+    let erased_changes = erase_logged_copies(&batches, catalog, &expired_keys);
+    let added_bytes = layers.iter().map(|layer| layer.get_memory_bytes()).sum();
+    let requested_position = base.read_hashing_request().await?;
+    let mut hashing = hash_keys(base, catalog, requested_position, added_bytes).await?;
+    if let Some(change) = end_text_expiries(base, catalog, requested_position, hashing.has_hashed_keys).await? {
+        hashing.changes.push(change);
+        hashing.has_hashed_keys = true;
+    }
+
+    let mut changes = CheckpointChanges::from_steps(base, sweep, hashing);
+    changes.sources.push(Box::new(expired_keys.collect_removals(base, catalog).await?));
+    changes.sources.extend(batches.into_iter().map(|batch| Box::new(batch) as _));
+    changes.sources.extend([Box::new(erased_changes) as _, Box::new(writer_changes) as _]);
+    Ok(changes)
+}
+
+/// One step of the sweep over `base`, without any entry. It also hashes the keys up to `hashed_position`.
+pub async fn collect_sweep_changes(
+    base: &Checkpoint,
+    hashed_position: Position,
+) -> Result<CheckpointChanges, LoadError> {
+    let sweep = sweep_records(&*base.reader, base.cursor.head, &base.catalog, true).await?;
+    let requested_position = base.read_hashing_request().await?.max(hashed_position);
+    Ok(CheckpointChanges::from_steps(base, sweep, hash_keys(base, &base.catalog, requested_position, 0).await?))
+}
+
+/// The results of [`erase_copies`] for the records that `batches` leave in the state, which the sweep does not read,
+/// and the removals of those that `expired_keys` has.
+fn erase_logged_copies(batches: &[LayerBatch], catalog: &Catalog, expired_keys: &ExpiredKeys) -> Vec<Change> {
+    let mut records = BTreeMap::new();
+    let is_checked = |keyspace| keyspace == IDEMPOTENCY_KEY_TIMES || ERASED_KEYSPACES.contains(&keyspace);
+    for batch in batches {
+        for index in (0..batch.get_row_count()).filter(|index| is_checked(batch.get_keyspace(*index))) {
+            let (key, (version, effect)) = (batch.get_key(index), batch.get_effect(index));
+            let erase_record = |stored| match expired_keys.contains_logged(key, version) {
+                true => Some(None),
+                false => erase_copies(catalog, key, version, &stored),
+            };
+            match effect.to_value(None).and_then(erase_record) {
+                Some(value) => records.insert(key, value.map(|value| Record { version, value })),
+                None => records.remove(&key),
+            };
+        }
+    }
+    let to_change = |((keyspace, key), record)| (StateKey { keyspace, key: Bytes::copy_from_slice(key) }, record);
+    records.into_iter().map(to_change).collect()
+}
+
+async fn collect_writer_changes(
+    base: &Checkpoint,
+    layers: &[Arc<SealedLayer>],
+    catalog: &Catalog,
+) -> Result<Vec<Change>, LoadError> {
+    let mut writers: BTreeMap<WriterId, (Position, WriterRecord)> = BTreeMap::new();
+    for (writer_id, position, record) in layers.iter().flat_map(|layer| &layer.writers) {
+        if *position > base.get_position() && !catalog.is_writer_retired(*writer_id) {
+            let (version, merged) = writers.entry(*writer_id).or_default();
+            *version = *position;
+            merged.merge(record);
+        }
+    }
+    let keys: Vec<StateKey> = writers.keys().copied().map(create_writer_key).collect();
+    let stored_records = load_records(&*base.reader, &keys).await?;
+    let records = writers.into_values().zip(stored_records).map(|((version, recent), stored)| {
+        let mut record = stored.map(|stored| WriterRecord::decode(&stored.value)).unwrap_or_default();
+        record.merge(&recent);
+        record.erase_row_keys(catalog.get_purge_position());
+        Some(Record { version, value: record.encode() })
+    });
+    Ok(keys.into_iter().zip(records).collect())
+}
+
+struct EmptyBase;
+
+impl BaseReader for EmptyBase {
+    fn get_cached(&self, _key: &StateKey) -> Option<Option<Record>> {
+        Some(None)
+    }
+
+    fn get<'a>(&'a self, _key: &'a StateKey) -> BoxFuture<'a, Result<Option<Record>, LoadError>> {
+        ready(Ok(None)).boxed()
+    }
+
+    fn get_run_count(&self) -> usize {
+        0
+    }
+
+    fn read_block<'a>(
+        &'a self,
+        _run_index: usize,
+        _request: &'a ScanRequest,
+        _is_sequential: bool,
+    ) -> BoxFuture<'a, Result<Option<BlockSlice>, LoadError>> {
+        ready(Ok(None)).boxed()
+    }
+}
