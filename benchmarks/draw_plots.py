@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plot of docs/slot-policy.md from plot_data.json. Requires matplotlib."""
+"""Draws the plot of docs/design/slot-policy.md from plot_data.json. Requires matplotlib."""
 
 import json
 from pathlib import Path

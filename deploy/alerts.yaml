@@ -1,4 +1,4 @@
-# Prometheus alert rules for one cluster in the job "slotdb". docs/monitoring.md explains them.
+# Prometheus alert rules for one cluster in the job "slotdb". docs/operations/monitoring.md explains them.
 groups:
   - name: slotdb
     rules:

@@ -1,4 +1,4 @@
-# Three slotdb nodes. docs/deployment.md lists what to create and change first.
+# Three slotdb nodes. docs/operations/deployment.md lists what to create and change first.
 apiVersion: v1
 kind: ServiceAccount
 metadata:

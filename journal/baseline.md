@@ -5,7 +5,7 @@ commit: one slot in flight. Later versions are measured against it.
 
 `slotdb bench onsale`: 400 worker processes, 3 nodes, 15,000 writes/s for 60 s on `brief`. One run
 each, on a 32-core machine that was also compiling (load average about 110), so these are somewhat
-slow. `docs/performance.md` has the same commit on a quiet machine. No run had a violation.
+slow. `docs/reference/performance.md` has the same commit on a quiet machine. No run had a violation.
 
 | Run | Acknowledged/s | Hold p50 / p99 / max (ms) | Order p50 / p99 (ms) | PUT and LIST/s |
 |---|---|---|---|---|

@@ -9,7 +9,7 @@ got a stream of messages from every node.
 
 Runs here have 400 workers, TLS and `brief`, and are single runs. The machines' network is tunnelled through
 their own CPUs, and the tunnel costs more CPU than the node does. The final figures are in
-[docs/multi-machine.md](../docs/multi-machine.md).
+[docs/reference/multi-machine.md](../docs/reference/multi-machine.md).
 
 ## Options
 

@@ -1,10 +1,10 @@
 # What separate machines showed
 
-Current figures are in `docs/multi-machine.md`, and those of the first two rehearsals at the end of this page. No checked run lost, duplicated or misjudged a write.
+Current figures are in `docs/reference/multi-machine.md`, and those of the first two rehearsals at the end of this page. No checked run lost, duplicated or misjudged a write.
 
 ## The rehearsal of 0.3.0
 
-Commit `616ee17e` against release `fe09d3d`, alternately on the same 64 machines, with the method of `docs/multi-machine.md`.
+Commit `616ee17e` against release `fe09d3d`, alternately on the same 64 machines, with the method of `docs/reference/multi-machine.md`.
 Each build ran its own workers and checker, and both used the new emulator. No run had a violation or a failed write.
 
 | | 0.3.0 | `fe09d3d` |
@@ -145,7 +145,7 @@ batches large. Rounding `CongestionControl::get_max_depth` down would stop that.
 
 ## Figures of the second rehearsal
 
-Commit `9e4bcc4`, with the machines and the method of `docs/multi-machine.md`.
+Commit `9e4bcc4`, with the machines and the method of `docs/reference/multi-machine.md`.
 
 ### Peak load
 
@@ -208,7 +208,7 @@ for seconds, many end as unknown, and a takeover makes direct rows visible late.
 ### A node on every worker machine
 
 Sixty nodes share the machines of the 400 workers, each of which connects to a random node.
-[protocol.md](../docs/leadership.md#large-clusters) describes how the nodes relay the log.
+[protocol.md](../docs/design/leadership.md#large-clusters) describes how the nodes relay the log.
 
 | Cores a machine | Writes/s | Faults | Hold p50 / p99 | Worst hold of each fault | Result |
 |---|---|---|---|---|---|
@@ -239,7 +239,7 @@ idle CPU. No run had a violation.
 
 ## Figures of the first rehearsal
 
-The machines and the method were those of `docs/multi-machine.md`.
+The machines and the method were those of `docs/reference/multi-machine.md`.
 
 ### Peak load
 

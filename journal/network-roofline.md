@@ -46,7 +46,7 @@ Now the leader's bytes are two thirds of its load. It must receive each write on
 
 ## Grouping writes
 
-A client sends at the [advised interval](../docs/placement.md#how-often-to-send). The node needed no rule of its own for verdicts, since writes that arrive together commit together.
+A client sends at the [advised interval](../docs/design/placement.md#how-often-to-send). The node needed no rule of its own for verdicts, since writes that arrive together commit together.
 400 workers on 10 machines, single runs:
 
 | Build | 100,000/s | 200,000/s | 400,000/s offered |
@@ -67,7 +67,7 @@ A client sends at the [advised interval](../docs/placement.md#how-often-to-send)
 
 ## What is left
 
-`docs/multi-machine.md` has the final figures. At 400,000/s the leader sends 193 MB/s, the queueing delay is 20 to 90, and p99 follows the slowest machine.
+`docs/reference/multi-machine.md` has the final figures. At 400,000/s the leader sends 193 MB/s, the queueing delay is 20 to 90, and p99 follows the slowest machine.
 
 - In two runs one follower received only 9 and 30 MB/s from the leader, fell behind and lost its clients. Both had the same pair of machines; the cause was not isolated.
 - Compressing forwarded writes would save the leader a third of its input, and relaying the stream through the standby a third of its output. Neither was built: the first costs CPU on every

@@ -12,7 +12,7 @@ has paused whether its PUTs succeeded in deleted slots.
 ## Design
 
 The standby gets each batch before its PUT. It can then choose the final head itself, by carrying every batch in flight in its claim,
-and send the claim beside the fences. Whether it guessed right is decided afterwards from the slots. [protocol.md](../docs/protocol.md#takeover) has the rules.
+and send the claim beside the fences. Whether it guessed right is decided afterwards from the slots. [protocol.md](../docs/design/protocol.md#takeover) has the rules.
 
 | Question | Options | Choice |
 |---|---|---|

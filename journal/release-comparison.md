@@ -3,7 +3,7 @@
 ## Method
 
 The previous release (`fe09d3d`) ran its nodes through `--node-binary`, under the workers, emulator and checker of the new build, with route `log`. The new build is `616ee17e`,
-and `666a7e5c` for 1,000,000 writes/s. Later commits fix faults in liveness, backups and strong scans, and were not timed. `docs/performance.md` has the commands.
+and `666a7e5c` for 1,000,000 writes/s. Later commits fix faults in liveness, backups and strong scans, and were not timed. `docs/reference/performance.md` has the commands.
 
 On 32 cores the builds alternated three times, the release first, with seeds 8201-8203 (8101-8103 for 1,000,000/s). A row marked † is one pair on each of three 8-core machines with 12 workers,
 with seeds 8200-8202. Cells list the runs in order, and latencies are in ms. No run had a violation.

@@ -29,7 +29,7 @@ The logs showed four ways to lose a working leader:
 | A backoff on changes of leader alone | That was the release. It learns only from takeovers, and forgets after 20 s |
 | The leader reports its own load | Not built. It needs a new message, and a starved leader's report is late too |
 | A timeout in proportion to the standby's round of reading the log | Not built. A saturated leader's standby is fast |
-| A margin from the delays that each node observes | Chosen. `docs/protocol.md` has the rule |
+| A margin from the delays that each node observes | Chosen. `docs/design/protocol.md` has the rule |
 
 The standby now announces its takeover with the existing `Deposed` message, which a released leader ignores in that direction.
 A stalled leader still steps down without it if all its followers have left during the stall.

@@ -17,7 +17,7 @@ needed a change of the product. The changelog's sections about earlier releases 
 | A cut-over changes only `--bucket` | Cannot hold with a pinned id, whose purpose is to refuse another database. The step names the flag |
 | A GET takes 10-30 ms except with `slow` | The sentence omitted `none`, and now names it |
 
-The README also said that one fault was open, while `docs/guarantees.md` excused many. The README now lists every open bug, and the guarantees link to that list.
+The README also said that one fault was open, while `docs/reference/guarantees.md` excused many. The README now lists every open bug, and the guarantees link to that list.
 They no longer have a window for direct inserts, a write quorum of 2, or an unbounded loss while the lease cannot be written.
 
 Two sentences promise less than in `c140838`, which kept neither. A purge clears the caches of the nodes that it can reach, since no command can delete a file on a node that is cut off; such a node serves no purged value, and clears its cache when it returns.

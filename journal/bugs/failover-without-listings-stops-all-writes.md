@@ -6,7 +6,7 @@ Found by the `core_fixes` tester, a model: `core_fixes/failover_without_listings
 
 **Cause.** Only a listing could show that the predecessor had confirmed no insert that the log lacks.
 
-**Fix.** The object `direct-path` shows it too. A leader opens it before it confirms, and closes it after a second without reservations. `docs/direct-path.md` has the rules, which [a later fix](absent-direct-path-hides-stored-insert.md) changed.
+**Fix.** The object `direct-path` shows it too. A leader opens it before it confirms, and closes it after a second without reservations. `docs/design/direct-path.md` has the rules, which [a later fix](absent-direct-path-hides-stored-insert.md) changed.
 
 **What still waits, and why.** If the leader fails while the object is open, an acknowledged insert may exist only in the inbox, with its node and its client dead. A successor that commits a hold
 then orders it before that insert. It cannot tell this case from one without such an insert unless it reads the inbox. A leader whose own listings fail stops reserving and closes the object within 2 s, so the case needs

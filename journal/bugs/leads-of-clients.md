@@ -21,4 +21,4 @@ No promise is broken. A value is its JSON text, which is stored exactly, and the
 | Nodes hash canonical numbers | A stored key has only the hash of the original text, so retries across the upgrade would be refused |
 | Nodes accept either hash | A repeat would be told that a text was committed which no row has, and keys from before the upgrade would still differ |
 
-`docs/transactions.md` now says what is compared.
+`docs/reference/transactions.md` now says what is compared.

@@ -75,7 +75,7 @@ wins the lease first and cannot finish its takeover. It reaches no other node, s
 A second timeout hides the leader's real delay, so it counts as twice the longest one plus 320 ms. With pauses of up to 300 ms that gives a tolerance of up to 920 + 40 + 600 ms, above the test's limit.
 Doubling the observed silence instead would, by calculation, gain only 60 ms in seed 425, so it was not built. Followers could withdraw the guess when the old leader returns; that was not tried.
 
-The last two limits are not bounds of the product. Repeated delays raise the [tolerance](../../docs/leadership.md#timeouts) to up to 2 s by design, which keeps slow leaders from replacing each other. A wait for the lease
+The last two limits are not bounds of the product. Repeated delays raise the [tolerance](../../docs/design/leadership.md#timeouts) to up to 2 s by design, which keeps slow leaders from replacing each other. A wait for the lease
 then takes up to 3.4 s alone. Both limits stay, as checks of the typical case on fixed seeds.
 
 One more wait is avoidable, and was not changed. A stale candidate that is under 1,024 slots behind fences a working
@@ -105,5 +105,5 @@ Still outside the simulation, with tests of their own and no planted bug: a clie
 | `candidate_whose_fences_mostly_hang_is_replaced` | It became an expected failure, which is weaker | Its rule [deposed healthy candidates](sporadic-errors-depose-candidates.md), and was never released. The case is a known issue |
 | The tests of `api/direct.rs` | [They raise the age of a search](direct-tests-need-a-recent-search.md) | Accepted: the assertions are the same, and no other test changes that setting |
 | The expected failure of a late last lease | Its replacement requires a refusal only if the last slot is late too | Accepted: a correct leader of 0.3.0 leaves the same lease |
-| `.ci/stores` | [Azurite starts its requests in order of arrival](azurite-accepts-no-connections.md) | The load and checks are the same, but the server is easier: unchanged, it fails 4 of 6 runs on a loaded machine. `docs/stores.md` says so |
+| `.ci/stores` | [Azurite starts its requests in order of arrival](azurite-accepts-no-connections.md) | The load and checks are the same, but the server is easier: unchanged, it fails 4 of 6 runs on a loaded machine. `docs/operations/stores.md` says so |
 | Three tests of a newer format | A change of only the version now counts as damage, so they change a second byte | As strict. A fourth has a valid checksum |

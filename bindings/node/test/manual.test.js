@@ -1,4 +1,4 @@
-/** Runs the examples of docs/nodejs.md. */
+/** Runs the examples of docs/reference/nodejs.md. */
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -9,7 +9,7 @@ import { promisify } from "node:util";
 
 import { BINARY, startServer, TIMEOUT_MS } from "./server.js";
 
-const page = readFileSync(new URL("../../../docs/nodejs.md", import.meta.url), "utf8");
+const page = readFileSync(new URL("../../../docs/reference/nodejs.md", import.meta.url), "utf8");
 const [manual = "", testingSection = ""] = page.split("\n## Testing\n");
 
 /** @type {(text: string, variables: object) => Promise<{ stdout: string }>} */

@@ -1,4 +1,4 @@
-"""Runs the Python examples of README.md and docs/python.md."""
+"""Runs the Python examples of README.md and docs/reference/python.md."""
 
 import os
 import re
@@ -11,7 +11,7 @@ import pytest
 from conftest import BINARY, run_server
 
 ROOT = Path(__file__).parents[3]
-MANUAL, TESTING_SECTION = (ROOT / "docs/python.md").read_text(encoding="utf-8").split("\n## Testing\n")
+MANUAL, TESTING_SECTION = (ROOT / "docs/reference/python.md").read_text(encoding="utf-8").split("\n## Testing\n")
 
 
 def extract_program(page: str) -> str:

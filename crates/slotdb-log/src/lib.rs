@@ -1,7 +1,7 @@
 //! The state machines that read, write and take over the create-only log.
 //!
 //! Each state machine returns store requests from `poll_request`, with a tag that the caller passes
-//! back to `handle_response`. `docs/protocol.md` states the rules that they follow.
+//! back to `handle_response`. `docs/design/protocol.md` states the rules that they follow.
 
 mod announced;
 mod backoff;

@@ -23,7 +23,7 @@ use crate::server::{SlotIntervalArgs, ZonalArgs};
 const MIN_SERIES_INTERVAL: Duration = Duration::from_millis(1);
 /// Above this, a further slot rarely lands before the earlier ones.
 const HIGH_CORRELATION: f64 = 0.7;
-/// What one node's log and sequencer were measured to carry; see `docs/performance.md`.
+/// What one node's log and sequencer were measured to carry; see `docs/reference/performance.md`.
 const MAX_LOG_BYTES_PER_SECOND: u64 = 256_000_000;
 
 #[derive(clap::Args)]

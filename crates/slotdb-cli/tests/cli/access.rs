@@ -131,7 +131,7 @@ struct Clients {
     token: String,
 }
 
-/// Follows the procedures of `docs/security.md`.
+/// Follows the procedures of `docs/operations/security.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn tokens_and_certificates_rotate_under_load_without_a_failed_request() {
     let temporary_directory = tempfile::tempdir().unwrap();

@@ -1,4 +1,4 @@
-//! What a node reports so that an operator can find the cause of slow requests. See `docs/monitoring.md`.
+//! What a node reports so that an operator can find the cause of slow requests. See `docs/operations/monitoring.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Commits on three zonal buckets, in front of the regional log. `docs/zonal.md` states the rules.
+//! Commits on three zonal buckets, in front of the regional log. `docs/design/zonal.md` states the rules.
 //!
 //! An epoch whose claim names a [`ZonalQuorum`] commits a batch in its own zonal log, and copies it to the regional
 //! log later. Only a regional claim starts or ends an epoch.

@@ -1,4 +1,4 @@
-//! Runs the examples of `docs/rust-api.md`, and checks that the page shows exactly this code.
+//! Runs the examples of `docs/reference/rust-api.md`, and checks that the page shows exactly this code.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::cluster::Cluster;
 fn every_example_of_the_page_is_in_this_file() {
     let remove_whitespace = |text: &str| text.split_whitespace().collect::<String>();
     let source = remove_whitespace(include_str!("manual.rs"));
-    let examples: Vec<&str> = include_str!("../../../../docs/rust-api.md").split("```rust").skip(1).collect();
+    let examples: Vec<&str> = include_str!("../../../../docs/reference/rust-api.md").split("```rust").skip(1).collect();
     assert!(!examples.is_empty());
     for example in examples.iter().filter_map(|rest| rest.split("```").next()) {
         assert!(source.contains(&remove_whitespace(example)), "this example does not run: {example}");

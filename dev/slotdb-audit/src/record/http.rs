@@ -1,4 +1,4 @@
-//! Calls of the HTTP API, each to a random node. Requests and responses follow `docs/http.md`.
+//! Calls of the HTTP API, each to a random node. Requests and responses follow `docs/reference/http.md`.
 //!
 //! A lost connection leaves no intent id. Transactions therefore have idempotency keys, by which the final
 //! recovery repeats them, and an insert is found by its row.

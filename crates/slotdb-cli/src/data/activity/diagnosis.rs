@@ -1,4 +1,4 @@
-//! The rules that name the causes of slow requests. `docs/monitoring.md` lists them; no node acts on them.
+//! The rules that name the causes of slow requests. `docs/operations/monitoring.md` lists them; no node acts on them.
 
 use serde::Serialize;
 use slotdb_format::wire::MAX_CREDIT_LIMIT;
