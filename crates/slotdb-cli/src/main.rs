@@ -4,6 +4,7 @@
 
 mod bill;
 mod bucket_args;
+mod cluster_args;
 mod confirmation;
 mod data;
 mod doctor;
@@ -58,7 +59,7 @@ enum Command {
 #[derive(Subcommand)]
 enum BenchCommand {
     #[command(flatten)]
-    Tool(Box<slotdb_bench::BenchCommand<data::ConnectArgs, bucket_args::BucketArgs>>),
+    Tool(Box<slotdb_bench::BenchCommand<cluster_args::ClusterArgs, bucket_args::BucketArgs>>),
     /// Run one node as `serve` does, with further settings and injected faults.
     #[command(hide = true)]
     Node(Box<server::BenchNodeArgs>),

@@ -12,6 +12,7 @@ mod frame;
 mod origin;
 mod timer;
 mod tls;
+mod token_file;
 
 pub use connection::Connection;
 #[cfg(unix)]
@@ -22,3 +23,4 @@ pub use frame::{FrameReader, FrameWriter, append_frame};
 pub use origin::check_request_origin;
 pub use timer::PreciseTimer;
 pub use tls::{ClientTls, ServerTls};
+pub use token_file::{parse_tokens, split_token_lines};

@@ -84,9 +84,14 @@ impl ServerTls {
         result.map(drop).map_err(convert_error)
     }
 
+    /// For a protocol whose library performs the handshake.
+    pub fn create_acceptor(&self) -> TlsAcceptor {
+        TlsAcceptor::from(self.config.clone())
+    }
+
     /// Performs the server's TLS handshake, for this protocol or for HTTP.
     pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(&self, stream: S) -> Result<server::TlsStream<S>, NetError> {
-        TlsAcceptor::from(self.config.clone()).accept(stream).await.map_err(classify_handshake_error)
+        self.create_acceptor().accept(stream).await.map_err(classify_handshake_error)
     }
 }
 

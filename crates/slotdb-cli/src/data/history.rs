@@ -11,9 +11,9 @@ use indicatif::HumanBytes;
 use serde_json::json;
 use slotdb::model::Query;
 use slotdb::{ConnectOptions, Consistency, Database, Error, Position, RefusalReason, RetentionStatus};
+use slotdb_flags::ConnectArgs;
 
 use super::NoArgs;
-use super::connect::ConnectArgs;
 use super::output::{Incomplete, Printer};
 use crate::confirmation::ConfirmationArgs;
 

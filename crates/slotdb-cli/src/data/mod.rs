@@ -1,7 +1,6 @@
 //! The commands that act as a client of running nodes.
 
 mod activity;
-mod connect;
 mod history;
 mod index_comparison;
 mod indexes;
@@ -17,10 +16,10 @@ mod zonal_status;
 
 use std::process::ExitCode;
 
-pub use connect::ConnectArgs;
 pub use output::report_error;
 
 use output::Printer;
+use slotdb_flags::ConnectArgs;
 
 #[derive(clap::Subcommand)]
 pub enum DataCommand {

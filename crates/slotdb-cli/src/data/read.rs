@@ -9,7 +9,8 @@ use std::time::Duration;
 use anyhow::Context;
 use slotdb::json::{JsonBound, JsonChangeSet, JsonConflict, JsonKey, JsonRow, JsonWatchRanges};
 use slotdb::model::Query;
-use slotdb::{Consistency, CursorPage, Database, KeyRange, Position, Scan, Timestamp};
+use slotdb::{Consistency, CursorPage, Database, KeyRange, Position, Scan};
+use slotdb_flags::SnapshotArgs;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
@@ -105,32 +106,6 @@ impl RangeArgs {
         let [prefix, start, end] =
             [self.prefix, self.start, self.end].map(|bound| Some(bound?.into_key(is_index_scan)));
         slotdb::create_key_range(prefix, start, end)
-    }
-}
-
-/// Without a flag, a read is linearizable.
-#[derive(clap::Args)]
-#[group(multiple = false)]
-pub struct SnapshotArgs {
-    /// Read the node's own state, which is at most 300 ms old.
-    #[arg(long)]
-    local: bool,
-    /// Read as of this retained position.
-    #[arg(long, value_name = "POSITION")]
-    pub at_position: Option<u64>,
-    /// Read as of this retained time, such as 2027-01-07T13:00:00Z.
-    #[arg(long, value_name = "TIME")]
-    at_time: Option<chrono::DateTime<chrono::FixedOffset>>,
-}
-
-impl SnapshotArgs {
-    pub fn apply_to(&self, database: &Database) -> Database {
-        database.with_consistency(match (self.at_position, self.at_time) {
-            (Some(position), _) => Consistency::AtPosition(Position(position)),
-            (_, Some(time)) => Consistency::AtTime(Timestamp(time.timestamp_millis().try_into().unwrap_or(0))),
-            _ if self.local => Consistency::Local,
-            _ => Consistency::Strong,
-        })
     }
 }
 

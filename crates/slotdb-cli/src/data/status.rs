@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::Serialize;
 use slotdb::{ConnectOptions, Consistency, Database, NodeRole, NodeStatus, RetentionStatus};
+use slotdb_flags::ConnectArgs;
 
-use super::ConnectArgs;
 use super::activity::{
     ActivityReport, Finding, diagnose_activity, format_activity, format_diagnosis, sample_statistics,
 };

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 
 use futures::future::try_join_all;
 use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
+use slotdb_flags::DEFAULT_PORT;
 use slotdb_node::{Bucket, BucketOptions, NodeOptions, ZonalOptions, start_node};
 
-use super::{DEFAULT_PORT, http, process};
+use super::{http, process};
 use crate::logging::LogArgs;
 
 const DEV_CLUSTER_SIZE: u16 = 3;

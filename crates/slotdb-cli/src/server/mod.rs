@@ -17,6 +17,3 @@ pub use security::{SecurityCommand, run_security};
 pub use serve::{ServeArgs, run_serve};
 pub use tuning::SlotIntervalArgs;
 pub use zonal::ZonalArgs;
-
-/// The port of `slotdb serve`, and of the first node of `slotdb dev`.
-pub const DEFAULT_PORT: u16 = 7400;

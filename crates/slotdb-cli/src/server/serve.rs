@@ -6,11 +6,12 @@ use std::path::PathBuf;
 
 use clap::builder::BoolishValueParser;
 use slotdb::DatabaseId;
+use slotdb_flags::DEFAULT_PORT;
 use slotdb_node::{NodeError, NodeHandle, NodeOptions, Security, check_listen_address, start_node};
 
 use super::tuning::TuningArgs;
 use super::zonal::ZonalArgs;
-use super::{DEFAULT_PORT, http, process};
+use super::{http, process};
 use crate::bucket_args::BucketArgs;
 use crate::logging::LogArgs;
 

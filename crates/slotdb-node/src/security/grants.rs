@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use slotdb_format::writer_day::WriterOwner;
+use slotdb_net::parse_tokens;
 use tokio_util::sync::CancellationToken;
 
 use super::access::{Access, Permission};
 use super::files::{Files, NAMED_TOKENS_FILE, PEER_TOKEN_FILE};
-use super::tokens::{TokenHash, find_token_hashes, parse_named_tokens, parse_tokens};
+use super::tokens::{TokenHash, find_token_hashes, parse_named_tokens};
 
 const MIN_TOKEN_BYTES: usize = 16;
 

@@ -24,7 +24,7 @@ pub use self::access::{Access, Permission, Rights, TableOperation};
 use self::files::Files;
 pub use self::grants::Grant;
 use self::settings::{Settings, Version};
-pub use self::tokens::{NamedToken, NamedTokens, TokenHash, find_token_hashes, parse_named_tokens, parse_tokens};
+pub use self::tokens::{NamedToken, NamedTokens, TokenHash, find_token_hashes, parse_named_tokens};
 use self::validity::CertificateExpiry;
 use crate::NodeError;
 

@@ -23,6 +23,10 @@ impl<S: AsRef<str>> JsonText<S> {
     pub fn get(&self) -> &str {
         self.0.as_ref()
     }
+
+    pub fn into_inner(self) -> S {
+        self.0
+    }
 }
 
 impl<'de, S: Deserialize<'de>> Deserialize<'de> for JsonText<S> {

@@ -10,12 +10,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use slotdb::json::{JsonKey, JsonObject, JsonValue, append_object, estimate_row_bytes};
 use slotdb::{Consistency, Database, Error, Pages, Position, RefusalReason, Row, Scan, Value};
+use slotdb_flags::SnapshotArgs;
 
 use super::columns::ColumnArgs;
 use super::create_progress_bar;
 use super::destination::Destination;
 use crate::data::output::Printer;
-use crate::data::read::{RangeArgs, SnapshotArgs};
+use crate::data::read::RangeArgs;
 use slotdb_import::notation::escape_text;
 use slotdb_import::{EXPORT_COLUMNS, Format};
 

@@ -19,6 +19,7 @@ use slotdb::{
     Row, Scan, TableInfo, Value,
 };
 use slotdb_client::MAX_INTERRUPTION_COUNT;
+use slotdb_flags::SnapshotArgs;
 use slotdb_format::wire::Refusal;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -27,7 +28,7 @@ use super::create_progress_bar;
 use super::import::BATCH_BYTES;
 use crate::data::output::{EXIT_NEGATIVE, Incomplete, Printer, format_key, print_message};
 use crate::data::pinned_table::PinnedTable;
-use crate::data::read::{SnapshotArgs, read_current_position};
+use crate::data::read::read_current_position;
 use crate::data::retries::commit_with_retries;
 
 #[derive(clap::Args)]

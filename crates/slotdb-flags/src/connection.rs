@@ -8,9 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use slotdb::{ConnectOptions, Database, DatabaseId};
 use slotdb_client::DEFAULT_TIMEOUT;
-use slotdb_node::security::parse_tokens;
+use slotdb_net::parse_tokens;
 
-use crate::server::DEFAULT_PORT;
+/// The port of `slotdb serve`, and of the first node of `slotdb dev`.
+pub const DEFAULT_PORT: u16 = 7400;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -21,7 +22,7 @@ pub struct ConnectArgs {
     pub nodes: Vec<String>,
     /// Use only nodes of this database [default: the one that all addresses serve].
     #[arg(long, env = "SLOTDB_DATABASE_ID", value_name = "ID")]
-    database_id: Option<DatabaseId>,
+    pub database_id: Option<DatabaseId>,
     /// Use TLS, and trust the certificate authorities in this PEM file.
     #[arg(long, env = "SLOTDB_CA_CERTIFICATE", value_name = "PATH")]
     ca_certificate: Option<PathBuf>,
@@ -81,12 +82,5 @@ impl ConnectArgs {
             ..ConnectOptions::default()
         };
         Ok(self.loaded_options.get_or_init(|| options).clone())
-    }
-}
-
-impl slotdb_bench::ClusterFlags for ConnectArgs {
-    fn load_connection(&self) -> anyhow::Result<(Vec<String>, ConnectOptions)> {
-        ensure!(self.database_id.is_none(), "benchmark workers cannot be pinned; omit --database-id");
-        Ok((self.nodes.clone(), self.load_options()?))
     }
 }
