@@ -14,7 +14,7 @@ pub const MAX_CLOCK_SKEW_MS: i64 = 2000;
 /// A monotonic clock is wrong by less than 1 ms in this many. Linux limits the adjustment of its rate to 10%.
 pub const MAX_DRIFT_DIVISOR: i64 = 8;
 
-/// A reading of one process's monotonic clock, in microseconds since an arbitrary origin.
+/// A reading of one process's monotonic clock, in microseconds since an arbitrary origin. It counts a suspension.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Instant(pub u64);
 
@@ -73,12 +73,12 @@ impl Add<Duration> for Timestamp {
     }
 }
 
-/// A reading of the store's clock: the modification time of an object that was written between the two instants.
+/// A reading of the store's clock: it showed `store_time`, rounded down to a second, between the two instants.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StoreClockSample {
     pub sent_at: Instant,
     pub answered_at: Instant,
-    pub modified_at: Timestamp,
+    pub store_time: Timestamp,
 }
 
 /// Both clocks of one process, read together.

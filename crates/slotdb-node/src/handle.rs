@@ -16,7 +16,7 @@ use tokio::io::DuplexStream;
 use tokio::sync::oneshot;
 
 use crate::checkpoints::Checkpoints;
-use crate::clock::Clock;
+use crate::clock::{Clock, convert_from_std};
 use crate::context::Context;
 use crate::faults::{InjectedFaults, poll_peer_block_file};
 use crate::identity::{refuse_backup, select_database};
@@ -81,7 +81,7 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
     let config = NodeConfig {
         node_id: NodeId(rand::random()),
         address: context.options.advertise_address.clone().unwrap_or_else(|| address.to_string()),
-        store_clock: clock_sample.convert_instants(|instant| clock.convert_from_std(instant)),
+        store_clock: clock_sample.convert_instants(convert_from_std),
         tuning: NodeTuning { zonal_policy: context.zonal.policy, ..context.options.tuning.clone() },
     };
     tracing::info!(bucket = bucket.get_url(), %database_id, node_id = %config.node_id, %address, "starting the node");

@@ -7,6 +7,7 @@ mod config;
 mod deletion;
 mod hedge;
 mod history;
+mod machine_clock;
 mod object_client;
 mod read_budgets;
 mod service;
@@ -22,6 +23,7 @@ pub use bucket::{
 };
 pub use config::StorageConfig;
 pub use history::{HistoryScanner, LogScanner, recover_state};
+pub use machine_clock::{read_monotonic_clock, read_wall_clock};
 pub use object_client::ObjectClient;
 pub use service::{CheckpointService, LogEnd};
 pub use sizes::estimate_sizes;

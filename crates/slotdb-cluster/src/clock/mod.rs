@@ -85,7 +85,7 @@ pub(super) struct LogClock {
 impl LogClock {
     /// `checkpoint_time` is 0 in a new database, whose log time starts at the store's.
     pub fn new(now: Now, sample: StoreClockSample, checkpoint_time: Timestamp) -> Self {
-        let store_time = sample.modified_at + (now.instant - sample.answered_at);
+        let store_time = sample.store_time + (now.instant - sample.answered_at);
         let mut clock = Self {
             read_at: now.instant,
             reading: ClockReading { log_time: store_time, wall_clock: now.wall_clock, store_time },
@@ -613,7 +613,7 @@ mod tests {
         let sample = StoreClockSample {
             sent_at: Instant(0),
             answered_at: Instant(0),
-            modified_at: ORIGIN.add_offset_ms(store_ms),
+            store_time: ORIGIN.add_offset_ms(store_ms),
         };
         LogClock::new(create_now(0, wall_ms), sample, checkpoint_time)
     }
@@ -624,7 +624,7 @@ mod tests {
         let modified_at = ORIGIN.add_offset_ms((true_ms - probe_ms + store_offset_ms).div_euclid(1000) * 1000);
         LogClock::new(
             now,
-            StoreClockSample { sent_at: Instant(0), answered_at: now.instant, modified_at },
+            StoreClockSample { sent_at: Instant(0), answered_at: now.instant, store_time: modified_at },
             checkpoint_time,
         )
     }
@@ -811,7 +811,11 @@ mod tests {
             let (now, modified_at) = (get_now(true_ms), ORIGIN.add_offset_ms(true_ms));
             if true_ms > 0 {
                 let sent_at = get_now(true_ms - 2700).instant;
-                clock = LogClock::new(now, StoreClockSample { sent_at, answered_at: now.instant, modified_at }, ORIGIN);
+                clock = LogClock::new(
+                    now,
+                    StoreClockSample { sent_at, answered_at: now.instant, store_time: modified_at },
+                    ORIGIN,
+                );
             }
             clock.record_lease_response(now, now.instant, &response, None);
             clock.start_leading();
@@ -945,7 +949,7 @@ mod tests {
         ] {
             let now = create_now(MINUTE_MS, wall_ms);
             let modified_at = ORIGIN.add_offset_ms(store_ms);
-            let sample = StoreClockSample { sent_at: now.instant, answered_at: now.instant, modified_at };
+            let sample = StoreClockSample { sent_at: now.instant, answered_at: now.instant, store_time: modified_at };
             let mut clock = LogClock::new(now, sample, ORIGIN);
             clock.record_lease(now, Some(previous), Some(renewed_at));
             assert_eq!(clock.get_time(now.instant), ORIGIN.add_offset_ms(expected_ms), "{wall_ms} {store_ms}");

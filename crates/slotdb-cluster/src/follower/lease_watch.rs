@@ -167,7 +167,7 @@ mod tests {
     #[test]
     fn undecodable_lease_has_no_holder_and_can_be_replaced() {
         let now = Now { instant: Instant(1), wall_clock: Timestamp(1) };
-        let sample = StoreClockSample { sent_at: now.instant, answered_at: now.instant, modified_at: now.wall_clock };
+        let sample = StoreClockSample { sent_at: now.instant, answered_at: now.instant, store_time: now.wall_clock };
         let (mut watch, clock) = (LeaseWatch::new(NodeId(1), now.instant), LogClock::new(now, sample, Timestamp(0)));
         let intact = encode_lease_without_holder(SlotNumber(7), None);
         for damaged_index in 0..intact.len() {

@@ -95,7 +95,7 @@ impl Script {
             store_clock: slotdb_format::time::StoreClockSample {
                 sent_at: now.instant - Duration::from_millis(startup_ms),
                 answered_at: now.instant,
-                modified_at: now.wall_clock,
+                store_time: now.wall_clock,
             },
             tuning,
         };

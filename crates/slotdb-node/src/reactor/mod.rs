@@ -17,7 +17,7 @@ use slotdb_format::time::{Instant, Now};
 use slotdb_format::wire::NodeRole;
 
 use crate::checkpoints::Checkpoints;
-use crate::clock::Clock;
+use crate::clock::{Clock, convert_deadline};
 use crate::context::Context;
 use crate::inputs::{Event, EventQueues, SizedEvent};
 use outputs::Outputs;
@@ -38,20 +38,14 @@ pub struct Reactor {
 
 impl Reactor {
     pub fn new(context: Arc<Context>, clock: Clock, node: Node, checkpoints: Checkpoints) -> Self {
-        Self {
-            outputs: Outputs::new(context.clone(), clock, checkpoints),
-            context,
-            clock,
-            node,
-            role: NodeRole::default(),
-        }
+        Self { outputs: Outputs::new(context.clone(), checkpoints), context, clock, node, role: NodeRole::default() }
     }
 
     /// Returns after [`Context::stop`].
     pub fn run(mut self) {
         let mut queues = EventQueues::default();
         let mut deadline = self.advance_node();
-        while self.context.inputs.take_events(&mut queues, self.clock.convert_deadline(deadline)) {
+        while self.context.inputs.take_events(&mut queues, convert_deadline(deadline)) {
             let woken_at = std::time::Instant::now();
             self.handle_queue(&mut queues.completions);
             self.handle_queue(&mut queues.peers);

@@ -12,7 +12,6 @@ use tokio::sync::mpsc::error::TrySendError;
 
 use super::scheduler_thread::SchedulerThread;
 use crate::checkpoints::Checkpoints;
-use crate::clock::Clock;
 use crate::connections::{self, ResponseBatcher};
 use crate::context::Context;
 use crate::inputs::Event;
@@ -25,18 +24,16 @@ pub struct Outputs {
     /// Dropping a sender closes its link after the queued messages.
     links: HashMap<PeerLink, mpsc::Sender<PeerMessage>>,
     scheduler: Option<SchedulerThread>,
-    clock: Clock,
 }
 
 impl Outputs {
-    pub fn new(context: Arc<Context>, clock: Clock, checkpoints: Checkpoints) -> Self {
+    pub fn new(context: Arc<Context>, checkpoints: Checkpoints) -> Self {
         Self {
             responses: ResponseBatcher::start(&context),
             context,
             checkpoints,
             links: HashMap::default(),
             scheduler: None,
-            clock,
         }
     }
 
@@ -55,7 +52,7 @@ impl Outputs {
 
     pub fn dispatch_outputs(&mut self, node: &mut Node) {
         // First, so that the view has the position of every verdict and shares no released memory.
-        self.context.reads.publish_view(self.clock, node.get_read_view());
+        self.context.reads.publish_view(node.get_read_view());
         self.checkpoints.service.record_position(node.get_log_head().position);
         let mut reads = Vec::new();
         while let Some(output) = node.poll_output() {
@@ -72,7 +69,7 @@ impl Outputs {
                 Output::Store { operation_id, request } => self.start_store_request(operation_id, request),
                 Output::Load { operation_id, request } => self.start_load(operation_id, request),
                 Output::StartScheduler { operation_id, scheduler } => {
-                    self.scheduler = Some(SchedulerThread::start(&self.context, self.clock, operation_id, scheduler));
+                    self.scheduler = Some(SchedulerThread::start(&self.context, operation_id, scheduler));
                 }
                 Output::Schedule(commands) => {
                     self.scheduler.as_ref().expect("a scheduler runs").send_commands(commands)
@@ -145,6 +142,6 @@ impl Outputs {
 
 impl Drop for Outputs {
     fn drop(&mut self) {
-        self.context.reads.publish_view(self.clock, None);
+        self.context.reads.publish_view(None);
     }
 }

@@ -9,7 +9,7 @@ use slotdb_txn::scheduler::{Command, CostClock, Job, JobResult, Report, Schedule
 
 use super::cpu_clock::read_thread_cpu_time;
 use crate::NodeError;
-use crate::clock::Clock;
+use crate::clock::convert_deadline;
 use crate::context::Context;
 use crate::inputs::Event;
 use crate::statistics::StageMeter;
@@ -25,15 +25,14 @@ struct Channels {
 }
 
 impl SchedulerThread {
-    pub fn start(context: &Arc<Context>, clock: Clock, operation_id: OperationId, scheduler: Box<Scheduler>) -> Self {
+    pub fn start(context: &Arc<Context>, operation_id: OperationId, scheduler: Box<Scheduler>) -> Self {
         let (inputs, receiver) = mpsc::channel();
         let channels = Arc::new(Channels { context: context.clone(), operation_id, inputs });
         let thread_channels = channels.clone();
         let run_thread = move || {
             // The storage engine's calls may spawn tasks.
             let _runtime = thread_channels.context.runtimes.background.enter();
-            thread_channels
-                .run_essential("the scheduler", || thread_channels.run_scheduler(scheduler, clock, &receiver));
+            thread_channels.run_essential("the scheduler", || thread_channels.run_scheduler(scheduler, &receiver));
         };
         if let Err(error) = std::thread::Builder::new().name("slotdb-sequence".to_owned()).spawn(run_thread) {
             context.stop(Err(NodeError::Internal(format!("cannot start the scheduler's thread: {error}"))));
@@ -53,17 +52,12 @@ impl Drop for SchedulerThread {
 }
 
 impl Channels {
-    fn run_scheduler(
-        self: &Arc<Self>,
-        mut scheduler: Box<Scheduler>,
-        clock: Clock,
-        inputs: &Receiver<Option<SchedulerInput>>,
-    ) {
+    fn run_scheduler(self: &Arc<Self>, mut scheduler: Box<Scheduler>, inputs: &Receiver<Option<SchedulerInput>>) {
         let origin = std::time::Instant::now();
         scheduler.set_cost_clock(CostClock::new(read_thread_cpu_time));
         let (counters, mut meter, mut busy_since) = (&self.context.statistics.stages, StageMeter::default(), origin);
         loop {
-            let deadline = clock.convert_deadline(scheduler.run_step(clock.get_now().instant));
+            let deadline = convert_deadline(scheduler.run_step(slotdb_store::read_monotonic_clock()));
             while let Some(output) = scheduler.poll_output() {
                 self.dispatch_output(output);
             }
@@ -76,7 +70,7 @@ impl Channels {
             busy_since = if timeout.is_zero() { now } else { std::time::Instant::now() };
             for input in first_input.into_iter().chain(inputs.try_iter()) {
                 let Some(input) = input else { return };
-                scheduler.handle_input(clock.get_now().instant, input);
+                scheduler.handle_input(slotdb_store::read_monotonic_clock(), input);
             }
         }
     }

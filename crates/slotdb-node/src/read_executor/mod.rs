@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 
 use self::inline::InlineBudget;
 pub use self::queue::{Permits, ReadQueue, ReadQueues};
-use crate::clock::Clock;
+use crate::clock::convert_from_std;
 
 /// Reads that hold little memory.
 const MAX_EXECUTING_READS: usize = 512;
@@ -26,7 +26,7 @@ const MAX_COSTLY_READ_BYTES: usize = 256 << 20;
 const MAX_EXECUTING_HISTORY_READS: usize = 16;
 
 pub struct ReadExecutor {
-    view: RwLock<Option<(Clock, ReadView)>>,
+    view: RwLock<Option<ReadView>>,
     pub queue: ReadQueue,
     pub history_permits: Semaphore,
     pub inline_budget: InlineBudget,
@@ -46,32 +46,32 @@ impl ReadExecutor {
     }
 
     /// Without a view, every read goes to the node's thread.
-    pub fn publish_view(&self, clock: Clock, view: Option<ReadView>) {
-        if self.view.read().as_ref().map(|(_, view)| view) != view.as_ref() {
-            let _previous = std::mem::replace(&mut *self.view.write(), view.map(|view| (clock, view)));
+    pub fn publish_view(&self, view: Option<ReadView>) {
+        if self.view.read().as_ref() != view.as_ref() {
+            let _previous = std::mem::replace(&mut *self.view.write(), view);
         }
     }
 
     /// `None` if only the node's thread can decide when `request` may run. Otherwise the read is counted.
     pub fn find_snapshot(&self, request: &ReadRequest) -> Option<LocalSnapshot> {
-        let (clock, view) = &*RwLockReadGuard::try_map(self.view.read(), Option::as_ref).ok()?;
-        let snapshot = view.find_snapshot(clock.convert_from_std(Instant::now()), request)?;
+        let view = RwLockReadGuard::try_map(self.view.read(), Option::as_ref).ok()?;
+        let snapshot = view.find_snapshot(slotdb_store::read_monotonic_clock(), request)?;
         self.view_read_count.fetch_add(1, Relaxed);
         Some(snapshot)
     }
 
     /// Whether the state is recent enough for a `local` read that arrived at `instant`.
     pub fn was_fresh_at(&self, instant: Instant) -> bool {
-        self.view.read().as_ref().is_some_and(|(clock, view)| view.is_fresh_at(clock.convert_from_std(instant)))
+        self.view.read().as_ref().is_some_and(|view| view.is_fresh_at(convert_from_std(instant)))
     }
 
     /// As of every response that the node has produced, or later. `None` without a view.
     pub fn get_catalog(&self) -> Option<Arc<Catalog>> {
-        self.view.read().as_ref().map(|(_, view)| view.get_catalog().clone())
+        self.view.read().as_ref().map(|view| view.get_catalog().clone())
     }
 
     /// See [`VerdictJob::advance_snapshot`].
     pub fn advance_verdict_job(&self, job: &mut VerdictJob) {
-        self.view.read().iter().for_each(|(_, view)| job.advance_snapshot(view));
+        self.view.read().iter().for_each(|view| job.advance_snapshot(view));
     }
 }

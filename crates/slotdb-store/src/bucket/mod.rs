@@ -21,6 +21,7 @@ pub(crate) mod retry;
 mod session;
 mod slot_downloads;
 mod startup;
+mod store_clock;
 mod success;
 #[cfg(test)]
 mod tests;
@@ -54,6 +55,7 @@ use counters::RequestCounters;
 use options::BucketClass;
 use rate_limits::RateLimits;
 use slot_downloads::SlotDownloads;
+use store_clock::StoreClock;
 
 /// A request's timeout grows with its size at this rate.
 const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 2e6;
@@ -69,22 +71,24 @@ pub struct Bucket {
     pub(crate) rate_limits: Arc<RateLimits>,
     request_timeout: Duration,
     slot_downloads: Arc<SlotDownloads>,
+    clock: StoreClock,
 }
 
 impl Bucket {
     /// Sends no request. Each call with the URL `memory` gives a new, empty store.
     pub fn open(options: &BucketOptions) -> Result<Self, BucketError> {
-        Self::create(options.clone(), BucketClass::Regional)
+        Self::create(options.clone(), BucketClass::Regional, &StoreClock::default())
     }
 
     /// Opens `url` with the endpoint and credentials of this bucket, and with connections of its own.
     pub(crate) fn open_zonal(&self, url: &str) -> Result<Self, BucketError> {
-        Self::create(BucketOptions { url: url.to_owned(), ..(*self.options).clone() }, BucketClass::Zonal)
+        Self::create(BucketOptions { url: url.to_owned(), ..(*self.options).clone() }, BucketClass::Zonal, &self.clock)
     }
 
-    fn create(options: BucketOptions, class: BucketClass) -> Result<Self, BucketError> {
+    fn create(options: BucketOptions, class: BucketClass, clock: &StoreClock) -> Result<Self, BucketError> {
+        let clock = clock.with_class(class);
         let counters = Arc::new(RequestCounters::default());
-        let [log_store, bulk_store] = providers::create_stores(&options, class, &counters)?;
+        let [log_store, bulk_store] = providers::create_stores(&options, class, &counters, &clock)?;
         let request_timeout = options.request_timeout;
         Ok(Self {
             options: Arc::new(options),
@@ -95,6 +99,7 @@ impl Bucket {
             rate_limits: Arc::default(),
             request_timeout,
             slot_downloads: Arc::default(),
+            clock,
         })
     }
 

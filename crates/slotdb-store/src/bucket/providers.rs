@@ -19,6 +19,7 @@ use super::credentials::refresh_in_background;
 use super::federation::read_federation_file;
 use super::options::BucketClass;
 use super::session::{SessionConnector, create_bucket_endpoint, parse_zone_id};
+use super::store_clock::StoreClock;
 use super::transport::{Connector, Server};
 use super::{BucketError, BucketOptions};
 
@@ -39,6 +40,7 @@ pub(super) fn create_stores(
     options: &BucketOptions,
     class: BucketClass,
     counters: &Arc<RequestCounters>,
+    clock: &StoreClock,
 ) -> Result<[Arc<dyn ObjectStore>; 2], BucketError> {
     if options.url == "memory" {
         let store = Arc::new(InMemory::new());
@@ -46,7 +48,8 @@ pub(super) fn create_stores(
     }
     let BucketUrl { scheme, bucket_name, prefix } = parse_bucket_url(&options.url)?;
     let stall_timeout = options.request_timeout * STALL_TIMEOUT_FACTOR;
-    let connector = Connector { counters: counters.clone(), stall_timeout, server: Server::CredentialSource };
+    let connector =
+        Connector { counters: counters.clone(), clock: clock.clone(), stall_timeout, server: Server::CredentialSource };
     let clients = match scheme.as_str() {
         "s3" => create_s3_clients(options, class, &bucket_name, connector)?,
         "gs" => create_google_clients(options, &bucket_name, connector)?,

@@ -96,6 +96,7 @@ impl TestServer {
             object_store::azure::MicrosoftAzureBuilder::new().with_account("test").with_access_key("dGVzdA==");
         let connector = Connector {
             counters: Arc::default(),
+            clock: bucket.clock.clone(),
             stall_timeout: bucket.request_timeout,
             server: Server::CredentialSource,
         };
@@ -238,7 +239,8 @@ async fn upload_to_s3_that_is_damaged_in_transit_is_refused_and_repeated() {
         let options = BucketOptions::new(format!("s3://{bucket_name}/db")).with_endpoint(proxy.await.endpoint);
         let options = if is_signed { options.with_credentials("test", "test") } else { options };
         let class = if bucket_name == "test" { BucketClass::Regional } else { BucketClass::Zonal };
-        let client = crate::ObjectClient::new(Bucket::create(options, class).unwrap().get_object_store());
+        let client =
+            crate::ObjectClient::new(Bucket::create(options, class, &Default::default()).unwrap().get_object_store());
         client.put_object("object", "intact".into(), PutCondition::Overwrite).await.unwrap();
         let object = client.get_object("object").await.unwrap().unwrap();
         assert_eq!(object.bytes, "intact", "{bucket_name}, is_signed is {is_signed}");

@@ -36,7 +36,7 @@ impl ClockSample {
     /// The same sample on the monotonic clock of a state machine.
     pub fn convert_instants(self, convert_instant: impl Fn(Instant) -> time::Instant) -> StoreClockSample {
         let [sent_at, answered_at] = [self.started_at, self.taken_at].map(convert_instant);
-        StoreClockSample { sent_at, answered_at, modified_at: self.store_time }
+        StoreClockSample { sent_at, answered_at, store_time: self.store_time }
     }
 }
 

@@ -18,6 +18,7 @@ use super::checksum::{add_content_md5, renew_azure_signature};
 use super::counters::RequestCounters;
 use super::http_client::create_http_client;
 use super::responses::{check_not_found, check_redirect, redact_response};
+use super::store_clock::StoreClock;
 use super::success::ExpectedResponse;
 
 /// The progress of an upload is not visible, so its timeout grows with its size at this rate.
@@ -26,6 +27,7 @@ const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 5e5;
 #[derive(Clone, Debug)]
 pub(super) struct Connector {
     pub counters: Arc<RequestCounters>,
+    pub clock: StoreClock,
     /// The longest wait for a response, and for each part of its body.
     pub stall_timeout: Duration,
     pub server: Server,
@@ -64,7 +66,7 @@ struct Service {
 #[async_trait::async_trait]
 impl HttpService for Service {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let Connector { counters, stall_timeout, server } = &self.connector;
+        let Connector { counters, clock, stall_timeout, server } = &self.connector;
         if request.method() == "PUT" && matches!(server, Server::Google | Server::Azure(_)) {
             add_content_md5(&mut request).await?;
             if let Server::Azure(credentials) = server {
@@ -79,7 +81,11 @@ impl HttpService for Service {
         // A bulk delete is a POST. A response to HEAD has no error code, and no error of a PUT counts as success.
         let may_report_absence = matches!(request.method().as_str(), "GET" | "DELETE" | "POST");
         let upload_time = Duration::from_secs_f64(request.body().content_length() as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
+        let sent_at = crate::read_monotonic_clock();
         let response = run_with_timeout(*stall_timeout + upload_time, self.client.execute(request)).await??;
+        if !matches!(server, Server::CredentialSource) {
+            clock.record_response(sent_at, &response);
+        }
         check_redirect(&response)?;
         let response = redact_response(response.map(|body| read_body(body, self.connector.clone()))).await?;
         let response = expected_response.check_response(response).await?;

@@ -90,7 +90,7 @@ impl Store {
         StoreClockSample {
             sent_at: answered_at - duration,
             answered_at,
-            modified_at: self.read_clock(true_time - duration),
+            store_time: self.read_clock(true_time - duration),
         }
     }
 

@@ -204,7 +204,7 @@ mod tests {
         let create_sample = |duration_ms: u64| StoreClockSample {
             sent_at: Instant(NOW.0 - duration_ms * 1000),
             answered_at: NOW,
-            modified_at: Timestamp(0),
+            store_time: Timestamp(0),
         };
         let mut model = TimeModel::default();
         model.record_node_start(Instant(0), 0, create_sample(0), None);
