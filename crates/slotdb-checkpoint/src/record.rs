@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::{
-    DecodeError, FORMAT_VERSION, HASHED_KEYS_VERSION, ObjectKind, decode_object, encode_object_of_version,
-    get_format_version,
+    DecodeError, FORMAT_VERSION, HASHED_KEYS_VERSION, MAX_FORMAT_VERSION, ObjectKind, decode_object,
+    encode_object_of_version, get_format_version,
 };
 use slotdb_format::ids::{CheckpointNumber, SlotNumber};
 use slotdb_format::log::{Floor, Format2Cursor, LogCursor, LogHead, LogPoint};
@@ -36,12 +37,17 @@ pub struct CheckpointRecord {
 
 impl CheckpointRecord {
     pub fn encode(&self) -> Bytes {
+        if self.catalog.get_cluster_version() >= ClusterVersion::V5 {
+            let body = (self, self.engine.next_due_at, self.engine.has_hashed_keys, self.catalog.get_extension());
+            return encode_object_of_version(ObjectKind::Checkpoint, MAX_FORMAT_VERSION, &body);
+        }
         let version = if self.engine.has_hashed_keys { HASHED_KEYS_VERSION } else { FORMAT_VERSION };
         encode_object_of_version(ObjectKind::Checkpoint, version, &(self, self.engine.next_due_at))
     }
 
     pub fn decode(number: CheckpointNumber, bytes: &[u8]) -> Result<Self, DecodeError> {
         let version = get_format_version(bytes)?;
+        let mut has_hashed_keys = version == HASHED_KEYS_VERSION;
         let (mut record, next_due_at): (Self, _) = match version {
             // Its tables are due to be rewritten.
             1 => {
@@ -54,9 +60,15 @@ impl CheckpointRecord {
                     decode_object(ObjectKind::Checkpoint, bytes)?;
                 (record.convert(), Some(Timestamp(0)))
             }
-            _ => decode_object(ObjectKind::Checkpoint, bytes)?,
+            FORMAT_VERSION | HASHED_KEYS_VERSION => decode_object(ObjectKind::Checkpoint, bytes)?,
+            _ => {
+                let (mut record, next_due_at, extension): (Self, _, _);
+                (record, next_due_at, has_hashed_keys, extension) = decode_object(ObjectKind::Checkpoint, bytes)?;
+                Arc::make_mut(&mut record.catalog).set_extension(extension);
+                (record, next_due_at)
+            }
         };
-        (record.engine.next_due_at, record.engine.has_hashed_keys) = (next_due_at, version == HASHED_KEYS_VERSION);
+        (record.engine.next_due_at, record.engine.has_hashed_keys) = (next_due_at, has_hashed_keys);
         if record.number != number {
             return Err(DecodeError::Malformed(format!("it was written as checkpoint {}", record.number)));
         }
@@ -156,7 +168,7 @@ pub struct EngineState {
     /// When compaction or garbage collection needs another checkpoint. It is stored after the record, which format 1 ends with.
     #[serde(skip)]
     pub next_due_at: Option<Timestamp>,
-    /// A purge has hashed a key in these tables or in earlier ones. It is stored as the version of the envelope.
+    /// A purge has hashed a key in these tables or in earlier ones. Format 4 stores it as the version of the envelope.
     #[serde(skip)]
     pub has_hashed_keys: bool,
 }

@@ -14,10 +14,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The version of every object that this release writes, except a fence and the following. It reads all earlier ones.
+/// The version of every object that this release writes, except a fence and the following.
 pub const FORMAT_VERSION: u16 = 3;
 /// The version of a checkpoint whose tables may have hashed keys, which a release without it would misread.
 pub const HASHED_KEYS_VERSION: u16 = 4;
+/// The version of the slots and checkpoints of a database at cluster version 5. This release reads all earlier ones.
+pub const MAX_FORMAT_VERSION: u16 = 5;
 
 const MAGIC: &[u8; 4] = b"SLDB";
 const PREFIX_BYTES: usize = 11;
@@ -43,7 +45,7 @@ pub enum DecodeError {
     Truncated,
     #[error("the checksum does not match")]
     ChecksumMismatch,
-    #[error("format version {0} is newer than version {FORMAT_VERSION}, which this release reads; upgrade slotdb")]
+    #[error("format version {0} is newer than version {MAX_FORMAT_VERSION}, which this release reads; upgrade slotdb")]
     NewerFormat(u16),
     #[error("the data is malformed: {0}")]
     Malformed(String),
@@ -154,8 +156,7 @@ pub fn decode_envelope<T: DeserializeOwned>(kind: ObjectKind, bytes: &[u8]) -> R
     let mut prefix = &bytes[MAGIC.len() + size_of_val(&version)..PREFIX_BYTES];
     let found_kind = prefix.get_u8();
     let body_end = PREFIX_BYTES + prefix.get_u32_le() as usize;
-    let max_version = if kind == ObjectKind::Checkpoint { HASHED_KEYS_VERSION } else { FORMAT_VERSION };
-    if version > max_version && !has_checksum_of_known_version(bytes, body_end, max_version) {
+    if version > MAX_FORMAT_VERSION && !has_checksum_of_known_version(bytes, body_end) {
         return Err(DecodeError::NewerFormat(version));
     }
     let mut checksum = bytes.get(body_end..body_end + CHECKSUM_BYTES).ok_or(DecodeError::Truncated)?;
@@ -169,10 +170,10 @@ pub fn decode_envelope<T: DeserializeOwned>(kind: ObjectKind, bytes: &[u8]) -> R
 }
 
 /// Whether only the version field is damaged. A mismatch alone does not show that: a newer format may have another layout.
-fn has_checksum_of_known_version(bytes: &[u8], body_end: usize, max_version: u16) -> bool {
+fn has_checksum_of_known_version(bytes: &[u8], body_end: usize) -> bool {
     let Some(checksum) = bytes.get(body_end..body_end + CHECKSUM_BYTES) else { return false };
     let mut envelope = bytes[..body_end].to_vec();
-    (1..=max_version).any(|version| {
+    (1..=MAX_FORMAT_VERSION).any(|version| {
         envelope[MAGIC.len()..][..size_of_val(&version)].copy_from_slice(&version.to_le_bytes());
         xxh3_64(&envelope).to_le_bytes() == checksum
     })
@@ -186,9 +187,9 @@ mod tests {
     fn newer_version_with_a_valid_checksum_is_a_newer_format() {
         let mut object = encode_object(ObjectKind::Database, &1u8).to_vec();
         object.truncate(object.len() - CHECKSUM_BYTES);
-        object[MAGIC.len()..][..2].copy_from_slice(&(FORMAT_VERSION + 1).to_le_bytes());
+        object[MAGIC.len()..][..2].copy_from_slice(&(MAX_FORMAT_VERSION + 1).to_le_bytes());
         object.extend(xxh3_64(&object).to_le_bytes());
         let result = decode_object::<u8>(ObjectKind::Database, &object);
-        assert_eq!(result, Err(DecodeError::NewerFormat(FORMAT_VERSION + 1)));
+        assert_eq!(result, Err(DecodeError::NewerFormat(MAX_FORMAT_VERSION + 1)));
     }
 }

@@ -5,6 +5,7 @@
 //! returns effects as data, so the production driver and the deterministic simulation run the same code.
 
 pub mod block;
+pub mod cluster_version;
 pub mod codec;
 pub mod collections;
 pub mod ids;

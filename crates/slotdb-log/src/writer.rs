@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::FORMAT_VERSION;
 use slotdb_format::ids::{EpochId, SlotNumber};
 use slotdb_format::log::{
@@ -35,6 +36,8 @@ pub(crate) struct ClaimContents {
     pub inherited: VecDeque<SealedBatch>,
     pub leader_address: String,
     pub zonal_policy: Option<ZonalPolicy>,
+    /// At least that of the log up to `start`.
+    pub cluster_version: ClusterVersion,
 }
 
 /// A slot that was started before its epoch's claim was decided.
@@ -56,12 +59,22 @@ pub struct LogWriter {
     stream: SlotStream,
     tracker: CommitTracker,
     pub(crate) zonal: Option<Box<ZonalWriter>>,
+    /// The version of the slots that start from now on.
+    pub(crate) cluster_version: ClusterVersion,
 }
 
 impl LogWriter {
     pub(crate) fn new(now: Instant, policy: SlotPolicy, contents: ClaimContents) -> Self {
-        let ClaimContents { epoch_id, predecessor, start, uncopied, inherited, leader_address, zonal_policy } =
-            contents;
+        let ClaimContents {
+            epoch_id,
+            predecessor,
+            start,
+            uncopied,
+            inherited,
+            leader_address,
+            zonal_policy,
+            cluster_version,
+        } = contents;
         let zonal = zonal_policy.map(|zonal_policy| Box::new(ZonalWriter::new(epoch_id, zonal_policy, policy, start)));
         let policy = SlotPolicy { window: if zonal.is_some() { COPY_WINDOW } else { policy.window }, ..policy };
         let (slot_number, window) = (epoch_id.claim_slot, policy.window);
@@ -76,7 +89,7 @@ impl LogWriter {
         };
         let (mut stream, mut tracker) = (SlotStream::new(policy, slot_number), CommitTracker::new(start, slot_number));
         tracker.record_slot(slot_number, &[]);
-        stream.start_unpaced_slot(now, claim.encode());
+        stream.start_unpaced_slot(now, claim.encode_at_version(cluster_version));
         Self {
             epoch: LiveEpoch::from_claim(&claim).expect("the claim has the current format"),
             predecessor,
@@ -85,6 +98,7 @@ impl LogWriter {
             stream,
             tracker,
             zonal,
+            cluster_version,
         }
     }
 
@@ -201,7 +215,7 @@ impl LogWriter {
             self.epoch.id
         );
         if let Some(zonal) = &mut self.zonal {
-            return zonal.start_slot(now, time, entries);
+            return zonal.start_slot(now, time, entries, self.cluster_version);
         }
         let (mut batches, entry_count) = (self.tracker.select_repeats(now, &self.stream), entries.entries.len());
         let batch = self.append_batch(now, time, entries);
@@ -209,7 +223,7 @@ impl LogWriter {
         batches.push(batch);
         self.tracker.record_slot(self.stream.get_next_slot(), &batches);
         let slot = Slot::Data { header: self.make_header(), batches };
-        self.stream.start_slot(now, slot.encode(), entry_count, byte_count);
+        self.stream.start_slot(now, slot.encode_at_version(self.cluster_version), entry_count, byte_count);
         if !self.is_active() {
             self.early_slots.push(EarlySlot { slot: Arc::new(slot), put_response: None });
         }
@@ -225,7 +239,10 @@ impl LogWriter {
         let batches = self.zonal.iter_mut().flat_map(|zonal| zonal.copy.take_slot_batches(now));
         let batches: Vec<_> = batches.map(|batch| self.tracker.append_batch(now, batch)).collect();
         self.tracker.record_slot(self.stream.get_next_slot(), &batches);
-        self.stream.start_unpaced_slot(now, Slot::Data { header: self.make_header(), batches }.encode());
+        self.stream.start_unpaced_slot(
+            now,
+            Slot::Data { header: self.make_header(), batches }.encode_at_version(self.cluster_version),
+        );
     }
 
     fn append_batch(&mut self, now: Instant, time: Timestamp, entries: CompressedEntries) -> EncodedBatch {

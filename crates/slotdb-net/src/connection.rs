@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::limits::MAX_FRAME_BYTES;
-use slotdb_format::wire::{Hello, HelloResponse, get_protocol_version};
+use slotdb_format::wire::{Hello, HelloResponse, get_protocol_versions};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_util::io::InspectReader;
 
-use crate::{ClientTls, FrameReader, FrameWriter, NetError, ServerTls, connect_to_any};
+use crate::{ClientTls, FrameReader, FrameWriter, NetError, ServerTls, connect_to_any, open_socket};
 
 /// The frame limit until the handshake is complete, so that an unauthenticated peer holds little memory.
 const MAX_HELLO_BYTES: usize = 4 << 10;
@@ -19,6 +19,8 @@ const MAX_HELLO_BYTES: usize = 4 << 10;
 pub struct Connection {
     pub reader: FrameReader,
     pub writer: FrameWriter,
+    /// The highest version that both sides speak. It is 0 before the hello.
+    pub protocol_version: u32,
 }
 
 impl Connection {
@@ -68,27 +70,40 @@ impl Connection {
     /// Wraps any byte stream, such as one end of `tokio::io::duplex`.
     pub fn from_stream(stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static) -> Self {
         let (source, sink) = tokio::io::split(stream);
-        Self { reader: FrameReader::new(source), writer: FrameWriter::new(sink) }
+        Self { reader: FrameReader::new(source), writer: FrameWriter::new(sink), protocol_version: 0 }
     }
 
     fn from_tls(
         stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static,
         has_new_ciphertext: Arc<AtomicBool>,
     ) -> Self {
-        let Self { reader, writer } = Self::from_stream(stream);
-        Self { reader: reader.with_ciphertext_flag(has_new_ciphertext), writer }
+        let connection = Self::from_stream(stream);
+        Self { reader: connection.reader.with_ciphertext_flag(has_new_ciphertext), ..connection }
     }
 
     fn from_tcp(stream: TcpStream) -> Self {
         let (source, sink) = stream.into_split();
-        Self { reader: FrameReader::new(source), writer: FrameWriter::new(sink) }
+        Self { reader: FrameReader::new(source), writer: FrameWriter::new(sink), protocol_version: 0 }
     }
 
     /// The connecting side's handshake. Returns the id of the node's database.
     pub async fn send_hello(&mut self, hello: &Hello) -> Result<DatabaseId, NetError> {
         self.writer.send_message(hello).await?;
+        let versions = get_protocol_versions(hello.is_peer);
         match self.read_handshake_message().await? {
-            HelloResponse::Accepted { database_id } => Ok(database_id),
+            HelloResponse::Accepted { database_id } => {
+                self.protocol_version = hello.protocol_version;
+                Ok(database_id)
+            }
+            HelloResponse::Negotiated { database_id, protocol_version } if versions.contains(&protocol_version) => {
+                self.protocol_version = protocol_version;
+                Ok(database_id)
+            }
+            HelloResponse::Negotiated { protocol_version, .. } => Err(NetError::Denied(format!(
+                "the node selected protocol version {protocol_version}, and this side speaks {} to {}",
+                versions.start(),
+                versions.end()
+            ))),
             HelloResponse::Denied { reason } => Err(NetError::Denied(reason)),
             HelloResponse::WrongDatabase { reason } => Err(NetError::WrongDatabase(reason)),
             HelloResponse::Sealed(seal) => Err(NetError::Sealed(seal)),
@@ -102,11 +117,20 @@ impl Connection {
         database_id: DatabaseId,
         authorize: impl FnOnce(&Hello) -> Result<T, NetError>,
     ) -> Result<T, NetError> {
+        let mut acceptance = HelloResponse::Accepted { database_id };
         let result = self.read_handshake_message().await.and_then(|hello: Hello| {
-            let version = get_protocol_version(hello.is_peer);
-            if hello.protocol_version != version {
-                let reason = format!("the node uses protocol version {version}, not {}", hello.protocol_version);
-                return Err(NetError::Denied(reason));
+            let (min_version, max_version) = get_protocol_versions(hello.is_peer).into_inner();
+            if hello.protocol_version < min_version {
+                let upgrade_step =
+                    if hello.is_peer { "upgrade every node to release 0.4.0 first" } else { "upgrade the client" };
+                return Err(NetError::Denied(format!(
+                    "the node speaks protocol versions {min_version} to {max_version}, not {}; {upgrade_step}",
+                    hello.protocol_version
+                )));
+            }
+            self.protocol_version = hello.protocol_version.min(max_version);
+            if hello.protocol_version > min_version {
+                acceptance = HelloResponse::Negotiated { database_id, protocol_version: self.protocol_version };
             }
             let role = authorize(&hello)?;
             match hello.database_id.filter(|expected_id| *expected_id != database_id) {
@@ -117,7 +141,7 @@ impl Connection {
             }
         });
         let response = match &result {
-            Ok(_) => HelloResponse::Accepted { database_id },
+            Ok(_) => acceptance,
             Err(NetError::Denied(reason)) => HelloResponse::Denied { reason: reason.clone() },
             Err(NetError::WrongDatabase(reason)) => HelloResponse::WrongDatabase { reason: reason.clone() },
             Err(NetError::Sealed(seal)) => HelloResponse::Sealed(seal.clone()),
@@ -139,6 +163,23 @@ impl Connection {
         self.reader.set_frame_limit(MAX_FRAME_BYTES);
         Ok(message)
     }
+}
+
+/// Runs `handshake` on `stream` with the highest protocol version. A node of release 0.4.0 denies that and closes the
+/// socket, so `handshake` then runs on a second socket with the lowest version.
+pub async fn negotiate_protocol<T, F: Future<Output = Result<T, NetError>>>(
+    stream: TcpStream,
+    is_peer: bool,
+    handshake: impl Fn(TcpStream, u32) -> F,
+) -> Result<T, NetError> {
+    let (address, (min_version, max_version)) = (stream.peer_addr()?, get_protocol_versions(is_peer).into_inner());
+    match handshake(stream, max_version).await {
+        // That release has no other marker of this denial than its text.
+        Err(NetError::Denied(reason))
+            if reason == format!("the node uses protocol version {min_version}, not {max_version}") => {}
+        result => return result,
+    }
+    handshake(open_socket(address).await?, min_version).await
 }
 
 /// Each read of the result's bytes sets `flag`.

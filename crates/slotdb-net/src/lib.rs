@@ -14,7 +14,7 @@ mod timer;
 mod tls;
 mod token_file;
 
-pub use connection::Connection;
+pub use connection::{Connection, negotiate_protocol};
 #[cfg(unix)]
 pub use descriptors::reserve_descriptors;
 pub use dial::{connect_to_any, open_socket};

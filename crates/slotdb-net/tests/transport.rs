@@ -106,7 +106,7 @@ async fn oversized_frame_is_refused_from_its_length_alone() {
 async fn hello_is_denied_with_its_cause() {
     assert_eq!(run_handshake(create_hello(), None, None).await.unwrap(), DATABASE_ID);
     for (hello, expected_cause) in [
-        (Hello { protocol_version: 99, ..create_hello() }, "protocol version"),
+        (Hello { protocol_version: 2, ..create_hello() }, "protocol version"),
         (Hello { database_id: Some(DatabaseId(6)), ..create_hello() }, "different database"),
         (Hello { token: None, ..create_hello() }, "no token"),
     ] {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use slotdb_format::cluster_version::CATALOG_KEYSPACE;
 use slotdb_format::codec::{decode_value, encode_value};
 use slotdb_format::ids::{KeyspaceId, Position, WriterId};
 use slotdb_format::log::{Effect, StateKey, StoredOutcome, StoredValue};
@@ -11,7 +12,7 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::RangeTombstone;
 
 /// Table name to table definition. The empty key holds the retention settings, and the key 0xFF the last drop of a table.
-pub const CATALOG: KeyspaceId = KeyspaceId(0);
+pub const CATALOG: KeyspaceId = CATALOG_KEYSPACE;
 /// Writer id to writer record. Derived from the entries' origins, so it has no logged effects.
 /// The empty key holds the progress of the sweep.
 pub const WRITERS: KeyspaceId = KeyspaceId(1);

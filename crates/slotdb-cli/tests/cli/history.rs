@@ -263,8 +263,8 @@ fn a_client_whose_writer_id_is_retired_writes_once_under_a_new_id() {
     let get_time = |results: Vec<Value>| results[0]["retired_before_ms"].as_u64().unwrap();
     let (week_time, day_time) = (get_time(retire_writers("7")), get_time(retire_writers("0")));
     assert!(day_time - week_time >= 7 * 86_400_000);
-    assert_eq!(put_row(&node, &["rows", "1", "1"]), 4);
-    assert_eq!(put_row(&node, &["rows", "2", "1"]), 5);
+    assert_eq!(put_row(&node, &["rows", "1", "1"]), 5);
+    assert_eq!(put_row(&node, &["rows", "2", "1"]), 6);
     let intent_id = "da7ed1d5000100000000000000000001-0";
     node.run_client(&["resolve", "--intent-id", intent_id]).expect_error("is retired");
 }

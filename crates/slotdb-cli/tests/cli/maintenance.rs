@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use slotdb_checkpoint::read_newest;
-use slotdb_format::codec::FORMAT_VERSION;
+use slotdb_format::codec::{FORMAT_VERSION, MAX_FORMAT_VERSION};
 
 use crate::process::Server;
 use crate::store::*;
@@ -222,7 +222,7 @@ fn a_node_refuses_a_newer_format() {
         let (store, directory) = (Store::start(), get_fixture_directory(1));
         store.upload_directory(&directory, &directory);
         let mut bytes = store.read_object(path);
-        bytes[4..6].copy_from_slice(&(FORMAT_VERSION + 1).to_le_bytes());
+        bytes[4..6].copy_from_slice(&(MAX_FORMAT_VERSION + 1).to_le_bytes());
         // The checksum covers the version.
         *bytes.last_mut().unwrap() ^= 1;
         store.write_object(path, bytes);

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::process::Signal;
 use slotdb_emulator::{Emulator, EmulatorConfig};
-use slotdb_format::wire::{ClientResponse, Hello, get_protocol_version};
+use slotdb_format::wire::{ClientResponse, Hello, get_protocol_versions};
 use slotdb_net::{ClientTls, Connection, NetError};
 use slotdb_node::Security;
 use slotdb_node::security::files::NODE_SERVER_NAME;
@@ -95,7 +95,8 @@ async fn a_handshake_needs_tls_and_the_token_of_its_role() {
     let tls = ClientTls::from_pem(&std::fs::read(directory.path().join("ca.pem")).unwrap()).unwrap();
     let send_hello = async |tls: Option<&ClientTls>, is_peer: bool, token_name: Option<&str>| {
         let token = token_name.map(|name| read_token(directory.path(), name));
-        let hello = Hello { protocol_version: get_protocol_version(is_peer), is_peer, database_id: None, token };
+        let hello =
+            Hello { protocol_version: *get_protocol_versions(is_peer).end(), is_peer, database_id: None, token };
         Connection::connect(&node.addresses, tls).await?.send_hello(&hello).await
     };
 
@@ -294,7 +295,8 @@ async fn a_node_answers_while_the_tls_record_with_the_subscription_arrives_slowl
     let stream = tokio::net::TcpStream::from_std(upload.try_clone().unwrap()).unwrap();
     let mut connection = Connection::connect_over_tcp(stream, &node.addresses, Some(&tls)).await.unwrap();
     let token = Some(read_token(directory.path(), "admin"));
-    let hello = Hello { protocol_version: get_protocol_version(false), is_peer: false, database_id: None, token };
+    let hello =
+        Hello { protocol_version: *get_protocol_versions(false).end(), is_peer: false, database_id: None, token };
     connection.send_hello(&hello).await.unwrap();
     // The header of a record with 16 KiB of application data.
     upload.write_all(&[23, 3, 3, 0x40, 0]).unwrap();

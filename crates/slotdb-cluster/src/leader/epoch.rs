@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::{InboxName, StoreResponse};
@@ -101,11 +102,19 @@ impl LeaderEpoch {
             self.progress_at = now;
         }
         if is_claim_due && !replica.is_replaying() && !replica.is_streamed_batch_next() {
+            // No node of an earlier release has led a new database, so none is waited for.
+            let is_new = replica.get_cursor().get_claim_format_version().is_none();
+            self.log.raise_cluster_version(if is_new {
+                ClusterVersion::LATEST
+            } else {
+                replica.state.get_catalog().get_cluster_version()
+            });
             self.log.send_claim(now, &mut replica.reader.tail)?;
             let batches = self.log.get_writer().into_iter().flat_map(|writer| writer.iter_uncommitted());
             let inherited: Vec<_> = batches.map(|sealed| sealed.batch.clone()).collect();
             (self.steps.claim_sent, self.steps.inherited_batch_count) = (now - self.started_at, inherited.len());
             scheduler.start_sequencer(&replica.state, inherited);
+            scheduler.raise_cluster_version(self.log.get_cluster_version());
         }
         Ok(())
     }

@@ -20,6 +20,7 @@ mod takeover_listings;
 
 use std::time::Duration;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::log::CompressedEntries;
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
@@ -136,6 +137,17 @@ impl Leader {
 
     pub fn get_zonal_status(&self) -> Option<ZonalStatus> {
         self.epoch.log.get_zonal_status()
+    }
+
+    /// The version of this leader's slots. It is ahead of the state's until a raise has committed.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.epoch.log.get_cluster_version()
+    }
+
+    /// Logs the latest version. The leader must be active.
+    pub fn raise_cluster_version(&mut self) {
+        self.epoch.log.raise_cluster_version(ClusterVersion::LATEST);
+        self.scheduler.raise_cluster_version(ClusterVersion::LATEST);
     }
 
     pub fn get_follower_count(&self) -> usize {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::Position;
 use slotdb_format::log::Batch;
 use slotdb_format::store::InboxName;
@@ -101,6 +102,10 @@ impl SchedulerLink {
     pub fn start_sequencer(&mut self, state: &State, inherited: Vec<Arc<Batch>>) {
         (self.sent_state, self.purge_refusal) = (Some((state.get_snapshot(), state.get_position())), None);
         self.commands.push(Command::Start { sequencer: Box::new(Sequencer::new(state)), inherited });
+    }
+
+    pub fn raise_cluster_version(&mut self, version: ClusterVersion) {
+        self.commands.push(Command::RaiseClusterVersion(version));
     }
 
     pub fn append_tick(&mut self) {

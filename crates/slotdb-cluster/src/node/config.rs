@@ -54,6 +54,8 @@ pub struct NodeTuning {
     pub max_search_age: Duration,
     /// The leader streams to at least this many followers itself, and they relay to the rest. At least 2.
     pub min_direct_followers: usize,
+    /// The leader raises the cluster version once no node of an earlier release has had a link to it for this long.
+    pub version_raise_delay: Duration,
     pub scheduler_limits: SchedulerLimits,
 }
 
@@ -87,6 +89,7 @@ impl Default for NodeTuning {
             max_fold_delay: Duration::from_millis(800),
             max_search_age: MAX_SEARCH_AGE,
             min_direct_followers: 4,
+            version_raise_delay: Duration::from_secs(10),
             scheduler_limits: SchedulerLimits::default(),
         }
     }

@@ -17,7 +17,7 @@ use crate::ingress::write_runs::ReceivedSubmission;
 use crate::leader::LeaderContext;
 use crate::node::io::{Input, OperationId, PeerLink};
 use crate::node::operation::{LeaseTag, Operation};
-use crate::wire::{PeerMessage, STANDBY_PING_INTERVAL};
+use crate::wire::{LINK_TIMEOUT, PeerMessage, STANDBY_PING_INTERVAL};
 
 impl Node {
     pub(crate) fn dispatch_input(&mut self, now: Now, input: Input) -> Result<(), LogError> {
@@ -42,6 +42,9 @@ impl Node {
                 self.reads.handle_closed(connection_id);
                 self.ingress.handle_closed(connection_id);
             }
+            Input::PeerAccepted { link, protocol_version } => self.peer_versions.record_link(link, protocol_version),
+            // Without an answer, the other node closes the link after its timeout.
+            Input::Peer { link, .. } if self.is_link_refused(link) => {}
             Input::Peer { link, message: PeerMessage::RequestLogTime { requested_at } } => {
                 if let Role::Leader(_) = self.role {
                     self.effects.send(link, self.clock.answer_request(instant, requested_at));
@@ -92,11 +95,14 @@ impl Node {
                 }
                 self.handle_peer_message(instant, link, message)
             }
-            Input::PeerClosed { link, cause } => match &mut self.role {
-                Role::Leader(leader) => leader.handle_closed(instant, link),
-                Role::Follower(follower) => follower.handle_closed(instant, link, cause),
-                Role::Stopped => {}
-            },
+            Input::PeerClosed { link, cause } => {
+                self.peer_versions.outdated_links.remove(&link);
+                match &mut self.role {
+                    Role::Leader(leader) => leader.handle_closed(instant, link),
+                    Role::Follower(follower) => follower.handle_closed(instant, link, cause),
+                    Role::Stopped => {}
+                }
+            }
             Input::Store { operation_id, response } => self.handle_store_response(now, operation_id, response)?,
             Input::Loaded { operation_id, result } => self.handle_loaded(now, operation_id, result),
             Input::Scheduled { operation_id, report } => {
@@ -158,6 +164,9 @@ impl Node {
         (self.ran_at, self.due_at) = (now, self.due_at.max(now));
         if delay >= self.timeouts.get_store_timeout() {
             self.effects.store_latency.discard_requests();
+        }
+        if delay >= LINK_TIMEOUT {
+            self.peer_versions.restart_delay();
         }
         self.timeouts.record_delay(now, delay);
         // A busy node is always a little late, and must still notice a failure.

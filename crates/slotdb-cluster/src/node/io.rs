@@ -54,6 +54,11 @@ pub enum Input {
         submissions: Vec<ReceivedSubmission>,
     },
     ClientClosed(ConnectionId),
+    /// Precedes the first message of an inbound link.
+    PeerAccepted {
+        link: PeerLink,
+        protocol_version: u32,
+    },
     Peer {
         link: PeerLink,
         message: PeerMessage,

@@ -11,6 +11,7 @@ pub(crate) mod purge_refusal;
 pub(crate) mod refusals;
 pub(crate) mod seal_wait;
 pub(crate) mod status;
+mod versions;
 
 use std::time::Duration;
 
@@ -33,6 +34,7 @@ use crate::ingress::Ingress;
 use crate::leader::{Leader, LeaderContext};
 use crate::node::effects::Effects;
 use crate::node::seal_wait::SealWait;
+use crate::node::versions::PeerVersions;
 use crate::placement::Advisor;
 use crate::reads::Reads;
 use crate::replica::Replica;
@@ -66,6 +68,7 @@ pub struct Node {
     period_check: Option<PeriodCheck>,
     timeouts: Timeouts,
     older_format: Option<OlderFormat>,
+    peer_versions: PeerVersions,
     seal_wait: SealWait,
     access_watch: AccessWatch,
     task_failures: TaskFailures,
@@ -90,6 +93,7 @@ impl Node {
             reads: Reads::default(),
             timeouts: Timeouts::new(now.instant),
             older_format: None,
+            peer_versions: PeerVersions::default(),
             seal_wait: SealWait::default(),
             access_watch: AccessWatch::default(),
             task_failures: TaskFailures::default(),
@@ -147,11 +151,18 @@ impl Node {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        let output = self.effects.outputs.pop_front()?;
-        if let Output::Store { operation_id, request } = &output {
-            self.effects.store_latency.record_request(self.ran_at, *operation_id, request);
+        loop {
+            let output = self.effects.outputs.pop_front()?;
+            match &output {
+                Output::Store { operation_id, request } => {
+                    self.effects.store_latency.record_request(self.ran_at, *operation_id, request)
+                }
+                Output::Send { link, .. } if self.is_link_refused(*link) => continue,
+                Output::Disconnect(link) => _ = self.peer_versions.outdated_links.remove(link),
+                _ => {}
+            }
+            return Some(output);
         }
-        Some(output)
     }
 
     /// Whether this node could be asked to take over at short notice. Most nodes of a large cluster cannot.
@@ -232,6 +243,7 @@ impl Node {
                 self.ingress.forward_pending();
             }
         }
+        self.raise_version_if_due(instant);
         self.run_role(now)?;
         self.reads.run_due_work((instant, &self.clock), &self.replica, &mut self.effects);
         self.reads.lag_record.run_due_work(instant, &mut self.effects);

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use super::{BatchHeader, DatabaseSeal, EncodedBatch, EpochHeader, LogHead, RunningHash, Slot};
-use crate::codec::{DecodeError, ObjectKind, decode_envelope, encode_object, get_format_version};
+use crate::cluster_version::ClusterVersion;
+use crate::codec::{DecodeError, ObjectKind, decode_envelope, encode_object_of_version, get_format_version};
 use crate::ids::{EpochId, Position, SlotNumber};
 use crate::time::Instant;
 
@@ -21,15 +22,21 @@ pub const FENCE_OBJECT: &[u8; 20] = b"SLDB\x01\x00\x02\x01\x00\x00\x00\x00\xa7\x
 type BatchDescriptor = (BatchHeader, usize);
 
 impl Slot {
-    /// The object is the concatenation of the returned chunks.
+    /// As [`Self::encode_at_version`], for a slot that every supported release may read.
     pub fn encode(&self) -> Vec<Bytes> {
+        self.encode_at_version(ClusterVersion::V4)
+    }
+
+    /// The object is the concatenation of the returned chunks.
+    pub fn encode_at_version(&self, version: ClusterVersion) -> Vec<Bytes> {
         if *self == Self::Fence {
             return vec![Bytes::from_static(FENCE_OBJECT)];
         }
         let batches = self.get_batches();
         let descriptors: Vec<BatchDescriptor> =
             batches.iter().map(|batch| (batch.header, batch.payload.len())).collect();
-        let envelope = encode_object(ObjectKind::Slot, &self.with_batches(descriptors));
+        let envelope =
+            encode_object_of_version(ObjectKind::Slot, version.get_envelope_version(), &self.with_batches(descriptors));
         std::iter::once(envelope).chain(batches.iter().map(|batch| batch.payload.clone())).collect()
     }
 

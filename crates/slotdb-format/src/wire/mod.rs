@@ -9,6 +9,8 @@ mod page;
 mod statistics;
 mod submission;
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 pub use client::{
@@ -26,21 +28,30 @@ pub use statistics::{
 };
 pub use submission::{EncodedSubmission, SubmissionGroup, get_timeout_ms};
 
+use crate::cluster_version::ClusterVersion;
 use crate::ids::DatabaseId;
 use crate::log::DatabaseSeal;
 
-/// The version of a client's connection. It is frozen: no message changes, and new variants are appended.
-pub const CLIENT_PROTOCOL_VERSION: u32 = 3;
-/// The version of a link between two nodes. A release that changes a peer message raises it.
-pub const PEER_PROTOCOL_VERSION: u32 = 4;
+/// The highest version of a client's connection. Within a released version no message changes.
+pub const CLIENT_PROTOCOL_VERSION: u32 = 4;
+/// The highest version of a link between two nodes.
+pub const PEER_PROTOCOL_VERSION: u32 = ClusterVersion::LATEST.to_number();
+/// The versions of release 0.4.0, which accepts no other and knows no [`HelloResponse::Negotiated`].
+pub const MIN_CLIENT_PROTOCOL_VERSION: u32 = 3;
+pub const MIN_PEER_PROTOCOL_VERSION: u32 = ClusterVersion::V4.to_number();
 
-/// The version that both sides of a connection must have. `is_peer` is [`Hello::is_peer`].
-pub const fn get_protocol_version(is_peer: bool) -> u32 {
-    if is_peer { PEER_PROTOCOL_VERSION } else { CLIENT_PROTOCOL_VERSION }
+/// The versions that this release speaks. `is_peer` is [`Hello::is_peer`].
+pub const fn get_protocol_versions(is_peer: bool) -> RangeInclusive<u32> {
+    match is_peer {
+        true => MIN_PEER_PROTOCOL_VERSION..=PEER_PROTOCOL_VERSION,
+        false => MIN_CLIENT_PROTOCOL_VERSION..=CLIENT_PROTOCOL_VERSION,
+    }
 }
 
+/// Its layout is the same in every version.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
+    /// The highest version that the connecting side speaks.
     pub protocol_version: u32,
     /// Whether the connecting side is a node.
     pub is_peer: bool,
@@ -52,6 +63,7 @@ pub struct Hello {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HelloResponse {
+    /// Answers a hello with the lowest version, which the connection then has.
     Accepted {
         database_id: DatabaseId,
     },
@@ -64,4 +76,9 @@ pub enum HelloResponse {
         reason: String,
     },
     Sealed(DatabaseSeal),
+    /// Answers a hello with a higher version. `protocol_version` is the highest that both sides speak.
+    Negotiated {
+        database_id: DatabaseId,
+        protocol_version: u32,
+    },
 }

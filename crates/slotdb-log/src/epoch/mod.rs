@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::num::NonZeroU64;
 
 use bytes::Bytes;
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
 use slotdb_format::log::{SealedBatch, Slot};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
@@ -102,6 +103,7 @@ pub struct Epoch {
     /// When this node's latest valid claim was decided.
     active_since: Option<Instant>,
     zonal: ZonalState,
+    cluster_version: ClusterVersion,
 }
 
 impl Epoch {
@@ -137,6 +139,7 @@ impl Epoch {
             has_rival: false,
             active_since: None,
             zonal: ZonalState::default(),
+            cluster_version: ClusterVersion::default(),
         }
     }
 
@@ -147,6 +150,17 @@ impl Epoch {
 
     pub fn get_writer_mut(&mut self) -> Option<&mut LogWriter> {
         self.writer.as_mut()
+    }
+
+    /// The version of the slots that start from now on. A claim that inherits a raise has raised it.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.cluster_version
+    }
+
+    /// Call it with the version of the applied log before each claim, and before a batch that raises the version.
+    pub fn raise_cluster_version(&mut self, version: ClusterVersion) {
+        self.cluster_version = self.cluster_version.max(version);
+        self.writer.iter_mut().for_each(|writer| writer.cluster_version = self.cluster_version);
     }
 
     /// Whether a claim of this node has been valid. That stays true while it changes to or from zonal buckets.
@@ -207,14 +221,26 @@ impl Epoch {
     ) {
         let cursor = tail.get_cursor();
         let predecessor = cursor.epoch.map(|epoch| epoch.id);
+        if self.cluster_version < ClusterVersion::LATEST {
+            let raises = inherited.iter().filter_map(|sealed| ClusterVersion::find_in_batch(&sealed.batch));
+            self.cluster_version = raises.fold(self.cluster_version, Ord::max);
+        }
         let applied_count = inherited.partition_point(|batch| batch.get_head().position <= cursor.head.position);
         let uncopied = inherited.drain(..applied_count).map(|batch| batch.encoded).collect();
         let start = inherited.back().map_or(cursor.head, SealedBatch::get_head);
         let claim_slot = self.takeover.as_mut().expect("a claim is due").start_claim(tail);
         let Candidacy { node_id, ref address, policy, .. } = self.candidacy;
         let (epoch_id, leader_address) = (EpochId { claim_slot, node_id }, address.clone());
-        let contents =
-            ClaimContents { epoch_id, predecessor, start, uncopied, inherited, leader_address, zonal_policy };
+        let contents = ClaimContents {
+            epoch_id,
+            predecessor,
+            start,
+            uncopied,
+            inherited,
+            leader_address,
+            zonal_policy,
+            cluster_version: self.cluster_version,
+        };
         self.writer = Some(LogWriter::new(now, policy, contents));
         self.predecessor = predecessor.map(|epoch_id| (epoch_id, cursor.window));
         self.remaining_early_claims = self.remaining_early_claims.saturating_sub(1);
@@ -352,7 +378,8 @@ impl Epoch {
         }
         self.has_claim_landed().then(|| {
             let (started_below, candidacy) = (self.get_next_slot(), std::mem::take(&mut self.candidacy));
-            *self = Self::new(tail, Candidacy { started_below, is_leader_alive: true, ..candidacy });
+            let candidacy = Candidacy { started_below, is_leader_alive: true, ..candidacy };
+            *self = Self { cluster_version: self.cluster_version, ..Self::new(tail, candidacy) };
             EpochEvent::ClaimVoid
         })
     }

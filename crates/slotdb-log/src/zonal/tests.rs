@@ -63,7 +63,12 @@ impl Buckets {
     }
 
     fn write_batch(&mut self, writer: &mut ZonalWriter) -> usize {
-        writer.start_slot(self.now, Timestamp(0), vec![Entry { origin: None, effects: Vec::new() }].into());
+        writer.start_slot(
+            self.now,
+            Timestamp(0),
+            vec![Entry { origin: None, effects: Vec::new() }].into(),
+            Default::default(),
+        );
         self.run_writer(writer)
     }
 
@@ -133,7 +138,12 @@ fn quorum_of_two_commits_without_one_bucket_and_rarely_sends_to_it_until_it_retu
 #[test]
 fn lost_response_is_confirmed_by_comparing_the_bytes() {
     let (mut buckets, mut writer) = (Buckets::default(), create_writer(3));
-    writer.start_slot(buckets.now, Timestamp(0), vec![Entry { origin: None, effects: Vec::new() }].into());
+    writer.start_slot(
+        buckets.now,
+        Timestamp(0),
+        vec![Entry { origin: None, effects: Vec::new() }].into(),
+        Default::default(),
+    );
     let (tag, request) = writer.poll_request(buckets.now).unwrap();
     buckets.serve_request(request);
     writer.handle_response(buckets.now, tag, StoreResponse::Failed);

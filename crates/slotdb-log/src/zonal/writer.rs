@@ -6,6 +6,7 @@
 //!
 //! The caller uses no committed batch and no proof before the epoch's claim has taken effect.
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{EpochId, SlotNumber};
 use slotdb_format::log::{CompressedEntries, EpochHeader, LogHead, SealedBatch, Slot};
 use slotdb_format::store::{StoreRequest, StoreResponse};
@@ -44,7 +45,7 @@ impl ZonalWriter {
     }
 
     /// Starts a slot with a new batch, and with the unconfirmed batches that the policy repeats.
-    pub fn start_slot(&mut self, now: Instant, time: Timestamp, entries: CompressedEntries) {
+    pub fn start_slot(&mut self, now: Instant, time: Timestamp, entries: CompressedEntries, version: ClusterVersion) {
         let (slot_number, previous) = (self.stream.get_next_slot(), self.tracker.get_written_head());
         let (mut batches, entry_count) = (self.tracker.select_repeats(now, &self.stream), entries.entries.len());
         let batch = SealedBatch::seal_with_zonal_slot(self.epoch_id, Some(slot_number), previous, time, entries);
@@ -57,7 +58,7 @@ impl ZonalWriter {
             window: self.stream.get_policy().window,
             complete_below: self.stream.get_complete_below(),
         };
-        self.stream.start_slot(now, Slot::Data { header, batches }.encode(), entry_count, byte_count);
+        self.stream.start_slot(now, Slot::Data { header, batches }.encode_at_version(version), entry_count, byte_count);
     }
 
     /// Returns the next batch that has committed, and queues it for the regional log.

@@ -75,6 +75,9 @@ pub fn accept_peer(
     let link = PeerLink::Inbound(context.allocate_connection_id());
     let (sender, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
     context.inputs.push_peer_event(Event::PeerAccepted { link, sender });
+    context
+        .inputs
+        .push_peer_event(Event::Input(Input::PeerAccepted { link, protocol_version: connection.protocol_version }));
     let task_context = context.clone();
     spawn_link(context, link, async move {
         let _permit = permit;
@@ -127,7 +130,7 @@ async fn exchange_messages(
     context: &Arc<Context>,
     link: PeerLink,
     address: Option<String>,
-    Connection { reader, writer }: Connection,
+    Connection { reader, writer, .. }: Connection,
     receiver: mpsc::Receiver<PeerMessage>,
 ) -> Result<(), LinkError> {
     let mut receiving = std::pin::pin!(receive_messages(PeerAddress { context, address }, link, reader));

@@ -1,6 +1,6 @@
 use slotdb_checkpoint::CheckpointBucket;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, Operation, StorageProfile};
-use slotdb_format::codec::{DecodeError, FORMAT_VERSION, ObjectKind, encode_object};
+use slotdb_format::codec::{DecodeError, MAX_FORMAT_VERSION, ObjectKind, encode_object};
 use slotdb_format::ids::{DatabaseId, NodeId, SlotNumber};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
@@ -195,7 +195,7 @@ async fn concurrent_processes_agree_on_the_database_id() {
 async fn a_newer_format_is_refused() {
     let bucket = Bucket::open(&BucketOptions::new("memory")).unwrap();
     let mut object = encode_object(ObjectKind::Database, &DatabaseId(1)).to_vec();
-    object[4..6].copy_from_slice(&(FORMAT_VERSION + 1).to_le_bytes());
+    object[4..6].copy_from_slice(&(MAX_FORMAT_VERSION + 1).to_le_bytes());
     // The checksum covers the version.
     *object.last_mut().unwrap() ^= 1;
     bucket.put_object(&Path::from("database"), vec![object.into()], PutCondition::CreateOnly).await.unwrap();

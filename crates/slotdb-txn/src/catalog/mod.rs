@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
+use slotdb_format::cluster_version::{CLUSTER_VERSION_KEY, ClusterVersion};
 use slotdb_format::ids::{KeyspaceId, Position, WriterId};
 use slotdb_format::limits::MAX_TABLES;
 use slotdb_format::log::{Effect, StateKey};
@@ -43,6 +44,13 @@ pub struct Catalog {
     range_tombstones: RangeTombstones,
     purge_position: Position,
     first_writer_day: WriterDay,
+    extension: CatalogExtension,
+}
+
+/// The part of the catalog that exists from cluster version 5 on. A checkpoint stores it after the rest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogExtension {
+    cluster_version: ClusterVersion,
 }
 
 /// The layout of a catalog in a checkpoint. The position is the last purge's.
@@ -101,6 +109,19 @@ pub(super) struct Table {
 }
 
 impl Catalog {
+    /// A feature that an earlier release would misread tests this, and nothing else.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.extension.cluster_version
+    }
+
+    pub fn get_extension(&self) -> &CatalogExtension {
+        &self.extension
+    }
+
+    pub fn set_extension(&mut self, extension: CatalogExtension) {
+        self.extension = extension;
+    }
+
     /// How long history stays readable, if an operator has set it.
     pub fn get_history_retention_ms(&self) -> Option<u64> {
         self.retention.history_ms
@@ -181,6 +202,7 @@ impl Catalog {
             (CATALOG, [], Some(value)) => self.retention = decode_stored_value(value),
             (CATALOG, PURGE_KEY, Some(value)) => self.raise_purge_position(decode_stored_value(value)),
             (CATALOG, WRITER_DAY_KEY, Some(value)) => self.first_writer_day = decode_stored_value(value),
+            (CATALOG, CLUSTER_VERSION_KEY, Some(value)) => self.extension.cluster_version = decode_stored_value(value),
             (CATALOG, DROP_KEY, Some(value)) => {
                 let (name, position): (Name, _) = decode_stored_value(value);
                 if let Some(table) = self.remove_table(&name) {

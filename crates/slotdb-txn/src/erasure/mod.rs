@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::StoredValue;
 
-use crate::catalog::{Catalog, DROP_KEY, PURGE_KEY, Table, WRITER_DAY_KEY};
+use crate::catalog::{Catalog, Table};
 use crate::keyspace::{
     CATALOG, CONFLICTS, EXPIRIES, IDEMPOTENCY_KEYS, KeyRecord, decode_stored_value, encode_stored_value,
     get_expiring_keyspace,
@@ -34,9 +34,8 @@ pub(super) fn erase_copies(
     stored: &StoredValue,
 ) -> Option<Option<StoredValue>> {
     match keyspace {
-        CATALOG if !matches!(key, [] | DROP_KEY | PURGE_KEY | WRITER_DAY_KEY) => {
-            encode_again::<Table>(stored).map(Some)
-        }
+        // Only the key of a table is a name.
+        CATALOG if !key.is_empty() && str::from_utf8(key).is_ok() => encode_again::<Table>(stored).map(Some),
         IDEMPOTENCY_KEYS if *stored == StoredValue::Tombstone => Some(None),
         IDEMPOTENCY_KEYS if version <= catalog.get_purge_position() => {
             let mut record: KeyRecord = decode_stored_value(stored);

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{IntentId, Position};
 use slotdb_format::log::{Batch, CompressedEntries};
 use slotdb_format::store::InboxName;
@@ -56,6 +57,8 @@ pub enum Command {
         time: Timestamp,
         awaited_time: Timestamp,
     },
+    /// See [`Sequencer::raise_cluster_version`]. It follows `Start`.
+    RaiseClusterVersion(ClusterVersion),
     /// Appends an entry without effects if the open batch is empty.
     AppendTick,
     /// A slot is free. Answered by [`Report::Batch`] as soon as the open batch has an entry.

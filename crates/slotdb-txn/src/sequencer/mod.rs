@@ -27,6 +27,7 @@ mod view;
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::{IntentId, Position, Sequence};
 use slotdb_format::limits::MAX_INTENT_BYTES;
 use slotdb_format::log::{Batch, Effect, Entries, Entry, Origin, StoredOutcome, StoredVerdict};
@@ -186,6 +187,13 @@ impl Sequencer {
     /// Appends an entry without effects.
     pub fn append_tick(&mut self, time: Timestamp) {
         self.append_entry(Entry { origin: None, effects: Vec::new() }, time);
+    }
+
+    /// Appends the entry that raises the database to `version`, unless it has that version.
+    pub fn raise_cluster_version(&mut self, version: ClusterVersion, time: Timestamp) {
+        if self.catalog.get_cluster_version() < version {
+            self.append_entry(Entry { origin: None, effects: vec![version.to_effect()] }, time);
+        }
     }
 
     /// Encoded size of the open batch; 0 if and only if it is empty.

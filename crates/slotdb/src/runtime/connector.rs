@@ -5,9 +5,11 @@ use std::net::SocketAddr;
 use once_cell::race::OnceBox;
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::model::InvalidInput;
-use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, Hello};
+#[cfg(feature = "embedded")]
+use slotdb_format::wire::CLIENT_PROTOCOL_VERSION;
+use slotdb_format::wire::Hello;
 use slotdb_format::writer_day::WriterOwner;
-use slotdb_net::{ClientTls, Connection, NetError, connect_to_any, open_socket};
+use slotdb_net::{ClientTls, Connection, NetError, connect_to_any, negotiate_protocol, open_socket};
 use tokio::net::TcpStream;
 
 use super::ConnectOptions;
@@ -150,7 +152,9 @@ impl Connector {
         if matches!(self.target, Target::Embedded { .. }) {
             let reason = "an embedded node does not survive a fork; open the database in the child process";
             let node = self.get_node().ok_or_else(|| NetError::Denied(reason.to_owned()))?;
-            return self.send_hello(Connection::from_stream(node.connect_local()), expected_id).await;
+            return self
+                .send_hello(Connection::from_stream(node.connect_local()), expected_id, CLIENT_PROTOCOL_VERSION)
+                .await;
         }
         let address = self.get_address(node_index);
         connect_to_any(address, first_index, |stream| self.run_handshake(stream, address, expected_id, reactor)).await
@@ -174,24 +178,32 @@ impl Connector {
         reactor: &Reactor,
     ) -> HandshakeResult {
         let (tls, socket_address) = (self.tls.as_ref(), Some(stream.peer_addr()?));
-        let result = match reactor {
-            Reactor::Tokio => {
-                self.send_hello(Connection::connect_over_tcp(stream, address, tls).await?, expected_id).await
-            }
-            #[cfg(feature = "host")]
-            Reactor::Host(sockets) => {
-                let handshake = |socket| async move {
-                    self.send_hello(Connection::connect_over(socket, address, tls).await?, expected_id).await
-                };
-                sockets.run_handshake(stream, handshake).await
+        let handshake = |stream, version| async move {
+            match reactor {
+                Reactor::Tokio => {
+                    self.send_hello(Connection::connect_over_tcp(stream, address, tls).await?, expected_id, version)
+                        .await
+                }
+                #[cfg(feature = "host")]
+                Reactor::Host(sockets) => {
+                    let handshake = |socket| async move {
+                        self.send_hello(Connection::connect_over(socket, address, tls).await?, expected_id, version)
+                            .await
+                    };
+                    sockets.run_handshake(stream, handshake).await
+                }
             }
         };
-        Ok(Handshake { socket_address, ..result? })
+        Ok(Handshake { socket_address, ..negotiate_protocol(stream, false, handshake).await? })
     }
 
-    async fn send_hello(&self, mut connection: Connection, database_id: Option<DatabaseId>) -> HandshakeResult {
-        let hello =
-            Hello { protocol_version: CLIENT_PROTOCOL_VERSION, is_peer: false, database_id, token: self.token.clone() };
+    async fn send_hello(
+        &self,
+        mut connection: Connection,
+        database_id: Option<DatabaseId>,
+        protocol_version: u32,
+    ) -> HandshakeResult {
+        let hello = Hello { protocol_version, is_peer: false, database_id, token: self.token.clone() };
         let accepted_id = connection.send_hello(&hello).await?;
         Ok(Handshake { connection, database_id: accepted_id, socket_address: None })
     }

@@ -133,6 +133,9 @@ impl Queues {
                 sequencer.append_tick(self.get_time())
             }
             (Command::SetPurgeRefusal(message), Some(sequencer)) => sequencer.purge_refusal = message,
+            (Command::RaiseClusterVersion(version), sequencer) => {
+                sequencer.as_mut().expect("the command follows Start").raise_cluster_version(version, self.get_time())
+            }
             (Command::CloseBatch, _) => self.is_batch_requested = true,
             (Command::AdvanceState(_) | Command::AppendTick | Command::SetPurgeRefusal(_), _) => {}
         }

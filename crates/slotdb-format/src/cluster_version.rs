@@ -1,0 +1,73 @@
+//! The version of a database, which decides what its nodes may store and send.
+//!
+//! Invariant: every slot, checkpoint and peer link that carries the entry of a raise, or anything after it, has at
+//! least the raised version. A release that lacks that version therefore stops before the entry, and cannot take over.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{FORMAT_VERSION, MAX_FORMAT_VERSION, decode_value, encode_value};
+use crate::ids::KeyspaceId;
+use crate::log::{Batch, Effect, StateKey, StoredValue};
+use crate::model::Value;
+
+/// The keyspace of the catalog, and the key in it whose value is the version.
+pub const CATALOG_KEYSPACE: KeyspaceId = KeyspaceId(0);
+pub const CLUSTER_VERSION_KEY: &[u8] = &[0xFC];
+
+/// It only rises, and each value is also the peer protocol version that a node needs to follow the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ClusterVersion {
+    /// No version is logged. Release 0.4.0 reads everything that is stored.
+    #[default]
+    V4,
+    V5,
+}
+
+impl ClusterVersion {
+    pub const LATEST: Self = Self::V5;
+
+    pub const fn to_number(self) -> u32 {
+        match self {
+            Self::V4 => 4,
+            Self::V5 => 5,
+        }
+    }
+
+    /// The version in the envelope of a slot that is written at this version.
+    pub const fn get_envelope_version(self) -> u16 {
+        match self {
+            Self::V4 => FORMAT_VERSION,
+            Self::V5 => MAX_FORMAT_VERSION,
+        }
+    }
+
+    /// The effect that raises a database to this version.
+    pub fn to_effect(self) -> Effect {
+        let value = StoredValue::Live { value: Value::Bytes(encode_value(&self).into()), expires_at: None };
+        Effect {
+            key: StateKey { keyspace: CATALOG_KEYSPACE, key: Bytes::from_static(CLUSTER_VERSION_KEY) },
+            value: Some(value),
+        }
+    }
+
+    /// The version to which `batch` raises the database, if it does.
+    pub fn find_in_batch(batch: &Batch) -> Option<Self> {
+        let entries = &batch.entries;
+        let index = entries.get_effect_locations().iter().enumerate().rposition(|(index, location)| {
+            location.keyspace == CATALOG_KEYSPACE && entries.get_effect_key(index) == CLUSTER_VERSION_KEY
+        })?;
+        let Some(StoredValue::Live { value, .. }) = entries.get_effect(index).to_value(None) else {
+            return None;
+        };
+        decode_value(value.as_bytes()).ok()
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.to_number().fmt(formatter)
+    }
+}
