@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{Emulator, EmulatorConfig, EmulatorError, StorageProfile};
+use crate::{DistantBucket, Emulator, EmulatorConfig, EmulatorError, StorageProfile};
 
 /// Run an S3 emulator with latency profiles and fault injection.
 #[derive(Clone, Debug, clap::Args)]
@@ -22,6 +23,20 @@ pub struct EmulatorArgs {
     /// Seed of the latency and fault samples.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    /// Add this round trip to each request to this bucket. It may be repeated.
+    #[arg(long, value_name = "BUCKET=MS", value_parser = parse_distant_bucket)]
+    pub round_trip_ms: Vec<DistantBucket>,
+    /// Serve this access key id without latency, and outside the request limits.
+    #[arg(long, value_name = "ACCESS_KEY_ID")]
+    pub unlimited_client: Option<String>,
+}
+
+fn parse_distant_bucket(text: &str) -> Result<DistantBucket, String> {
+    let bucket = text.split_once('=').and_then(|(name, round_trip_ms)| {
+        let round_trip = Duration::from_millis(round_trip_ms.parse::<u16>().ok()?.into());
+        Some(DistantBucket { name: name.to_owned(), round_trip })
+    });
+    bucket.ok_or_else(|| format!("{text:?} is not BUCKET=MS with MS from 0 to {}", u16::MAX))
 }
 
 /// Prints `listening on http://ADDRESS` once ready, then serves until SIGINT or SIGTERM.
@@ -34,6 +49,8 @@ pub async fn run_emulator(args: EmulatorArgs) -> Result<(), EmulatorError> {
         profile: args.storage_profile,
         data_directory: args.data_directory,
         seed: args.seed,
+        distant_buckets: args.round_trip_ms,
+        unlimited_client: args.unlimited_client,
     })?;
     println!("listening on {}", emulator.get_endpoint());
     tokio::select! {

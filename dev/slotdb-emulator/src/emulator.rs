@@ -14,7 +14,7 @@ use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 
 use crate::pipeline::Pipeline;
-use crate::{Counters, EmulatorError, Fault, FaultId, FaultStatus, StorageProfile, server};
+use crate::{Counters, DistantBucket, EmulatorError, Fault, FaultId, FaultStatus, StorageProfile, server};
 
 const MAX_WORKER_THREADS: usize = 8;
 
@@ -27,6 +27,9 @@ pub struct EmulatorConfig {
     pub data_directory: Option<PathBuf>,
     /// Seed of the latency and fault samples.
     pub seed: u64,
+    pub distant_buckets: Vec<DistantBucket>,
+    /// The access key id whose requests have no latency and no request limit.
+    pub unlimited_client: Option<String>,
 }
 
 impl Default for EmulatorConfig {
@@ -36,6 +39,8 @@ impl Default for EmulatorConfig {
             profile: StorageProfile::None,
             data_directory: None,
             seed: 0,
+            distant_buckets: Vec::new(),
+            unlimited_client: None,
         }
     }
 }

@@ -24,4 +24,4 @@ pub use error::EmulatorError;
 pub use model::Operation;
 pub use model::counters::{Counters, OperationCounters};
 pub use model::fault::{Fault, FaultId, FaultKind, FaultStatus};
-pub use model::profile::StorageProfile;
+pub use model::profile::{DistantBucket, StorageProfile};

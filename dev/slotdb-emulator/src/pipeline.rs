@@ -47,7 +47,9 @@ impl Pipeline {
         };
         Ok(Self {
             storage: Arc::new(storage),
-            latency: LatencyModel::new(config.profile, config.seed, Instant::now()),
+            latency: LatencyModel::new(config.profile, config.seed, Instant::now())
+                .with_distant_buckets(config.distant_buckets.clone())
+                .with_unlimited_client(config.unlimited_client.clone()),
             faults: FaultTable::new(config.seed),
             counters: CounterTable::default(),
             timer: Timer::start().map_err(EmulatorError::Runtime)?,
@@ -142,7 +144,12 @@ impl Pipeline {
                 self.apply_request(request).await
             }
         };
-        self.timer.sleep_until(start + timing.reply_after).await;
+        let body_bytes = result.as_ref().map_or(0, |response| response.body().size_hint().lower());
+        let reply_at = start + timing.reply_after + timing.get_download_time(body_bytes);
+        self.timer.sleep_until(reply_at).await;
+        if !timing.reply_after.is_zero() {
+            self.counters.record_reply_lag(reply_at.elapsed());
+        }
         match kind {
             Some(FaultKind::LostReply) => None,
             Some(FaultKind::ErrorAfterApply) => Some(create_injected_error().into()),

@@ -1,6 +1,7 @@
 //! Request and byte counters. They only increase; subtract two snapshots to measure an interval.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,9 @@ pub struct Counters {
     pub throttled_count: u64,
     /// Connections that have carried an S3 request.
     pub connection_count: u64,
+    /// The number of replies by how many microseconds later than the profile's latency they were ready, rounded down
+    /// to two digits. It leaves out the requests without a latency.
+    pub reply_lag_counts: BTreeMap<u64, u64>,
     /// Objects currently stored, in all buckets.
     pub object_count: u64,
     pub object_bytes: u64,
@@ -49,6 +53,13 @@ impl Counters {
     pub fn get_directory_operation(&self, directory: &str, operation: Operation) -> OperationCounters {
         let operations = self.directories.get(directory);
         operations.and_then(|operations| operations.get(&operation)).copied().unwrap_or_default()
+    }
+
+    /// Counts what S3's limit on writes counts: each request that is not a read, and each key of a deletion.
+    pub fn count_writes(&self) -> u64 {
+        let is_counted = |operation: Operation| !operation.is_read() && !operation.is_delete();
+        let operations = self.operations.iter().filter(|(operation, _)| is_counted(**operation));
+        operations.map(|(_, counters)| counters.request_count).sum::<u64>() + self.deleted_key_count
     }
 
     /// Counts the requests billed at the PUT price: PUT, copy, multipart and LIST.
@@ -75,6 +86,12 @@ impl CounterTable {
 
     pub fn record_throttle(&self) {
         self.0.lock().throttled_count += 1;
+    }
+
+    pub fn record_reply_lag(&self, lag: Duration) {
+        let lag_us = lag.as_micros() as u64;
+        let resolution_us = 10_u64.pow(lag_us.max(10).ilog10() - 1);
+        *self.0.lock().reply_lag_counts.entry(lag_us - lag_us % resolution_us).or_default() += 1;
     }
 
     pub fn record_request(&self, request: &RequestSummary) {

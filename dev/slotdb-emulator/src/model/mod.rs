@@ -51,6 +51,10 @@ impl Operation {
         matches!(self, Self::Put | Self::Copy | Self::CompleteMultipart)
     }
 
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Get | Self::Head | Self::List)
+    }
+
     pub fn is_delete(self) -> bool {
         matches!(self, Self::Delete | Self::BulkDelete)
     }

@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
 
-use super::rate_limits::{GCS_RATES, RateLimiter, S3_RATES, Throttle};
+use super::rate_limits::{GCS_RATES, RateLimiter, S3_BUCKET_RATES, S3_RATES, Throttle};
 use super::{Operation, RequestSummary, is_zonal_bucket};
 
 /// 80 MB/s.
@@ -46,6 +46,8 @@ pub enum StorageProfile {
     Tail,
     /// Size-dependent PUT latency with a log-normal tail; 3,500 writes/s and 5,500 reads/s per prefix
     S3,
+    /// As s3, but the request limits are for the whole bucket, and a GET also takes its size at 80 MB/s
+    S3Bucket,
     /// As s3, plus episodes of 1-3 s in which requests are 4 times slower and 10% fail
     Degraded,
     /// PUT takes 5-10 ms; LIST is unordered
@@ -84,12 +86,31 @@ pub struct Timing {
     /// The request fails and is not applied.
     pub throttle: Option<Throttle>,
     pub lists_unordered: bool,
+    has_download_time: bool,
+}
+
+impl Timing {
+    /// How much later than `reply_after` a response with `body_bytes` is sent.
+    pub fn get_download_time(&self, body_bytes: u64) -> Duration {
+        let download_ms = if self.has_download_time { body_bytes as f64 / TRANSFER_BYTES_PER_MS } else { 0.0 };
+        Duration::from_secs_f64(download_ms / 1e3)
+    }
+}
+
+/// A bucket in another region.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DistantBucket {
+    pub name: String,
+    /// Added to each request: half before it is applied, and half afterwards.
+    pub round_trip: Duration,
 }
 
 pub struct LatencyModel(Mutex<ModelState>);
 
 struct ModelState {
     profile: StorageProfile,
+    distant_buckets: Vec<DistantBucket>,
+    unlimited_client: Option<String>,
     random: StdRng,
     /// Separate from `random`, so that the episode schedule does not depend on the traffic.
     period_random: StdRng,
@@ -106,12 +127,25 @@ impl LatencyModel {
         let period_random = StdRng::from_rng(&mut random);
         Self(Mutex::new(ModelState {
             profile,
+            distant_buckets: Vec::new(),
+            unlimited_client: None,
             random,
             period_random,
             degraded_period: now..now,
             walk: (0.5, now),
             rate_limiter: RateLimiter::new(now),
         }))
+    }
+
+    pub fn with_distant_buckets(mut self, distant_buckets: Vec<DistantBucket>) -> Self {
+        self.0.get_mut().distant_buckets = distant_buckets;
+        self
+    }
+
+    /// The requests of this access key id get the profile `none`, so they use none of a request limit.
+    pub fn with_unlimited_client(mut self, unlimited_client: Option<String>) -> Self {
+        self.0.get_mut().unlimited_client = unlimited_client;
+        self
     }
 
     pub fn set_profile(&self, profile: StorageProfile) {
@@ -126,6 +160,7 @@ impl LatencyModel {
     pub fn sample_timing(&self, request: &RequestSummary, now: Instant) -> Timing {
         let mut state = self.0.lock();
         let profile = match state.profile {
+            _ if state.unlimited_client.as_deref() == Some(request.client) => StorageProfile::None,
             profile if profile.has_zonal_buckets() && !is_zonal_bucket(request.bucket) => StorageProfile::Brief,
             profile => profile,
         };
@@ -144,10 +179,13 @@ impl LatencyModel {
                 throttle = Some(Throttle::SlowDown);
             }
         }
-        let reply_after = Duration::from_secs_f64(latency_ms / 1e3);
+        let latency = Duration::from_secs_f64(latency_ms / 1e3);
+        let distant_bucket = state.distant_buckets.iter().find(|bucket| bucket.name == request.bucket);
+        let round_trip = distant_bucket.map_or(Duration::ZERO, |bucket| bucket.round_trip);
         Timing {
-            apply_after: reply_after.mul_f64(state.random.random()),
-            reply_after,
+            apply_after: round_trip / 2 + latency.mul_f64(state.random.random()),
+            reply_after: round_trip + latency,
+            has_download_time: profile == StorageProfile::S3Bucket && request.operation == Operation::Get,
             throttle,
             lists_unordered: profile == StorageProfile::Express || is_zonal_bucket(request.bucket),
         }
@@ -163,6 +201,7 @@ impl ModelState {
     ) -> Result<(), Throttle> {
         match profile {
             StorageProfile::S3 | StorageProfile::Degraded => self.rate_limiter.acquire_rate(S3_RATES, request, now),
+            StorageProfile::S3Bucket => self.rate_limiter.acquire_rate(S3_BUCKET_RATES, request, now),
             StorageProfile::Slow => self.rate_limiter.acquire_keys(request, now),
             StorageProfile::Gcs => {
                 self.rate_limiter.acquire_rate(GCS_RATES, request, now)?;
@@ -187,7 +226,7 @@ impl ModelState {
                     + body_bytes / TRANSFER_BYTES_PER_MS
                     + outlier_ms
             }
-            StorageProfile::S3 | StorageProfile::Degraded => {
+            StorageProfile::S3 | StorageProfile::S3Bucket | StorageProfile::Degraded => {
                 let unit_mean_tail = (S3_TAIL_SIGMA * self.sample_normal() - S3_TAIL_SIGMA.powi(2) / 2.0).exp();
                 compute_s3_mean_ms(body_bytes) * (S3_CONSTANT_SHARE + (1.0 - S3_CONSTANT_SHARE) * unit_mean_tail)
             }

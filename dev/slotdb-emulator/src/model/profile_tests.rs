@@ -183,3 +183,50 @@ fn degraded_episodes_slow_all_requests_and_fail_a_tenth() {
         assert!(expected_ms.contains(&run.len()), "a period of {} ms", run.len());
     }
 }
+
+/// Offers twice the limit for 10 s, to a new directory each time, and returns the admitted requests per second.
+fn measure_bucket_rate(model: &LatencyModel, operation: Operation, key_count: usize, limit: u32) -> f64 {
+    let start = Instant::now();
+    let admitted = (0..20 * limit).filter(|&index| {
+        let key = format!("{index}/object");
+        let (keys, now) = (vec![&*key; key_count], start + Duration::from_secs(1) * index / (2 * limit));
+        model.sample_timing(&create_request(operation, "bucket", &keys), now).throttle.is_none()
+    });
+    admitted.count() as f64 / 10.0
+}
+
+#[test]
+fn s3_bucket_limits_all_directories_together_and_counts_each_deleted_key() {
+    let create_model = || LatencyModel::new(StorageProfile::S3Bucket, 1, Instant::now());
+    for (operation, key_count, limit) in
+        [(Operation::Put, 1, 3_500), (Operation::Get, 1, 5_500), (Operation::BulkDelete, 10, 350)]
+    {
+        assert_near(measure_bucket_rate(&create_model(), operation, key_count, limit), limit.into(), 0.02);
+    }
+    let unlimited_model = create_model().with_unlimited_client(Some("client".to_owned()));
+    assert_eq!(measure_bucket_rate(&unlimited_model, Operation::Get, 1, 5_500), 11_000.0);
+}
+
+#[test]
+fn only_a_get_on_s3_bucket_takes_longer_with_its_size() {
+    for (profile, operation, expected_ms) in [
+        (StorageProfile::S3Bucket, Operation::Get, 100),
+        (StorageProfile::S3Bucket, Operation::List, 0),
+        (StorageProfile::S3, Operation::Get, 0),
+    ] {
+        let (now, request) = (Instant::now(), create_request(operation, "bucket", &["log/1"]));
+        let timing = LatencyModel::new(profile, 1, now).sample_timing(&request, now);
+        assert_eq!(timing.get_download_time(8_000_000), Duration::from_millis(expected_ms));
+    }
+}
+
+#[test]
+fn a_request_to_a_distant_bucket_is_applied_after_half_of_the_round_trip() {
+    let (now, bucket) =
+        (Instant::now(), DistantBucket { name: "far".to_owned(), round_trip: Duration::from_millis(20) });
+    let model = LatencyModel::new(StorageProfile::None, 1, now).with_distant_buckets(vec![bucket]);
+    for (bucket, expected_ms) in [("far", [10, 20]), ("near", [0, 0])] {
+        let timing = model.sample_timing(&create_request(Operation::Put, bucket, &["log/1"]), now);
+        assert_eq!([timing.apply_after, timing.reply_after], expected_ms.map(Duration::from_millis));
+    }
+}

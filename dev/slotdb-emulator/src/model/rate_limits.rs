@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use super::{Operation, RequestSummary};
+use super::RequestSummary;
 
 /// A token bucket holds the requests of this time.
 const BURST_DURATION: Duration = Duration::from_millis(100);
@@ -34,6 +34,8 @@ pub const S3_RATES: RequestRates = RequestRates {
     is_per_directory: true,
     throttle: Throttle::SlowDown,
 };
+/// Those of a bucket that S3 has not yet partitioned.
+pub const S3_BUCKET_RATES: RequestRates = RequestRates { is_per_directory: false, ..S3_RATES };
 /// Those of a new bucket, before it has scaled.
 pub const GCS_RATES: RequestRates = RequestRates {
     writes_per_second: 1_000.0,
@@ -71,9 +73,7 @@ impl RateLimiter {
         self.evict_idle_resources(now);
         let scope = format!("{}/{}", request.bucket, if rates.is_per_directory { request.directory } else { "" });
         let (resource, cost_seconds) = match request.operation {
-            Operation::Get | Operation::Head | Operation::List => {
-                (Resource::Reads(scope), 1.0 / rates.reads_per_second)
-            }
+            operation if operation.is_read() => (Resource::Reads(scope), 1.0 / rates.reads_per_second),
             _ => (Resource::Writes(scope), request.keys.len() as f64 / rates.writes_per_second),
         };
         let busy_until = self.busy_until.entry(resource).or_insert(now);
