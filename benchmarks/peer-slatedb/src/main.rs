@@ -10,7 +10,7 @@ mod driver;
 mod engine;
 // Included by path, because a dependency on slotdb-bench would compile all of slotdb.
 #[allow(dead_code)]
-#[path = "../../../dev/slotdb-bench/src/workload.rs"]
+#[path = "../../../dev/slotdb-bench/src/workload/mod.rs"]
 mod generator;
 mod report;
 mod workload;

@@ -44,7 +44,7 @@ impl Workload {
         let generator_args = generator::WorkloadArgs {
             rate: args.rate,
             seed: args.seed,
-            order_bytes: args.order_bytes.into(),
+            order_bytes: Some(args.order_bytes.into()),
             ..Default::default()
         };
         Self(generator::Workload::new(&generator_args, 0, 1))
@@ -59,7 +59,7 @@ impl Iterator for Workload {
         let (kind, rows) = match request.action {
             Action::Order(order) => (WriteKind::Order, vec![create_order_row(order)]),
             Action::Hold(hold) => (WriteKind::Hold, create_seat_rows(hold)),
-            Action::Read(_) => unreachable!("read_rate is 0"),
+            Action::Read(_) | Action::ReadOrder { .. } => unreachable!("read_rate is 0"),
         };
         Some(Write { kind, scheduled_at: request.scheduled_at, rows })
     }

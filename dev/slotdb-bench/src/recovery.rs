@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::cluster::wait_until;
 use crate::history::{ClientInfo, Table};
 use crate::worker::{Scan, Session, Target};
+use crate::workload::CUSTOMER_COUNT;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// Each has its own thread and connection.
@@ -22,6 +23,8 @@ const READER_COUNT: usize = 4;
 const CONCURRENT_SCANS_PER_READER: usize = 16;
 /// Keeps the concurrent pages below a node's limit on one connection's queued responses.
 const PAGE_BYTES: usize = 400_000;
+/// Each row of an index is a random read of the table, so a large index is sampled.
+const MAX_INDEX_ROWS_PER_PARTITION: usize = 500;
 
 /// Waits until every direct row is in the log, then records scans of every table in history files in `directory`.
 pub async fn record_final_state(
@@ -63,7 +66,7 @@ async fn scan_partitions(
     info: &ClientInfo,
 ) -> anyhow::Result<()> {
     let session = open_session(target, directory, &format!("final-state-{reader_index}"), info).await?;
-    let partitions = RefCell::new(list_partitions().into_iter().skip(reader_index).step_by(READER_COUNT));
+    let partitions = RefCell::new(list_partitions(info).into_iter().skip(reader_index).step_by(READER_COUNT));
     let take_partition = || partitions.borrow_mut().next();
     let scans = (0..CONCURRENT_SCANS_PER_READER).map(|_| async {
         while let Some((table, range)) = take_partition() {
@@ -75,10 +78,13 @@ async fn scan_partitions(
     session.finish()
 }
 
-/// Ranges that cover every table. Order ids are uniform, and an event's demand falls with its id.
-fn list_partitions() -> Vec<(Table, KeyRange)> {
+/// Ranges that cover every table and index. Order ids are uniform, and an event's demand falls with its id.
+fn list_partitions(info: &ClientInfo) -> Vec<(Table, KeyRange)> {
     let order_splits = (4..=u8::MAX).step_by(4).map(|byte| Key::from(vec![byte])).collect();
     let seat_splits = std::iter::successors(Some(1_u32), |id| id.checked_add(id.div_ceil(4))).map(Key::from).collect();
+    let customer_splits = (1..64).map(|index| Key::from(index * (CUSTOMER_COUNT / 64))).collect();
+    let reference_splits = (4..=u8::MAX).step_by(4).map(|byte| Key::from(format!("{byte:02x}"))).collect();
+    let indexes = Table::INDEXES.into_iter().zip([customer_splits, reference_splits]);
     let tables: [(Table, Vec<Key>); 4] = [
         (Table::Seats, seat_splits),
         (Table::Orders, order_splits),
@@ -86,7 +92,7 @@ fn list_partitions() -> Vec<(Table, KeyRange)> {
         (Table::Accounts, Vec::new()),
     ];
     let mut partitions = Vec::new();
-    for (table, splits) in tables {
+    for (table, splits) in tables.into_iter().chain(indexes.take(info.order_index_count.into())) {
         let KeyRange { mut start, end } = KeyRange::all();
         for end in splits.iter().map(|key| key.as_bytes().clone()).chain([end]) {
             partitions.push((table, KeyRange { start: std::mem::replace(&mut start, end.clone()), end }));
@@ -97,11 +103,13 @@ fn list_partitions() -> Vec<(Table, KeyRange)> {
 
 async fn scan_range(session: &Session, table: Table, range: KeyRange) -> anyhow::Result<()> {
     let (mut remaining, mut limit) = (Some(range), 1);
-    while let Some(range) = remaining {
+    let mut row_budget = if table.get_index_name().is_some() { MAX_INDEX_ROWS_PER_PARTITION } else { usize::MAX };
+    while let Some(range) = remaining.filter(|_| row_budget > 0) {
         let page = session.execute_scan(Scan { limit, ..Scan::new(table, range) }).await?;
         let page = page.with_context(|| format!("cannot read the final state of {table:?}"))?;
         let row_bytes = page.rows.iter().map(|row| row.key.as_bytes().len() + row.value.as_bytes().len()).max();
         limit = (PAGE_BYTES / row_bytes.unwrap_or(PAGE_BYTES)).clamp(1, (limit as usize * 8).min(MAX_PAGE_ROWS)) as u32;
+        row_budget = row_budget.saturating_sub(page.rows.len());
         remaining = page.remaining;
     }
     Ok(())

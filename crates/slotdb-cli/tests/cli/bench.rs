@@ -62,6 +62,18 @@ fn every_workload_is_checked_across_a_leader_kill() {
 }
 
 #[test]
+fn the_national_preset_is_checked_across_a_leader_kill() {
+    let extras = "--order-idempotency-keys --http-watch-count 20 --stored-rows 1000 --scraper-rate 50";
+    let flags = format!("onsale --preset national --scale 0.005 --warmup 0 --duration 8 --fault kill-leader {extras}");
+    let output = Output::collect(&mut create_bench_command(&format!("{flags} {CHECK_FLAGS}")), b"");
+    let report = output.expect_exit_code(0).parse_lines().remove(0);
+    assert_positive(&report, &["granted_hold_count", "rejected_hold_count", "confirmation_count", "order_count"]);
+    assert_positive(&report, &["seat_map_read_count", "fresh_order_read_count", "old_order_read_count"]);
+    assert_positive(&report, &["scraper_read_count", "watch_count", "http_watch_count", "bucket_writes_per_second"]);
+    assert!(report["undelivered_watch_count"].as_u64() < report["http_watch_count"].as_u64(), "{report}");
+}
+
+#[test]
 fn a_rolling_restart_fails_no_request_and_the_report_is_complete() {
     let directory = tempfile::tempdir().unwrap();
     let timeline = directory.path().join("timeline.csv");

@@ -4,7 +4,8 @@ use foldhash::HashMap;
 
 use super::{CheckerArgs, ViolationKind, Violations};
 use crate::history::{
-    ACCOUNT_COUNT, History, OPENING_BALANCE, Page, ReadResult, StorageCondition, Write, WriteRecord, WriteResult,
+    ACCOUNT_COUNT, History, OPENING_BALANCE, Page, ReadKind, ReadResult, StorageCondition, Write, WriteRecord,
+    WriteResult,
 };
 use crate::workload::Hold;
 
@@ -22,7 +23,9 @@ pub fn check_write_record(history: &History, args: &CheckerArgs, record: &WriteR
 
 /// The seats that `record` was granted without an expiry.
 pub fn get_sale(record: &WriteRecord) -> Option<Hold> {
-    let (Write::Hold { hold, ttl_ms: None, .. } | Write::Renew { hold, ttl_ms: None }) = record.write else {
+    let (Write::Hold { hold, ttl_ms: None, .. } | Write::Renew { hold, ttl_ms: None } | Write::Confirm { hold, .. }) =
+        record.write
+    else {
         return None;
     };
     matches!(record.result, WriteResult::Committed(_)).then_some(hold)
@@ -45,7 +48,9 @@ pub fn check_read_records(history: &History, args: &CheckerArgs, violations: &mu
     let expected_total = i64::from(ACCOUNT_COUNT) * OPENING_BALANCE;
     for record in &history.reads {
         let kind = match record.result {
-            ReadResult::Failed if args.require_success => ViolationKind::FailedRequest,
+            ReadResult::Failed if args.require_success && record.kind != ReadKind::Scraper => {
+                ViolationKind::FailedRequest
+            }
             ReadResult::OwnOrder { is_intact: false, .. } => ViolationKind::OwnWriteMissing,
             ReadResult::Page(Page { is_sorted: false, .. }) => ViolationKind::WrongRead,
             ReadResult::Page(Page { balance_total: Some(total), .. }) if total != expected_total => {

@@ -7,6 +7,7 @@ use slotdb_format::model::Key;
 use slotdb_format::time::Timestamp;
 use slotdb_txn::Catalog;
 
+use super::shards::get_event_id;
 use super::{ViolationKind, Violations};
 use crate::archive::Archive;
 use crate::history::{History, Table, TableNames, Write, WriteRecord, WriteResult};
@@ -43,7 +44,8 @@ pub struct RecordedIntents {
     pub client_indexes: HashMap<WriterId, usize>,
     /// Orders whose client does not reveal the intent id, by row key.
     pub anonymous_orders: HashMap<Key, WriteRecord>,
-    pub transaction_count: u64,
+    /// The number of transactions on each event. Those on no event count for event 0.
+    pub transaction_counts: HashMap<u32, u64>,
     pub violations: Violations,
 }
 
@@ -59,7 +61,9 @@ impl RecordedIntents {
     }
 
     fn add_record(&mut self, record: WriteRecord) {
-        self.transaction_count += u64::from(!record.write.is_insert());
+        if !record.write.is_insert() {
+            *self.transaction_counts.entry(get_event_id(&record.write)).or_default() += 1;
+        }
         if let Some(intent_id) = record.intent_id {
             self.client_indexes.insert(intent_id.writer_id, record.client_index);
             let is_new = self.intents.insert(intent_id);
@@ -80,7 +84,9 @@ impl RecordedIntents {
         }
         self.intents.0.extend(other.intents.0);
         self.anonymous_orders.extend(other.anonymous_orders);
-        self.transaction_count += other.transaction_count;
+        for (event_id, count) in other.transaction_counts {
+            *self.transaction_counts.entry(event_id).or_default() += count;
+        }
         self.violations.merge(other.violations);
         self
     }
@@ -115,8 +121,11 @@ impl LogIndex {
             index.batch_times.push((first_position, head.time));
             for effect in &batch.catalog_effects {
                 catalog.apply_effect(effect);
-                let find_keyspace = |table| Some((catalog.find_keyspace(&names.get_name(table), None)?, table));
-                index.tables.extend(Table::ALL.into_iter().filter_map(find_keyspace));
+                let find_keyspace = |table: Table| {
+                    let index = table.get_index_name().map(Into::into);
+                    Some((catalog.find_keyspace(&names.get_name(table), index.as_ref())?, table))
+                };
+                index.tables.extend(Table::ALL.into_iter().chain(Table::INDEXES).filter_map(find_keyspace));
             }
             batch.visit_entries(|_, intent_id, _| {
                 intent_id.into_iter().for_each(|intent_id| _ = index.intents.insert(intent_id));

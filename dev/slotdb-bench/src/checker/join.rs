@@ -80,7 +80,7 @@ struct Task<'a> {
     schedule: Schedule,
     /// Records that have been read and whose entry is later in the log.
     buffered_records: HashMap<IntentId, WriteRecord>,
-    /// Order ids are unique and orders never change, so each is decided against an empty model.
+    /// Order ids are unique and orders never change, so each that is not probed is decided against an empty model.
     order_replay: Replay<'a>,
     order_digests: HashMap<usize, RowsDigest>,
     shard_buffers: Vec<Vec<ShardRecord>>,
@@ -93,7 +93,7 @@ impl<'a> Task<'a> {
             join,
             schedule: join.history.get_schedule(),
             buffered_records: HashMap::default(),
-            order_replay: Replay::new(join.names),
+            order_replay: Replay::new(join.names, join.history.get_indexes()),
             order_digests: HashMap::default(),
             shard_buffers: std::iter::repeat_with(Vec::new).take(join.shards.get_count()).collect(),
             result: JoinResult::default(),
@@ -196,11 +196,16 @@ impl<'a> Task<'a> {
         };
         self.check_verdict(record, position, convert_outcome(&outcome, first_position.unwrap_or(position)));
         let author = Author::Client { write: record.write, outcome, first_position };
-        let mut entry = ShardEntry { position, time, author, changes };
-        if !record.write.is_insert() {
+        let is_measured_hold = matches!(record.write, Write::Hold { .. } | Write::BestAvailable(_))
+            && record.result.is_acknowledged()
+            && self.schedule.is_measured(record.timing.scheduled_at);
+        let hold_verdict_at = is_measured_hold.then_some(record.timing.completed_at);
+        let mut entry = ShardEntry { position, time, author, changes, hold_verdict_at };
+        if !record.write.is_insert() || record.write.is_probed() {
+            entry.changes.iter().for_each(|change| self.add_to_order_pages(change, position));
             return self.append_record(self.join.shards.locate_write(&record.write), ShardRecord::Entry(entry));
         }
-        self.order_replay.check_entry(&mut entry);
+        self.order_replay.check_independent_entry(&mut entry);
         self.distribute_changes(position, time, entry.changes, true)
     }
 
@@ -242,23 +247,35 @@ impl<'a> Task<'a> {
         is_accepted: bool,
     ) -> anyhow::Result<()> {
         for change in changes {
-            if change.table == Table::Orders {
+            if change.table.has_orders() {
                 if !is_accepted {
                     let description = format_args!("no client sent {change:?} at position {position}");
                     self.result.violations.add(ViolationKind::UnexpectedWrite, description);
                 }
-                let add_digest = |page_index, digest| *self.order_digests.entry(page_index).or_default() += digest;
-                self.join.pages.add_order(&change, position, add_digest);
+                self.add_to_order_pages(&change, position);
             } else {
                 let shard_index = self.join.shards.locate_row(change.table, &change.key);
                 let author = if is_accepted { Author::Unchecked } else { Author::Unknown };
                 self.append_record(
                     shard_index,
-                    ShardRecord::Entry(ShardEntry { position, time, author, changes: vec![change] }),
+                    ShardRecord::Entry(ShardEntry {
+                        position,
+                        time,
+                        author,
+                        changes: vec![change],
+                        hold_verdict_at: None,
+                    }),
                 )?;
             }
         }
         Ok(())
+    }
+
+    fn add_to_order_pages(&mut self, change: &RowChange, position: Position) {
+        if change.table == Table::Orders {
+            let add_digest = |page_index, digest| *self.order_digests.entry(page_index).or_default() += digest;
+            self.join.pages.add_order(change, position, add_digest);
+        }
     }
 
     fn collect_changes(&self, entry: &ArchivedEntry<'_>) -> Vec<RowChange> {

@@ -5,7 +5,7 @@
 //!    no other write, so it is decided there. Every other write goes to the file of its `shards` partition.
 //! 3. `replay` feeds each shard through the reference `model`, and `pages` compares the reads with the sums.
 //!
-//! `visibility` times direct rows, and `clients` holds the checks that need no log.
+//! `watches` compares each delivery with its shard's entries, `visibility` times direct rows, and `clients` holds the checks that need no log.
 
 mod clients;
 mod intents;
@@ -18,6 +18,7 @@ mod stadium;
 #[cfg(test)]
 mod tests;
 mod visibility;
+mod watches;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -30,8 +31,10 @@ use slotdb_format::ids::Position;
 use self::intents::{LogIndex, RecordedIntents};
 use self::join::Join;
 use self::pages::ExpectedPages;
+use self::replay::{Replay, replay_shard};
 use self::shards::Shards;
 use self::visibility::Visibility;
+pub use self::watches::WatchResult;
 use crate::archive::Archive;
 use crate::history::{History, TableNames, Timing};
 use crate::report::Distribution;
@@ -75,6 +78,8 @@ pub enum ViolationKind {
     WrongDecision,
     /// P2: a read does not match the log at its position.
     WrongRead,
+    /// A watch omitted, repeated, reordered or altered a change of the log.
+    WrongWatch,
     /// P2, P3: a request was ordered before one that had already completed.
     OrderViolation,
     /// P3: a client did not see its own acknowledged order.
@@ -132,6 +137,7 @@ pub struct CheckResult {
     pub leader_change_count: u64,
     /// For each measured order: from its acknowledgement until the last observer saw it.
     pub visibility_delays: Distribution,
+    pub watches: WatchResult,
 }
 
 /// Checks `history` against the log in `archive`. The shards' files are made in `scratch_directory` and removed.
@@ -148,7 +154,7 @@ pub fn check_history(
     violations.merge(std::mem::take(&mut log.violations));
     clients::check_read_records(history, &args, &mut violations);
 
-    let shards = Shards::create(scratch_directory, recorded.transaction_count)?;
+    let shards = Shards::create(scratch_directory, &recorded.transaction_counts)?;
     let pages = ExpectedPages::new(history, &args, &log);
     let visibility = Visibility::new(history, &args);
     let join = Join {
@@ -167,12 +173,17 @@ pub fn check_history(
 
     let mut digests = joined.page_digests;
     let page_indexes = pages.group_by_shard(&shards);
+    let mut watch_groups = vec![Vec::new(); shards.get_count()];
+    history.watches.iter().for_each(|watch| watch_groups[shards.locate_event(watch.event_id)].push(watch));
     let replays = page_indexes.par_iter().enumerate().map(|(shard_index, page_indexes)| {
-        Ok(replay::replay_shard(&names, shards.take_records(shard_index)?, &pages, page_indexes))
+        let (replay, records) = (Replay::new(&names, history.get_indexes()), shards.take_records(shard_index)?);
+        Ok(replay_shard(replay, records, &pages, page_indexes, &watch_groups[shard_index], log.last_position))
     });
-    for (shard_violations, shard_digests) in replays.collect::<anyhow::Result<Vec<_>>>()? {
-        violations.merge(shard_violations);
-        shard_digests.into_iter().for_each(|(page_index, digest)| digests[page_index] += digest);
+    let mut watches = WatchResult::default();
+    for shard in replays.collect::<anyhow::Result<Vec<_>>>()? {
+        violations.merge(shard.violations);
+        watches.merge(shard.watches);
+        shard.page_digests.into_iter().for_each(|(page_index, digest)| digests[page_index] += digest);
     }
     pages.check_digests(&digests, log.last_position, &mut violations);
 
@@ -184,6 +195,7 @@ pub fn check_history(
         last_position: log.last_position,
         leader_change_count,
         visibility_delays: joined.visibility_delays,
+        watches,
     })
 }
 

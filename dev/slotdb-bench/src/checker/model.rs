@@ -21,6 +21,11 @@ pub struct RowChange {
 }
 
 impl RowChange {
+    /// Whether it writes a JSON order, which every index has.
+    pub fn is_indexed(&self) -> bool {
+        self.table == Table::Orders && self.content.as_ref().is_some_and(|(value, _)| value.json.is_some())
+    }
+
     /// The digest of the row once the entry at `version` has written it.
     pub fn compute_digest(&self, version: Position) -> RowsDigest {
         let to_digest = |(value, expires_at): &RowContent| {
@@ -53,16 +58,36 @@ impl ModelRow {
 
 pub struct Model {
     names: TableNames,
-    tables: [BTreeMap<Bytes, ModelRow>; Table::ALL.len()],
+    indexes: &'static [Table],
+    tables: [BTreeMap<Bytes, ModelRow>; Table::ALL.len() + Table::INDEXES.len()],
+    /// The key and the version of the order that has each key of the unique index.
+    reference_owners: BTreeMap<Key, Rejection>,
 }
 
 impl Model {
-    pub fn new(names: TableNames) -> Self {
-        Self { names, tables: Default::default() }
+    pub fn new(names: TableNames, indexes: &'static [Table]) -> Self {
+        Self { names, indexes, tables: Default::default(), reference_owners: BTreeMap::new() }
     }
 
     /// Decides `operation` at log time `time`. It must write each row at most once.
     pub fn evaluate_operation(&self, operation: Operation, time: Timestamp) -> Result<Vec<RowChange>, Rejection> {
+        let mut changes = self.evaluate_rows(operation, time)?;
+        let mut entries = Vec::new();
+        for change in changes.iter().filter(|change| change.is_indexed()) {
+            for &table in self.indexes {
+                let key = table.create_sort_key(&change.key);
+                if let Some(owner) = self.reference_owners.get(&key).filter(|_| table == Table::ReferenceIndex) {
+                    return Err(owner.clone());
+                }
+                let content = Some((ValueDigest::new(change.key.as_bytes(), false), None));
+                entries.push(RowChange { table, key, content });
+            }
+        }
+        changes.extend(entries);
+        Ok(changes)
+    }
+
+    fn evaluate_rows(&self, operation: Operation, time: Timestamp) -> Result<Vec<RowChange>, Rejection> {
         match operation {
             Operation::Insert(insert) => {
                 let kind = MutationKind::Create { value: insert.value, ttl_ms: None };
@@ -77,6 +102,10 @@ impl Model {
     }
 
     pub fn apply_change(&mut self, change: RowChange, version: Position) {
+        if change.is_indexed() {
+            let owner = Rejection { key: change.key.clone(), version: Some(version) };
+            self.reference_owners.insert(Table::ReferenceIndex.create_sort_key(&change.key), owner);
+        }
         let (rows, digest) = (&mut self.tables[change.table as usize], change.compute_digest(version));
         let Some((value, expires_at)) = change.content else {
             rows.remove(change.key.as_bytes());

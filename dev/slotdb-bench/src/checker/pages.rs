@@ -3,6 +3,7 @@
 //! A page's expected digest is the sum of the digests that the shards, or the logged orders, give for its range.
 
 use bytes::Bytes;
+use rayon::prelude::*;
 use slotdb_format::ids::Position;
 use slotdb_format::time::Timestamp;
 
@@ -23,9 +24,12 @@ pub struct ExpectedPage<'a> {
 pub struct ExpectedPages<'a> {
     /// In ascending order of position.
     pub pages: Vec<ExpectedPage<'a>>,
-    /// The bounds of the pages of orders in ascending order, each with the pages that cover the keys up to the next.
-    order_intervals: Vec<(Bytes, Vec<usize>)>,
+    /// For the table of orders and each of its indexes.
+    order_intervals: Vec<(Table, Intervals)>,
 }
+
+/// The bounds of a table's pages in ascending order, each with the pages that cover the keys up to the next.
+type Intervals = Vec<(Bytes, Vec<usize>)>;
 
 impl<'a> ExpectedPages<'a> {
     /// A page must match the log at its own position. If that is below its bound, the rows must be
@@ -45,27 +49,24 @@ impl<'a> ExpectedPages<'a> {
                 add_page(bound, ViolationKind::OrderViolation);
             }
         }
-        pages.sort_unstable_by_key(|expected| expected.position);
-        let order_pages =
-            pages.iter().map(|expected| expected.page).enumerate().filter(|(_, page)| page.table == Table::Orders);
-        let bounds = order_pages.clone().flat_map(|(_, page)| [&page.range.start, &page.range.end]);
-        let mut order_intervals: Vec<(Bytes, Vec<usize>)> = bounds.map(|bound| (bound.clone(), Vec::new())).collect();
-        order_intervals.sort_unstable();
-        order_intervals.dedup();
-        for (page_index, page) in order_pages {
-            let first_index = order_intervals.partition_point(|(start, _)| *start < page.range.start);
-            let covered = order_intervals[first_index..].iter_mut().take_while(|(start, _)| *start < page.range.end);
-            covered.for_each(|(_, page_indexes)| page_indexes.push(page_index));
-        }
+        pages.par_sort_unstable_by_key(|expected| expected.position);
+        let tables = [Table::Orders].iter().chain(history.get_indexes());
+        let order_intervals = tables.map(|&table| (table, create_intervals(&pages, table))).collect();
         Self { pages, order_intervals }
     }
 
     /// Calls `add_digest` with the index of each page that must have the order that `change` wrote at `position`.
+    /// That includes the pages of indexes, whatever index entries the log has.
     pub fn add_order(&self, change: &RowChange, position: Position, mut add_digest: impl FnMut(usize, RowsDigest)) {
-        let count = self.order_intervals.partition_point(|(start, _)| start <= change.key.as_bytes());
-        let page_indexes = self.order_intervals[..count].last().into_iter().flat_map(|(_, page_indexes)| page_indexes);
-        for &page_index in page_indexes.filter(|&&page_index| position <= self.pages[page_index].position) {
-            add_digest(page_index, change.compute_digest(position));
+        for (table, intervals) in
+            self.order_intervals.iter().filter(|(table, _)| *table == Table::Orders || change.is_indexed())
+        {
+            let key = table.create_sort_key(&change.key);
+            let count = intervals.partition_point(|(start, _)| start <= key.as_bytes());
+            let page_indexes = intervals[..count].last().into_iter().flat_map(|(_, page_indexes)| page_indexes);
+            for &page_index in page_indexes.filter(|&&page_index| position <= self.pages[page_index].position) {
+                add_digest(page_index, change.compute_digest(position));
+            }
         }
     }
 
@@ -73,10 +74,7 @@ impl<'a> ExpectedPages<'a> {
     pub fn group_by_shard(&self, shards: &Shards) -> Vec<Vec<usize>> {
         let mut groups = vec![Vec::new(); shards.get_count()];
         for (page_index, ExpectedPage { page, .. }) in self.pages.iter().enumerate() {
-            shards
-                .locate_range(page.table, &page.range)
-                .into_iter()
-                .for_each(|shard_index| groups[shard_index].push(page_index));
+            shards.locate_range(page.table, &page.range).for_each(|shard_index| groups[shard_index].push(page_index));
         }
         groups
     }
@@ -91,4 +89,18 @@ impl<'a> ExpectedPages<'a> {
             }
         }
     }
+}
+
+fn create_intervals(pages: &[ExpectedPage<'_>], table: Table) -> Intervals {
+    let pages = pages.iter().map(|expected| expected.page).enumerate().filter(|(_, page)| page.table == table);
+    let bounds = pages.clone().flat_map(|(_, page)| [&page.range.start, &page.range.end]);
+    let mut intervals: Intervals = bounds.map(|bound| (bound.clone(), Vec::new())).collect();
+    intervals.sort_unstable();
+    intervals.dedup();
+    for (page_index, page) in pages {
+        let first_index = intervals.partition_point(|(start, _)| *start < page.range.start);
+        let covered = intervals[first_index..].iter_mut().take_while(|(start, _)| *start < page.range.end);
+        covered.for_each(|(_, page_indexes)| page_indexes.push(page_index));
+    }
+    intervals
 }

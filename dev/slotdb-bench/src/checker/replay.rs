@@ -12,8 +12,9 @@ use super::model::{Model, Rejection, RowChange};
 use super::pages::{ExpectedPage, ExpectedPages};
 use super::shards::{Author, ShardEntry, ShardRecord};
 use super::stadium::Stadiums;
+use super::watches::{WatchResult, check_watches};
 use super::{ViolationKind, Violations};
-use crate::history::{RowsDigest, TableNames, Write, WriteResult};
+use crate::history::{RowsDigest, Table, TableNames, WatchRecord, Write, WriteResult};
 
 pub struct Replay<'a> {
     names: &'a TableNames,
@@ -24,14 +25,23 @@ pub struct Replay<'a> {
     pub violations: Violations,
 }
 
-/// Returns the violations, and the digest of the shard's rows for each of `page_indexes` that has some.
+pub struct ShardResult {
+    pub violations: Violations,
+    /// The digest of the shard's rows, for each page index that has some.
+    pub page_digests: Vec<(usize, RowsDigest)>,
+    pub watches: WatchResult,
+}
+
+/// `page_indexes` and `watches` are those that can have the shard's rows. The log ends at `last_position`.
 pub fn replay_shard(
-    names: &TableNames,
+    mut replay: Replay<'_>,
     records: Vec<ShardRecord>,
     pages: &ExpectedPages<'_>,
     page_indexes: &[usize],
-) -> (Violations, Vec<(usize, RowsDigest)>) {
-    let (mut entries, mut sales, mut replay) = (Vec::new(), Vec::new(), Replay::new(names));
+    watches: &[&WatchRecord],
+    last_position: Position,
+) -> ShardResult {
+    let (mut entries, mut sales) = (Vec::new(), Vec::new());
     for record in records {
         match record {
             ShardRecord::Entry(entry) => entries.push(entry),
@@ -40,6 +50,7 @@ pub fn replay_shard(
     }
     check_sales(&sales, &mut replay.violations);
     entries.sort_by_cached_key(|entry| entry.position);
+    let watches = check_watches(watches, &entries, last_position, &mut replay.violations);
     let (mut entries, mut digests) = (entries.into_iter().peekable(), Vec::new());
     for &page_index in page_indexes {
         let ExpectedPage { position, time, page, .. } = pages.pages[page_index];
@@ -50,7 +61,7 @@ pub fn replay_shard(
         digests.extend((digest.row_count > 0).then_some((page_index, digest)));
     }
     entries.for_each(|entry| replay.apply_entry(entry));
-    (replay.violations, digests)
+    ShardResult { violations: replay.violations, page_digests: digests, watches }
 }
 
 /// The result that a client gets for `outcome` at `position`.
@@ -63,10 +74,10 @@ pub fn convert_outcome(outcome: &StoredOutcome, position: Position) -> WriteResu
 }
 
 impl<'a> Replay<'a> {
-    pub fn new(names: &'a TableNames) -> Self {
+    pub fn new(names: &'a TableNames, indexes: &'static [Table]) -> Self {
         Self {
             names,
-            model: Model::new(names.clone()),
+            model: Model::new(names.clone(), indexes),
             stadiums: Stadiums::default(),
             keyed_results: HashMap::default(),
             violations: Violations::default(),
@@ -79,8 +90,14 @@ impl<'a> Replay<'a> {
         entry.changes.into_iter().for_each(|change| self.model.apply_change(change, entry.position));
     }
 
+    /// Checks an entry that depends on no other, and remembers nothing of it.
+    pub fn check_independent_entry(&mut self, entry: &mut ShardEntry) {
+        self.check_entry(entry);
+        self.keyed_results.clear();
+    }
+
     /// Compares `entry` with the model's decision, and leaves the model unchanged.
-    pub fn check_entry(&mut self, entry: &mut ShardEntry) {
+    fn check_entry(&mut self, entry: &mut ShardEntry) {
         let (write, outcome, first_position) = match &entry.author {
             Author::Client { write, outcome, first_position } => (write, outcome, first_position),
             Author::Unknown => return self.check_reclamation(entry),
@@ -97,7 +114,9 @@ impl<'a> Replay<'a> {
             }
             self.keyed_results.insert(key, logged);
         }
-        let sort_changes = |changes: &mut [RowChange]| changes.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+        let sort_changes = |changes: &mut [RowChange]| {
+            changes.sort_unstable_by(|left, right| (left.table, &left.key).cmp(&(right.table, &right.key)))
+        };
         let mut expected = self.evaluate_write(*write, outcome, entry);
         expected.iter_mut().chain([&mut entry.changes]).for_each(|changes| sort_changes(changes));
         let is_right = match (&expected, outcome) {
@@ -158,7 +177,7 @@ mod tests {
     #[test]
     fn an_allocation_must_log_and_report_the_first_available_seats() {
         let names = TableNames::new("test");
-        let mut replay = Replay::new(&names);
+        let mut replay = Replay::new(&names, &[]);
         let mut count_violations = |time_ms, logged, told| {
             // This cart's holds expire after 2 s.
             let request = BestAvailable {
@@ -170,10 +189,11 @@ mod tests {
             };
             let (hold, time) = (request.to_hold(logged), Timestamp(time_ms));
             let plain_hold = Write::Hold { hold, ttl_ms: Some(request.get_ttl_ms()), has_idempotency_key: false };
-            let changes = Model::new(names.clone()).evaluate_operation(plain_hold.to_operation(&names), time).unwrap();
+            let changes =
+                Model::new(names.clone(), &[]).evaluate_operation(plain_hold.to_operation(&names), time).unwrap();
             let outcome = StoredOutcome::CommittedWithResults(vec![MutationResult::Keys(hold.iter_keys().collect())]);
             let author = Author::Client { write: Write::BestAvailable(request), outcome, first_position: None };
-            replay.apply_entry(ShardEntry { position: Position(1), time, author, changes });
+            replay.apply_entry(ShardEntry { position: Position(1), time, author, changes, hold_verdict_at: None });
             std::mem::take(&mut replay.violations).get_total_count()
         };
         assert_eq!(count_violations(0, [0, 0], [0, 0]), 0);

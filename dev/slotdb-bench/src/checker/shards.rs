@@ -1,10 +1,15 @@
 //! Partitions the transactions into files that can be replayed independently.
 //!
-//! A transaction on seats touches one event, so seats are partitioned by event. Counters and accounts are in shard 0.
+//! A transaction on seats touches one event, so each shard has a range of events. Counters and accounts are in shard 0.
+//! The orders that are probed are partitioned by customer.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
+use bytes::Bytes;
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use slotdb_format::ids::Position;
 use slotdb_format::log::StoredOutcome;
@@ -13,10 +18,10 @@ use slotdb_format::time::Timestamp;
 use tempfile::TempDir;
 
 use super::model::RowChange;
-use crate::history::{FrameFileReader, FrameFileWriter, Table, Write};
+use crate::history::{FrameFileReader, FrameFileWriter, Table, UnixMicros, Write};
 use crate::workload::Hold;
 
-/// The average size of a shard, which is replayed in memory.
+/// A shard ends with the event that takes it past this size. It is replayed in memory.
 const TRANSACTIONS_PER_SHARD: u64 = 100_000;
 const MIN_SHARD_COUNT: u64 = 8;
 
@@ -33,6 +38,8 @@ pub struct ShardEntry {
     pub time: Timestamp,
     pub author: Author,
     pub changes: Vec<RowChange>,
+    /// When the client got the verdict, if the entry is a measured hold.
+    pub hold_verdict_at: Option<UnixMicros>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,13 +54,26 @@ pub enum Author {
 
 pub struct Shards {
     directory: TempDir,
+    /// By shard index, in ascending order.
+    first_event_ids: Vec<u32>,
     files: Vec<Mutex<FrameFileWriter<Vec<ShardRecord>>>>,
 }
 
 impl Shards {
-    pub fn create(parent_directory: &Path, transaction_count: u64) -> anyhow::Result<Self> {
-        let mut shards = Self { directory: tempfile::tempdir_in(parent_directory)?, files: Vec::new() };
-        for shard_index in 0..(transaction_count / TRANSACTIONS_PER_SHARD).max(MIN_SHARD_COUNT) as usize {
+    /// `transaction_counts` has the number of transactions on each event.
+    pub fn create(parent_directory: &Path, transaction_counts: &HashMap<u32, u64>) -> anyhow::Result<Self> {
+        let max_size = (transaction_counts.values().sum::<u64>() / MIN_SHARD_COUNT).min(TRANSACTIONS_PER_SHARD);
+        let (mut first_event_ids, mut size) = (vec![0], 0);
+        for (&event_id, &count) in BTreeMap::from_iter(transaction_counts) {
+            if size > max_size {
+                first_event_ids.push(event_id);
+                size = 0;
+            }
+            size += count;
+        }
+        let mut shards =
+            Self { directory: tempfile::tempdir_in(parent_directory)?, first_event_ids, files: Vec::new() };
+        for shard_index in 0..shards.first_event_ids.len() {
             shards.files.push(Mutex::new(FrameFileWriter::create(&shards.get_path(shard_index))?));
         }
         Ok(shards)
@@ -65,11 +85,9 @@ impl Shards {
 
     pub fn locate_write(&self, write: &Write) -> usize {
         match write {
-            Write::Hold { hold, .. } | Write::Renew { hold, .. } | Write::Release(hold) => {
-                self.locate_event(hold.seats.event_id)
-            }
-            Write::BestAvailable(request) => self.locate_event(request.event_id),
-            _ => 0,
+            // An order and its duplicate have the same customer.
+            Write::Order(order) => order.get_customer_id() as usize % self.get_count(),
+            _ => self.locate_event(get_event_id(write)),
         }
     }
 
@@ -77,16 +95,16 @@ impl Shards {
         decode_event_id(key).filter(|_| table == Table::Seats).map_or(0, |event_id| self.locate_event(event_id))
     }
 
-    /// The shards that can hold a row of `range`, without duplicates.
-    pub fn locate_range(&self, table: Table, range: &KeyRange) -> Vec<usize> {
-        let [first, last] = [&range.start, &range.end].map(|bound| decode_event_id(&Key::from_encoded(bound.clone())));
-        match (table, first.zip(last)) {
-            (Table::Orders, _) => Vec::new(),
-            (Table::Counters | Table::Accounts, _) => vec![0],
-            (Table::Seats, Some((first, last))) => {
-                (first..=last).take(self.get_count()).map(|event_id| self.locate_event(event_id)).collect()
+    /// The shards that can hold a row of `range`.
+    pub fn locate_range(&self, table: Table, range: &KeyRange) -> Range<usize> {
+        let locate_bound = |bound: &Bytes| Some(self.locate_event(decode_event_id(&Key::from_encoded(bound.clone()))?));
+        match table {
+            Table::Seats => {
+                locate_bound(&range.start).unwrap_or(0)
+                    ..locate_bound(&range.end).map_or(self.get_count(), |index| index + 1)
             }
-            (Table::Seats, None) => (0..self.get_count()).collect(),
+            Table::Counters | Table::Accounts => 0..1,
+            Table::Orders | Table::CustomerIndex | Table::ReferenceIndex => 0..0,
         }
     }
 
@@ -104,8 +122,8 @@ impl Shards {
         Ok(records)
     }
 
-    fn locate_event(&self, event_id: u32) -> usize {
-        event_id as usize % self.get_count()
+    pub fn locate_event(&self, event_id: u32) -> usize {
+        self.first_event_ids.partition_point(|&first_id| first_id <= event_id) - 1
     }
 
     fn get_path(&self, shard_index: usize) -> PathBuf {
@@ -113,7 +131,15 @@ impl Shards {
     }
 }
 
-fn decode_event_id(key: &Key) -> Option<u32> {
+/// 0 for a write of no seat.
+pub fn get_event_id(write: &Write) -> u32 {
+    match write {
+        Write::BestAvailable(request) => request.event_id,
+        _ => write.get_hold().map_or(0, |hold| hold.seats.event_id),
+    }
+}
+
+pub fn decode_event_id(key: &Key) -> Option<u32> {
     match key.decode_parts().next()? {
         Ok(KeyPartRef::Integer(event_id)) => event_id.try_into().ok(),
         _ => None,

@@ -4,6 +4,7 @@ mod monitor;
 mod node;
 mod proxy;
 
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,8 @@ const BUCKET_URL: &str = "s3://bench/database";
 pub const BUCKET_PREFIX: &str = "database";
 /// The nodes commit to these if the storage profile has zonal buckets.
 pub const ZONAL_BUCKETS: [&str; 3] = ["bench--az1--x-s3", "bench--az2--x-s3", "bench--az3--x-s3"];
+/// The access key id of the benchmark's own reads, which must not use up the store's request limits.
+pub const OWN_CLIENT_NAME: &str = "bench";
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -49,7 +52,7 @@ pub struct Cluster {
     pub emulator: EmulatorClient,
     pub nodes: Vec<Node>,
     pub has_zonal_buckets: bool,
-    emulator_process: ChildProcess,
+    emulator_process: RefCell<Option<ChildProcess>>,
 }
 
 impl Cluster {
@@ -58,6 +61,7 @@ impl Cluster {
         let mut command = create_command(&get_running_binary()?);
         command.args(["emulator", "--listen", "127.0.0.1:0", "--seed", &options.seed.to_string()]);
         command.args(["--storage-profile", &options.storage_profile.to_string()]);
+        command.args(["--unlimited-client", OWN_CLIENT_NAME]);
         let mut emulator_process = ChildProcess::spawn("the emulator".to_owned(), command)?;
         let endpoint = emulator_process.wait_for_line("listening on ", WAIT_TIMEOUT).await?;
         let nodes = (0..options.node_count).map(|index| Node::create(index, &endpoint, directory, options));
@@ -65,7 +69,7 @@ impl Cluster {
             emulator: EmulatorClient::new(&endpoint)?,
             nodes: try_join_all(nodes).await?,
             has_zonal_buckets: options.storage_profile.has_zonal_buckets(),
-            emulator_process,
+            emulator_process: RefCell::new(Some(emulator_process)),
         };
         if options.node_count > 0 {
             try_join_all(cluster.nodes.iter().map(Node::start)).await?;
@@ -107,7 +111,13 @@ impl Cluster {
 
     pub async fn stop(self) -> anyhow::Result<()> {
         self.kill_nodes().await?;
-        self.emulator_process.kill().await
+        self.kill_emulator().await
+    }
+
+    /// Does nothing if the emulator is not running.
+    pub async fn kill_emulator(&self) -> anyhow::Result<()> {
+        let Some(process) = self.emulator_process.take() else { return Ok(()) };
+        process.kill().await
     }
 }
 

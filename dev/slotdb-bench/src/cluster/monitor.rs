@@ -20,12 +20,18 @@ pub struct ResourceSample {
     pub processes: Vec<ProcessUsage>,
     /// Of all workers. Only in the first and the last sample, like `threads`.
     pub worker_cpu_ms: u64,
+    /// Of this process, which archives the log and runs the proxies.
+    pub parent_cpu_ms: u64,
     /// The nodes' threads by thread id. Empty except on Linux.
     pub threads: HashMap<u32, ThreadUsage>,
     /// Includes LIST, which has the same price.
     pub put_count: u64,
     pub put_bytes: u64,
     pub get_count: u64,
+    /// What counts against the store's limit on writes.
+    pub write_count: u64,
+    /// See [`slotdb_emulator::Counters::reply_lag_counts`].
+    pub reply_lag_counts: BTreeMap<u64, u64>,
     /// The part of all requests that went to zonal buckets.
     pub zonal_operations: BTreeMap<Operation, OperationCounters>,
     pub deleted_key_count: u64,
@@ -65,7 +71,8 @@ pub async fn sample_resources(
     let times = (0..).map(|index| start + SAMPLE_INTERVAL * index).take_while(|&time| time < end);
     for time in times.chain([end]) {
         clock.sleep_until(time).await;
-        let ids = cluster.nodes.iter().map(Node::get_process_id).chain([cluster.emulator_process.get_id()]);
+        let emulator_id = cluster.emulator_process.borrow().as_ref().and_then(|process| process.get_id());
+        let ids = cluster.nodes.iter().map(Node::get_process_id).chain([emulator_id]);
         for (usage, id) in usages.iter_mut().zip(ids) {
             usage.resident_bytes = 0;
             let Some(id) = id.map(Pid::from_u32) else { continue };
@@ -88,11 +95,14 @@ pub async fn sample_resources(
         samples.push(ResourceSample {
             time: sampled_at,
             worker_cpu_ms,
+            parent_cpu_ms: measure_cpu_ms(&mut system, &[std::process::id()]),
             threads,
             processes: usages.clone(),
             put_count: counters.count_put_class_requests().saturating_sub(own.list_count),
             put_bytes: counters.operations.values().map(|operation| operation.received_bytes).sum(),
             get_count: get_counts.iter().sum::<u64>().saturating_sub(own.get_count),
+            write_count: counters.count_writes(),
+            reply_lag_counts: counters.reply_lag_counts,
             zonal_operations: counters.zonal_operations,
             deleted_key_count: counters.deleted_key_count,
             throttled_count: counters.throttled_count,

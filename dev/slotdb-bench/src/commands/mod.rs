@@ -2,6 +2,7 @@
 
 mod demo;
 mod onsale;
+mod preset;
 mod progress;
 mod race;
 mod remote;
@@ -10,6 +11,7 @@ use anyhow::bail;
 use clap::{Args, FromArgMatches};
 use tokio::signal::unix::{SignalKind, signal};
 
+use self::preset::WithPreset;
 pub use demo::DemoArgs;
 pub use remote::{BucketFlags, ClusterFlags};
 
@@ -20,11 +22,11 @@ const RUNTIME_THREAD_COUNT: usize = 4;
 #[derive(clap::Subcommand)]
 pub enum BenchCommand<C: ClusterFlags, B: BucketFlags> {
     /// Run the on-sale on a temporary cluster, recover from its bucket and check the history.
-    Onsale(Box<onsale::OnsaleArgs>),
+    Onsale(Box<WithPreset<onsale::OnsaleArgs>>),
     /// Compare writers that race for each slot with embedded writers that elect a leader.
     Race(race::RaceArgs),
     /// Run the on-sale's workers against an existing cluster and record their histories.
-    Worker(Box<remote::WorkerArgs<C>>),
+    Worker(Box<WithPreset<remote::WorkerArgs<C>>>),
     /// Copy the log to a file as it grows, until SIGINT or SIGTERM, for a later `check`.
     Archive(remote::ArchiveArgs<B>),
     /// Check recorded histories against the log and report their latencies.
@@ -42,11 +44,11 @@ pub enum BenchCommand<C: ClusterFlags, B: BucketFlags> {
 pub fn run_bench(command: BenchCommand<impl ClusterFlags, impl BucketFlags>) -> anyhow::Result<()> {
     match command {
         BenchCommand::Onsale(args) => {
-            let report_args = args.report.clone();
-            run_until_interrupted(onsale::run_onsale(*args))?.write_output(&report_args)
+            let report_args = args.0.report.clone();
+            run_until_interrupted(onsale::run_onsale(args.0))?.write_output(&report_args)
         }
         BenchCommand::Race(args) => run_until_interrupted(race::run_race(args)),
-        BenchCommand::Worker(args) => run_until_interrupted(remote::run_workers(*args)),
+        BenchCommand::Worker(args) => run_until_interrupted(remote::run_workers(args.0)),
         BenchCommand::Archive(args) => create_runtime()?.block_on(remote::run_archive(args)),
         BenchCommand::Check(args) => run_until_interrupted(remote::run_check(*args)),
         BenchCommand::Neighbour(args) => run_until_interrupted(crate::neighbour::run_neighbour(args)),
@@ -87,6 +89,6 @@ async fn wait_for_stop_signal() -> anyhow::Result<()> {
 
 /// The defaults of `slotdb bench onsale`, changed by `flags`, which are separated by spaces.
 fn parse_onsale_args(flags: &str) -> anyhow::Result<onsale::OnsaleArgs> {
-    let command = onsale::OnsaleArgs::augment_args(clap::Command::new("onsale").no_binary_name(true));
-    Ok(onsale::OnsaleArgs::from_arg_matches(&command.try_get_matches_from(flags.split_whitespace())?)?)
+    let command = WithPreset::<onsale::OnsaleArgs>::augment_args(clap::Command::new("onsale").no_binary_name(true));
+    Ok(WithPreset::from_arg_matches(&command.try_get_matches_from(flags.split_whitespace())?)?.0)
 }

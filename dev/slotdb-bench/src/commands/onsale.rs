@@ -1,7 +1,7 @@
 //! `slotdb bench onsale`: start a cluster, run the load, kill everything, recover and check.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::FutureExt;
@@ -14,7 +14,9 @@ use tokio_util::task::AbortOnDropHandle;
 use super::progress::Progress;
 use crate::archive::{Archive, archive_log};
 use crate::checker::{CheckerArgs, ViolationKind, check_history};
-use crate::cluster::{Cluster, ClusterOptions, Node, ResourceSample, create_bucket_options, sample_resources};
+use crate::cluster::{
+    Cluster, ClusterOptions, Node, OWN_CLIENT_NAME, ResourceSample, create_bucket_options, sample_resources,
+};
 use crate::faults::{FaultInjector, FaultName};
 use crate::history::{Clock, History};
 use crate::neighbour::{NeighbourArgs, NeighbourKind, NeighbourProcess, NeighbourReport};
@@ -34,7 +36,7 @@ pub struct OnsaleArgs {
     #[arg(long, default_value_t = 3, value_name = "N", value_parser = clap::value_parser!(u16).range(..=1000))]
     pub nodes: u16,
     /// Latency model of the emulator.
-    #[arg(long, value_enum, default_value_t = StorageProfile::Brief)]
+    #[arg(long, value_enum, default_value_t = StorageProfile::Brief, default_value_if("preset", "national", "s3-bucket"))]
     pub storage_profile: StorageProfile,
     /// What goes wrong halfway through the measurement.
     #[arg(long, value_enum, default_value_t = FaultName::None)]
@@ -66,6 +68,12 @@ pub struct OnsaleArgs {
     pub node_arguments: Vec<String>,
 }
 
+impl AsMut<LoadArgs> for OnsaleArgs {
+    fn as_mut(&mut self) -> &mut LoadArgs {
+        &mut self.load
+    }
+}
+
 impl OnsaleArgs {
     pub fn create_cluster_options(&self) -> ClusterOptions {
         ClusterOptions {
@@ -75,7 +83,7 @@ impl OnsaleArgs {
             node_binary: self.node_binary.clone(),
             node_arguments: self.node_arguments.clone(),
             has_proxies: self.fault.needs_proxies(),
-            has_http: self.neighbour.is_some(),
+            has_http: self.neighbour.is_some() || self.load.http_watch_count > 0,
             has_disk_cache: !self.neighbour.is_some_and(NeighbourKind::reads_uncached_rows)
                 && self.load.hold_check != Some(HoldCheck::UncachedRow),
             clock_skew_ms: self.fault.get_clock_skew_ms(),
@@ -101,11 +109,17 @@ pub async fn run_onsale(mut args: OnsaleArgs) -> anyhow::Result<Report> {
         args.storage_profile
     );
     ensure!(args.neighbour.is_none() || args.nodes > 0, "--neighbour needs --nodes 1 or more");
+    ensure!(
+        args.nodes > 0
+            || (args.load.http_watch_count == 0 && args.load.stored_rows == 0 && args.load.connections.is_none()),
+        "--http-watch-count, --stored-rows, --connections and --preset need --nodes 1 or more"
+    );
     args.load.idempotency_keys |= fault.needs_idempotency_keys();
     args.checker.require_success |= fault == FaultName::RollingRestart;
     if matches!(fault, FaultName::KillAfterFold | FaultName::KillAfterDirectAck) && args.load.route == RouteName::Auto {
         args.load.route = RouteName::Direct;
     }
+    args.load.validate()?;
     let Some(directory) = &args.output_directory else {
         let directory = tempfile::Builder::new().prefix("slotdb-bench-").tempdir()?;
         return run_in_directory(&args, directory.path()).await;
@@ -117,7 +131,7 @@ pub async fn run_onsale(mut args: OnsaleArgs) -> anyhow::Result<Report> {
 async fn run_in_directory(args: &OnsaleArgs, directory: &Path) -> anyhow::Result<Report> {
     let progress = Progress::start(&args.load);
     let cluster = Cluster::start(&args.create_cluster_options(), directory).await?;
-    let bucket = Bucket::open(&create_bucket_options(&cluster.emulator.get_endpoint(), "bench"))?;
+    let bucket = Bucket::open(&create_bucket_options(&cluster.emulator.get_endpoint(), OWN_CLIENT_NAME))?;
     let result =
         Run { args, directory, cluster: &cluster, bucket: &bucket, progress: &progress }.measure_and_check().await;
     cluster.kill_nodes().await?;
@@ -163,10 +177,14 @@ impl Run<'_> {
 
         self.progress.set_phase("checking the history");
         let archive = Archive::complete(archive, self.bucket, self.directory).await?;
+        // The checker needs the memory of the bucket.
+        self.cluster.kill_emulator().await?;
+        let check_start = Instant::now();
         let history = History::load(&[self.directory.to_owned()])?;
         let check = check_history(&history, &archive, self.args.checker, self.directory)?;
         let mut report = Report::new(&history, check, &resources, &self.args.report)?;
         report.add_number("recovery_and_check_s", (Clock::start().now() - history.get_schedule().end).as_secs_f64());
+        report.add_number("check_s", check_start.elapsed().as_secs_f64());
         report.add_figures(neighbour.figures);
         for answer in neighbour.wrong_answers {
             report.violations.add(ViolationKind::WrongNeighbourAnswer, format_args!("{answer}"));
@@ -190,6 +208,7 @@ impl Run<'_> {
         self.progress.set_phase("starting the workers");
         let options = FleetOptions {
             target,
+            http_urls: cluster.nodes.iter().map(Node::get_http_url).collect(),
             history_directory: self.directory.to_owned(),
             machine_index: 0,
             machine_count: 1,
@@ -250,6 +269,10 @@ impl Run<'_> {
         self.cluster.nodes.iter().try_for_each(Node::wipe_disk)?;
         let (endpoint, options) = (self.cluster.emulator.get_endpoint(), self.args.create_cluster_options());
         let node = Node::create(self.cluster.nodes.len(), &endpoint, self.directory, &options).await?;
+        if self.args.storage_profile == StorageProfile::S3Bucket {
+            // Its request limits would set the time of the final scan.
+            self.cluster.emulator.set_profile(StorageProfile::None).await?;
+        }
         node.start().await?;
         let (target, info) = (Target::from_addresses(vec![node.get_address()]), self.args.load.create_client_info());
         let result = record_final_state(&target, self.bucket, self.directory, &info).await;

@@ -44,10 +44,19 @@ pub struct WorkerArgs<C: ClusterFlags> {
     /// When the load starts on every machine [default: as soon as the workers are connected].
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: Option<u32>,
+    /// The nodes' HTTP APIs, for --http-watch-count.
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    http_urls: Vec<String>,
     #[command(flatten)]
     load: LoadArgs,
     #[command(flatten)]
     cluster: C,
+}
+
+impl<C: ClusterFlags> AsMut<LoadArgs> for WorkerArgs<C> {
+    fn as_mut(&mut self) -> &mut LoadArgs {
+        &mut self.load
+    }
 }
 
 #[derive(clap::Args)]
@@ -81,7 +90,9 @@ pub struct CheckArgs<C: ClusterFlags, B: BucketFlags> {
 }
 
 pub async fn run_workers(args: WorkerArgs<impl ClusterFlags>) -> anyhow::Result<()> {
-    let WorkerArgs { cluster, output_directory, machine_count, machine_index, start_at, load } = args;
+    let WorkerArgs { cluster, output_directory, machine_count, machine_index, start_at, http_urls, load } = args;
+    load.validate()?;
+    ensure!(load.http_watch_count == 0 || !http_urls.is_empty(), "--http-watch-count needs --http-urls");
     ensure!(
         machine_index < machine_count,
         "--machine-index {machine_index} is not below --machine-count {machine_count}"
@@ -95,7 +106,14 @@ pub async fn run_workers(args: WorkerArgs<impl ClusterFlags>) -> anyhow::Result<
     prepare_database(&session, &load).await?;
     session.finish()?;
     let history_directory = output_directory.clone();
-    let options = FleetOptions { target, history_directory, machine_index, machine_count, records_node_address: false };
+    let options = FleetOptions {
+        target,
+        http_urls,
+        history_directory,
+        machine_index,
+        machine_count,
+        records_node_address: false,
+    };
     let mut fleet = Fleet::start(&load, options).await?;
     let load_start = start_at.map(|seconds| UnixMicros::default() + Duration::from_secs(seconds.into()));
     if let Some(delay) = load_start.map(|start| Clock::start().now() - start) {
@@ -117,7 +135,9 @@ pub async fn run_check(args: CheckArgs<impl ClusterFlags, impl BucketFlags>) -> 
     let bucket = args.bucket.load_bucket()?;
     let (mut history, directory) = (History::load(&args.history_directories)?, tempfile::tempdir()?);
     if args.final_state {
-        let info = ClientInfo { table_prefix: history.get_table_prefix().to_owned(), ..Default::default() };
+        let (table_prefix, order_index_count) =
+            (history.get_table_prefix().to_owned(), history.get_indexes().len() as u8);
+        let info = ClientInfo { table_prefix, order_index_count, ..Default::default() };
         record_final_state(&load_target(&args.cluster)?, &bucket, directory.path(), &info).await?;
         history = History::load(&[args.history_directories, vec![directory.path().to_owned()]].concat())?;
     }

@@ -215,7 +215,7 @@ impl FaultInjector<'_> {
     }
 
     async fn write_orders(&mut self, session: &Session) -> anyhow::Result<()> {
-        let orders = [(); DIRECT_ORDER_COUNT].map(|()| Order { id: self.random.random(), body_bytes: 256 });
+        let orders = [(); DIRECT_ORDER_COUNT].map(|()| Order::new(self.random.random(), 256));
         let results =
             try_join_all(orders.map(|order| session.execute_write(Write::Order(order), self.clock.now()))).await?;
         ensure!(results.iter().any(|result| result.is_acknowledged()), "no direct order was acknowledged: {results:?}");

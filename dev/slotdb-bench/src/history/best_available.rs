@@ -26,7 +26,7 @@ pub struct BestAvailable {
 impl BestAvailable {
     /// The event that is on sale `elapsed` after the start of the load.
     pub fn get_event_id(args: &WorkloadArgs, elapsed: Duration) -> u32 {
-        let seat_count = f64::from(args.rate) * args.hold_share * elapsed.as_secs_f64() * f64::from(args.seat_supply);
+        let seat_count = f64::from(args.rate) * args.hold_share * elapsed.as_secs_f64() * args.seat_supply;
         (seat_count / f64::from(STADIUM_ROW_COUNT * SEATS_PER_ROW)) as u32
     }
 

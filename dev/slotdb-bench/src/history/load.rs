@@ -1,4 +1,4 @@
-//! The history of a whole run. Reads and faults are held in memory; writes are streamed from their files.
+//! The history of a whole run. Reads, watches and faults are held in memory; writes are streamed from their files.
 
 use std::path::{Path, PathBuf};
 
@@ -7,14 +7,15 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 
 use super::{
-    ClientInfo, Event, FILE_EXTENSION, FaultRecord, FrameFileReader, Frontier, FrontierBuilder, ReadRecord, ReadResult,
-    Schedule, UnixMicros, WriteRecord,
+    ClientInfo, Event, FILE_EXTENSION, FaultRecord, FrameFileReader, Frontier, FrontierBuilder, ReadKind, ReadRecord,
+    ReadResult, Schedule, Table, UnixMicros, WatchRecord, WriteRecord,
 };
 
 pub struct History {
     pub clients: Vec<ClientInfo>,
-    /// Without the reads that found their own order intact, which need no further check.
+    /// Without the probes that found their own order intact, which need no further check.
     pub reads: Vec<ReadRecord>,
+    pub watches: Vec<WatchRecord>,
     pub faults: Vec<FaultRecord>,
     /// Of the positions reported to any client.
     pub frontier: Frontier,
@@ -29,6 +30,7 @@ pub struct History {
 struct Contents {
     clients: Vec<ClientInfo>,
     reads: Vec<ReadRecord>,
+    watches: Vec<WatchRecord>,
     faults: Vec<FaultRecord>,
     frontier: FrontierBuilder,
     /// The first and the last time, by millisecond.
@@ -50,7 +52,7 @@ impl History {
         let files = paths.par_iter().enumerate().map(|(client_index, path)| {
             Contents::load(client_index, path).with_context(|| format!("cannot load {}", path.display()))
         });
-        let Contents { clients, reads, faults, frontier, verdict_times } =
+        let Contents { clients, reads, watches, faults, frontier, verdict_times } =
             files.try_reduce(Contents::default, |left, right| Ok(left.merge(right)))?;
         let prefix = &clients[0].table_prefix;
         if let Some(other) = clients.iter().find(|client| client.table_prefix != *prefix) {
@@ -58,11 +60,17 @@ impl History {
         }
         let mut verdict_times: Vec<UnixMicros> = verdict_times.into_values().flatten().collect();
         verdict_times.sort_unstable();
-        Ok(Self { clients, reads, faults, frontier: frontier.finish(), verdict_times, paths })
+        Ok(Self { clients, reads, watches, faults, frontier: frontier.finish(), verdict_times, paths })
     }
 
     pub fn get_table_prefix(&self) -> &str {
         &self.clients[0].table_prefix
+    }
+
+    /// The indexes of the orders.
+    pub fn get_indexes(&self) -> &'static [Table] {
+        let index_count = self.clients.iter().map(|client| client.order_index_count).max().unwrap_or(0);
+        &Table::INDEXES[..index_count.into()]
     }
 
     /// The interval in which every scheduled client was under measurement.
@@ -132,8 +140,13 @@ impl Contents {
                     contents.add_verdict_time(record.timing.completed_at);
                 }
                 Event::Write(_)
-                | Event::Read(ReadRecord { result: ReadResult::OwnOrder { is_intact: true, .. }, .. }) => {}
+                | Event::Read(ReadRecord {
+                    kind: ReadKind::Probe,
+                    result: ReadResult::OwnOrder { is_intact: true, .. },
+                    ..
+                }) => {}
                 Event::Read(record) => contents.reads.push(ReadRecord { client_index, ..record }),
+                Event::Watch(record) => contents.watches.push(record),
                 Event::Fault(record) => contents.faults.push(record),
                 Event::NodeAddress(address) => contents.clients[0].node_address = Some(address),
                 Event::End => return Ok(contents),
@@ -150,6 +163,7 @@ impl Contents {
     fn merge(mut self, later: Self) -> Self {
         self.clients.extend(later.clients);
         self.reads.extend(later.reads);
+        self.watches.extend(later.watches);
         self.faults.extend(later.faults);
         self.frontier.merge(later.frontier);
         later.verdict_times.into_values().flatten().for_each(|time| self.add_verdict_time(time));

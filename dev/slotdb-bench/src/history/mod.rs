@@ -8,6 +8,7 @@ mod clock;
 mod file;
 mod frontier;
 mod load;
+mod watch;
 mod write;
 
 use std::path::Path;
@@ -24,6 +25,7 @@ pub use clock::{Clock, UnixMicros};
 pub use file::{FrameFileReader, FrameFileWriter};
 pub use frontier::{Frontier, FrontierBuilder};
 pub use load::{History, WriteReader};
+pub use watch::{Delivery, WatchRecord};
 pub use write::{ACCOUNT_COUNT, BALANCE_FIELD, OPENING_BALANCE, Table, TableNames, Write, parse_integer_field};
 
 const FILE_EXTENSION: &str = "history";
@@ -37,6 +39,7 @@ pub enum Event {
     Fault(FaultRecord),
     /// The node that the client was connected to just before the fault.
     NodeAddress(String),
+    Watch(WatchRecord),
     /// The last event of a complete file.
     End,
 }
@@ -57,6 +60,8 @@ impl Event {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClientInfo {
     pub table_prefix: String,
+    /// The value of `--order-indexes`.
+    pub order_index_count: u8,
     /// `None` for a client whose requests are checked but not measured.
     pub schedule: Option<Schedule>,
     /// The client only polls for the latest position.
@@ -138,15 +143,31 @@ pub struct ReadRecord {
     pub timing: Timing,
     /// The highest position that this client had been told when the request started.
     pub seen_position: Position,
-    /// The read belongs to `--read-rate`; other reads exist only to be checked.
-    pub is_load: bool,
+    pub kind: ReadKind,
     pub result: ReadResult,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadKind {
+    /// It is checked but not timed.
+    Probe,
+    SeatMap,
+    FreshOrder,
+    OldOrder,
+    Scraper,
+}
+
+impl ReadKind {
+    /// Whether the read belongs to `--read-rate`.
+    pub fn is_load(self) -> bool {
+        matches!(self, Self::SeatMap | Self::FreshOrder | Self::OldOrder)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReadResult {
     Page(Page),
-    /// A client read an order after that order was acknowledged to it.
+    /// A client read an order that was acknowledged to it, or one of `--stored-rows`.
     OwnOrder {
         order_id: u128,
         is_intact: bool,
@@ -181,6 +202,12 @@ impl RowsDigest {
     pub fn from_row(key: &[u8], value_hash: u64, version: Position, expires_at: Option<Timestamp>) -> Self {
         let metadata = version.0.rotate_left(42) ^ expires_at.map_or(0, |time| time.0);
         Self { row_count: 1, hash: xxh3_64_with_seed(key, value_hash ^ metadata) }
+    }
+
+    /// `content` is the hash of the new value and its expiry, or `None` for a deletion.
+    pub fn from_change(key: &[u8], content: Option<(u64, Option<Timestamp>)>) -> Self {
+        let (value_hash, expires_at) = content.unwrap_or_default();
+        Self::from_row(key, value_hash, Position(0), expires_at)
     }
 }
 

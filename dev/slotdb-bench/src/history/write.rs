@@ -3,16 +3,18 @@
 use serde::{Deserialize, Serialize};
 use slotdb_format::ids::Position;
 use slotdb_format::model::{
-    Check, Comparison, Condition, Insert, Key, Mutation, MutationKind, Name, Operation, Transaction, Value,
+    Check, Comparison, Condition, Insert, Key, KeyPartRef, Mutation, MutationKind, Name, Operation, Transaction, Value,
 };
 
 use super::BestAvailable;
-use crate::workload::{Hold, Order};
+use crate::workload::{Hold, Order, OrderFormat};
 
 pub const ACCOUNT_COUNT: u32 = 200;
 pub const OPENING_BALANCE: i64 = 100;
 /// The integer field of an account and of the admission counter.
 pub const BALANCE_FIELD: &str = "balance";
+/// One order or hold in this many is sent again, and one order in this many is looked up and duplicated.
+const WRITES_PER_CONSTRAINT_PROBE: u64 = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Table {
@@ -20,10 +22,39 @@ pub enum Table {
     Seats,
     Counters,
     Accounts,
+    /// The orders by `customer_id`.
+    CustomerIndex,
+    /// The orders by `reference`, which is unique.
+    ReferenceIndex,
 }
 
 impl Table {
     pub const ALL: [Self; 4] = [Self::Orders, Self::Seats, Self::Counters, Self::Accounts];
+    /// `--order-indexes N` creates the first N.
+    pub const INDEXES: [Self; 2] = [Self::CustomerIndex, Self::ReferenceIndex];
+
+    /// The name of an index, which is also its field. `None` for a table.
+    pub fn get_index_name(self) -> Option<&'static str> {
+        match self {
+            Self::CustomerIndex => Some("customer_id"),
+            Self::ReferenceIndex => Some("reference"),
+            _ => None,
+        }
+    }
+
+    /// Whether it is the table of orders or one of its indexes.
+    pub fn has_orders(self) -> bool {
+        self == Self::Orders || Self::INDEXES.contains(&self)
+    }
+
+    /// The key that orders the row with `row_key`. An index has the key of a JSON order, and no other.
+    pub fn create_sort_key(self, row_key: &Key) -> Key {
+        match (self, self.get_index_name().and_then(|_| Order::from_key(row_key))) {
+            (Self::CustomerIndex, Some(order)) => (order.get_customer_id(), order.id.to_be_bytes().as_slice()).into(),
+            (Self::ReferenceIndex, Some(order)) => order.format_reference().into(),
+            _ => row_key.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -34,8 +65,9 @@ impl TableNames {
         Self(["orders", "seats", "counters", "accounts", "stadium"].map(|name| format!("{prefix}_{name}").into()))
     }
 
+    /// For an index, the name of its table.
     pub fn get_name(&self, table: Table) -> Name {
-        self.0[table as usize].clone()
+        self.0[if table.has_orders() { Table::Orders } else { table } as usize].clone()
     }
 
     /// The pool of `Seats`. It does not change during the load, so it is not one of the checked tables.
@@ -82,11 +114,42 @@ pub enum Write {
         balances: [i32; 2],
     },
     BestAvailable(BestAvailable),
+    /// Removes the seats' expiry and creates the order, if the cart still holds them.
+    Confirm {
+        hold: Hold,
+        order: Order,
+    },
+    /// Creates consecutive orders of `--stored-rows`.
+    StoredOrders {
+        format: OrderFormat,
+        first_index: u64,
+        count: u32,
+    },
 }
 
 impl Write {
+    /// Whether it only creates orders.
     pub fn is_insert(&self) -> bool {
-        matches!(self, Self::Order(_) | Self::Import(_))
+        matches!(self, Self::Order(_) | Self::Import(_) | Self::StoredOrders { .. })
+    }
+
+    /// The seats that it names.
+    pub fn get_hold(&self) -> Option<Hold> {
+        match *self {
+            Self::Hold { hold, .. } | Self::Renew { hold, .. } | Self::Release(hold) | Self::Confirm { hold, .. } => {
+                Some(hold)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether its worker goes on to test the idempotency key and the indexes. No other order depends on an earlier write.
+    pub fn is_probed(&self) -> bool {
+        match self {
+            Self::Order(order) => (order.id as u64).is_multiple_of(WRITES_PER_CONSTRAINT_PROBE),
+            Self::Hold { hold, .. } => hold.cart_id.is_multiple_of(WRITES_PER_CONSTRAINT_PROBE),
+            _ => false,
+        }
     }
 
     /// The number from which the idempotency key is made, if the write has one.
@@ -94,6 +157,7 @@ impl Write {
         match self {
             Self::Hold { hold, has_idempotency_key: true, .. } => Some(hold.cart_id),
             Self::BestAvailable(request) if request.has_idempotency_key => Some(request.cart_id),
+            Self::Order(order) if order.has_idempotency_key => Some((order.id ^ (order.id >> 64)) as u64),
             _ => None,
         }
     }
@@ -110,8 +174,18 @@ impl Write {
             transaction.mutations.push(Mutation { table, key, kind });
         };
         match self {
+            Self::Order(order) if order.has_idempotency_key => {
+                add_mutation(Table::Orders, order.get_key(), None, order.to_creation());
+            }
+            Self::StoredOrders { format, first_index, count } => {
+                for order in
+                    (first_index..first_index + u64::from(count)).map(|index| format.create_stored_order(index))
+                {
+                    add_mutation(Table::Orders, order.get_key(), None, order.to_creation());
+                }
+            }
             Self::Order(order) | Self::Import(order) => {
-                let (key, value) = (order.get_key(), Value::Bytes(order.generate_body()));
+                let (key, value) = (order.get_key(), order.to_value());
                 return Operation::Insert(Insert { table: tables.get_name(Table::Orders), table_id: None, key, value });
             }
             Self::Hold { hold, ttl_ms, .. } => {
@@ -125,15 +199,19 @@ impl Write {
                 let allocation = request.to_allocation(tables.get_pool_name(), encode_cart(request.cart_id));
                 add_mutation(Table::Seats, Key::default(), None, MutationKind::Allocate(Box::new(allocation)));
             }
-            Self::Renew { hold, .. } | Self::Release(hold) => {
+            Self::Renew { hold, .. } | Self::Release(hold) | Self::Confirm { hold, .. } => {
                 let kind = match self {
                     Self::Renew { ttl_ms, .. } => MutationKind::SetExpiry { ttl_ms: ttl_ms.map(u64::from) },
+                    Self::Confirm { .. } => MutationKind::SetExpiry { ttl_ms: None },
                     _ => MutationKind::Delete,
                 };
                 let operand = format!(r#""{:x}""#, hold.cart_id).into();
                 let condition = Condition::Field { path: "cart".to_owned(), comparison: Comparison::Equal, operand };
                 for key in hold.iter_keys() {
                     add_mutation(Table::Seats, key, Some(condition.clone()), kind.clone());
+                }
+                if let Self::Confirm { order, .. } = self {
+                    add_mutation(Table::Orders, order.get_key(), None, order.to_creation());
                 }
             }
             Self::Admit { delta } => add_mutation(Table::Counters, "admission".into(), None, create_increment(delta)),
@@ -162,6 +240,20 @@ impl Write {
 impl Order {
     pub(crate) fn get_key(&self) -> Key {
         self.id.to_be_bytes().as_slice().into()
+    }
+
+    /// An order with the id of `key`, and so with its indexed fields.
+    fn from_key(key: &Key) -> Option<Self> {
+        let KeyPartRef::Bytes(id) = key.decode_parts().next()?.ok()? else { return None };
+        Some(Self::new(u128::from_be_bytes(id.as_ref().try_into().ok()?), 0))
+    }
+
+    fn to_value(self) -> Value {
+        if self.is_json { Value::Json(self.generate_body()) } else { Value::Bytes(self.generate_body()) }
+    }
+
+    fn to_creation(self) -> MutationKind {
+        MutationKind::Create { value: self.to_value(), ttl_ms: None }
     }
 }
 

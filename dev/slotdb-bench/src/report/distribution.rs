@@ -28,6 +28,11 @@ impl Distribution {
         *self.0.entry(rounded_us).or_default() += 1;
     }
 
+    /// `counts` has the number of samples of each duration in microseconds.
+    pub fn from_counts(counts: impl IntoIterator<Item = (u64, u64)>) -> Self {
+        Self(counts.into_iter().filter(|&(_, count)| count > 0).collect())
+    }
+
     pub fn merge(&mut self, other: Self) {
         other.0.into_iter().for_each(|(duration_us, count)| *self.0.entry(duration_us).or_default() += count);
     }

@@ -8,7 +8,7 @@ use super::distribution::{Distribution, Summary};
 use super::failovers::FaultLatencies;
 use super::seat_writes::SeatWrites;
 use crate::cluster::ResourceSample;
-use crate::history::{History, ReadResult, Timing, UnixMicros, Write, WriteRecord, WriteResult};
+use crate::history::{History, ReadKind, ReadResult, Timing, UnixMicros, Write, WriteRecord, WriteResult};
 
 const TIMELINE_INTERVAL: Duration = Duration::from_millis(100);
 const TIMELINE_RESOLUTION: Duration = Duration::from_micros(100);
@@ -21,32 +21,46 @@ pub enum Series {
     GrantedHold,
     RejectedHold,
     FollowUp,
+    Confirmation,
     Order,
     SurvivingOrder,
     Import,
     Read,
+    SeatMapRead,
+    FreshOrderRead,
+    OldOrderRead,
+    ScraperRead,
     /// A strong read of seats of which one was being written while it ran.
     ContendedRead,
     UncontendedRead,
     FailedWrite,
     Visibility,
+    Watch,
+    HttpWatch,
     GeneratorLag,
 }
 
 impl Series {
-    pub const ALL: [(Self, &str); 13] = [
+    pub const ALL: [(Self, &str); 20] = [
         (Self::Hold, "hold"),
         (Self::GrantedHold, "granted_hold"),
         (Self::RejectedHold, "rejected_hold"),
         (Self::FollowUp, "follow_up"),
+        (Self::Confirmation, "confirmation"),
         (Self::Order, "order"),
         (Self::SurvivingOrder, "surviving_order"),
         (Self::Import, "import"),
         (Self::Read, "read"),
+        (Self::SeatMapRead, "seat_map_read"),
+        (Self::FreshOrderRead, "fresh_order_read"),
+        (Self::OldOrderRead, "old_order_read"),
+        (Self::ScraperRead, "scraper_read"),
         (Self::ContendedRead, "contended_read"),
         (Self::UncontendedRead, "uncontended_read"),
         (Self::FailedWrite, "failed_write"),
         (Self::Visibility, "visibility"),
+        (Self::Watch, "watch"),
+        (Self::HttpWatch, "http_watch"),
         (Self::GeneratorLag, "generator_lag"),
     ];
 }
@@ -103,10 +117,15 @@ impl Latencies {
         };
         let mut latencies = history.fold_writes(add_write, Self::merge)?;
         let mut seat_writes = None;
-        for record in history.reads.iter().filter(|record| record.is_load) {
-            let (ReadResult::Page(page), timing) = (&record.result, &record.timing) else { continue };
-            add_sample(&mut latencies, Series::Read, timing, timing.completed_at);
-            if page.is_strong {
+        for record in history.reads.iter().filter(|record| !matches!(record.result, ReadResult::Failed)) {
+            let timing = &record.timing;
+            for &series in classify_read(record.kind) {
+                add_sample(&mut latencies, series, timing, timing.completed_at);
+            }
+            if let ReadResult::Page(page) = &record.result
+                && page.is_strong
+                && record.kind.is_load()
+            {
                 let seat_writes = match &seat_writes {
                     Some(seat_writes) => seat_writes,
                     None => seat_writes.insert(SeatWrites::load(history)?),
@@ -155,12 +174,23 @@ pub fn format_timeline(history: &History, latencies: &Latencies, resources: &[Re
     text
 }
 
+fn classify_read(kind: ReadKind) -> &'static [Series] {
+    match kind {
+        ReadKind::Probe => &[],
+        ReadKind::SeatMap => &[Series::Read, Series::SeatMapRead],
+        ReadKind::FreshOrder => &[Series::Read, Series::FreshOrderRead],
+        ReadKind::OldOrder => &[Series::Read, Series::OldOrderRead],
+        ReadKind::Scraper => &[Series::ScraperRead],
+    }
+}
+
 fn classify_write(record: &WriteRecord, is_on_surviving_node: bool) -> &'static [Series] {
     match (record.write, record.result) {
         (_, WriteResult::Refused | WriteResult::Unknown) => &[Series::FailedWrite],
         (Write::Order(_), _) if is_on_surviving_node => &[Series::Order, Series::SurvivingOrder],
         (Write::Order(_), _) => &[Series::Order],
         (Write::Import(_), _) => &[Series::Import],
+        (Write::Confirm { .. } | Write::Renew { ttl_ms: None, .. }, _) => &[Series::FollowUp, Series::Confirmation],
         (Write::Renew { .. } | Write::Release(_), _) => &[Series::FollowUp],
         (_, WriteResult::Rejected(_)) => &[Series::Hold, Series::RejectedHold],
         _ => &[Series::Hold, Series::GrantedHold],

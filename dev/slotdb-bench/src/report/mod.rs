@@ -19,7 +19,7 @@ use latency::{Latencies, Series};
 
 use crate::checker::{CheckResult, Violations};
 use crate::cluster::ResourceSample;
-use crate::history::{History, ReadResult, WriteRecord, WriteResult};
+use crate::history::{History, ReadKind, ReadResult, Write, WriteRecord, WriteResult};
 
 const THREAD_GROUP_COUNT: usize = 12;
 
@@ -46,6 +46,12 @@ pub struct Report {
 struct WriteCounts {
     /// Acknowledged during the measurement.
     measured_count: u64,
+    /// Of the orders among those.
+    measured_order_bytes: u64,
+    /// Scheduled during the measurement.
+    offered_count: u64,
+    /// Those of them that are not orders, and were refused or have an unknown outcome.
+    failed_transaction_count: u64,
     stored_count: u64,
     refused_count: u64,
     unknown_count: u64,
@@ -57,6 +63,9 @@ impl WriteCounts {
     fn merge(self, other: Self) -> Self {
         Self {
             measured_count: self.measured_count + other.measured_count,
+            measured_order_bytes: self.measured_order_bytes + other.measured_order_bytes,
+            offered_count: self.offered_count + other.offered_count,
+            failed_transaction_count: self.failed_transaction_count + other.failed_transaction_count,
             stored_count: self.stored_count + other.stored_count,
             refused_count: self.refused_count + other.refused_count,
             unknown_count: self.unknown_count + other.unknown_count,
@@ -75,6 +84,8 @@ impl Report {
     ) -> anyhow::Result<Self> {
         let mut latencies = Latencies::load(history, args.timeline.is_some())?;
         *latencies.measured.get_mut(Series::Visibility) = check.visibility_delays;
+        *latencies.measured.get_mut(Series::Watch) = check.watches.delays;
+        *latencies.measured.get_mut(Series::HttpWatch) = check.watches.http_delays;
         let series = Series::ALL.map(|(series, name)| (name, latencies.measured.summarize_series(series))).to_vec();
         let timeline = args
             .timeline
@@ -83,6 +94,16 @@ impl Report {
             .unwrap_or_default();
         let mut report = Self { series, figures: Vec::new(), timeline, violations: check.violations };
         report.add_request_figures(history)?;
+        report.add_read_figures(history);
+        if !history.watches.is_empty() {
+            report.add_figures([
+                (
+                    "watch_error_count",
+                    json!(history.watches.iter().map(|watch| u64::from(watch.error_count)).sum::<u64>()),
+                ),
+                ("undelivered_watch_count", json!(check.watches.undelivered_count)),
+            ]);
+        }
         report.add_figures([
             ("leader_change_count", json!(check.leader_change_count)),
             ("fault_count", json!(history.faults.len())),
@@ -156,10 +177,19 @@ impl Report {
     fn add_request_figures(&mut self, history: &History) -> anyhow::Result<()> {
         let schedule = history.get_schedule();
         let duration_s = (schedule.end - schedule.measure_start).as_secs_f64();
-        let count_write = |counts: &mut WriteCounts, WriteRecord { client_index, timing, result, .. }| {
+        let count_write = |counts: &mut WriteCounts, WriteRecord { client_index, timing, write, result, .. }| {
             if history.clients[client_index].schedule.is_some() {
+                let is_offered = schedule.is_measured(timing.scheduled_at);
+                let is_measured = result.is_acknowledged() && schedule.is_measured(timing.completed_at);
+                let order_bytes = match write {
+                    Write::Order(order) | Write::Confirm { order, .. } if is_measured => order.body_bytes,
+                    _ => 0,
+                };
                 *counts = counts.merge(WriteCounts {
-                    measured_count: (result.is_acknowledged() && schedule.is_measured(timing.completed_at)).into(),
+                    measured_count: is_measured.into(),
+                    measured_order_bytes: order_bytes.into(),
+                    offered_count: is_offered.into(),
+                    failed_transaction_count: (is_offered && !write.is_insert() && !result.is_acknowledged()).into(),
                     stored_count: (result == WriteResult::Stored).into(),
                     refused_count: (result == WriteResult::Refused).into(),
                     unknown_count: (result == WriteResult::Unknown).into(),
@@ -169,30 +199,46 @@ impl Report {
         };
         let counts = history.fold_writes(count_write, WriteCounts::merge)?;
         self.add_number("acknowledged_per_second", counts.measured_count as f64 / duration_s);
-        let failed_reads = history.reads.iter().filter(|record| matches!(record.result, ReadResult::Failed));
+        self.add_number("offered_per_second", counts.offered_count as f64 / duration_s);
+        self.add_number("order_megabytes_per_second", counts.measured_order_bytes as f64 / 1e6 / duration_s);
         self.add_figures([
             ("direct_acknowledgement_count", json!(counts.stored_count)),
             ("refused_count", json!(counts.refused_count)),
             ("unknown_count", json!(counts.unknown_count)),
-            ("failed_read_count", json!(failed_reads.count())),
+            ("failed_transaction_count", json!(counts.failed_transaction_count)),
         ]);
-        let load_reads =
-            history.reads.iter().filter(|record| record.is_load && schedule.is_measured(record.timing.completed_at));
-        let (read_count, row_count) =
-            load_reads.fold((0_u64, 0), |(read_count, row_count), record| match &record.result {
-                ReadResult::Page(page) => (read_count + 1, row_count + page.digest.row_count),
-                _ => (read_count, row_count),
-            });
-        if read_count > 0 {
-            self.add_number("reads_per_second", read_count as f64 / duration_s);
-            self.add_number("rows_per_read", row_count as f64 / read_count as f64);
-        }
         let verdict_times = &history.verdict_times;
         let gaps = verdict_times.windows(2).filter(|pair| pair[1] > schedule.measure_start && pair[0] < schedule.end);
         let final_gap = verdict_times.last().map(|&time| schedule.end - time);
         self.add_number("max_verdict_gap_ms", to_milliseconds(gaps.map(|pair| pair[1] - pair[0]).max().max(final_gap)));
         self.add_number("first_acknowledgement_ms", to_milliseconds(counts.first_answer));
         Ok(())
+    }
+
+    fn add_read_figures(&mut self, history: &History) {
+        let schedule = history.get_schedule();
+        let (mut failed_counts, mut read_count, mut page_count, mut row_count) = ([0_u64; 2], 0_u64, 0_u64, 0);
+        for record in &history.reads {
+            if matches!(record.result, ReadResult::Failed) {
+                failed_counts[usize::from(record.kind == ReadKind::Scraper)] += 1;
+            } else if record.kind.is_load() && schedule.is_measured(record.timing.completed_at) {
+                read_count += 1;
+                if let ReadResult::Page(page) = &record.result {
+                    (page_count, row_count) = (page_count + 1, row_count + page.digest.row_count);
+                }
+            }
+        }
+        self.add_figures([
+            ("failed_read_count", json!(failed_counts[0])),
+            ("failed_scraper_read_count", json!(failed_counts[1])),
+        ]);
+        if read_count > 0 {
+            self.add_number(
+                "reads_per_second",
+                read_count as f64 / (schedule.end - schedule.measure_start).as_secs_f64(),
+            );
+            self.add_number("rows_per_read", row_count as f64 / page_count.max(1) as f64);
+        }
     }
 
     fn add_storage_figures(&mut self, first: &ResourceSample, last: &ResourceSample) {
@@ -203,6 +249,12 @@ impl Report {
         self.add_number("writes_per_put", self.get_number("acknowledged_per_second") / put_rate.max(f64::EPSILON));
         self.add_number("put_megabytes_per_second", (last.put_bytes - first.put_bytes) as f64 / 1e6 / duration_s);
         self.add_number("get_requests_per_second", get_rate);
+        self.add_number("bucket_writes_per_second", (last.write_count - first.write_count) as f64 / duration_s);
+        let get_first_count = |lag_us| first.reply_lag_counts.get(lag_us).copied().unwrap_or(0);
+        let lag_counts = last.reply_lag_counts.iter().map(|(lag_us, count)| (*lag_us, count - get_first_count(lag_us)));
+        let lag = Distribution::from_counts(lag_counts).summarize();
+        self.add_number("emulator_lag_p50_ms", lag.p50_ms);
+        self.add_number("emulator_lag_p99_ms", lag.p99_ms);
         let dollar_rate = (prices::compute_total_dollars(last) - prices::compute_total_dollars(first)) / duration_s;
         self.add_number("request_dollars_per_hour", dollar_rate * 3600.0);
         let dollars_per_million = dollar_rate * 1e6 / self.get_number("acknowledged_per_second").max(1.0);
@@ -233,6 +285,10 @@ impl Report {
         self.add_figures([("emulator_max_rss_mib", json!(get_peak_mib(node_count)))]);
         let worker_cores = last.worker_cpu_ms.saturating_sub(first.worker_cpu_ms) as f64 / duration_ms;
         self.add_number("worker_cpu_cores", worker_cores);
+        self.add_number(
+            "parent_cpu_cores",
+            last.parent_cpu_ms.saturating_sub(first.parent_cpu_ms) as f64 / duration_ms,
+        );
         let write_rate = self.get_number("acknowledged_per_second").max(1.0);
         self.add_number("node_cpu_us_per_write", (0..node_count).map(get_cores).sum::<f64>() * 1e6 / write_rate);
         self.add_number("worker_cpu_us_per_write", worker_cores * 1e6 / write_rate);

@@ -2,7 +2,7 @@
 
 use slotdb_format::model::{Key, KeyRange};
 
-use crate::history::{History, Timing, UnixMicros, Write, WriteRecord, WriteResult};
+use crate::history::{History, Timing, UnixMicros, WriteRecord, WriteResult};
 
 /// The committed writes of seats, in order of their start.
 pub struct SeatWrites(Vec<SeatWrite>);
@@ -18,11 +18,7 @@ struct SeatWrite {
 impl SeatWrite {
     /// `None` unless `record` is a committed write of seats.
     fn from_record(WriteRecord { write, timing, result, .. }: WriteRecord) -> Option<Self> {
-        let (Write::Hold { hold, .. } | Write::Renew { hold, .. } | Write::Release(hold), WriteResult::Committed(_)) =
-            (write, result)
-        else {
-            return None;
-        };
+        let hold = write.get_hold().filter(|_| matches!(result, WriteResult::Committed(_)))?;
         let (first_key, last_key) = (hold.iter_keys().next()?, hold.iter_keys().last()?);
         Some(Self { timing, first_key, last_key, max_completed_at: timing.completed_at })
     }
@@ -60,6 +56,7 @@ mod tests {
     use slotdb_format::ids::Position;
 
     use super::*;
+    use crate::history::Write;
     use crate::workload::{Hold, Seats};
 
     fn create_timing(start_ms: u64, end_ms: u64) -> Timing {

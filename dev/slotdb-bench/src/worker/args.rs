@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use slotdb_format::model::{Name, Route};
 
 use super::HoldCheck;
-use crate::history::{ClientInfo, Write};
+use crate::history::{ClientInfo, Table, Write};
 use crate::workload::{Hold, WorkloadArgs};
 
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
@@ -14,6 +15,9 @@ pub struct LoadArgs {
     /// Number of worker processes.
     #[arg(long, default_value_t = 400, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=20_000))]
     pub workers: u32,
+    /// Connections over all workers [default: one for each]. A request takes one of its worker's at random.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub connections: Option<u32>,
     #[command(flatten)]
     pub workload: WorkloadArgs,
     /// Length of the measured load.
@@ -37,6 +41,18 @@ pub struct LoadArgs {
     /// Consistency of the reads of --read-rate.
     #[arg(long, value_enum, default_value_t = ReadConsistency::Local)]
     pub read_consistency: ReadConsistency,
+    /// Watches of one section each, over all workers. They are as skewed as the holds.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub watch_count: u32,
+    /// Further watches, as server-sent events of the HTTP API.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub http_watch_count: u32,
+    /// Orders that are stored before the load. Reads of old orders then choose among these.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub stored_rows: u64,
+    /// Uniform reads of the stored orders per second, from further processes.
+    #[arg(long, default_value_t = 0, value_name = "READS_PER_SECOND", requires = "stored_rows")]
+    pub scraper_rate: u32,
     /// Closed loop: each worker has one request in flight, and latency counts from its actual start.
     #[arg(long)]
     pub blocking: bool,
@@ -52,7 +68,7 @@ pub struct LoadArgs {
     pub idle_scheduling: bool,
     /// Shell command of a program that sends each worker's orders and holds through another client,
     /// such as "python bindings/python/benchmarks/onsale_worker.py".
-    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["transactions", "idempotency_keys", "blocking", "read_rate"])]
+    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["transactions", "idempotency_keys", "blocking", "read_rate", "connections", "watch_count", "http_watch_count", "stored_rows", "json_orders", "order_indexes", "order_idempotency_keys"])]
     pub worker_command: Option<String>,
     /// Rate of a background import, in megabytes per second.
     #[arg(long, default_value_t = 0, value_name = "MB_PER_SECOND")]
@@ -75,6 +91,34 @@ pub struct LoadArgs {
 }
 
 impl LoadArgs {
+    /// Fails on flags that contradict each other.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let connection_count = self.get_connection_count();
+        ensure!(
+            connection_count >= self.workers,
+            "--connections {connection_count} is below --workers {}",
+            self.workers
+        );
+        ensure!(self.scraper_rate == 0 || self.stored_rows > 0, "--scraper-rate needs --stored-rows 1 or more");
+        ensure!(
+            self.accepts_direct_orders() || ![Some(self.route), self.import_route].contains(&Some(RouteName::Direct)),
+            "route direct needs --order-indexes 0 or 1, because a direct table cannot have a unique index"
+        );
+        Ok(())
+    }
+
+    pub fn get_connection_count(&self) -> u32 {
+        self.connections.unwrap_or(self.workers)
+    }
+
+    pub fn get_indexes(&self) -> &'static [Table] {
+        &Table::INDEXES[..self.workload.order_indexes.into()]
+    }
+
+    pub fn accepts_direct_orders(&self) -> bool {
+        !self.get_indexes().contains(&Table::ReferenceIndex)
+    }
+
     pub fn create_hold(&self, hold: Hold, ttl_ms: Option<u32>) -> Write {
         Write::Hold { hold, ttl_ms, has_idempotency_key: self.idempotency_keys }
     }
@@ -88,7 +132,11 @@ impl LoadArgs {
     }
 
     pub fn create_client_info(&self) -> ClientInfo {
-        ClientInfo { table_prefix: self.table_prefix.clone(), ..Default::default() }
+        ClientInfo {
+            table_prefix: self.table_prefix.clone(),
+            order_index_count: self.workload.order_indexes,
+            ..Default::default()
+        }
     }
 }
 
@@ -115,6 +163,8 @@ pub enum TransactionKind {
     Hold,
     /// Take seats for 2 s, then confirm, extend, release or abandon them.
     Lifecycle,
+    /// Take seats for 5 s, then confirm them with an order (57%), release them (20%) or let them expire.
+    Checkout,
     /// Take the best 1 to 8 adjacent seats of the one event that is on sale, which the leader chooses.
     BestAvailable,
     /// Change one counter that has a floor.

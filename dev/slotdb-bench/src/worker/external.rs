@@ -40,7 +40,7 @@ pub async fn run_external_buyer(command_line: &str, config: &WorkerConfig) -> an
         .filter_map(|request| match request.action {
             Action::Order(order) => Some((request.scheduled_at, Write::Order(order))),
             Action::Hold(hold) => Some((request.scheduled_at, args.create_hold(hold, None))),
-            Action::Read(_) => None,
+            Action::Read(_) | Action::ReadOrder { .. } => None,
         })
         .collect();
     let plan = json!({

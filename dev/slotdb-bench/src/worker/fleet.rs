@@ -15,12 +15,14 @@ use crate::history::{Clock, Schedule, UnixMicros};
 /// Observers over all machines. Each picks its node at random.
 const OBSERVER_COUNT: u32 = 3;
 const MEGABYTES_PER_IMPORTER: u32 = 25;
+const READS_PER_SCRAPER: u32 = 5_000;
 /// Processes that are started before the first of them must be ready. It bounds the connection burst.
 const START_BATCH_SIZE: usize = 128;
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct FleetOptions {
     pub target: Target,
+    pub http_urls: Vec<String>,
     pub history_directory: PathBuf,
     pub machine_index: u32,
     pub machine_count: u32,
@@ -39,6 +41,7 @@ impl Fleet {
             (Role::Buyer, load.workers),
             (Role::Observer, OBSERVER_COUNT),
             (Role::Importer, u32::from(load.import_rate).div_ceil(MEGABYTES_PER_IMPORTER)),
+            (Role::Scraper, load.scraper_rate.div_ceil(READS_PER_SCRAPER)),
         ];
         let configs = roles.into_iter().flat_map(|(role, role_count)| {
             let indexes = (options.machine_index..role_count).step_by(options.machine_count as usize);
@@ -50,6 +53,7 @@ impl Fleet {
             role_count,
             load: load.clone(),
             target: options.target.clone(),
+            http_urls: options.http_urls.clone(),
             history_directory: options.history_directory.clone(),
             records_node_address: options.records_node_address,
         });
@@ -62,6 +66,8 @@ impl Fleet {
         configs: Vec<T>,
         load: &LoadArgs,
     ) -> anyhow::Result<Self> {
+        // Each transaction of `--stored-rows` has a timeout of its own.
+        let ready_timeout = if load.stored_rows > 0 { Duration::MAX } else { READY_TIMEOUT };
         let mut processes = Vec::new();
         for batch in configs.chunks(START_BATCH_SIZE) {
             let first_index = processes.len();
@@ -74,7 +80,7 @@ impl Fleet {
                 processes.push(process);
             }
             for process in &mut processes[first_index..] {
-                process.wait_for_line("ready", READY_TIMEOUT).await?;
+                process.wait_for_line("ready", ready_timeout).await?;
             }
         }
         Ok(Self { processes, load: load.clone() })

@@ -44,7 +44,7 @@ impl HoldCheck {
         let (row_count, row_bytes) = self.get_table_size();
         let create_put = |key: u32| {
             // The first half of an order's body is random.
-            let body = Order { id: key.into(), body_bytes: row_bytes * 3 / 2 }.generate_body();
+            let body = Order::new(key.into(), row_bytes * 3 / 2).generate_body();
             let value = serde_json::json!({"notes": BASE64_STANDARD.encode(&body[..body.len() / 2]), "open": true});
             let kind = MutationKind::Put { value: value.into(), ttl_ms: (self == Self::TtlRange).then_some(TTL_MS) };
             Mutation { table: table.clone(), key: key.into(), kind }

@@ -1,5 +1,6 @@
 //! Issues a worker's requests at their scheduled times, whether or not earlier ones have completed.
 
+use std::cell::RefCell;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -9,9 +10,9 @@ use slotdb_format::model::KeyRange;
 use slotdb_net::PreciseTimer;
 
 use super::session::{Scan, Session, get_balance};
-use super::{LoadArgs, ReadConsistency, TransactionKind};
-use crate::history::{ACCOUNT_COUNT, BestAvailable, Schedule, Table, UnixMicros, Write, WriteResult};
-use crate::workload::{Action, Hold, Order, Seats, Workload};
+use super::{LoadArgs, ReadConsistency, Role, TransactionKind};
+use crate::history::{ACCOUNT_COUNT, BestAvailable, ReadKind, Schedule, Table, UnixMicros, Write, WriteResult};
+use crate::workload::{Action, CHECKOUT_TTL_MS, FollowUp, Hold, Order, Seats, Workload};
 
 /// One write in this many is followed by a read that is only checked.
 const WRITES_PER_PROBE: u64 = 64;
@@ -21,19 +22,24 @@ const SEAT_MAP_ROW_COUNT: u32 = 200;
 const HOLD_TTL_MS: u32 = 2_000;
 /// Longer than the hold's time to live, so that some buyers race its expiry.
 const MAX_THINK_TIME_MS: u64 = 2_500;
+/// A sleep on the runtime's timer ends up to this much late, even on an idle machine.
+const SLEEP_RESOLUTION: Duration = Duration::from_millis(1);
 
 pub struct Load<'a> {
-    pub session: &'a Session,
+    /// One for each connection.
+    pub sessions: &'a [Session],
     pub args: &'a LoadArgs,
     pub schedule: Schedule,
-    pub is_import: bool,
+    pub role: Role,
+    /// Each with the index of its session, if the load reads orders.
+    pub acknowledged_orders: RefCell<Vec<(Order, usize)>>,
 }
 
 impl Load<'_> {
     /// Returns when every request has completed. The client's queue limit bounds those in flight.
     pub async fn run_workload(&self, workload: Workload) -> anyhow::Result<()> {
         // Tokio's timer rounds up to 1 ms, which would be added to every latency.
-        let (clock, mut timer) = (self.session.clock, PreciseTimer::create());
+        let (clock, mut timer) = (self.sessions[0].clock, PreciseTimer::create());
         let mut in_flight = FuturesUnordered::new();
         let resolution_us = (u64::from(self.args.timer_resolution_ms) * 1000).max(1);
         // Workers do not wake in step.
@@ -69,13 +75,49 @@ impl Load<'_> {
                 (due_until, burst_length) = (clock.now(), 0);
             }
             burst_length += 1;
-            let execution = self.execute_action(request.action, scheduled_at);
+            let session_index = rand::random_range(0..self.sessions.len());
+            let client = Client {
+                load: self,
+                session_index,
+                session: &self.sessions[session_index],
+                args: self.args,
+                schedule: self.schedule,
+            };
+            if due_until - scheduled_at > self.args.get_timeout() {
+                client.record_unsent_action(request.action, scheduled_at)?;
+                continue;
+            }
+            let execution = async move { client.execute_action(request.action, scheduled_at).await };
             if self.args.blocking { execution.await? } else { in_flight.push(execution) }
         }
         while let Some(result) = in_flight.next().await {
             result?;
         }
         Ok(())
+    }
+}
+
+/// The requests of one connection.
+#[derive(Clone, Copy)]
+struct Client<'a> {
+    load: &'a Load<'a>,
+    session_index: usize,
+    session: &'a Session,
+    args: &'a LoadArgs,
+    schedule: Schedule,
+}
+
+impl Client<'_> {
+    /// A generator that is more than the request timeout behind fails its requests, so that the run ends.
+    fn record_unsent_action(&self, action: Action, scheduled_at: UnixMicros) -> anyhow::Result<()> {
+        match action {
+            Action::Order(order) => self.session.record_unsent_write(Write::Order(order), scheduled_at),
+            Action::Hold(hold) => self.session.record_unsent_write(self.args.create_hold(hold, None), scheduled_at),
+            Action::Read(_) => self.session.record_unsent_read(ReadKind::SeatMap, scheduled_at),
+            Action::ReadOrder { is_fresh, .. } => {
+                self.session.record_unsent_read(self.classify_order_read(is_fresh), scheduled_at)
+            }
+        }
     }
 
     async fn execute_action(&self, action: Action, scheduled_at: UnixMicros) -> anyhow::Result<()> {
@@ -93,6 +135,10 @@ impl Load<'_> {
                 };
                 self.session.execute_write(Write::BestAvailable(request), scheduled_at).await.map(drop)
             }
+            (Action::ReadOrder { is_fresh, choice }, _) => {
+                Box::pin(self.read_order(is_fresh, choice, scheduled_at)).await
+            }
+            (Action::Hold(hold), TransactionKind::Checkout) => Box::pin(self.run_checkout(hold, scheduled_at)).await,
             (Action::Hold(hold), TransactionKind::Lifecycle) => Box::pin(self.run_lifecycle(hold, scheduled_at)).await,
             (Action::Hold(hold), TransactionKind::Transfer) => Box::pin(self.transfer_money(hold, scheduled_at)).await,
             (Action::Hold(hold), TransactionKind::Counter) => {
@@ -104,12 +150,66 @@ impl Load<'_> {
     }
 
     async fn write_order(&self, order: Order, scheduled_at: UnixMicros) -> anyhow::Result<()> {
-        let write = if self.is_import { Write::Import(order) } else { Write::Order(order) };
+        let write = if self.load.role == Role::Importer { Write::Import(order) } else { Write::Order(order) };
         let result = self.session.execute_write(write, scheduled_at).await?;
-        if result.is_acknowledged() && (order.id as u64).is_multiple_of(WRITES_PER_PROBE) {
-            Box::pin(self.session.read_own_order(order)).await?;
+        if !result.is_acknowledged() {
+            return Ok(());
+        }
+        if self.args.workload.order_read_share > 0.0 {
+            self.load.acknowledged_orders.borrow_mut().push((order, self.session_index));
+        }
+        if (order.id as u64).is_multiple_of(WRITES_PER_PROBE) {
+            Box::pin(self.session.read_order(order, false, ReadKind::Probe, self.session.clock.now())).await?;
+        }
+        if write.is_probed() && result != WriteResult::Stored && self.is_running() {
+            Box::pin(self.probe_constraints(order)).await?;
         }
         Ok(())
+    }
+
+    /// Repeats the idempotency key of `order`, looks it up in each index, and violates the unique one.
+    async fn probe_constraints(&self, order: Order) -> anyhow::Result<()> {
+        let mut writes = Vec::from_iter(order.has_idempotency_key.then_some(order));
+        for &index in self.args.get_indexes() {
+            let is_unique = index == Table::ReferenceIndex;
+            let range = if is_unique {
+                KeyRange::prefix(order.format_reference())
+            } else {
+                KeyRange::prefix(order.get_customer_id())
+            };
+            self.session.execute_scan(Scan { is_strong: false, ..Scan::new(index, range) }).await?.ok();
+            writes.extend(is_unique.then(|| order.create_duplicate()));
+        }
+        let writes =
+            writes.into_iter().map(|order| self.session.execute_write(Write::Order(order), self.session.clock.now()));
+        futures::future::try_join_all(writes).await.map(drop)
+    }
+
+    fn is_running(&self) -> bool {
+        self.session.clock.now() < self.schedule.end
+    }
+
+    fn classify_order_read(&self, is_fresh: bool) -> ReadKind {
+        match (self.load.role, is_fresh) {
+            (Role::Scraper, _) => ReadKind::Scraper,
+            (_, true) => ReadKind::FreshOrder,
+            (_, false) => ReadKind::OldOrder,
+        }
+    }
+
+    /// An order of this worker is read on the connection that wrote it. Before the first one, nothing is read.
+    async fn read_order(&self, is_fresh: bool, choice: u64, scheduled_at: UnixMicros) -> anyhow::Result<()> {
+        let kind = self.classify_order_read(is_fresh);
+        if kind != ReadKind::FreshOrder && self.args.stored_rows > 0 {
+            let order = self.args.workload.get_order_format().create_stored_order(choice % self.args.stored_rows);
+            return self.session.read_order(order, true, kind, scheduled_at).await;
+        }
+        let (order, session_index) = {
+            let orders = self.load.acknowledged_orders.borrow();
+            let Some(&newest) = orders.last() else { return Ok(()) };
+            if is_fresh { newest } else { orders[choice as usize % orders.len()] }
+        };
+        self.load.sessions[session_index].read_order(order, false, kind, scheduled_at).await
     }
 
     /// Reads the held seats nearest to the part of the venue that is on sale.
@@ -127,13 +227,33 @@ impl Load<'_> {
 
     /// Returns whether the hold was granted.
     async fn hold_seats(&self, hold: Hold, ttl_ms: Option<u32>, scheduled_at: UnixMicros) -> anyhow::Result<bool> {
-        let result = self.session.execute_write(self.args.create_hold(hold, ttl_ms), scheduled_at).await?;
+        let write = self.args.create_hold(hold, ttl_ms);
+        let result = self.session.execute_write(write, scheduled_at).await?;
+        // The check of `--hold-check` may differ between two attempts.
+        if write.is_probed() && self.args.idempotency_keys && self.args.hold_check.is_none() && self.is_running() {
+            Box::pin(self.session.execute_write(write, self.session.clock.now())).await?;
+        }
         if hold.cart_id.is_multiple_of(WRITES_PER_PROBE) {
             let range = KeyRange::prefix((hold.seats.event_id, hold.seats.row));
             let is_strong = !hold.cart_id.is_multiple_of(2 * WRITES_PER_PROBE);
             Box::pin(self.session.execute_scan(Scan { is_strong, ..Scan::new(Table::Seats, range) })).await?.ok();
         }
         Ok(matches!(result, WriteResult::Committed(_)))
+    }
+
+    async fn run_checkout(&self, hold: Hold, scheduled_at: UnixMicros) -> anyhow::Result<()> {
+        if !self.hold_seats(hold, Some(CHECKOUT_TTL_MS), scheduled_at).await? {
+            return Ok(());
+        }
+        let (think_time, follow_up) = hold.choose_follow_up(self.args.workload.get_order_format());
+        let due_at = self.session.clock.now() + think_time;
+        let write = match follow_up {
+            FollowUp::Confirm(order) if due_at < self.schedule.end => Write::Confirm { hold, order },
+            FollowUp::Release if due_at < self.schedule.end => Write::Release(hold),
+            _ => return Ok(()),
+        };
+        self.session.clock.sleep_until(due_at).await;
+        self.session.execute_write(write, self.session.clock.now().min(due_at + SLEEP_RESOLUTION)).await.map(drop)
     }
 
     /// Of five granted holds, two are confirmed, one is extended first, one is released and one expires.

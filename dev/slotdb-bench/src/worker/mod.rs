@@ -9,12 +9,15 @@ mod fleet;
 mod hold_check;
 mod load;
 mod session;
+mod stored_rows;
 mod target;
+mod watches;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use slotdb_format::model::{KeyRange, Operation};
@@ -29,17 +32,18 @@ use crate::history::{BestAvailable, ClientInfo, Clock, Schedule, Table, Write};
 use crate::workload::{Workload, WorkloadArgs};
 
 const OBSERVER_INTERVAL: Duration = Duration::from_millis(2);
-/// How long observers outlast the load, to see its last orders.
+/// How long observers and watches outlast the load, to see its last writes.
 const OBSERVER_GRACE_PERIOD: Duration = Duration::from_millis(1200);
 const NODE_ADDRESS_LEAD_TIME: Duration = Duration::from_millis(300);
 const WORKER_NICE_LEVEL: i32 = 15;
 const RETAINED_HISTORY_MS: u64 = 24 * 3_600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Role {
+pub enum Role {
     Buyer,
     Importer,
     Observer,
+    Scraper,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,13 +55,21 @@ struct WorkerConfig {
     role_count: u32,
     load: LoadArgs,
     target: Target,
+    http_urls: Vec<String>,
     history_directory: PathBuf,
     records_node_address: bool,
 }
 
+impl WorkerConfig {
+    /// This worker's indexes among `count`.
+    fn select_share(&self, count: u32) -> impl ExactSizeIterator<Item = u32> {
+        (self.index..count).step_by(self.role_count as usize)
+    }
+}
+
 /// Creates the tables and the rows that the load needs. Several processes may do so at once.
 pub async fn prepare_database(session: &Session, args: &LoadArgs) -> anyhow::Result<()> {
-    session.create_tables().await?;
+    session.create_tables(args).await?;
     if let Some(hold_check) = args.hold_check {
         hold_check.load_rows(session, args.get_checked_table()).await?;
     }
@@ -93,26 +105,35 @@ pub fn run_worker_process() -> anyhow::Result<()> {
     let open_database = || config.target.open_database(route.into(), config.load.get_timeout());
     // An embedded node opens after the start, so that its election is part of the run.
     let is_embedded = matches!(config.target, Target::Embedded { .. });
-    let database = (!is_embedded).then(|| runtime.block_on(open_database())).transpose()?;
+    let open_databases = async || {
+        let connection_count =
+            if config.role == Role::Buyer { config.select_share(config.load.get_connection_count()).len() } else { 1 };
+        futures::stream::iter(0..connection_count).then(|_| open_database()).try_collect::<Vec<_>>().await
+    };
+    if config.role == Role::Buyer && config.load.stored_rows > 0 {
+        runtime.block_on(stored_rows::load_stored_rows(&config))?;
+    }
+    let databases = (!is_embedded).then(|| runtime.block_on(open_databases())).transpose()?;
     println!("ready");
     let schedule: Schedule = read_message()?;
     runtime.block_on(async {
-        let database = match database {
-            Some(database) => database,
+        let databases = match databases {
+            Some(databases) => databases,
             None => {
                 Clock::start().sleep_until(schedule.load_start).await;
-                open_database().await?
+                open_databases().await?
             }
         };
         let is_observer = config.role == Role::Observer;
         let info = ClientInfo { schedule: Some(schedule), is_observer, ..config.load.create_client_info() };
         let name = format!("{:?}-{}", config.role, config.index).to_lowercase();
-        let mut session = Session::create(database, &config.history_directory, &name, info)?;
+        let mut session = Session::create(databases[0].clone(), &config.history_directory, &name, info)?;
         session.hold_check = config.load.hold_check.map(|hold_check| (hold_check, config.load.get_checked_table()));
         if is_embedded {
             prepare_database(&session, &config.load).await?;
         }
-        tokio::try_join!(run_role(&session, &config, schedule), record_node_address(&session, &config, schedule))?;
+        let sessions: Vec<Session> = databases.into_iter().map(|database| session.with_database(database)).collect();
+        tokio::try_join!(run_role(&sessions, &config, schedule), record_node_address(&session, &config, schedule))?;
         session.finish()?;
         println!("done");
         if is_embedded {
@@ -150,21 +171,29 @@ fn set_idle_scheduling() -> std::io::Result<()> {
     Err(std::io::ErrorKind::Unsupported.into())
 }
 
-async fn run_role(session: &Session, config: &WorkerConfig, schedule: Schedule) -> anyhow::Result<()> {
+async fn run_role(sessions: &[Session], config: &WorkerConfig, schedule: Schedule) -> anyhow::Result<()> {
     let args = &config.load;
     let workload_args = match config.role {
-        Role::Observer => return observe_positions(session, schedule).await,
+        Role::Observer => return observe_positions(&sessions[0], schedule).await,
         Role::Buyer => args.workload.clone(),
         Role::Importer => WorkloadArgs {
             rate: (u64::from(args.import_rate) * 1_000_000).div_ceil(args.import_row_bytes.into()).try_into()?,
             seed: !args.workload.seed,
             hold_share: 0.0,
-            order_bytes: args.import_row_bytes,
+            order_bytes: Some(args.import_row_bytes),
+            ..Default::default()
+        },
+        Role::Scraper => WorkloadArgs {
+            rate: 0,
+            seed: args.workload.seed.rotate_left(32) ^ 1,
+            read_rate: args.scraper_rate,
+            order_read_share: 1.0,
             ..Default::default()
         },
     };
-    let load = load::Load { session, args, schedule, is_import: config.role == Role::Importer };
-    load.run_workload(Workload::new(&workload_args, config.index, config.role_count)).await
+    let load = load::Load { sessions, args, schedule, role: config.role, acknowledged_orders: Default::default() };
+    let workload = Workload::new(&workload_args, config.index, config.role_count);
+    tokio::try_join!(load.run_workload(workload), watches::run_watches(sessions, config, schedule)).map(drop)
 }
 
 /// Polls for the latest position with a `local` read that returns no row.
@@ -179,7 +208,8 @@ async fn observe_positions(session: &Session, schedule: Schedule) -> anyhow::Res
 }
 
 async fn record_node_address(session: &Session, config: &WorkerConfig, schedule: Schedule) -> anyhow::Result<()> {
-    if !config.records_node_address {
+    // A history has one address, so it would be wrong for a worker's other connections.
+    if !config.records_node_address || config.load.get_connection_count() > config.load.workers {
         return Ok(());
     }
     tokio::time::sleep((schedule.get_midpoint() - session.clock.now()).saturating_sub(NODE_ADDRESS_LEAD_TIME)).await;

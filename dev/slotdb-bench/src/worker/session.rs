@@ -2,10 +2,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::path::Path;
+use std::rc::Rc;
 
 use anyhow::{bail, ensure};
 use futures::{StreamExt, TryStreamExt};
-use slotdb::{Acknowledgement, Database, Error};
+use slotdb::{Acknowledgement, Database, Error, IndexDefinition, Watch};
 use slotdb_format::ids::Position;
 use slotdb_format::limits::MAX_MUTATIONS;
 use slotdb_format::model::{
@@ -14,9 +15,9 @@ use slotdb_format::model::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::HoldCheck;
+use super::{HoldCheck, LoadArgs};
 use crate::history::{
-    BALANCE_FIELD, ClientInfo, Clock, Event, FrameFileWriter, Page, ReadRecord, ReadResult, RowsDigest,
+    BALANCE_FIELD, ClientInfo, Clock, Event, FrameFileWriter, Page, ReadKind, ReadRecord, ReadResult, RowsDigest,
     STADIUM_ROW_COUNT, Table, TableNames, Timing, UnixMicros, Write, WriteRecord, WriteResult, create_history_file,
     parse_integer_field,
 };
@@ -56,7 +57,7 @@ pub struct Session {
     tables: TableNames,
     /// The highest position in the recorded events.
     seen_position: Cell<Position>,
-    file: RefCell<FrameFileWriter<Event>>,
+    file: Rc<RefCell<FrameFileWriter<Event>>>,
 }
 
 impl Session {
@@ -69,8 +70,22 @@ impl Session {
             database,
             tables: TableNames::new(&info.table_prefix),
             seen_position: Cell::default(),
-            file: RefCell::new(create_history_file(directory, name, info)?),
+            file: Rc::new(RefCell::new(create_history_file(directory, name, info)?)),
         })
+    }
+
+    /// Another client, which records in the same file.
+    pub fn with_database(&self, database: Database) -> Self {
+        Self {
+            clock: self.clock,
+            hold_check: self.hold_check.clone(),
+            local_database: database.with_consistency(Consistency::Local),
+            page_database: database.with_consistency(Consistency::StrongPage),
+            database,
+            tables: self.tables.clone(),
+            seen_position: Cell::default(),
+            file: self.file.clone(),
+        }
     }
 
     /// Completes the history file.
@@ -84,12 +99,19 @@ impl Session {
         self.record_event(Event::NodeAddress(status.address))
     }
 
-    pub async fn create_tables(&self) -> anyhow::Result<()> {
+    pub async fn create_tables(&self, args: &LoadArgs) -> anyhow::Result<()> {
         let creations = Table::ALL.map(|table| {
-            let options = TableOptions { direct: table == Table::Orders };
+            let options = TableOptions { direct: table == Table::Orders && args.accepts_direct_orders() };
             self.execute_setup(Operation::CreateTable { name: self.tables.get_name(table), options })
         });
-        futures::future::try_join_all(creations).await.map(drop)
+        futures::future::try_join_all(creations).await?;
+        for &index in args.get_indexes() {
+            let name = index.get_index_name().expect("it is an index");
+            let definition = IndexDefinition::new(name, [name]);
+            let definition = if index == Table::ReferenceIndex { definition.unique() } else { definition };
+            self.database.create_index(&self.tables.get_name(index), definition).await?;
+        }
+        Ok(())
     }
 
     /// Creates the pool of seats, for the events up to `last_event_id`.
@@ -160,7 +182,13 @@ impl Session {
     pub async fn execute_scan(&self, scan: Scan) -> anyhow::Result<Result<ScanPage, Error>> {
         let Scan { table, mut range, is_reverse, limit, is_strong, scheduled_at } = scan;
         let name = self.tables.get_name(table);
-        let query = Query::Scan { table: name, index: None, range: range.clone(), is_reverse, limit };
+        let query = Query::Scan {
+            table: name,
+            index: table.get_index_name().map(Name::from),
+            range: range.clone(),
+            is_reverse,
+            limit,
+        };
         let (started_at, seen_position) = (self.clock.now(), self.seen_position.get());
         let database = match (is_strong, scheduled_at) {
             (true, Some(_)) => &self.page_database,
@@ -175,7 +203,7 @@ impl Session {
                 client_index: 0,
                 timing,
                 seen_position,
-                is_load: scheduled_at.is_some(),
+                kind: if scheduled_at.is_some() { ReadKind::SeatMap } else { ReadKind::Probe },
                 result,
             }))
         };
@@ -196,7 +224,10 @@ impl Session {
         let digests = rows.iter().map(|row| {
             RowsDigest::from_row(row.key.as_bytes(), xxh3_64(row.value.as_bytes()), row.version, row.expires_at)
         });
-        let is_sorted = rows.is_sorted_by(|left, right| left.key < right.key);
+        let is_sorted = match table.get_index_name() {
+            Some(_) => rows.iter().map(|row| table.create_sort_key(&row.key)).is_sorted_by(|left, right| left < right),
+            None => rows.is_sorted_by(|left, right| left.key < right.key),
+        };
         let has_all_accounts = table == Table::Accounts && range == KeyRange::all() && !rows.is_empty();
         let balance_total = has_all_accounts.then(|| rows.iter().map(get_balance).sum());
         let (position, digest) = (response.position, digests.sum());
@@ -204,20 +235,71 @@ impl Session {
         Ok(Ok(ScanPage { rows, remaining }))
     }
 
-    /// Reads back an order that was acknowledged to this client.
-    pub async fn read_own_order(&self, order: Order) -> anyhow::Result<()> {
-        let query = Query::Get { keys: vec![(self.tables.get_name(Table::Orders), order.get_key())] };
+    /// Reads an order that was acknowledged to this client, or one of `--stored-rows` if `is_stored`.
+    pub async fn read_order(
+        &self,
+        order: Order,
+        is_stored: bool,
+        kind: ReadKind,
+        scheduled_at: UnixMicros,
+    ) -> anyhow::Result<()> {
+        let create_query = || Query::Get { keys: vec![(self.tables.get_name(Table::Orders), order.get_key())] };
         let (started_at, seen_position) = (self.clock.now(), self.seen_position.get());
-        let result = self.local_database.query(query).await.map_or(ReadResult::Failed, |response| {
-            let is_intact = matches!(&response.result, QueryResult::Rows(rows)
+        let mut result = self.local_database.query(create_query()).await.map(|response| response.result);
+        if is_stored && matches!(&result, Ok(QueryResult::Rows(rows)) if rows[..] == [None]) {
+            // Another client wrote it, so a `local` read may be too early.
+            result = self.database.query(create_query()).await.map(|response| response.result);
+        }
+        let timing = Timing { scheduled_at, started_at, completed_at: self.clock.now() };
+        let result = result.map_or(ReadResult::Failed, |result| {
+            let is_intact = matches!(&result, QueryResult::Rows(rows)
                 if matches!(&rows[..], [Some(row)] if *row.value.as_bytes() == order.generate_body()));
             ReadResult::OwnOrder { order_id: order.id, is_intact }
         });
-        let timing = Timing { scheduled_at: started_at, started_at, completed_at: self.clock.now() };
-        self.record_event(Event::Read(ReadRecord { client_index: 0, timing, seen_position, is_load: false, result }))
+        self.record_event(Event::Read(ReadRecord { client_index: 0, timing, seen_position, kind, result }))
     }
 
-    fn record_event(&self, event: Event) -> anyhow::Result<()> {
+    /// Records a write that was never sent as refused.
+    pub fn record_unsent_write(&self, write: Write, scheduled_at: UnixMicros) -> anyhow::Result<()> {
+        let (timing, seen_position) = (self.create_unsent_timing(scheduled_at), self.seen_position.get());
+        let result = WriteResult::Refused;
+        self.record_event(Event::Write(WriteRecord {
+            client_index: 0,
+            timing,
+            seen_position,
+            write,
+            intent_id: None,
+            result,
+        }))
+    }
+
+    /// Records a read that was never sent as failed.
+    pub fn record_unsent_read(&self, kind: ReadKind, scheduled_at: UnixMicros) -> anyhow::Result<()> {
+        let (timing, seen_position) = (self.create_unsent_timing(scheduled_at), self.seen_position.get());
+        self.record_event(Event::Read(ReadRecord {
+            client_index: 0,
+            timing,
+            seen_position,
+            kind,
+            result: ReadResult::Failed,
+        }))
+    }
+
+    fn create_unsent_timing(&self, scheduled_at: UnixMicros) -> Timing {
+        let now = self.clock.now();
+        Timing { scheduled_at, started_at: now, completed_at: now }
+    }
+
+    pub async fn get_node_position(&self) -> anyhow::Result<Position> {
+        Ok(self.database.get_status().await?.position)
+    }
+
+    /// The caller records what the watch delivers.
+    pub fn watch_seats(&self, event_id: u32, after: Position) -> Watch {
+        self.database.watch(&self.tables.get_name(Table::Seats), KeyRange::prefix(event_id), after)
+    }
+
+    pub fn record_event(&self, event: Event) -> anyhow::Result<()> {
         if let Some((_, position)) = event.get_report() {
             self.seen_position.update(|seen_position| seen_position.max(position));
         }

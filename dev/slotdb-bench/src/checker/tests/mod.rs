@@ -1,6 +1,8 @@
 //! A valid history is built with the database's own evaluator. Each test then corrupts the history
 //! or the log in one way and requires the matching violation.
 
+mod national;
+
 use std::time::Duration;
 
 use slotdb_format::ids::{EpochId, IntentId, NodeId, Position, Sequence, SlotNumber, WriterId};
@@ -14,8 +16,9 @@ use super::ViolationKind::{self, *};
 use super::{CheckerArgs, check_history};
 use crate::archive::{Archive, ArchiveRecord, ArchivedBatch};
 use crate::history::{
-    ClientInfo, Event, FaultRecord, FrameFileWriter, History, Page, ReadRecord, ReadResult, RowsDigest, Schedule,
-    StorageCondition, Table, TableNames, Timing, UnixMicros, Write, WriteRecord, WriteResult, write_history_file,
+    ClientInfo, Event, FaultRecord, FrameFileWriter, History, Page, ReadKind, ReadRecord, ReadResult, RowsDigest,
+    Schedule, StorageCondition, Table, TableNames, Timing, UnixMicros, WatchRecord, Write, WriteRecord, WriteResult,
+    write_history_file,
 };
 use crate::workload::{Hold, Order, Seats};
 
@@ -41,6 +44,7 @@ struct Records {
     clients: Vec<ClientInfo>,
     writes: Vec<WriteRecord>,
     reads: Vec<ReadRecord>,
+    watches: Vec<WatchRecord>,
     faults: Vec<FaultRecord>,
 }
 
@@ -77,7 +81,7 @@ impl Fixture {
             has_idempotency_key: true,
         };
         let writes = [
-            Write::Order(Order { id: 7, body_bytes: 32 }),
+            Write::Order(Order::new(7, 32)),
             hold(1, 0, None),
             hold(2, 1, None),
             hold(1, 0, None),
@@ -92,22 +96,40 @@ impl Fixture {
             Write::Transfer { accounts: [1, 0], amount: 30 },
             Write::SetBalances { accounts: [2, 3], versions: [get_position(11); 2], balances: [90, 110] },
         ];
+        Self::from_writes(&writes, &[])
+    }
+
+    fn from_writes(writes: &[Write], indexes: &[Table]) -> Self {
         let names = TableNames::new("test");
         let schedule = Some(Schedule { end: UnixMicros(60_000_000), ..Default::default() });
-        let client = ClientInfo { table_prefix: "test".to_owned(), schedule, ..Default::default() };
+        let client = ClientInfo {
+            table_prefix: "test".to_owned(),
+            schedule,
+            order_index_count: indexes.len() as u8,
+            ..Default::default()
+        };
         let clients = vec![client.clone(), ClientInfo { is_observer: true, ..client }];
         let mut fixture = Self { history: Records { clients, ..Default::default() }, log: Vec::new(), args: ARGS };
         let mut state = State::new(Checkpoint::empty());
         for table in Table::ALL {
-            let options = TableOptions { direct: table == Table::Orders };
+            let options = TableOptions { direct: table == Table::Orders && indexes.is_empty() };
             fixture.commit_operation(&mut state, Operation::CreateTable { name: names.get_name(table), options }, 0);
         }
-        for (index, write) in writes.into_iter().enumerate() {
+        for &index in indexes {
+            let (name, is_unique) = (index.get_index_name().unwrap(), index == Table::ReferenceIndex);
+            let (table, paths) = (names.get_name(index), vec![name.to_owned()]);
+            fixture.commit_operation(
+                &mut state,
+                Operation::CreateIndex { table, name: name.into(), paths, is_unique },
+                0,
+            );
+        }
+        for (index, &write) in writes.iter().enumerate() {
             let start_ms = index as u64 * 1000;
             let origin = fixture.commit_operation(&mut state, write.to_operation(&names), start_ms);
-            let verdict = origin.to_verdict(get_position(index));
+            let verdict = origin.to_verdict(Position(fixture.log.len() as u64));
             let result = match verdict.outcome {
-                Outcome::Committed if write.is_insert() => WriteResult::Stored,
+                Outcome::Committed if write.is_insert() && indexes.is_empty() => WriteResult::Stored,
                 Outcome::Committed => WriteResult::Committed(verdict.position),
                 _ => WriteResult::Rejected(verdict.position),
             };
@@ -177,25 +199,26 @@ impl Fixture {
                 client_index,
                 timing: create_timing(start_ms),
                 seen_position: Position(0),
-                is_load: false,
+                kind: ReadKind::Probe,
                 result,
             })
             .result
     }
 
     fn check_batches(&self, batches: &[SealedBatch]) -> super::CheckResult {
-        let (temporary_directory, Records { clients, writes, reads, faults }) =
+        let (temporary_directory, Records { clients, writes, reads, watches, faults }) =
             (tempfile::tempdir().unwrap(), &self.history);
         let directory = temporary_directory.path();
         for (index, info) in clients.iter().enumerate() {
             let writes = writes.iter().filter(|record| record.client_index == index).cloned().map(Event::Write);
             let reads = reads.iter().filter(|record| record.client_index == index).cloned().map(Event::Read);
             let faults = faults.iter().filter(|_| index == 0).cloned().map(Event::Fault);
+            let watches = watches.iter().filter(|_| index == 0).cloned().map(Event::Watch);
             write_history_file(
                 directory,
                 &index.to_string(),
                 info.clone(),
-                writes.chain(reads).chain(faults).collect(),
+                writes.chain(reads).chain(watches).chain(faults).collect(),
             )
             .unwrap();
         }
@@ -209,7 +232,11 @@ impl Fixture {
 
 #[track_caller]
 fn assert_violations(expected: &[ViolationKind], corrupt: impl FnOnce(&mut Fixture)) {
-    let mut fixture = Fixture::new();
+    assert_violations_in(Fixture::new(), expected, corrupt);
+}
+
+#[track_caller]
+fn assert_violations_in(mut fixture: Fixture, expected: &[ViolationKind], corrupt: impl FnOnce(&mut Fixture)) {
     corrupt(&mut fixture);
     let violations = fixture.check_batches(&fixture.seal_log()).violations;
     assert_eq!(violations.counts.keys().copied().collect::<Vec<_>>(), expected, "{:#?}", violations.examples);
@@ -405,7 +432,7 @@ fn a_failed_request_is_a_violation_on_request() {
 
 #[test]
 fn a_page_of_orders_has_exactly_the_logged_ones_of_its_range_and_position() {
-    let order = Order { id: 7, body_bytes: 32 };
+    let order = Order::new(7, 32);
     let row =
         RowsDigest::from_row(order.get_key().as_bytes(), xxh3_64(&order.generate_body()), get_position(ORDER), None);
     let before_order = KeyRange { end: order.get_key().as_bytes().clone(), ..KeyRange::all() };
