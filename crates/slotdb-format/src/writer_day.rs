@@ -4,7 +4,7 @@
 //! The day only selects ids: no guarantee depends on the clock that it came from.
 //!
 //! A client with a token replaces 24 of the random bits with a hash of the token and the rest of the id, and numbers its
-//! intents from [`FIRST_TAGGED_SEQUENCE`]. Other clients, such as those of earlier releases, never count that far.
+//! intents from [`FIRST_TAGGED_SEQUENCE`]. A client without a token never counts that far.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

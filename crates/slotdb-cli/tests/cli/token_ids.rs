@@ -49,14 +49,16 @@ async fn committed_writes_are_not_refused_after_a_burst_of_key_resolves() {
 }
 
 #[tokio::test]
-async fn committed_writes_of_an_earlier_client_are_not_refused_after_a_burst_of_resolves() {
+async fn committed_writes_are_not_refused_after_a_burst_of_id_resolves() {
     let node = SecureNode::start(&["shop --allow own=write"]).await;
     let mut connection = node.connect_raw("shop").await;
     let mut committed_count = 0;
-    for (random, operation) in [(1, Operation::Abort), (2, create_increment("own"))] {
-        for sequence in (0..BURST_SIZE).map(Sequence) {
-            let id = IntentId { writer_id: WriterId::new_dated(WriterDay(20_000), random), sequence };
-            let intent = Intent { id, settled_below: Sequence(0), operation: operation.clone() };
+    let first_id = node.create_own_id("shop", 0);
+    for (start, operation) in [(0, Operation::Abort), (BURST_SIZE, create_increment("own"))] {
+        for offset in start..start + BURST_SIZE {
+            let id = IntentId { sequence: first_id.sequence + offset, ..first_id };
+            let settled_below = if start == 0 { Sequence(0) } else { first_id.sequence };
+            let intent = Intent { id, settled_below, operation: operation.clone() };
             connection.writer.queue_message(&create_submit(Vec::new(), intent)).unwrap();
         }
         connection.writer.flush().await.unwrap();
@@ -94,25 +96,19 @@ async fn named_token_neither_writes_nor_reads_under_the_id_of_another_client() {
         let next_id = IntentId { sequence: used_id.sequence + 1, ..used_id };
         for id in [used_id, next_id, IntentId { sequence: Sequence(u64::MAX - 1), ..used_id }] {
             for operation in [create_increment("own"), Operation::Abort] {
-                assert_denied(node.submit_raw("scanner", Vec::new(), id, operation).await.1, id);
+                assert_denied(node.submit_raw("scanner", Vec::new(), id, operation).await, id);
             }
         }
         let operation = Operation::Insert(Insert::new("own", 2, slotdb::Value::from(json!({}))));
         let unfolded = vec![Intent { id: next_id, settled_below: next_id.sequence, operation }];
-        let own_id = create_untagged_id(0);
-        assert_denied(node.submit_raw("scanner", unfolded, own_id, create_increment("own")).await.1, own_id);
-        // The numbers of a client without a tag are settled for this writer.
+        let own_id = node.create_own_id("scanner", 0);
+        assert_denied(node.submit_raw("scanner", unfolded, own_id, create_increment("own")).await, own_id);
         let low_id = IntentId { sequence: Sequence(1), ..used_id };
-        let (_, response) = node.submit_raw("scanner", Vec::new(), low_id, create_increment("own")).await;
+        let response = node.submit_raw("scanner", Vec::new(), low_id, create_increment("own")).await;
         assert!(matches!(response, ClientResponse::SubmitFailed { .. }), "{response:?}");
         assert_eq!(increment().await.results, [slotdb::MutationResult::Counter(2)]);
     }
     assert_eq!(node.connect("admin").await.get("own", 1).await.unwrap().row, None);
-
-    let _connection = node.submit_untagged("shop", create_untagged_id(0), create_increment("other")).await;
-    for id in [0, 1].map(create_untagged_id) {
-        assert_denied(node.submit_raw("scanner", Vec::new(), id, create_increment("own")).await.1, id);
-    }
 }
 
 #[tokio::test]
@@ -125,10 +121,10 @@ async fn named_token_gets_no_verdict_of_a_foreign_key_by_repeating_the_id_of_its
     assert!(is_denied(&report.result));
     assert!(is_denied(&shop.resolve_intent(report.intent_id.unwrap()).await));
 
-    let id = create_untagged_id(0);
-    assert_denied(node.submit_raw("shop", Vec::new(), id, resolve()).await.1, id);
+    let id = node.create_own_id("shop", 0);
+    assert_denied(node.submit_raw("shop", Vec::new(), id, resolve()).await, id);
     for id in [id, report.intent_id.unwrap()] {
-        let (_, response) = node.submit_raw("shop", Vec::new(), id, create_increment("own")).await;
+        let response = node.submit_raw("shop", Vec::new(), id, create_increment("own")).await;
         let ClientResponse::DecidedWithResults { results, .. } = response else { panic!("{response:?}") };
         assert_eq!(results, []);
     }
@@ -137,7 +133,7 @@ async fn named_token_gets_no_verdict_of_a_foreign_key_by_repeating_the_id_of_its
     assert!(format!("{invalid:?}").contains("secret"));
     let id = shop.resolve_key("invalid").await.unwrap().intent_id;
     for operation in [Operation::Abort, create_increment("own")] {
-        let text = format!("{:?}", node.submit_raw("shop", Vec::new(), id, operation).await.1);
+        let text = format!("{:?}", node.submit_raw("shop", Vec::new(), id, operation).await);
         assert!(text.contains("was invalid") && !text.contains("secret"), "{text}");
     }
 }
@@ -146,9 +142,9 @@ async fn named_token_gets_no_verdict_of_a_foreign_key_by_repeating_the_id_of_its
 async fn denial_of_an_attached_insert_has_the_cause_that_clients_compare() {
     let node = SecureNode::start(&["shop --allow own=write"]).await;
     let (id, operation) =
-        (create_untagged_id(0), Operation::Insert(Insert::new("other", 2, slotdb::Value::from(json!({})))));
+        (node.create_own_id("shop", 0), Operation::Insert(Insert::new("other", 2, slotdb::Value::from(json!({})))));
     let unfolded = vec![Intent { id, settled_below: id.sequence, operation }];
-    let (_, response) = node.submit_raw("shop", unfolded, create_untagged_id(1), create_increment("own")).await;
+    let response = node.submit_raw("shop", unfolded, node.create_own_id("shop", 1), create_increment("own")).await;
     assert!(
         format!("{response:?}").contains(&format!("PermissionDenied(\"{}", Refusal::INSERT_CAUSE_PREFIX)),
         "{response:?}"
@@ -183,9 +179,9 @@ async fn id_of_a_key_resolve_has_the_verdict_of_the_key() {
     for client in [&shop, &admin] {
         assert_eq!(client.resolve_intent(verdict.intent_id).await.unwrap(), verdict);
     }
-    let id = create_untagged_id(0);
-    let (_, expected) = node.submit_raw("shop", Vec::new(), id, Operation::ResolveKey("payment".to_owned())).await;
-    assert_eq!(node.submit_raw("shop", Vec::new(), id, Operation::Abort).await.1, expected);
+    let id = node.create_own_id("shop", 0);
+    let expected = node.submit_raw("shop", Vec::new(), id, Operation::ResolveKey("payment".to_owned())).await;
+    assert_eq!(node.submit_raw("shop", Vec::new(), id, Operation::Abort).await, expected);
 }
 
 #[tokio::test]
@@ -246,15 +242,23 @@ async fn node_that_has_not_applied_a_drop_serves_a_later_token_nothing_of_that_t
 }
 
 #[tokio::test]
-#[should_panic(expected = "the write of the earlier client is aborted")]
-async fn known_issue_named_token_aborts_the_next_write_of_an_earlier_client() {
+async fn named_token_cannot_use_an_untagged_id() {
     let node = SecureNode::start(&["scanner --allow own=write"]).await;
-    drop(node.submit_untagged("read-write", create_untagged_id(0), create_increment("other")).await);
-    let (scanner, next_id) = (node.connect("scanner").await, create_untagged_id(1));
-    wait_until("the node has closed the connection", async || scanner.resolve_intent(next_id).await.is_ok()).await;
-    let (_, response) = node.submit_raw("read-write", Vec::new(), next_id, create_increment("other")).await;
-    assert!(
-        matches!(response, ClientResponse::DecidedWithResults { .. }),
-        "the write of the earlier client is aborted"
-    );
+    let [used_id, next_id] = [0, 1].map(create_untagged_id);
+    node.submit_raw("read-write", Vec::new(), used_id, create_increment("other")).await;
+    let operation = Operation::Insert(Insert::new("own", 2, slotdb::Value::from(json!({}))));
+    let attached = vec![Intent { id: next_id, settled_below: next_id.sequence, operation }];
+    for (unfolded, id, operation) in [
+        (Vec::new(), next_id, Operation::Abort),
+        (Vec::new(), used_id, Operation::Abort),
+        (Vec::new(), next_id, create_increment("own")),
+        (attached, node.create_own_id("scanner", 0), create_increment("own")),
+    ] {
+        let response = node.submit_raw("scanner", unfolded, id, operation).await;
+        assert!(format!("{response:?}").contains("upgrade the client"), "{response:?}");
+        assert_denied(response, id);
+    }
+    let response = node.submit_raw("read-write", Vec::new(), next_id, create_increment("other")).await;
+    let ClientResponse::DecidedWithResults { results, .. } = response else { panic!("{response:?}") };
+    assert_eq!(results, [slotdb::MutationResult::Counter(2)]);
 }

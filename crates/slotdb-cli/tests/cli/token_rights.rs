@@ -10,10 +10,10 @@ use slotdb::{
     RefusalReason, TableOptions, Timestamp, WriteId,
 };
 use slotdb_emulator::{Emulator, EmulatorConfig};
-use slotdb_format::ids::{Sequence, WriterId};
+use slotdb_format::ids::WriterId;
 use slotdb_format::model::{Intent, Route, Submission};
 use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, ClientRequest, ClientResponse, Hello};
-use slotdb_format::writer_day::WriterDay;
+use slotdb_format::writer_day::{FIRST_TAGGED_SEQUENCE, WriterDay, WriterOwner};
 use slotdb_net::{ClientTls, Connection};
 
 use crate::access::{add_token, create_http_client, run_security, try_connect};
@@ -67,29 +67,25 @@ impl SecureNode {
         connection
     }
 
-    /// Submits `operation` under any id, after `unfolded`. The client stays connected while the connection lives.
+    /// Submits `operation` under any id, after `unfolded`.
     pub async fn submit_raw(
         &self,
         token_name: &str,
         unfolded: Vec<Intent>,
         id: IntentId,
         operation: Operation,
-    ) -> (Connection, ClientResponse) {
+    ) -> ClientResponse {
         let mut connection = self.connect_raw(token_name).await;
         let request = create_submit(unfolded, Intent { id, settled_below: id.sequence, operation });
         connection.writer.send_message(&request).await.unwrap();
-        let response = connection.reader.read_message().await.unwrap();
-        (connection, response)
+        connection.reader.read_message().await.unwrap()
     }
 
-    /// Submits `operation` as a client of an earlier release does, which stays connected while the result lives.
-    pub async fn submit_untagged(&self, token_name: &str, id: IntentId, operation: Operation) -> Connection {
-        let (connection, response) = self.submit_raw(token_name, Vec::new(), id, operation).await;
-        assert!(
-            matches!(response, ClientResponse::Decided { .. } | ClientResponse::DecidedWithResults { .. }),
-            "{response:?}"
-        );
-        connection
+    /// The id with number `index` of one writer of `token_name`.
+    pub fn create_own_id(&self, token_name: &str, index: u64) -> IntentId {
+        let owner = WriterOwner::from_token(&read_token(self.get_directory(), token_name));
+        let writer_id = owner.tag_writer(WriterId::new_dated(WriterDay(20_000), 0));
+        IntentId { writer_id, sequence: FIRST_TAGGED_SEQUENCE + index }
     }
 
     pub fn create_request(&self, token: &str, method: &str, path: &str) -> reqwest::RequestBuilder {
@@ -291,35 +287,6 @@ async fn named_token_settles_its_own_writes_from_any_client_and_no_others() {
         is_denied(&result) && result.unwrap_err().to_string().contains("repeat the write with its idempotency key")
     );
     assert_eq!(put().idempotency_key("payment").commit().await.unwrap().outcome, Outcome::Committed);
-}
-
-#[tokio::test]
-async fn named_token_resolves_untagged_ids_within_its_tables() {
-    let node = SecureNode::start(&["shop --allow own=write", "scanner --allow other=write"]).await;
-    let (admin, shop, scanner) =
-        (node.connect("admin").await, node.connect("shop").await, node.connect("scanner").await);
-    let create_operation = |kind| {
-        let mutations = vec![slotdb::model::Mutation { table: "own".into(), key: 1.into(), kind }];
-        Operation::Transaction(Transaction { mutations, ..Transaction::default() })
-    };
-    let increment = MutationKind::Increment { path: "n".into(), delta: 1, floor: None, ceiling: None };
-    let creation = MutationKind::Create { value: json!({}).into(), ttl_ms: None };
-    // The verdict of the first has results, and that of the second has the row.
-    for (random, kind) in [(1, increment), (2, creation)] {
-        let id = IntentId { writer_id: WriterId::new_dated(WriterDay(20_000), random), sequence: Sequence(0) };
-        let connection = node.submit_untagged("shop", id, create_operation(kind)).await;
-        let expected = admin.resolve_intent(id).await.unwrap();
-        assert!(!expected.results.is_empty() || matches!(expected.outcome, Outcome::Rejected(_)), "{expected:?}");
-        assert_eq!(shop.resolve_intent(id).await.unwrap(), expected);
-        let unused_id = IntentId { sequence: Sequence(1), ..id };
-        assert!(is_denied(&scanner.resolve_intent(unused_id).await));
-
-        drop(connection);
-        wait_until("the node has closed the connection", async || scanner.resolve_intent(unused_id).await.is_ok())
-            .await;
-        assert_eq!(shop.resolve_intent(id).await.unwrap(), expected);
-        assert!(is_denied(&scanner.resolve_intent(id).await));
-    }
 }
 
 #[tokio::test]

@@ -3,7 +3,6 @@
 mod filter;
 mod latency;
 mod output;
-mod untagged_writers;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -19,7 +18,6 @@ pub use self::filter::{FilterResult, ResponseFilter};
 pub use self::latency::LATENCY_BUCKETS_SECONDS;
 use self::latency::create_write_histogram;
 pub use self::output::{ClientOutput, ReadAdmission};
-pub use self::untagged_writers::{UntaggedWriters, WriterRegistration};
 use crate::budget::BufferBudget;
 use crate::statistics::ResponseMeter;
 
@@ -40,7 +38,6 @@ pub struct ClientRegistry {
     /// One for each rejection whose row is being read or waits for `buffer_budget`.
     pub verdict_permits: Semaphore,
     pub write_durations: prometheus::Histogram,
-    pub untagged_writers: Arc<UntaggedWriters>,
 }
 
 impl ClientRegistry {
@@ -51,7 +48,6 @@ impl ClientRegistry {
             refusal_count: Arc::default(),
             verdict_permits: Semaphore::new(NODE_VERDICT_PERMITS),
             write_durations: create_write_histogram(),
-            untagged_writers: Arc::default(),
             read_budget: BufferBudget::new(READ_BUDGET_BYTES),
         }
     }

@@ -71,12 +71,7 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant:
     let mut client_connection = ClientConnection {
         context,
         connection_id,
-        checker: SubmissionChecker::new(
-            access.clone(),
-            owner,
-            context.clients.untagged_writers.clone(),
-            context.runtimes.client.clone(),
-        ),
+        checker: SubmissionChecker::new(access.clone(), owner, context.runtimes.client.clone()),
         unconfirmed_grant_at: matches!(access, Access::Named { .. }).then_some(granted_at),
         access,
         filter,
@@ -208,13 +203,7 @@ impl ClientConnection<'_> {
                 }
             }
         }
-        let CheckedSubmissions { valid, failed, untagged_writer_ids } =
-            self.checker.poll_checked(task).map_err(NetError::from)?;
-        if let Some(filter) = &self.filter
-            && !untagged_writer_ids.into_iter().all(|writer_id| filter.record_writer(writer_id))
-        {
-            return Err(CloseReason::Overloaded);
-        }
+        let CheckedSubmissions { valid, failed } = self.checker.poll_checked(task).map_err(NetError::from)?;
         for (intent_id, error) in failed {
             self.count_refusal(&error);
             self.output.lock().queue_unfiltered_response(&ClientResponse::SubmitFailed { intent_id, error });

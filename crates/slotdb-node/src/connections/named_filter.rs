@@ -1,6 +1,6 @@
 //! Keeps what a request does not name within the rights of a named token.
 //!
-//! The verdict of an idempotency key or of an untagged id may concern any table, and a table's name may have belonged
+//! The verdict of an idempotency key may concern any table, and a table's name may have belonged
 //! to a dropped table at an earlier position. Both are known only from the response.
 //!
 //! A resolve gives its own id the key's verdict, and any request under that id then repeats it. So a repeated verdict is
@@ -13,8 +13,8 @@ use std::sync::{Arc, Weak};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use slotdb_cluster::RepeatedVerdict;
-use slotdb_format::collections::{HashMap, HashSet};
-use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId, WriterId};
+use slotdb_format::collections::HashMap;
+use slotdb_format::ids::{ConnectionId, IntentId, Position, RequestId};
 use slotdb_format::log::Batch;
 use slotdb_format::model::{
     Consistency, InvalidInput, Name, Outcome, Query, QueryResult, ReadRequest, ReadResponse, Verdict,
@@ -29,8 +29,6 @@ use crate::Access;
 use crate::clients::{FilterResult, ResponseFilter};
 use crate::context::Context;
 
-/// Past this many, the connection is closed. A client takes a new writer id each day, and after an unknown outcome.
-const MAX_UNTAGGED_WRITERS: usize = 4096;
 /// Responses that wait for their log entry. Further ones are refused.
 const MAX_DEFERRED_RESPONSES: usize = 1024;
 const INVALID_KEY_VERDICT: &str = "the transaction was invalid; only the token that sent it gets the cause";
@@ -48,8 +46,6 @@ pub(super) struct NamedFilter {
     access: Access,
     owner: Option<WriterOwner>,
     reads: Mutex<HashMap<RequestId, CheckedRead>>,
-    /// The untagged ids under which this connection has written.
-    writer_ids: Mutex<HashSet<WriterId>>,
     deferral_permits: Arc<Semaphore>,
 }
 
@@ -68,7 +64,6 @@ impl NamedFilter {
                 access: access.clone(),
                 owner,
                 reads: Mutex::default(),
-                writer_ids: Mutex::default(),
                 deferral_permits: Arc::new(Semaphore::new(MAX_DEFERRED_RESPONSES)),
             })
         })
@@ -103,18 +98,6 @@ impl NamedFilter {
             _ => return,
         };
         self.reads.lock().insert(request_id, read);
-    }
-
-    /// Called before a write under an untagged id is dispatched. Returns `false` if the connection must be closed.
-    pub fn record_writer(&self, writer_id: WriterId) -> bool {
-        let mut writer_ids = self.writer_ids.lock();
-        writer_ids.insert(writer_id);
-        writer_ids.len() <= MAX_UNTAGGED_WRITERS
-    }
-
-    /// A tagged id of another token is refused before it is dispatched.
-    fn may_be_foreign(&self, intent_id: IntentId) -> bool {
-        !intent_id.is_tagged() && !self.writer_ids.lock().contains(&intent_id.writer_id)
     }
 
     fn check_rejection(&self, verdict: &Verdict, is_key_verdict: bool) -> Result<(), RequestError> {
@@ -219,14 +202,8 @@ impl NamedFilter {
                 result = check_entry(&context, &access, position, None) => result,
                 () = queue.wait_until_closed() => return,
             };
-            match (result, &mut *response) {
-                (Ok(()), _) => {}
-                // The entry has left the history since its results were read.
-                (
-                    Err(RequestError::Refused(Refusal::NotRetained { .. })),
-                    ClientResponse::DecidedWithResults { results, .. },
-                ) => results.clear(),
-                (Err(error), _) => response = create_refusal(&response, error),
+            if let Err(error) = result {
+                response = create_refusal(&response, error);
             }
             let mut output = output.lock();
             output.queue_unfiltered_response(&response);
@@ -240,14 +217,7 @@ impl NamedFilter {
 impl ResponseFilter for NamedFilter {
     fn check_response(&self, response: &ClientResponse) -> FilterResult {
         match response {
-            ClientResponse::Decided { intent_id, verdict } => {
-                self.check_verdict(response, verdict, self.may_be_foreign(*intent_id))
-            }
-            ClientResponse::DecidedWithResults { intent_id, position, results }
-                if self.may_be_foreign(*intent_id) && !results.is_empty() =>
-            {
-                self.defer_results(response, *position)
-            }
+            ClientResponse::Decided { verdict, .. } => self.check_verdict(response, verdict, false),
             ClientResponse::Read { request_id, .. } => {
                 let read = self.reads.lock().remove(request_id);
                 read.map_or(FilterResult::Send, |read| self.check_read(&read, response))

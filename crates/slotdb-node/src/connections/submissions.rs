@@ -2,13 +2,12 @@
 //! thread, so that it delays neither other connections nor the later submissions of its own.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::task::{self, Poll};
 
 use futures::FutureExt;
 use slotdb_cluster::ReceivedSubmission;
 use slotdb_format::codec::DecodeError;
-use slotdb_format::ids::{IntentId, WriterId};
+use slotdb_format::ids::IntentId;
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::model::{Intent, Route, Submission};
 use slotdb_format::wire::{EncodedSubmission, Refusal, RequestError};
@@ -17,12 +16,13 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use crate::Access;
-use crate::clients::{UntaggedWriters, WriterRegistration};
 use crate::statistics::Sample;
 
 /// JSON of this size takes about 0.3 ms.
 const MAX_INLINE_BYTES: usize = 128 << 10;
 const FOREIGN_ID: &str = "using an id that its clients did not create; use that id's token or a read-write token";
+const UNTAGGED_ID: &str = "using an id without the tag of a token, as clients before release 0.4.0 create; \
+                           upgrade the client, and resolve such an id with a read-write token";
 
 /// The outer error is a malformed encoding, which closes the connection.
 type CheckResult = Result<Result<(), RequestError>, DecodeError>;
@@ -31,8 +31,6 @@ type CheckResult = Result<Result<(), RequestError>, DecodeError>;
 pub(super) struct CheckedSubmissions {
     pub valid: Vec<ReceivedSubmission>,
     pub failed: Vec<(IntentId, RequestError)>,
-    /// Each untagged id under which `valid` starts or resumes writing.
-    pub untagged_writer_ids: Vec<WriterId>,
 }
 
 #[derive(Clone)]
@@ -43,11 +41,6 @@ struct Caller {
 
 pub(super) struct SubmissionChecker {
     caller: Caller,
-    /// Of the last permitted write without a tag. A client of an earlier release has no other proof that the id is its own.
-    last_writer_id: Option<WriterId>,
-    /// Of `last_writer_id`.
-    registration: Option<WriterRegistration>,
-    untagged_writers: Arc<UntaggedWriters>,
     runtime: Handle,
     checked: CheckedSubmissions,
     decode_error: Option<DecodeError>,
@@ -58,18 +51,10 @@ pub(super) struct SubmissionChecker {
 }
 
 impl SubmissionChecker {
-    pub fn new(
-        access: Access,
-        owner: Option<WriterOwner>,
-        untagged_writers: Arc<UntaggedWriters>,
-        runtime: Handle,
-    ) -> Self {
+    pub fn new(access: Access, owner: Option<WriterOwner>, runtime: Handle) -> Self {
         let (checked, unchecked) = Default::default();
         Self {
             caller: Caller { access, owner },
-            last_writer_id: None,
-            registration: None,
-            untagged_writers,
             runtime,
             checked,
             decode_error: None,
@@ -116,7 +101,7 @@ impl SubmissionChecker {
     }
 
     fn record_result(&mut self, submission: EncodedSubmission, route: Route, result: CheckResult) {
-        match result.map(|result| result.and_then(|()| self.check_untagged_writer(&submission))) {
+        match result {
             Ok(Ok(())) => {
                 let submission = ReceivedSubmission::new(submission, route);
                 self.checked.valid.push(submission.with_checked_repeats(self.caller.is_named()));
@@ -124,24 +109,6 @@ impl SubmissionChecker {
             Ok(Err(error)) => self.checked.failed.push((submission.get_id(), error)),
             Err(error) => _ = self.decode_error.get_or_insert(error),
         }
-    }
-
-    /// An id without a tag may be any token's, unless its client is connected here.
-    fn check_untagged_writer(&mut self, submission: &EncodedSubmission) -> Result<(), RequestError> {
-        let writer_id = submission.get_id().writer_id;
-        if submission.get_id().is_tagged() || self.last_writer_id == Some(writer_id) {
-            return Ok(());
-        }
-        let Some(owner) = self.caller.owner else { return Ok(()) };
-        if self.caller.is_named() && self.untagged_writers.is_foreign(writer_id, owner) {
-            return Err(Refusal::PermissionDenied(FOREIGN_ID.to_owned()).into());
-        }
-        if !submission.is_abort() {
-            self.last_writer_id = Some(writer_id);
-            self.registration = Some(self.untagged_writers.register_writer(writer_id, owner));
-            self.checked.untagged_writer_ids.push(writer_id);
-        }
-        Ok(())
     }
 }
 
@@ -153,7 +120,11 @@ impl Caller {
     fn check_intent(&self, intent: &Intent) -> Result<(), String> {
         self.access.check_operation(&intent.operation)?;
         let is_own = || self.owner.is_some_and(|owner| owner.owns(intent.id.writer_id));
-        if self.is_named() && intent.id.is_tagged() && !is_own() { Err(FOREIGN_ID.to_owned()) } else { Ok(()) }
+        match self.is_named() {
+            true if !intent.id.is_tagged() => Err(UNTAGGED_ID.to_owned()),
+            true if !is_own() => Err(FOREIGN_ID.to_owned()),
+            _ => Ok(()),
+        }
     }
 }
 
