@@ -31,9 +31,10 @@ export class ExactNumber {
   }
 }
 
-/** Whether `value` has exactly the properties of an `ExactNumber`, as a copy without its class does. */
-export function isExactNumberCopy(value: Record<string, unknown>): value is { text: string } {
-  const { exactNumberMarker, text } = value;
+/** Compares properties, since a structured clone has no class, and another realm has its own copy of this module. */
+export function isExactNumber(value: unknown): value is ExactNumber {
+  if (typeof value !== "object" || value === null) return false;
+  const { exactNumberMarker, text } = value as Partial<ExactNumber>;
   return (
     Number.isNaN(exactNumberMarker) &&
     Object.keys(value).length === 2 &&

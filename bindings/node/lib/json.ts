@@ -5,7 +5,7 @@
  * with a random marker, which stored text cannot predict.
  */
 
-import { ExactNumber } from "./exact-number.js";
+import { ExactNumber, isExactNumber } from "./exact-number.js";
 import { encodeValue, isPlainObject } from "./value.js";
 
 /** Such a string needs no escapes, and quoting it is faster than `JSON.stringify`. */
@@ -30,7 +30,7 @@ export function encodeJson(value: unknown, parameter = "argument"): string {
     for (const element of value) text += (text && ",") + encodeJson(element, parameter);
     return `[${text}]`;
   }
-  if (!isPlainObject(value)) return encodeValue(parameter, value);
+  if (!isPlainObject(value) || isExactNumber(value)) return encodeValue(parameter, value);
   for (const name in value) {
     if (value[name] !== undefined) text += `${text && ","}${encodeJson(name)}:${encodeJson(value[name], name)}`;
   }

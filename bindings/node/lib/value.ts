@@ -8,7 +8,7 @@
 import { types } from "node:util";
 
 import { InvalidInputError } from "./errors.js";
-import { ExactNumber, isExactNumberCopy } from "./exact-number.js";
+import { isExactNumber } from "./exact-number.js";
 
 /** The limit of the nodes, which also ends the traversal of a cycle. */
 const MAX_JSON_DEPTH = 64;
@@ -62,7 +62,7 @@ function encodePart(part: unknown, path: Path): string {
   if (typeof value === "string") return encodeString(value, path);
   if (typeof value === "number") return encodeNumber(value, path);
   if (typeof value === "boolean" || typeof value === "bigint" || value === null) return String(value);
-  if (value instanceof ExactNumber || (isPlainObject(value) && isExactNumberCopy(value))) return value.text;
+  if (isExactNumber(value)) return value.text;
   if (!Array.isArray(value) && !isPlainObject(value)) {
     if (types.isDate(value)) throw createError(path, describeRefusedDate(value));
     throw createError(path, `the type ${getTypeName(value)} has no JSON form${getAdvice(value)}`);
@@ -94,7 +94,7 @@ function encodeChild(child: unknown, subscript: string | number, path: Path): st
 /** An object with a `toJSON` method, other than a `Date`, chooses its own JSON form. An invalid one returns `null`. */
 function applyToJson(value: unknown, path: Path): unknown {
   if (typeof value !== "object" || value === null || !("toJSON" in value)) return value;
-  if (typeof value.toJSON !== "function" || value instanceof ExactNumber || ArrayBuffer.isView(value)) return value;
+  if (typeof value.toJSON !== "function" || isExactNumber(value) || ArrayBuffer.isView(value)) return value;
   if (types.isDate(value)) return value;
   let converted: unknown;
   try {
@@ -146,7 +146,7 @@ export function getTypeName(value: unknown): string {
 function getAdvice(value: unknown): string {
   if (value === undefined) return "; use null or omit it";
   if (types.isPromise(value)) return "; await it";
-  if (ArrayBuffer.isView(value) || types.isAnyArrayBuffer(value) || value instanceof Blob) {
+  if (ArrayBuffer.isView(value) || types.isAnyArrayBuffer(value) || getTypeName(value) === "Blob") {
     return "; bytes must be a Uint8Array that is the whole row value";
   }
   return typeof value === "object" ? "; convert it to a primitive, an array or a plain object" : "";

@@ -3,7 +3,7 @@
 import { inspect, types } from "node:util";
 
 import { InvalidInputError } from "./errors.js";
-import { ExactNumber } from "./exact-number.js";
+import { type ExactNumber, isExactNumber } from "./exact-number.js";
 import { EncodedJson } from "./json.js";
 import type {
   ChangeSet,
@@ -91,7 +91,7 @@ export function encodeKey(key: Key): WireKey {
 }
 
 function encodeKeyPart(part: KeyPart, index: number): WireKey[number] {
-  if (part instanceof Uint8Array) return { base64: encodeBase64(part) };
+  if (types.isUint8Array(part)) return { base64: encodeBase64(part) };
   if (KEY_PART_TYPES.includes(typeof part) || Number.isSafeInteger(part)) return part;
   if (types.isDate(part)) throw new InvalidInputError(`key[${index}]: ${describeRefusedDate(part)}`);
   throw new InvalidInputError(
@@ -110,7 +110,7 @@ export function encodeKeys(keys: Iterable<readonly [string, Key]>): [string, Wir
 }
 
 export function encodeRow(table: string, key: Key, value: unknown): object {
-  if (value instanceof Uint8Array) return { table, key: encodeKey(key), value_base64: encodeBase64(value) };
+  if (types.isUint8Array(value)) return { table, key: encodeKey(key), value_base64: encodeBase64(value) };
   return { table, key: encodeKey(key), value: encodeArgument("value", value) };
 }
 
@@ -141,7 +141,7 @@ function encodeBound(bound: ScanBound | undefined): unknown[] | undefined {
   if (bound === undefined) return undefined;
   const parts: readonly (KeyPart | ExactNumber)[] = Array.isArray(bound) ? bound : [bound];
   return [...parts].map((part, index) => {
-    if (part instanceof ExactNumber || Number.isFinite(part)) return part;
+    if (isExactNumber(part) || Number.isFinite(part)) return part;
     return encodeKeyPart(part, index);
   });
 }

@@ -232,3 +232,28 @@ test("a list of conflicts continues past a full page", async (context) => {
   assert.deepEqual(await listIndexes({}), [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
   assert.deepEqual(await listIndexes({ limit: 7 }), [1, 2, 3, 4, 5, 6, 7]);
 });
+
+test("bytes of another realm are keys, bounds and values", async (context) => {
+  const { database } = await startDatabase(context);
+  const bytes = runInNewContext("new Uint8Array([0, 1, 2, 3]).subarray(1)");
+  await database.insert("rows", bytes, bytes);
+  assert.ok((await database.transaction().put("rows", [bytes, 1], bytes).commit()).committed);
+  const { rows } = await database.scan("rows", { prefix: bytes });
+  const expected = Buffer.from([1, 2, 3]);
+  assert.deepEqual(
+    rows.map((/** @type {any} */ row) => [row.key[0], row.value]),
+    Array(2).fill([expected, expected]),
+  );
+});
+
+test("an exact number of another copy of the package keeps its digits", async (context) => {
+  const { database } = await startDatabase(context);
+  const source = new URL("./exact-number.js?copy", import.meta.resolve("slotdb"));
+  const amount = new (await import(source.href)).ExactNumber(AMOUNT);
+  await database.insert("rows", 1, { amount });
+  assert.deepEqual((await database.get("rows", 1)).value, { amount: new ExactNumber(AMOUNT) });
+  await database.createIndex("rows", "by_amount", ["amount"]);
+  for (const prefix of [amount, structuredClone(amount)]) {
+    assert.equal((await database.scan("rows", { index: "by_amount", prefix })).rows.length, 1);
+  }
+});

@@ -25,7 +25,6 @@ mod _native {
         event_loop::Dispatcher,
         imports::load_imports,
         operation::Operation,
-        results::RangeCheck,
         streams::{BlockingIterator, Pages, Watch},
         transaction::{ReadWriteTransaction, TransactionBuilder},
     };

@@ -3,10 +3,10 @@
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList, PyTuple};
-use slotdb::json::{JsonFailedCheck, JsonPage, JsonVerdict};
+use slotdb::json::{JsonFailedCheck, JsonPage, JsonVerdict, encode_range_token};
 use slotdb::model::KeyPartRef;
 use slotdb::{
-    Check, Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, KeyVerdict, MutationResult,
+    Conflict, CursorPage, Error, FailedCheck, IndexInfo, InsertReceipt, Key, KeyVerdict, MutationResult,
     NodeStatus, Outcome, Page, Position, RetentionStatus, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo,
     Value, Verdict,
 };
@@ -37,10 +37,6 @@ macro_rules! implement_to_python {
 pub trait ToPython {
     fn to_python<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>>;
 }
-
-/// The check that a page's range is unchanged.
-#[pyclass(frozen, module = "slotdb._native")]
-pub struct RangeCheck(pub Check);
 
 impl<T: ToPython> ToPython for Option<T> {
     fn to_python<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
@@ -78,7 +74,7 @@ implement_to_python! {
     };
     Page => |page, py| create_page(page, page.rows.to_python(py)?);
     CursorPage => |CursorPage { page, cursor }, py| {
-        create_instance!(py, CursorPage, (page.rows.to_python(py)?, page.position.0, RangeCheck(page.to_check()), cursor))
+        create_instance!(py, CursorPage, (page.rows.to_python(py)?, page.position.0, encode_range_token(&page.to_check()), cursor))
     };
     JsonPage => |JsonPage { body, position, cursor }, py| {
         create_instance!(py, JsonPage, (PyBytes::new(py, body), position.0, cursor))
@@ -134,7 +130,7 @@ implement_to_python! {
 /// A `Page` with the position and the check of `page`.
 pub fn create_page<'py>(page: &Page, rows: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
     let py = rows.py();
-    create_instance!(py, Page, (rows, page.position.0, RangeCheck(page.to_check())))
+    create_instance!(py, Page, (rows, page.position.0, encode_range_token(&page.to_check())))
 }
 
 pub fn convert_error(py: Python<'_>, error: Error) -> PyErr {

@@ -15,7 +15,7 @@ use crate::arguments::{
 use crate::encoder::encode_json;
 use crate::objects::FractionType;
 use crate::operation::{Operation, lock_mutex};
-use crate::results::{RangeCheck, ToPython, convert_error};
+use crate::results::{ToPython, convert_error};
 
 type Any<'py> = Bound<'py, PyAny>;
 type Selection<'py> = (String, Option<Any<'py>>, Option<Any<'py>>, Any<'py>, bool);
@@ -79,9 +79,11 @@ impl TransactionBuilder {
         self.apply_step(key, |builder, key| builder.add_check(Check::Row { table: table.into(), key, condition }))
     }
 
-    fn check_range(&self, check: &RangeCheck) {
+    fn check_range(&self, token: &str) -> PyResult<()> {
+        let check = slotdb::json::decode_range_token(token).map_err(|error| create_input_error(error.0))?;
         let mut builder = lock_mutex(&self.0);
-        *builder = builder.take().map(|builder| builder.add_check(check.0.clone()));
+        *builder = builder.take().map(|builder| builder.add_check(check));
+        Ok(())
     }
 
     fn create(&self, table: &str, key: &Any<'_>, value: &Any<'_>, ttl: Option<&Any<'_>>) -> PyResult<()> {

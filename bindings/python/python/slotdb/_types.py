@@ -7,8 +7,6 @@ from decimal import Decimal
 from typing import Any, Generic, Literal, TypedDict, TypeVar
 from uuid import UUID
 
-from ._native import RangeCheck
-
 KeyPart = str | int | bool | bytes
 _ArgumentPart = KeyPart | UUID | date
 Key = _ArgumentPart | tuple[_ArgumentPart, ...]
@@ -91,7 +89,7 @@ class Page(_IteratorItem):
 
     rows: list[Row]
     position: int
-    _range_check: RangeCheck = field(repr=False, compare=False)
+    _range_check: str = field(repr=False, compare=False)
 
 
 @dataclass(frozen=True, slots=True)
