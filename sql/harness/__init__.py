@@ -1,0 +1,1 @@
+"""Servers, data and reports for the tests and the benchmark of slotdb-sql."""

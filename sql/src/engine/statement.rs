@@ -1,0 +1,153 @@
+//! Parses statements, bounds their size, and refuses the forms that the libraries would evaluate wrongly.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::sync::LazyLock;
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, Query, Select, SetExpr, SetOperator, SetQuantifier, Statement, TableFactor, Visit, Visitor,
+};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
+
+use crate::error::{ErrorKind, Result, SqlError};
+
+pub const MAX_STATEMENT_BYTES: usize = 256 << 10;
+/// Planning cannot be cancelled, and its time grows faster than these.
+const MAX_EXPRESSION_DEPTH: usize = 256;
+const MAX_TABLE_COUNT: usize = 256;
+
+static CATALOG_PARSER: LazyLock<PostgresCompatibilityParser> = LazyLock::new(PostgresCompatibilityParser::new);
+
+#[derive(Clone, Debug)]
+pub struct ParsedStatement {
+    pub syntax: Statement,
+    /// The statement describes tables instead of reading them.
+    pub(super) uses_catalog: bool,
+    pub(super) unqualified_names: BTreeSet<String>,
+}
+
+pub fn parse_statements(text: &str) -> Result<Vec<ParsedStatement>> {
+    if text.len() > MAX_STATEMENT_BYTES {
+        let message = format!("the statement has {} bytes; the limit is {MAX_STATEMENT_BYTES}", text.len());
+        return Err(ErrorKind::TooComplex.with_message(message));
+    }
+    let create_parser = || Parser::new(&PostgreSqlDialect {}).try_with_sql(text);
+    let uses_catalog = has_catalog_name(create_parser()?.into_tokens().into_iter().map(|token| token.token));
+    // That parser makes the catalog queries of tools run by replacing parts of them, such as a subquery with NULL.
+    let statements = if uses_catalog { CATALOG_PARSER.parse(text)? } else { create_parser()?.parse_statements()? };
+    let inspect_statement = |syntax: Statement| {
+        let mut inspector = Inspector::default();
+        if let ControlFlow::Break(error) = syntax.visit(&mut inspector) {
+            return Err(error);
+        }
+        Ok(ParsedStatement { syntax, uses_catalog, unqualified_names: inspector.unqualified_names })
+    };
+    statements.into_iter().map(inspect_statement).collect()
+}
+
+fn has_catalog_name(tokens: impl Iterator<Item = Token>) -> bool {
+    let mut is_table_name = false;
+    tokens.filter(|token| !matches!(token, Token::Whitespace(_))).any(|token| {
+        let was_table_name = std::mem::take(&mut is_table_name);
+        let Token::Word(word) = token else { return false };
+        is_table_name = matches!(word.keyword, Keyword::FROM | Keyword::JOIN);
+        let name = word.value.to_ascii_lowercase();
+        name == "pg_catalog" || name == "information_schema" || was_table_name && name.starts_with("pg_")
+    })
+}
+
+impl ParsedStatement {
+    pub(super) fn check_read_only(&self) -> Result<()> {
+        let syntax = match &self.syntax {
+            Statement::Explain { statement, .. } => statement,
+            syntax => syntax,
+        };
+        match syntax {
+            Statement::Query(_) | Statement::ExplainTable { .. } => Ok(()),
+            _ => Err(ErrorKind::ReadOnly.with_message("slotdb-sql is read-only; it runs SELECT, EXPLAIN and DESCRIBE")),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Inspector {
+    depth: usize,
+    table_count: usize,
+    unqualified_names: BTreeSet<String>,
+}
+
+impl Visitor for Inspector {
+    type Break = SqlError;
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<SqlError> {
+        let mut operands = vec![&*query.body];
+        while let Some(operand) = operands.pop() {
+            match operand {
+                // DataFusion plans them as semi-joins, which do not count duplicates.
+                SetExpr::SetOperation {
+                    op: SetOperator::Except | SetOperator::Intersect,
+                    set_quantifier: SetQuantifier::All,
+                    ..
+                } => {
+                    return refuse_syntax("EXCEPT ALL and INTERSECT ALL are not supported");
+                }
+                SetExpr::SetOperation { left, right, .. } => operands.extend([&**left, &**right]),
+                _ => {}
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<SqlError> {
+        match table {
+            // DataFusion ignores it.
+            TableFactor::Table { sample: Some(_), .. } => refuse_syntax("TABLESAMPLE is not supported"),
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<SqlError> {
+        self.table_count += select.from.iter().map(|table| 1 + table.joins.len()).sum::<usize>().max(1);
+        if self.table_count > MAX_TABLE_COUNT {
+            return ControlFlow::Break(
+                ErrorKind::TooComplex
+                    .with_message(format!("the statement has more than {MAX_TABLE_COUNT} tables and subqueries")),
+            );
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
+        match expression {
+            Expr::Identifier(identifier) => _ = self.unqualified_names.insert(identifier.value.clone()),
+            // The parser reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`.
+            Expr::IsDistinctFrom(_, right) | Expr::IsNotDistinctFrom(_, right)
+                if matches!(**right, Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. }) =>
+            {
+                return refuse_syntax("put parentheses around an IS DISTINCT FROM comparison that AND or OR follows");
+            }
+            _ => {}
+        }
+        self.depth += 1;
+        if self.depth > MAX_EXPRESSION_DEPTH {
+            return ControlFlow::Break(
+                ErrorKind::TooComplex
+                    .with_message(format!("an expression is nested more than {MAX_EXPRESSION_DEPTH} deep")),
+            );
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, _expression: &Expr) -> ControlFlow<SqlError> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
+fn refuse_syntax(message: &str) -> ControlFlow<SqlError> {
+    ControlFlow::Break(ErrorKind::Unsupported.with_message(message))
+}

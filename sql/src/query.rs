@@ -1,0 +1,142 @@
+//! `slotdb-sql query`.
+
+use std::fs::Permissions;
+use std::io::{BufWriter, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, bail};
+use clap::ValueEnum;
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::util::pretty::pretty_format_batches_with_schema;
+use datafusion::arrow::{csv, json};
+use datafusion::parquet::arrow::ArrowWriter;
+use datafusion::parquet::basic::Compression;
+use datafusion::parquet::file::properties::WriterProperties;
+use futures::TryStreamExt;
+use slotdb_flags::{ConnectArgs, SnapshotArgs};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::engine::{Engine, EngineArgs, QueryOutput, parse_statements};
+use crate::table::{Nodes, Snapshot};
+
+/// A longer result is printed as several tables, because the widths of columns depend on all of their rows.
+const MAX_TABLE_ROWS: usize = 10_000;
+const MAX_ROW_GROUP_BYTES: usize = 64 << 20;
+
+#[derive(clap::Args)]
+pub struct QueryArgs {
+    /// The SQL text, or `-` to read it from standard input.
+    statement: String,
+    /// Write the result to this file, which appears only once it is complete.
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// [default: the extension of --output, or table]
+    #[arg(long, value_enum)]
+    format: Option<Format>,
+    #[command(flatten)]
+    snapshot: SnapshotArgs,
+    #[command(flatten)]
+    engine: EngineArgs,
+    #[command(flatten)]
+    connection: ConnectArgs,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Format {
+    Table,
+    Csv,
+    Jsonl,
+    Parquet,
+}
+
+pub async fn run_query(args: QueryArgs) -> anyhow::Result<()> {
+    let format = match (args.format, &args.output) {
+        (Some(format), _) => format,
+        (None, None) => Format::Table,
+        (None, Some(path)) => Format::from_str(&path.extension().unwrap_or_default().to_string_lossy(), true)
+            .map_err(|_| anyhow!("--output must end in .parquet, .csv or .jsonl, unless --format is given"))?,
+    };
+    let text = match &args.statement[..] {
+        "-" => {
+            args.connection.check_input_pipe(Path::new("-"))?;
+            std::io::read_to_string(std::io::stdin()).context("cannot read the statement")?
+        }
+        text => text.to_owned(),
+    };
+    let statements = parse_statements(&text)?;
+    let [statement] = &statements[..] else { bail!("expected one statement, but found {}", statements.len()) };
+    let nodes = Nodes::connect(&args.connection.nodes, args.connection.load_options()?).await?;
+    let snapshot = Snapshot::open(Arc::new(nodes), args.snapshot.get_consistency()).await?;
+    let output = Engine::new(&args.engine)?.plan_query(statement, snapshot).await?.execute().await?;
+    match &args.output {
+        Some(path) => {
+            write_file(output, format, path).await.with_context(|| format!("cannot write {}", path.display()))
+        }
+        None => write_output(output, format, std::io::stdout()).await,
+    }
+}
+
+async fn write_file(output: QueryOutput, format: Format, path: &Path) -> anyhow::Result<()> {
+    if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        bail!("it is not a regular file");
+    }
+    // Handling the signals lets the temporary file be removed.
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let directory = path.parent().unwrap_or(Path::new("."));
+    let file = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory)?;
+    tokio::select! {
+        result = write_output(output, format, file.as_file()) => result?,
+        _ = interrupt.recv() => bail!("the query was interrupted"),
+        _ = terminate.recv() => bail!("the query was terminated"),
+    }
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(())
+}
+
+async fn write_output(output: QueryOutput, format: Format, sink: impl Write + Send) -> anyhow::Result<()> {
+    let QueryOutput { schema, mut batches } = output;
+    let mut sink = BufWriter::new(sink);
+    match format {
+        Format::Table => {
+            let (mut unprinted, mut row_count) = (Vec::new(), 0);
+            while let Some(batch) = batches.try_next().await? {
+                if row_count >= MAX_TABLE_ROWS && batch.num_rows() > 0 {
+                    writeln!(sink, "{}", pretty_format_batches_with_schema(schema.clone(), &unprinted)?)?;
+                    (unprinted, row_count) = (Vec::new(), 0);
+                }
+                row_count += batch.num_rows();
+                unprinted.push(batch);
+            }
+            writeln!(sink, "{}", pretty_format_batches_with_schema(schema, &unprinted)?)?;
+        }
+        Format::Csv => {
+            let mut writer = csv::Writer::new(&mut sink);
+            // An empty result has a header too.
+            writer.write(&RecordBatch::new_empty(schema))?;
+            while let Some(batch) = batches.try_next().await? {
+                writer.write(&batch)?;
+            }
+        }
+        Format::Jsonl => {
+            let builder = json::WriterBuilder::new().with_explicit_nulls(true);
+            let mut writer = builder.build::<_, json::writer::LineDelimited>(&mut sink);
+            while let Some(batch) = batches.try_next().await? {
+                writer.write(&batch)?;
+            }
+            writer.finish()?;
+        }
+        Format::Parquet => {
+            let properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
+            let properties = properties.set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES)).build();
+            let mut writer = ArrowWriter::try_new(&mut sink, schema, Some(properties))?;
+            while let Some(batch) = batches.try_next().await? {
+                writer.write(&batch)?;
+            }
+            writer.close()?;
+        }
+    }
+    Ok(sink.flush()?)
+}

@@ -1,0 +1,87 @@
+//! Converts parameters from the protocol's types, and results to them.
+
+use std::sync::Arc;
+
+use arrow_pg::datatypes::df::deserialize_parameters_with_server_types;
+use arrow_pg::datatypes::{arrow_schema_to_pg_fields, encode_recordbatch, into_pg_type};
+use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::{ParamValues, ScalarValue};
+use futures::{StreamExt, TryStreamExt, stream};
+use pgwire::api::Type;
+use pgwire::api::portal::{Format, Portal};
+use pgwire::api::results::{FieldInfo, QueryResponse};
+use pgwire::error::{PgWireError, PgWireResult};
+
+use crate::engine::{QueryOutput, QueryPlan, cast_batch, parse_decimal};
+use crate::error::{ErrorKind, SqlError};
+
+/// For each parameter, the type that the client declared, or else the one that its context implies, or else text.
+pub fn resolve_parameter_types(plan: &QueryPlan, declared_types: &[Option<Type>]) -> PgWireResult<Vec<Type>> {
+    let mut inferred_types = plan.list_parameter_types()?;
+    inferred_types.resize(inferred_types.len().max(declared_types.len()), None);
+    let types = inferred_types.into_iter().enumerate().map(|(index, inferred_type)| {
+        match (declared_types.get(index).cloned().flatten(), inferred_type) {
+            (Some(declared_type), _) if declared_type != Type::UNKNOWN => Ok(declared_type),
+            (_, None | Some(DataType::Null)) => Ok(Type::TEXT),
+            (_, Some(DataType::Decimal256(..))) => Ok(Type::NUMERIC),
+            (_, Some(inferred_type)) => into_pg_type(&inferred_type),
+        }
+    });
+    types.collect()
+}
+
+/// Each value keeps its own type. Converting it to that of its context would round `12.5` beside an integer column.
+pub fn decode_parameters<S: Clone>(portal: &Portal<S>, types: &[Type]) -> PgWireResult<ParamValues> {
+    check_format_count(&portal.parameter_format, types.len())?;
+    if portal.parameters.len() != types.len() {
+        let message =
+            format!("the statement has {} parameters, but {} are bound", types.len(), portal.parameters.len());
+        return Err(ErrorKind::Protocol.with_message(message).into());
+    }
+    let mut parameters =
+        deserialize_parameters_with_server_types(portal, &[], &Vec::from_iter(types.iter().map(Some)))?;
+    if let ParamValues::List(parameters) = &mut parameters {
+        // The library gives a decimal below 0.1, or a null one, an invalid precision, and rounds to 28 digits.
+        for (index, parameter) in parameters.iter_mut().enumerate() {
+            let ScalarValue::Decimal128(mantissa, _, scale) = parameter.value else { continue };
+            parameter.value = match (mantissa, &portal.parameters[index]) {
+                (_, Some(text)) if portal.parameter_format.is_text(index) => {
+                    parse_decimal(&String::from_utf8_lossy(text))
+                }
+                (Some(mantissa), _) => parse_decimal(&format!("{mantissa}e-{scale}")),
+                (None, _) => Ok(ScalarValue::Decimal128(None, 1, 0)),
+            }
+            .map_err(SqlError::from)?;
+        }
+    }
+    Ok(parameters)
+}
+
+pub fn describe_columns(schema: &Schema, format: &Format) -> PgWireResult<Vec<FieldInfo>> {
+    check_format_count(format, schema.fields().len())?;
+    arrow_schema_to_pg_fields(schema, format, None)
+}
+
+pub fn encode_output(QueryOutput { schema, batches }: QueryOutput, format: &Format) -> PgWireResult<QueryResponse> {
+    let columns = Arc::new(describe_columns(&schema, format)?);
+    // The library encodes decimals of only 28 digits, whereas their text has all 38.
+    let fields = schema.fields().iter().enumerate().map(|(index, field)| match field.data_type() {
+        DataType::Decimal128(..) if format.is_text(index) => Field::clone(field).with_data_type(DataType::Utf8),
+        _ => Field::clone(field),
+    });
+    let (wire_schema, row_columns) = (Arc::new(Schema::new(Vec::from_iter(fields))), columns.clone());
+    let rows = batches.map(move |batch| {
+        let batch = cast_batch(&batch?, &wire_schema).map_err(SqlError::from)?;
+        Ok::<_, PgWireError>(stream::iter(encode_recordbatch(row_columns.clone(), batch)))
+    });
+    Ok(QueryResponse::new(columns, rows.try_flatten()))
+}
+
+fn check_format_count(format: &Format, value_count: usize) -> Result<(), SqlError> {
+    match format {
+        Format::Individual(codes) if codes.len() != value_count => {
+            Err(ErrorKind::Protocol.with_message(format!("{} format codes for {value_count} values", codes.len())))
+        }
+        _ => Ok(()),
+    }
+}

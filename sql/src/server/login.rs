@@ -1,0 +1,88 @@
+//! The start of a connection: TLS, the token and the first settings.
+
+use std::sync::Arc;
+use std::task::Poll;
+
+use futures::future::poll_fn;
+use futures::{SinkExt, StreamExt};
+use pgwire::api::auth::{
+    DefaultServerParameterProvider, finish_authentication, protocol_negotiation, save_startup_parameters_to_metadata,
+};
+use pgwire::api::{
+    ClientInfo, ConnectionManager, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator,
+};
+use pgwire::error::PgWireResult;
+use pgwire::messages::startup::Authentication;
+use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
+use slotdb::{ConnectOptions, RefusalReason};
+use slotdb_net::ServerTls;
+
+use super::handler::Socket;
+use super::session::Session;
+use crate::engine::Engine;
+use crate::error::{ErrorKind, SqlError};
+use crate::table::Nodes;
+
+/// pgwire would buffer up to 1 GiB.
+const MAX_LOGIN_MESSAGE_BYTES: usize = 16 << 10;
+
+pub struct Server {
+    pub engine: Engine,
+    pub addresses: Vec<String>,
+    /// Without a token.
+    pub options: ConnectOptions,
+    pub tls: Option<ServerTls>,
+    pub requires_token: bool,
+    pub cancellations: Arc<ConnectionManager>,
+}
+
+/// `None` if the client has left, or only cancelled the statement of another connection.
+pub async fn log_in(socket: &mut Socket, server: &Server) -> PgWireResult<Option<Session>> {
+    let startup = match read_message(socket, MAX_LOGIN_MESSAGE_BYTES).await? {
+        Some(PgWireFrontendMessage::Startup(startup)) => startup,
+        Some(PgWireFrontendMessage::CancelRequest(request)) => {
+            server.cancellations.cancel(request.pid, &request.secret_key).await;
+            return Ok(None);
+        }
+        _ => return Ok(None),
+    };
+    protocol_negotiation(socket, &startup).await?;
+    save_startup_parameters_to_metadata(socket, &startup);
+    socket.set_state(PgWireConnectionState::AuthenticationInProgress);
+    if server.tls.is_some() && !socket.is_secure() {
+        return Err(ErrorKind::Authentication.with_message("this server requires TLS").into());
+    }
+    let mut options = server.options.clone();
+    if server.requires_token {
+        socket.send(PgWireBackendMessage::Authentication(Authentication::CleartextPassword)).await?;
+        let message = read_message(socket, MAX_LOGIN_MESSAGE_BYTES).await?;
+        let Some(PgWireFrontendMessage::PasswordMessageFamily(message)) = message else { return Ok(None) };
+        options.token = Some(message.into_password()?.password);
+    }
+    let nodes = Nodes::connect(&server.addresses, options).await.map_err(|error| match error {
+        slotdb::Error::Refused(RefusalReason::PermissionDenied(cause)) => ErrorKind::Authentication.with_message(cause),
+        error => SqlError::from(error),
+    })?;
+    let session = Session::new(server.engine.create_sibling(), Arc::new(nodes));
+    session.apply_startup_parameters(&startup.parameters)?;
+
+    let (_, secret_key) = RandomPidSecretKeyGenerator::default().generate(socket);
+    socket.set_pid_and_secret_key(socket.socket_addr().port().into(), secret_key);
+    let mut parameters = DefaultServerParameterProvider::default();
+    (parameters.is_superuser, parameters.default_transaction_read_only) = (false, true);
+    parameters.time_zone = "UTC".to_owned();
+    finish_authentication(socket, &parameters).await?;
+    Ok(Some(session))
+}
+
+/// `None` at the end of the connection.
+pub async fn read_message(socket: &mut Socket, max_bytes: usize) -> PgWireResult<Option<PgWireFrontendMessage>> {
+    poll_fn(|context| match socket.poll_next_unpin(context) {
+        Poll::Pending if socket.read_buffer().len() > max_bytes => {
+            let message = format!("a message exceeds the limit of {max_bytes} bytes");
+            Poll::Ready(Err(ErrorKind::TooComplex.with_message(message).into()))
+        }
+        poll => poll.map(Option::transpose),
+    })
+    .await
+}

@@ -1,0 +1,199 @@
+//! Converts rows to a record batch. A value that its column cannot hold exactly is an error.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{
+    ArrayRef, BinaryBuilder, BooleanBuilder, Decimal128Builder, Int64Builder, RecordBatch, RecordBatchOptions,
+    StringBuilder, TimestampMillisecondBuilder,
+};
+use datafusion::arrow::datatypes::{Schema, SchemaRef};
+use datafusion::error::DataFusionError;
+use slotdb::json::JsonKey;
+use slotdb::model::{KeyPartRef, Name};
+use slotdb::{Key, Row, Value};
+
+use super::columns::{Column, ColumnType, Source, visit_fields};
+use crate::error::{ErrorKind, Result, SqlError};
+use crate::json::{ScaledNumber, decode_string};
+
+#[derive(Debug)]
+pub struct BatchEncoder {
+    pub schema: SchemaRef,
+    table: Name,
+    columns: Vec<Column>,
+    /// The fields to read, sorted by name, with the index of each one's column. An ambiguous name has none.
+    fields: Vec<(String, Option<usize>)>,
+}
+
+impl BatchEncoder {
+    /// A row that has one of `ambiguous_names` is an error: the statement took that name for another table's column.
+    pub fn new(table: Name, columns: Vec<Column>, ambiguous_names: Vec<String>) -> Self {
+        let field_columns = columns.iter().enumerate().filter(|(_, column)| column.source == Source::Field);
+        let mut fields = Vec::from_iter(field_columns.map(|(index, column)| (column.name.clone(), Some(index))));
+        fields.extend(ambiguous_names.into_iter().map(|name| (name, None)));
+        fields.sort();
+        let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_field))));
+        Self { schema, table, columns, fields }
+    }
+
+    pub fn encode_rows(&self, rows: &[Row]) -> Result<RecordBatch> {
+        let mut builders = Vec::from_iter(self.columns.iter().map(ColumnBuilder::new));
+        let mut field_texts = vec![None; self.columns.len()];
+        for row in rows {
+            self.read_fields(row, &mut field_texts)?;
+            for ((column, builder), text) in self.columns.iter().zip(&mut builders).zip(&mut field_texts) {
+                let text = text.take();
+                builder.append_cell(column.source, row, text).ok_or_else(|| self.describe_misfit(column, row, text))?;
+            }
+        }
+        let arrays = builders.into_iter().map(ColumnBuilder::finish).collect();
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        Ok(RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options).map_err(DataFusionError::from)?)
+    }
+
+    fn read_fields<'a>(&self, row: &'a Row, field_texts: &mut [Option<&'a str>]) -> Result<()> {
+        if self.fields.is_empty() {
+            return Ok(());
+        }
+        let mut ambiguous_name = None;
+        visit_fields(row, |name, text| {
+            match self.fields.binary_search_by(|(field, _)| field.as_str().cmp(name)).map(|index| &self.fields[index]) {
+                // Of duplicate members, the last counts.
+                Ok((_, Some(index))) => field_texts[*index] = Some(text).filter(|text| *text != "null"),
+                Ok((name, None)) => ambiguous_name = Some(name),
+                Err(_) => {}
+            }
+        })?;
+        let Some(name) = ambiguous_name else { return Ok(()) };
+        Err(ErrorKind::Planning.with_message(format!(
+            "the name {name:?} is ambiguous: it is a column of another table, and row {} of table {:?} has such a \
+             field, which was not sampled; qualify the name with its table",
+            format_key(&row.key),
+            self.table
+        )))
+    }
+
+    fn describe_misfit(&self, column: &Column, row: &Row, text: Option<&str>) -> SqlError {
+        let expected = match column.column_type {
+            ColumnType::Integer => "a 64-bit integer".to_owned(),
+            ColumnType::Decimal { precision, scale } => format!("a numeric({precision}, {scale})"),
+            ColumnType::Text => "a string".to_owned(),
+            ColumnType::Boolean => "a boolean".to_owned(),
+            ColumnType::Json => "JSON".to_owned(),
+            ColumnType::Bytes => "a byte string".to_owned(),
+            ColumnType::Time => "a time".to_owned(),
+        };
+        let name = &column.name;
+        let detail = match (column.source, text) {
+            (Source::KeyPart(index), _) => format!("; _key->>{index} reads it as text"),
+            (_, Some(text)) => format!(", but {text:.60}; _value->>'{}' reads it as text", name.replace('\'', "''")),
+            _ => String::new(),
+        };
+        let (key, table) = (format_key(&row.key), &self.table);
+        ErrorKind::Data.with_message(format!("in row {key} of table {table:?}, {name:?} is not {expected}{detail}"))
+    }
+}
+
+/// Always a JSON array, so that `_key->>0` is the first part of any key.
+fn format_key(key: &Key) -> String {
+    let text = serde_json::to_string(&JsonKey(key.clone())).expect("a node returns well-formed keys");
+    if text.starts_with('[') { text } else { format!("[{text}]") }
+}
+
+enum ColumnBuilder {
+    Integer(Int64Builder),
+    Decimal { builder: Decimal128Builder, precision: u8, scale: u32 },
+    Text(StringBuilder),
+    Boolean(BooleanBuilder),
+    Json(StringBuilder),
+    Bytes(BinaryBuilder),
+    Time(TimestampMillisecondBuilder),
+}
+
+impl ColumnBuilder {
+    fn new(column: &Column) -> Self {
+        let data_type = column.to_field().data_type().clone();
+        match column.column_type {
+            ColumnType::Integer => Self::Integer(Int64Builder::new()),
+            ColumnType::Decimal { precision, scale } => {
+                Self::Decimal { builder: Decimal128Builder::new().with_data_type(data_type), precision, scale }
+            }
+            ColumnType::Text => Self::Text(StringBuilder::new()),
+            ColumnType::Boolean => Self::Boolean(BooleanBuilder::new()),
+            ColumnType::Json => Self::Json(StringBuilder::new()),
+            ColumnType::Bytes => Self::Bytes(BinaryBuilder::new()),
+            ColumnType::Time => Self::Time(TimestampMillisecondBuilder::new().with_data_type(data_type)),
+        }
+    }
+
+    /// `None` if the value does not fit.
+    fn append_cell(&mut self, source: Source, row: &Row, field_text: Option<&str>) -> Option<()> {
+        match (source, self) {
+            (Source::Field, builder) if let Some(text) = field_text => builder.append_json(text)?,
+            (Source::KeyPart(index), builder) if let Some(part) = row.key.decode_parts().nth(index) => {
+                builder.append_key_part(part.ok()?)?;
+            }
+            (Source::Field | Source::KeyPart(_), builder) => builder.append_null(),
+            (Source::Key, Self::Json(builder)) => builder.append_value(format_key(&row.key)),
+            (Source::Value, Self::Json(builder)) if let Value::Json(text) = &row.value => {
+                builder.append_value(str::from_utf8(text).ok()?);
+            }
+            (Source::Value, Self::Bytes(builder)) if let Value::Bytes(bytes) = &row.value => {
+                builder.append_value(bytes)
+            }
+            (Source::Version, Self::Integer(builder)) => builder.append_value(row.version.0.try_into().ok()?),
+            (Source::Expiry, Self::Time(builder)) => {
+                builder.append_option(row.expires_at.map(|time| time.0.try_into()).transpose().ok()?);
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn append_json(&mut self, text: &str) -> Option<()> {
+        match self {
+            Self::Integer(builder) => builder.append_value(slotdb::model::json::parse_integer(text)?),
+            Self::Decimal { builder, precision, scale } => {
+                builder.append_value(ScaledNumber::parse(text)?.rescale(*precision, *scale)?);
+            }
+            Self::Text(builder) => builder.append_value(decode_string(text)?),
+            Self::Boolean(builder) => builder.append_value(text.parse().ok()?),
+            Self::Json(builder) => builder.append_value(text),
+            Self::Bytes(_) | Self::Time(_) => return None,
+        }
+        Some(())
+    }
+
+    fn append_key_part(&mut self, part: KeyPartRef<'_>) -> Option<()> {
+        match (self, part) {
+            (Self::Integer(builder), KeyPartRef::Integer(integer)) => builder.append_value(integer),
+            (Self::Text(builder), KeyPartRef::String(text)) => builder.append_value(text),
+            (Self::Boolean(builder), KeyPartRef::Boolean(boolean)) => builder.append_value(boolean),
+            (Self::Bytes(builder), KeyPartRef::Bytes(bytes)) => builder.append_value(bytes),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn append_null(&mut self) {
+        match self {
+            Self::Integer(builder) => builder.append_null(),
+            Self::Decimal { builder, .. } => builder.append_null(),
+            Self::Text(builder) | Self::Json(builder) => builder.append_null(),
+            Self::Boolean(builder) => builder.append_null(),
+            Self::Bytes(builder) => builder.append_null(),
+            Self::Time(builder) => builder.append_null(),
+        }
+    }
+
+    fn finish(self) -> ArrayRef {
+        match self {
+            Self::Integer(mut builder) => Arc::new(builder.finish()),
+            Self::Decimal { mut builder, .. } => Arc::new(builder.finish()),
+            Self::Text(mut builder) | Self::Json(mut builder) => Arc::new(builder.finish()),
+            Self::Boolean(mut builder) => Arc::new(builder.finish()),
+            Self::Bytes(mut builder) => Arc::new(builder.finish()),
+            Self::Time(mut builder) => Arc::new(builder.finish()),
+        }
+    }
+}
