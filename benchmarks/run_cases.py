@@ -26,9 +26,56 @@ ZONAL = "--storage-profile zonal"
 NEIGHBOUR = "leaders memory neighbour"
 SMALL_CACHE = "-- --cache-mib 64"
 HOLD_CHECKS = ("event-row", "uncached-row", "ttl-range")
+NATIONAL = "--preset national --warmup 5"
+PEER_NATIONAL = "--storage-profile s3-bucket --warmup 5 --national"
+NATIONAL_FIELDS = "offered confirmation reads watch refused bucket cpu us memory harness"
+NATIONAL_SCALES = (0.1, 0.2, 0.3, 0.4, 0.55, 1)
+FEW_WORKERS = "--workers 24 --request-timeout-ms 3000 --timer-resolution-ms 1"
+CAPACITY_FIELDS = "offered refused bucket cpu us memory harness"
 # Case name -> (flags of `bench onsale`, names of the extra fields to print).
 CASES: dict[str, tuple[str, str]] = {
     "brief": ("", "granted rejected cpu"),
+    **{f"national-{scale}": (f"{NATIONAL} --scale {scale}", NATIONAL_FIELDS) for scale in NATIONAL_SCALES},
+    # Holds and confirmations without orders, and beside orders of one size at a rate in MB/s.
+    "holds-alone": (f"{NATIONAL} --scale 0.1 --rate 3000 --hold-share 1", NATIONAL_FIELDS),
+    **{
+        f"holds-beside-{size}-{megabytes}": (
+            f"{NATIONAL} --scale 0.1 --order-bytes {size} --rate {rate} --hold-share {3000 / rate}",
+            NATIONAL_FIELDS,
+        )
+        for size in (4000, 100_000)
+        for megabytes in (50, 100, 200, 400, 800)
+        for rate in [3000 + megabytes * 1_000_000 // size]
+    },
+    "orders-4kb": ("--storage-profile s3 --order-bytes 4000 --request-timeout-ms 10000", CAPACITY_FIELDS),
+    "orders-2kb-300000": (f"--storage-profile s3 --order-bytes 2000 --rate 300000 {FEW_WORKERS}", CAPACITY_FIELDS),
+    **{
+        f"links-{count}": (
+            f"--storage-profile s3 --nodes {count} --link-mbit 200 --order-bytes 2400 --rate {8000 * count}"
+            " --workers 96 --request-timeout-ms 3000",
+            CAPACITY_FIELDS,
+        )
+        for count in (3, 6, 12)
+    },
+    **{f"small-{rate}": (f"--rate {rate} {FEW_WORKERS}", CAPACITY_FIELDS) for rate in (600_000, 800_000, 1_000_000)},
+    **{
+        f"small-indexed-{rate}": (
+            f"--rate {rate} --order-indexes 2 --order-idempotency-keys --idempotency-keys {FEW_WORKERS}",
+            CAPACITY_FIELDS,
+        )
+        for rate in (100_000, 200_000, 400_000)
+    },
+    "watches": (f"{NATIONAL} --watch-count 80000 --http-watch-count 20000", f"{NATIONAL_FIELDS} http_watch"),
+    "uncached-reads": (
+        "--nodes 6 --order-bytes 2400 --rate 1000 --stored-rows 900000 --scraper-rate 5000"
+        " -- --cache-mib 128 --disk-cache-mib 128",
+        "scraper bucket",
+    ),
+    "scrapers": (f"{NATIONAL} --scale 0.1 --stored-rows 10000000 --scraper-rate 11000", f"{NATIONAL_FIELDS} scraper"),
+    **{
+        f"national-{fault}": (f"{NATIONAL} --fault {fault}", f"{FAILOVER} refused")
+        for fault in ("kill-leader", "kill-follower", "pause-leader", "partial-store-failure", "kill-all")
+    },
     "tail": ("--storage-profile tail", ""),
     "s3": ("--storage-profile s3", ""),
     "degraded": ("--storage-profile degraded", "leaders"),
@@ -156,6 +203,15 @@ FIELDS: dict[str, list[str]] = {
     "gets": ["neighbour_table_gets_per_write", "neighbour_table_kib_per_write"],
     "ratios": ["neighbour_table_to_live_ratios"],
     "head": ["neighbour_first_head_page_count", "neighbour_first_head_ms", "neighbour_last_head_ms"],
+    "offered": ["offered_per_second", "order_megabytes_per_second"],
+    "confirmation": ["confirmation_p50_ms", "confirmation_p99_ms"],
+    "reads": ["seat_map_read_p50_ms", "seat_map_read_p99_ms", "fresh_order_read_p99_ms", "old_order_read_p99_ms"],
+    "scraper": ["scraper_read_count", "scraper_read_p50_ms", "scraper_read_p99_ms", "failed_scraper_read_count"],
+    "watch": ["watch_count", "watch_p50_ms", "watch_p99_ms", "undelivered_watch_count", "watch_error_count"],
+    "http_watch": ["http_watch_count", "http_watch_p50_ms", "http_watch_p99_ms"],
+    "refused": ["refused_count", "unknown_count", "failed_transaction_count", "failed_read_count"],
+    "bucket": ["bucket_writes_per_second", "get_requests_per_second", "throttled_request_count", "bucket_megabytes"],
+    "harness": ["worker_cpu_cores", "emulator_cpu_cores", "parent_cpu_cores", "emulator_lag_p99_ms", "recovery_and_check_s"],
     "memory": ["node_max_rss_mib"],
     "failed": ["unknown_count", "failed_write_p50_ms", "failed_write_p99_ms"],
 }
@@ -200,7 +256,8 @@ def run_case(name: str, arguments: argparse.Namespace) -> tuple[str, bool]:
         common_flags += ["--warmup", "1"]
     with tempfile.NamedTemporaryFile(suffix=".csv") as timeline:
         if policy == "slatedb":
-            command = [arguments.peer_binary, *common_flags]
+            peer_flags = " ".join(common_flags).replace(f"{NATIONAL} --scale", PEER_NATIONAL)
+            command = [arguments.peer_binary, *peer_flags.split()]
         else:
             command = [arguments.binary, "bench", "onsale", "--json", "--timeline", timeline.name]
             command += ["--fault-count", arguments.fault_count]
@@ -214,7 +271,7 @@ def run_case(name: str, arguments: argparse.Namespace) -> tuple[str, bool]:
         try:
             report = json.loads(process.stdout.splitlines()[-1])
         except (IndexError, ValueError):
-            return f"{name} failed with status {process.returncode}: {process.stderr.strip()[-150:]!r}", False
+            return f"{name} failed with status {process.returncode}: {process.stderr.strip()[-300:]!r}", False
         line = f"{name} {format_report(report, extra_fields)}"
         if name == arguments.timeline:
             line += format_timeline(Path(timeline.name))

@@ -74,6 +74,21 @@ fn the_national_preset_is_checked_across_a_leader_kill() {
 }
 
 #[test]
+fn a_partial_store_failure_finds_no_violation() {
+    let report = run_onsale("--fault partial-store-failure --fault-count 4 --duration 8");
+    assert_positive(&report, &["fault_count", "granted_hold_count", "order_count"]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_limited_link_bounds_what_a_node_stores() {
+    let report = run_onsale("--link-mbit 8 --nodes 2 --order-bytes 20000 --duration 4 --request-timeout-ms 3000");
+    assert_positive(&report, &["order_count"]);
+    // The clients offer 4 MB/s, and each node receives at most 1 MB/s.
+    assert!(report["order_megabytes_per_second"].as_f64().unwrap() <= 2.0, "{report}");
+}
+
+#[test]
 fn a_rolling_restart_fails_no_request_and_the_report_is_complete() {
     let directory = tempfile::tempdir().unwrap();
     let timeline = directory.path().join("timeline.csv");

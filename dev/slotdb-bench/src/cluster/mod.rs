@@ -1,5 +1,6 @@
 //! A temporary cluster on loopback: the emulator and the nodes, each in its own process.
 
+mod link;
 mod monitor;
 mod node;
 mod proxy;
@@ -15,6 +16,7 @@ use slotdb_format::wire::NodeRole;
 use slotdb_store::BucketOptions;
 use slotdb_testkit::{ChildProcess, SECRET_ACCESS_KEY, create_command, get_running_binary};
 
+pub use link::ProcessLinks;
 pub use monitor::{ResourceSample, sample_resources};
 pub use node::Node;
 pub use proxy::Blocking;
@@ -42,6 +44,8 @@ pub struct ClusterOptions {
     pub node_binary: Option<PathBuf>,
     pub node_arguments: Vec<String>,
     pub has_proxies: bool,
+    /// The bandwidth of each node in each direction.
+    pub link_mbit: Option<u32>,
     pub has_http: bool,
     pub has_disk_cache: bool,
     /// The difference between the wall clocks of two consecutive nodes.
@@ -64,7 +68,9 @@ impl Cluster {
         command.args(["--unlimited-client", OWN_CLIENT_NAME]);
         let mut emulator_process = ChildProcess::spawn("the emulator".to_owned(), command)?;
         let endpoint = emulator_process.wait_for_line("listening on ", WAIT_TIMEOUT).await?;
-        let nodes = (0..options.node_count).map(|index| Node::create(index, &endpoint, directory, options));
+        let process_links = ProcessLinks::default();
+        let nodes =
+            (0..options.node_count).map(|index| Node::create(index, &endpoint, directory, options, &process_links));
         let cluster = Self {
             emulator: EmulatorClient::new(&endpoint)?,
             nodes: try_join_all(nodes).await?,
@@ -79,7 +85,7 @@ impl Cluster {
     }
 
     pub fn get_addresses(&self) -> Vec<String> {
-        self.nodes.iter().map(Node::get_address).collect()
+        self.nodes.iter().map(Node::get_client_address).collect()
     }
 
     /// As [`Self::wait_for_leader`], and the leader commits in the zonal buckets if the cluster has them.

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -12,7 +13,8 @@ use slotdb_format::wire::NodeStatus;
 use slotdb_testkit::{ChildProcess, Signal, create_node_command, get_running_binary, set_credentials};
 use tokio::net::TcpSocket;
 
-use super::proxy::{Blocking, Proxy};
+use super::link::{Link, ProcessLinks};
+use super::proxy::{Blocking, Links, Proxy};
 use super::{BUCKET_PREFIX, BUCKET_URL, ClusterOptions, ZONAL_BUCKETS};
 use crate::worker::Target;
 
@@ -26,7 +28,9 @@ pub struct Node {
     listen_address: SocketAddr,
     http_address: SocketAddr,
     has_disk_cache: bool,
+    /// In front of `listen_address`. With a limited link it is only for other nodes.
     proxy: Option<Proxy>,
+    limited_link: Option<LimitedLink>,
     binary: Option<PathBuf>,
     arguments: Vec<String>,
     directory: PathBuf,
@@ -37,19 +41,43 @@ pub struct Node {
     _port_reservations: Option<[TcpSocket; 2]>,
 }
 
+/// A node's link, and the proxies that put its other connections on it.
+struct LimitedLink {
+    link: Arc<Link>,
+    process_links: ProcessLinks,
+    client_proxy: Proxy,
+    http_proxy: Proxy,
+    store_proxy: Proxy,
+}
+
 impl Node {
     pub async fn create(
         index: usize,
         endpoint: &str,
         directory: &Path,
         options: &ClusterOptions,
+        process_links: &ProcessLinks,
     ) -> anyhow::Result<Self> {
         let sockets = [reserve_port()?, reserve_port()?];
         let (listen_address, http_address) = (sockets[0].local_addr()?, sockets[1].local_addr()?);
         let name = format!("node{index}");
         let directory = directory.join(&name);
         std::fs::create_dir(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        let mut arguments = ["--bucket", BUCKET_URL, "--endpoint", endpoint].map(String::from).to_vec();
+        let (mut limited_link, mut links, mut endpoint) = (None, Links::None, endpoint.to_owned());
+        if let Some(link) = options.link_mbit.map(Link::new).map(Arc::new) {
+            let store_address = endpoint.trim_start_matches("http://").parse()?;
+            links = Links::BetweenNodes { sources: process_links.clone(), target: link.clone() };
+            let limited_link = limited_link.insert(LimitedLink {
+                client_proxy: Proxy::start(listen_address, Links::ToNode(link.clone())).await?,
+                http_proxy: Proxy::start(http_address, Links::ToNode(link.clone())).await?,
+                store_proxy: Proxy::start(store_address, Links::FromNode(link.clone())).await?,
+                process_links: process_links.clone(),
+                link,
+            });
+            endpoint = format!("http://{}", limited_link.store_proxy.get_address());
+        }
+        let has_proxy = options.has_proxies || limited_link.is_some();
+        let mut arguments = ["--bucket", BUCKET_URL, "--endpoint", &endpoint].map(String::from).to_vec();
         arguments.push(if options.has_http { format!("--http-listen={http_address}") } else { "--no-http".to_owned() });
         if options.storage_profile.has_zonal_buckets() {
             let urls = ZONAL_BUCKETS.map(|bucket| format!("s3://{bucket}/{BUCKET_PREFIX}"));
@@ -64,7 +92,8 @@ impl Node {
             listen_address,
             http_address,
             has_disk_cache: options.has_disk_cache,
-            proxy: if options.has_proxies { Some(Proxy::start(listen_address).await?) } else { None },
+            proxy: if has_proxy { Some(Proxy::start(listen_address, links).await?) } else { None },
+            limited_link,
             binary: options.node_binary.clone(),
             arguments,
             directory,
@@ -76,14 +105,21 @@ impl Node {
         })
     }
 
-    /// Where clients and other nodes connect.
+    /// Where clients connect.
+    pub fn get_client_address(&self) -> String {
+        self.limited_link
+            .as_ref()
+            .map_or_else(|| self.get_address(), |link| link.client_proxy.get_address().to_string())
+    }
+
+    /// The address that the node advertises, where other nodes connect.
     pub fn get_address(&self) -> String {
         self.proxy.as_ref().map_or(self.listen_address, Proxy::get_address).to_string()
     }
 
     /// It is served if the cluster's options have `has_http`.
     pub fn get_http_url(&self) -> String {
-        format!("http://{}", self.http_address)
+        format!("http://{}", self.limited_link.as_ref().map_or(self.http_address, |link| link.http_proxy.get_address()))
     }
 
     pub fn get_process_id(&self) -> Option<u32> {
@@ -100,6 +136,9 @@ impl Node {
         set_credentials(&mut command, &self.name);
         command.stderr(File::options().create(true).append(true).open(self.get_log_path())?);
         let mut process = ChildProcess::spawn(self.name.clone(), command)?;
+        if let Some((limited, process_id)) = self.limited_link.as_ref().zip(process.get_id()) {
+            limited.process_links.add_process(process_id, limited.link.clone());
+        }
         let result = process.wait_for_line("listening on ", START_TIMEOUT).await;
         result.with_context(|| format!("{} did not start; its log ends with:\n{}", self.name, self.read_log_tail()))?;
         self.process.replace(Some(process));
@@ -143,6 +182,7 @@ impl Node {
     /// Applies to the connections that clients and other nodes open to this node.
     pub fn set_proxy_blocking(&self, blocking: Blocking) -> anyhow::Result<()> {
         self.proxy.as_ref().context("the node has no proxy")?.set_blocking(blocking);
+        self.limited_link.iter().for_each(|link| link.client_proxy.set_blocking(blocking));
         Ok(())
     }
 

@@ -1,12 +1,16 @@
-//! A TCP proxy in front of a node. While blocked it drops traffic silently, as a partition does.
+//! A TCP proxy that can limit bandwidth. While blocked it drops traffic silently, as a partition does.
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
+
+use super::link::{Link, ProcessLinks};
 
 const BUFFER_BYTES: usize = 1 << 15;
 
@@ -18,6 +22,20 @@ pub enum Blocking {
     Both,
 }
 
+/// The limited links that a proxy's connections cross.
+#[derive(Clone)]
+pub enum Links {
+    None,
+    /// From a client to the node with this link.
+    ToNode(Arc<Link>),
+    /// From the node with this link to the store.
+    FromNode(Arc<Link>),
+    BetweenNodes {
+        sources: ProcessLinks,
+        target: Arc<Link>,
+    },
+}
+
 pub struct Proxy {
     address: SocketAddr,
     blocking: watch::Sender<Blocking>,
@@ -25,13 +43,13 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    pub async fn start(target: SocketAddr) -> io::Result<Self> {
+    pub async fn start(target: SocketAddr, links: Links) -> io::Result<Self> {
         let listener = TcpListener::bind((target.ip(), 0)).await?;
         let address = listener.local_addr()?;
         let (blocking, receiver) = watch::channel(Blocking::None);
         let task = tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
-                tokio::spawn(forward_connection(client, target, receiver.clone()));
+                tokio::spawn(forward_connection(client, target, links.clone(), receiver.clone()));
             }
         });
         Ok(Self { address, blocking, _listener_task: AbortOnDropHandle::new(task) })
@@ -49,21 +67,56 @@ impl Proxy {
 async fn forward_connection(
     mut client: TcpStream,
     target: SocketAddr,
+    links: Links,
     blocking: watch::Receiver<Blocking>,
 ) -> io::Result<()> {
+    let (client_link, server_link) = match links {
+        Links::None => (None, None),
+        Links::ToNode(link) => (None, Some(link)),
+        Links::FromNode(link) => (Some(link), None),
+        Links::BetweenNodes { sources, target } => {
+            let (source_address, own_address) = (client.peer_addr()?, client.local_addr()?);
+            let source = tokio::task::spawn_blocking(move || sources.find_link(source_address, own_address)).await??;
+            (Some(source), Some(target))
+        }
+    };
+    let (client_link, server_link) = (client_link.as_deref(), server_link.as_deref());
     let mut server = run_until_blocked(TcpStream::connect(target), Blocking::Inbound, blocking.clone()).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let ((client_reader, mut client_writer), (server_reader, mut server_writer)) = (client.split(), server.split());
     tokio::try_join!(
-        run_until_blocked(copy_stream(client_reader, &mut server_writer), Blocking::Inbound, blocking.clone()),
-        run_until_blocked(copy_stream(server_reader, &mut client_writer), Blocking::Both, blocking),
+        run_until_blocked(
+            copy_stream(client_reader, &mut server_writer, client_link, server_link),
+            Blocking::Inbound,
+            blocking.clone()
+        ),
+        run_until_blocked(
+            copy_stream(server_reader, &mut client_writer, server_link, client_link),
+            Blocking::Both,
+            blocking
+        ),
     )
     .map(drop)
 }
 
-async fn copy_stream(reader: impl AsyncRead + Unpin, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-    tokio::io::copy_buf(&mut BufReader::with_capacity(BUFFER_BYTES, reader), writer).await?;
+async fn copy_stream(
+    mut reader: impl AsyncRead + Unpin,
+    writer: &mut (impl AsyncWrite + Unpin),
+    sender: Option<&Link>,
+    receiver: Option<&Link>,
+) -> io::Result<()> {
+    let channels = sender.map(|link| &link.outbound).into_iter().chain(receiver.map(|link| &link.inbound));
+    let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+    while reader.read_buf(&mut buffer).await? > 0 {
+        let now = Instant::now();
+        let passed_at = channels.clone().map(|channel| channel.reserve_bytes(buffer.len(), now)).max();
+        if let Some(passed_at) = passed_at.filter(|&time| time > now) {
+            tokio::time::sleep_until(passed_at).await;
+        }
+        writer.write_all(&buffer).await?;
+        buffer.clear();
+    }
     writer.shutdown().await
 }
 

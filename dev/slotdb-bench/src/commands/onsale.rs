@@ -15,7 +15,8 @@ use super::progress::Progress;
 use crate::archive::{Archive, archive_log};
 use crate::checker::{CheckerArgs, ViolationKind, check_history};
 use crate::cluster::{
-    Cluster, ClusterOptions, Node, OWN_CLIENT_NAME, ResourceSample, create_bucket_options, sample_resources,
+    Cluster, ClusterOptions, Node, OWN_CLIENT_NAME, ProcessLinks, ResourceSample, create_bucket_options,
+    sample_resources,
 };
 use crate::faults::{FaultInjector, FaultName};
 use crate::history::{Clock, History};
@@ -38,6 +39,9 @@ pub struct OnsaleArgs {
     /// Latency model of the emulator.
     #[arg(long, value_enum, default_value_t = StorageProfile::Brief, default_value_if("preset", "national", "s3-bucket"))]
     pub storage_profile: StorageProfile,
+    /// Limit each node's traffic with clients, nodes and the store to this bandwidth in each direction (Linux).
+    #[arg(long, value_name = "MBIT_PER_SECOND", value_parser = clap::value_parser!(u32).range(1..))]
+    pub link_mbit: Option<u32>,
     /// What goes wrong halfway through the measurement.
     #[arg(long, value_enum, default_value_t = FaultName::None)]
     pub fault: FaultName,
@@ -57,6 +61,11 @@ pub struct OnsaleArgs {
     pub checker: CheckerArgs,
     #[command(flatten)]
     pub report: ReportArgs,
+    /// Copy the log for the checker after the load instead of during it. --preset national does so.
+    // Off by default, so that the checker reads the slots rather than their archive. At the national on-sale's rates it
+    // leaves the nodes 1.5 more cores; see journal/national-benchmark.md.
+    #[arg(long, default_value_if("preset", "national", "true"))]
+    pub late_log_copy: bool,
     /// Keep the histories, the log archive and the nodes' logs in this new directory.
     #[arg(long, value_name = "PATH")]
     pub output_directory: Option<PathBuf>,
@@ -83,6 +92,7 @@ impl OnsaleArgs {
             node_binary: self.node_binary.clone(),
             node_arguments: self.node_arguments.clone(),
             has_proxies: self.fault.needs_proxies(),
+            link_mbit: self.link_mbit,
             has_http: self.neighbour.is_some() || self.load.http_watch_count > 0,
             has_disk_cache: !self.neighbour.is_some_and(NeighbourKind::reads_uncached_rows)
                 && self.load.hold_check != Some(HoldCheck::UncachedRow),
@@ -113,6 +123,10 @@ pub async fn run_onsale(mut args: OnsaleArgs) -> anyhow::Result<Report> {
         args.nodes > 0
             || (args.load.http_watch_count == 0 && args.load.stored_rows == 0 && args.load.connections.is_none()),
         "--http-watch-count, --stored-rows, --connections and --preset need --nodes 1 or more"
+    );
+    ensure!(
+        args.link_mbit.is_none() || (args.nodes > 0 && cfg!(target_os = "linux")),
+        "--link-mbit needs Linux and --nodes 1 or more"
     );
     args.load.idempotency_keys |= fault.needs_idempotency_keys();
     args.checker.require_success |= fault == FaultName::RollingRestart;
@@ -160,13 +174,20 @@ struct Run<'a> {
 impl Run<'_> {
     async fn measure_and_check(&self) -> anyhow::Result<Report> {
         let archive = (!self.args.load.retain_log).then(|| self.directory.join("log.archive"));
-        let stop = CancellationToken::new();
+        let (start, stop) = (CancellationToken::new(), CancellationToken::new());
+        if !self.args.late_log_copy {
+            start.cancel();
+        }
         let archiver = AbortOnDropHandle::new(tokio::spawn({
-            let (bucket, archive, stop) = (self.bucket.clone(), archive.clone(), stop.clone());
-            async move { if let Some(path) = archive { archive_log(bucket, &path, stop).await } else { Ok(()) } }
+            let (bucket, archive, start, stop) = (self.bucket.clone(), archive.clone(), start.clone(), stop.clone());
+            async move {
+                start.cancelled().await;
+                if let Some(path) = archive { archive_log(bucket, &path, stop).await } else { Ok(()) }
+            }
         }));
         let work = async {
             let result = self.run_load().await?;
+            start.cancel();
             self.progress.set_phase("recovering from the bucket");
             self.recover_on_new_node().await?;
             stop.cancel();
@@ -267,8 +288,11 @@ impl Run<'_> {
     /// A node with an empty disk takes over, folds the inbox and serves a scan of every table.
     async fn recover_on_new_node(&self) -> anyhow::Result<()> {
         self.cluster.nodes.iter().try_for_each(Node::wipe_disk)?;
-        let (endpoint, options) = (self.cluster.emulator.get_endpoint(), self.args.create_cluster_options());
-        let node = Node::create(self.cluster.nodes.len(), &endpoint, self.directory, &options).await?;
+        let endpoint = self.cluster.emulator.get_endpoint();
+        let options = ClusterOptions { link_mbit: None, ..self.args.create_cluster_options() };
+        let node =
+            Node::create(self.cluster.nodes.len(), &endpoint, self.directory, &options, &ProcessLinks::default())
+                .await?;
         if self.args.storage_profile == StorageProfile::S3Bucket {
             // Its request limits would set the time of the final scan.
             self.cluster.emulator.set_profile(StorageProfile::None).await?;

@@ -1,6 +1,7 @@
 //! Faults on real processes. A single fault starts halfway through the measurement, or repeats; a campaign
 //! injects short ones back to back. Each fault starts from a healthy cluster and ends by healing it.
 
+mod partial_failure;
 mod retries;
 mod scenarios;
 
@@ -60,13 +61,15 @@ pub enum FaultName {
     LeaderLosesStorage,
     /// For 5 s storage requests fail, lose their replies or land late.
     StorageErrors,
+    /// For 5 s some of one node's storage requests fail or stall. The seed draws the node and the requests.
+    PartialStoreFailure,
     /// For 5 s one zonal bucket does not answer.
     ZonalBucketLoss,
     /// Kill the leader and cut off one zonal bucket. After 5 s both return, empty.
     ZoneLoss,
     /// Shut down and restart each node in turn. No request may fail.
     RollingRestart,
-    /// All of the above that the storage profile allows, in random order, shortened, for the whole run.
+    /// All of the above that the storage profile allows except partial-store-failure, in random order, shortened, for the whole run.
     Random,
 }
 
@@ -157,8 +160,9 @@ impl<'a> FaultInjector<'a> {
                     if remaining.is_empty() {
                         let all_faults = (FaultName::value_variants().iter().copied())
                             .filter(|fault| self.cluster.has_zonal_buckets || !fault.needs_zonal_buckets());
-                        remaining
-                            .extend(all_faults.filter(|fault| !matches!(fault, FaultName::None | FaultName::Random)));
+                        remaining.extend(all_faults.filter(|fault| {
+                            !matches!(fault, FaultName::None | FaultName::Random | FaultName::PartialStoreFailure)
+                        }));
                         remaining.shuffle(&mut self.random);
                     }
                     let fault = remaining.pop().expect("the list was just filled");

@@ -11,6 +11,7 @@ use slotdb_format::store::{LOG_DIRECTORY, ZONAL_DIRECTORY};
 use slotdb_format::wire::NodeRole;
 use tokio::time::sleep;
 
+use super::partial_failure::{choose_partial_failure, describe_faults};
 use super::retries::send_retries;
 use super::{FaultInjector, FaultName};
 use crate::cluster::{BUCKET_PREFIX, Blocking, Node, wait_until};
@@ -36,7 +37,7 @@ impl FaultInjector<'_> {
             KillFollower | PauseFollower | IsolateFollower | KillAfterDirectAck => {
                 &nodes[(leader_index + self.random.random_range(1..nodes.len())) % nodes.len()]
             }
-            OldDisk => &nodes[self.random.random_range(0..nodes.len())],
+            OldDisk | FaultName::PartialStoreFailure => &nodes[self.random.random_range(0..nodes.len())],
             _ => &nodes[leader_index],
         };
         record.node_address = Some(node.get_address());
@@ -89,6 +90,14 @@ impl FaultInjector<'_> {
             FaultName::StorageErrors => {
                 (record.node_address, record.storage) = (None, StorageCondition::Degraded);
                 self.add_faults(nodes, &create_storage_errors()).await?;
+                sleep(duration).await;
+            }
+            FaultName::PartialStoreFailure => {
+                record.storage = StorageCondition::Degraded;
+                let faults = choose_partial_failure(&self.cluster.emulator.get_counters().await?, &mut self.random);
+                let role = if node.name == nodes[leader_index].name { "leader" } else { "follower" };
+                eprintln!("{} ({role}) gets {}", node.name, describe_faults(&faults));
+                self.add_faults([node], &faults).await?;
                 sleep(duration).await;
             }
             FaultName::LeaderLosesStorage => {
@@ -179,7 +188,7 @@ impl FaultInjector<'_> {
 
     /// The leader's slots land but their replies are lost, and it cannot read them back.
     async fn kill_after_commit(&mut self, leader: &Node, duration: Duration) -> anyhow::Result<()> {
-        let survivors = self.cluster.nodes.iter().filter(|node| node.name != leader.name).map(Node::get_address);
+        let survivors = self.cluster.nodes.iter().filter(|node| node.name != leader.name).map(Node::get_client_address);
         let session = self.open_session(survivors.collect(), Route::Log).await?;
         let holds = self.recent_holds.collect_holds(self.clock.now() - self.schedule.load_start);
         let emulator = &self.cluster.emulator;
@@ -205,7 +214,7 @@ impl FaultInjector<'_> {
 
     /// The writer knows no other node, so nobody sends the rows again.
     async fn kill_after_direct_acknowledgement(&mut self, node: &Node, duration: Duration) -> anyhow::Result<()> {
-        let session = self.open_session(vec![node.get_address()], Route::Direct).await?;
+        let session = self.open_session(vec![node.get_client_address()], Route::Direct).await?;
         self.write_orders(&session).await?;
         node.kill().await?;
         session.finish()?;
