@@ -66,7 +66,10 @@ pub async fn run_doctor(args: DoctorArgs) -> anyhow::Result<()> {
     let zonal_buckets = zonal.as_ref().map(|zonal| zonal.open_buckets(&regional)).transpose()?.unwrap_or_default();
     for bucket in [&regional].into_iter().chain(&zonal_buckets) {
         bucket.check_requirements().await.with_context(|| format!("slotdb cannot run on {}", bucket.get_url()))?;
-        eprintln!("{} enforces conditional PUTs, and permits every request that slotdb sends", bucket.get_url());
+        eprintln!(
+            "{} enforces conditional PUTs and checksums, and permits every request that slotdb sends",
+            bucket.get_url()
+        );
     }
 
     let mut policy = NodeOptions::new(regional.clone()).tuning.slot_policy;
@@ -78,10 +81,10 @@ pub async fn run_doctor(args: DoctorArgs) -> anyhow::Result<()> {
     let duration = Duration::from_secs(args.duration.into());
     // A sparser series would leave too few samples.
     let interval = policy.slot_interval.clamp(MIN_SERIES_INTERVAL, policy.max_slot_wait);
-    eprintln!("measuring for about {} s", args.duration + 10);
-    let measurement = measure_buckets(&buckets, write_quorum, interval..=policy.max_slot_wait, duration).await?;
+    eprintln!("measuring for about {} s", args.duration + 15);
+    let measurement = measure_buckets(&buckets, write_quorum, interval, duration).await?;
     if measurement.is_rate_limited {
-        policy.slot_interval = Duration::from_secs_f64(measurement.series_interval_ms / 1e3);
+        policy.slot_interval = policy.slot_interval.max(Duration::from_secs_f64(measurement.series_interval_ms / 1e3));
     }
 
     let (workload, prices) = (&args.workload, &args.prices);
@@ -113,7 +116,7 @@ fn format_report(Report { measurement, predictions }: &Report) -> String {
     if measurement.is_rate_limited {
         let _ = writeln!(
             text,
-            "the store throttled a higher rate, so the predictions assume --slot-interval-ms {series_interval_ms}"
+            "a higher rate overloaded the store, so the predictions assume --slot-interval-ms {series_interval_ms}"
         );
     }
     let consequence = if *correlation > HIGH_CORRELATION { "gain little" } else { "shorten the latency" };

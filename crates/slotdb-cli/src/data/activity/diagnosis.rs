@@ -55,7 +55,7 @@ pub fn diagnose_activity(report: &ActivityReport) -> Vec<Finding> {
     });
     let findings = starved_messages.map(|message| (Cause::StarvedNode, Some(message))).chain([
         (Cause::Store, nodes.iter().find_map(|node| describe_store(node))),
-        (Cause::ColdCache, describe_cold_cache(report)),
+        (Cause::ColdCache, describe_cold_cache(&report.nodes, report.writes_per_second + report.reads_per_second)),
         (Cause::CostlyClient, describe_costly_client(report, overload.is_some())),
         (Cause::HotKey, describe_hot_key(report)),
         (Cause::Overload, overload),
@@ -84,15 +84,15 @@ fn describe_store(node: &NodeActivity) -> Option<String> {
     ))
 }
 
-fn describe_cold_cache(report: &ActivityReport) -> Option<String> {
-    let miss_rate: f64 = report.nodes.iter().map(|node| node.cache_misses_per_second).sum();
-    let request_rate = report.writes_per_second + report.reads_per_second;
-    let node = report.nodes.iter().max_by(|a, b| a.cache_misses_per_second.total_cmp(&b.cache_misses_per_second))?;
+/// Nodes count reads of the bucket, not delayed requests: a request can need several reads, or share one with others.
+fn describe_cold_cache(nodes: &[NodeActivity], request_rate: f64) -> Option<String> {
+    let miss_rate: f64 = nodes.iter().map(|node| node.cache_misses_per_second).sum();
+    let node = nodes.iter().max_by(|a, b| a.cache_misses_per_second.total_cmp(&b.cache_misses_per_second))?;
     (miss_rate >= MIN_EVENT_COUNT.max(AFFECTED_SHARE * request_rate)).then(|| {
         format!(
-            "The cache of {} is cold: {miss_rate:.0} reads/s of the bucket, of {:.0} ms each, delay {request_rate:.0} \
-             requests/s. If it does not warm up, raise --cache-mib or set --cache-directory.",
-            node.address, node.cache_miss_mean_ms
+            "The cache of {} is cold: its requests wait for {:.0} reads/s of the bucket, of {:.0} ms each. If it does \
+             not warm up, raise --cache-mib or set --cache-directory.",
+            node.address, node.cache_misses_per_second, node.cache_miss_mean_ms
         )
     })
 }
@@ -148,4 +148,22 @@ fn describe_overload(report: &ActivityReport, nodes: &[&NodeActivity]) -> Option
         .or((refusal_rate >= MIN_EVENT_COUNT).then(|| format!("nodes refuse {refusal_rate:.0} requests/s")))
         .or((is_limited && queue_ms >= QUEUED_MS).then(|| "writes wait in their clients for credit".to_owned()))?;
     Some(format!("The cluster is at its capacity: {symptom}. Reduce the load, or use larger machines."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cold_cache_is_described_by_the_misses_of_its_node_and_not_by_hits() {
+        let nodes = [("a", 20.0), ("b", 80.0)].map(|(address, cache_misses_per_second)| NodeActivity {
+            address: address.to_owned(),
+            cache_misses_per_second,
+            ..Default::default()
+        });
+        let message = describe_cold_cache(&nodes, 100.0).unwrap();
+        assert!(message.contains("b is cold") && message.contains(" 80 reads/s"), "{message}");
+        assert_eq!(describe_cold_cache(&nodes, 900.0), Some(message));
+        assert_eq!(describe_cold_cache(&nodes, 1100.0), None);
+    }
 }
