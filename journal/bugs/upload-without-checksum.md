@@ -17,3 +17,5 @@ The store's 400 for a mismatch is now retried. The emulator verifies all of thes
 and the emulator's `put_is_stored_only_if_its_body_matches_its_checksum`. `.ci/stores` shows that MinIO and Azurite accept the requests.
 
 **Cost.** Each attempt hashes its body on the thread that sends it, and the emulator hashes it again. A table has about 32 MiB. This was not timed.
+
+**Later.** SeaweedFS ignores both SHA-256 checksums. See `../store-probe.md`.

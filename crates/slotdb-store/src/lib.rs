@@ -19,7 +19,7 @@ pub use background::{lower_thread_priority, start_checkpointer, start_engine, st
 pub use bucket::retry::RETRY_TIMEOUT;
 pub use bucket::{
     Bucket, BucketError, BucketOptions, ClockSample, Credentials, RequestCounts, RequestOutcome, TimedRequest,
-    parse_bucket_url,
+    parse_bucket_url, parse_endpoint,
 };
 pub use config::StorageConfig;
 pub use history::{HistoryScanner, LogScanner, recover_state};

@@ -223,8 +223,11 @@ impl CheckpointBucket for ObjectClient {
             _ => |_: &Path| true,
         };
         let (store, directory, start_after) = (self.store.clone(), Path::from(directory), start_after.map(Path::from));
-        let start_listing = move || match &start_after {
-            Some(path) => store.list_with_offset(Some(&directory), path),
+        let start_listing = move || match start_after.clone() {
+            // Not every store applies the offset.
+            Some(path) => (store.list_with_offset(Some(&directory), &path))
+                .try_filter(move |object| std::future::ready(object.location > path))
+                .boxed(),
             None => store.list(Some(&directory)),
         };
         let state = (start_listing(), start_listing, HashSet::new());

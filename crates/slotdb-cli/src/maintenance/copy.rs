@@ -106,7 +106,7 @@ pub async fn run_restore(args: RestoreArgs, source: &Source, printer: &mut Print
     }
     confirm_seal(&args.confirmation, source).await?;
     // A seal cannot be undone, so whatever can fail is tried before it.
-    bucket.probe_conditional_puts().await.context("cannot write to the destination; the source was not changed")?;
+    bucket.check_requirements().await.context("cannot write to the destination; the source was not changed")?;
     let successor = Some(bucket.get_url().to_owned());
     let earlier_seal = check_sealable(&source.client).await.context(UNCHANGED_SOURCE)?;
     if let Some(seal) = earlier_seal.filter(|seal| seal.successor != successor) {
@@ -152,6 +152,7 @@ async fn run_copy(
     bucket: &Bucket,
     copy: impl AsyncFnOnce(&ObjectClient, OnProgress<'_>) -> anyhow::Result<CopySummary>,
 ) -> anyhow::Result<CopySummary> {
+    bucket.select_checksum().await.context("cannot write to the destination")?;
     let progress = ProgressBar::no_length().with_style(ProgressStyle::with_template("{bytes} copied in {elapsed}")?);
     let result = copy(&ObjectClient::new(bucket.get_object_store()), &|count| progress.set_position(count)).await;
     progress.finish_and_clear();

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde::Serialize;
 use slotdb::Position;
 use slotdb_backup::{PrefixKind, classify_prefix};
@@ -57,6 +57,7 @@ pub(super) async fn confirm_seal(confirmation: &ConfirmationArgs, source: &Sourc
         "{url} holds a backup, which accepts no writes; to retire the database that it was taken from, run \
          `slotdb seal --bucket LIVE_URL --successor NEW_URL`"
     );
+    source.bucket.select_checksum().await.with_context(|| format!("cannot write to {url}"))?;
     let prompt = format!("Seal {url}? It will refuse every read and write, and this cannot be undone.");
     confirmation.require_confirmation(&prompt).await
 }

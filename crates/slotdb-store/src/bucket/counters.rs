@@ -3,10 +3,10 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use object_store::client::HttpRequest;
 use parking_lot::Mutex;
 
 use super::BucketError;
+use super::request_kind::RequestKind;
 
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -75,15 +75,14 @@ impl RequestCounters {
         }
     }
 
-    pub fn count_request(&self, request: &HttpRequest) {
-        let mut parameters = request.uri().query().unwrap_or_default().split('&');
-        let counter = match request.method().as_str() {
-            "GET" if parameters.any(|pair| matches!(pair, "list-type=2" | "comp=list")) => &self.list_count,
-            "GET" | "HEAD" => &self.get_count,
-            "DELETE" => &self.delete_count,
-            "POST" if parameters.any(|pair| matches!(pair, "delete" | "delete=" | "comp=batch")) => &self.delete_count,
-            _ => {
-                self.put_bytes.fetch_add(request.body().content_length() as u64, Relaxed);
+    pub(super) fn count_request(&self, kind: RequestKind, byte_count: usize) {
+        use RequestKind as Kind;
+        let counter = match kind {
+            Kind::List | Kind::ListAfter | Kind::ListNextPage => &self.list_count,
+            Kind::Get | Kind::GetRange | Kind::Head | Kind::CreateSession => &self.get_count,
+            Kind::Delete | Kind::BulkDelete => &self.delete_count,
+            Kind::Create | Kind::Replace | Kind::Overwrite => {
+                self.put_bytes.fetch_add(byte_count as u64, Relaxed);
                 &self.put_count
             }
         };

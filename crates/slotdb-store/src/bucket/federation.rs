@@ -9,6 +9,8 @@ use object_store::gcp::{GcpCredential, GcpCredentialProvider};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
+use super::transport::format_causes;
+
 /// Returns `None` unless `path` is a federation file. `object_store` reads, or reports, any other.
 pub(super) fn read_federation_file(path: &str, stall_timeout: Duration) -> Option<GcpCredentialProvider> {
     let file: serde_json::Value = serde_json::from_slice(&std::fs::read(path).ok()?).ok()?;
@@ -49,12 +51,15 @@ impl CredentialProvider for FederatedCredentials {
             Some(source) => source,
             None => {
                 let result = external_account::Builder::new(self.file.clone()).build_access_token_credentials();
-                current.insert(TokenSource { credentials: result.map_err(|error| to_error(&error))?, deadline: None })
+                current.insert(TokenSource {
+                    credentials: result.map_err(|error| to_error(&format_causes(&error)))?,
+                    deadline: None,
+                })
             }
         };
         let deadline = *source.deadline.get_or_insert_with(|| Instant::now() + self.stall_timeout);
         let result = match timeout_at(deadline, source.credentials.access_token()).await {
-            Ok(result) => result.map_err(|error| to_error(&error)),
+            Ok(result) => result.map_err(|error| to_error(&format_causes(&error))),
             Err(_) => Err(to_error(&format!("no response within {} ms", self.stall_timeout.as_millis()))),
         };
         source.deadline = None;

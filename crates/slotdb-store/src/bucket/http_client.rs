@@ -3,6 +3,7 @@
 //! After status 303 such a client repeats a PUT as a GET of the new location, and returns that response as the PUT's.
 
 use std::error::Error;
+use std::net::IpAddr;
 use std::num::ParseIntError;
 
 use object_store::{ClientConfigKey, ClientOptions};
@@ -11,12 +12,33 @@ use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Certificate, Client, ClientBuilder, NoProxy, Proxy, redirect};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 
+use super::transport::format_causes;
+
 type SettingError = Box<dyn Error + Send + Sync>;
 
 /// Applies each setting that `object_store` reads from the environment, except the timeout of a whole request.
-pub(super) fn create_http_client(options: &ClientOptions) -> object_store::Result<Client> {
-    let create_client = || Ok::<_, SettingError>(configure_builder(&Settings(options))?.build()?);
-    create_client().map_err(|source| object_store::Error::Generic { store: "HTTP client", source })
+pub(super) fn create_http_client(options: &ClientOptions, uses_proxy: bool) -> object_store::Result<Client> {
+    let create_client = || {
+        let builder = configure_builder(&Settings(options))?;
+        Ok::<_, SettingError>(if uses_proxy { builder } else { builder.no_proxy() }.build()?)
+    };
+    create_client()
+        .map_err(|error| object_store::Error::Generic { store: "HTTP client", source: format_causes(&*error).into() })
+}
+
+/// `host` is that of a URL.
+pub(super) fn is_loopback_host(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    address.is_ok_and(|address| address.to_canonical().is_loopback()) || host.eq_ignore_ascii_case("localhost")
+}
+
+/// With the spellings that `object_store` accepts.
+pub(super) fn parse_flag(text: &str) -> Result<bool, &'static str> {
+    match text.to_ascii_lowercase().as_str() {
+        "true" | "1" | "yes" | "y" | "on" => Ok(true),
+        "false" | "0" | "no" | "n" | "off" => Ok(false),
+        _ => Err("expected true or false"),
+    }
 }
 
 fn configure_builder(settings: &Settings<'_>) -> Result<ClientBuilder, SettingError> {
@@ -84,12 +106,7 @@ impl Settings<'_> {
     }
 
     fn parse_flag(&self, key: ClientConfigKey) -> Result<bool, SettingError> {
-        let flag = self.parse_value(key, |text| match text.to_ascii_lowercase().as_str() {
-            "true" | "1" | "yes" | "y" | "on" => Ok(true),
-            "false" | "0" | "no" | "n" | "off" => Ok(false),
-            _ => Err("expected true or false"),
-        });
-        Ok(flag?.unwrap_or(false))
+        Ok(self.parse_value(key, parse_flag)?.unwrap_or(false))
     }
 }
 

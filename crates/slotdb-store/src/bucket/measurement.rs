@@ -10,7 +10,6 @@ use object_store::path::Path;
 use slotdb_format::store::PutCondition;
 use tokio::time::Instant;
 
-use super::options::BucketClass;
 use super::retry::{Access, retry_transient_errors};
 use super::startup::get_probe_path;
 use super::{Bucket, BucketError};
@@ -34,17 +33,6 @@ pub enum RequestOutcome {
 }
 
 impl Bucket {
-    /// Checks the conditions and permissions that a bucket of this class needs.
-    pub async fn check_requirements(&self) -> Result<(), BucketError> {
-        match self.class {
-            BucketClass::Regional => {
-                self.refuse_directory_bucket()?;
-                self.probe_conditional_puts().await.map(drop)
-            }
-            BucketClass::Zonal => super::retry_request(|| self.probe_create_only()).await,
-        }
-    }
-
     /// Starts a create-only PUT every `interval` from `start`, under consecutive names, as a leader does.
     pub async fn time_put_series(
         &self,

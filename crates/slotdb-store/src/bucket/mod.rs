@@ -8,54 +8,68 @@
 mod checksum;
 pub(crate) mod counters;
 mod credentials;
+mod environment;
 mod federation;
 mod http_client;
+mod listing;
 mod measurement;
 mod options;
+mod probe;
+#[cfg(test)]
+mod probe_tests;
 mod providers;
 pub(crate) mod rate_limits;
+mod request_kind;
 #[cfg(test)]
 mod response_tests;
 mod responses;
 pub(crate) mod retry;
 mod session;
+#[cfg(test)]
+mod settings_tests;
+mod signature;
 mod slot_downloads;
 mod startup;
 mod store_clock;
 mod success;
+#[cfg(test)]
+mod test_server;
 #[cfg(test)]
 mod tests;
 mod transport;
 
 use std::future::Future;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use object_store::path::Path;
 use object_store::{
     Error, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion,
 };
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::store::{
-    INBOX_DIRECTORY, InboxName, MAX_LISTED_INBOX_OBJECTS, ObjectName, ObjectVersion, PutCondition, StoreRequest,
-    StoreResponse, StoredObject,
+    INBOX_DIRECTORY, InboxName, ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse, StoredObject,
 };
 use slotdb_format::time::Timestamp;
 
 pub use counters::RequestCounts;
 pub use measurement::{RequestOutcome, TimedRequest};
 pub use options::{BucketError, BucketOptions, Credentials};
-pub use providers::parse_bucket_url;
+pub use providers::{parse_bucket_url, parse_endpoint};
 pub use startup::ClockSample;
 pub(crate) use startup::retry_request;
 
 use counters::RequestCounters;
+use environment::Environment;
+use listing::PageSource;
 use options::BucketClass;
+use providers::Stores;
 use rate_limits::RateLimits;
 use slot_downloads::SlotDownloads;
 use store_clock::StoreClock;
+use transport::Connector;
 
 /// A request's timeout grows with its size at this rate.
 const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 2e6;
@@ -67,6 +81,10 @@ pub struct Bucket {
     class: BucketClass,
     log_store: Arc<dyn ObjectStore>,
     bulk_store: Arc<dyn ObjectStore>,
+    /// `None` for the store `memory`.
+    page_source: Option<Arc<PageSource>>,
+    /// Whether each PUT gets `Content-MD5`.
+    sends_md5: Arc<AtomicBool>,
     pub(crate) counters: Arc<RequestCounters>,
     pub(crate) rate_limits: Arc<RateLimits>,
     request_timeout: Duration,
@@ -77,24 +95,34 @@ pub struct Bucket {
 impl Bucket {
     /// Sends no request. Each call with the URL `memory` gives a new, empty store.
     pub fn open(options: &BucketOptions) -> Result<Self, BucketError> {
-        Self::create(options.clone(), BucketClass::Regional, &StoreClock::default())
+        Self::create(options.clone(), BucketClass::Regional, &StoreClock::default(), &Environment::read())
     }
 
     /// Opens `url` with the endpoint and credentials of this bucket, and with connections of its own.
     pub(crate) fn open_zonal(&self, url: &str) -> Result<Self, BucketError> {
-        Self::create(BucketOptions { url: url.to_owned(), ..(*self.options).clone() }, BucketClass::Zonal, &self.clock)
+        let options = BucketOptions { url: url.to_owned(), ..(*self.options).clone() };
+        Self::create(options, BucketClass::Zonal, &self.clock, &Environment::read())
     }
 
-    fn create(options: BucketOptions, class: BucketClass, clock: &StoreClock) -> Result<Self, BucketError> {
+    fn create(
+        options: BucketOptions,
+        class: BucketClass,
+        clock: &StoreClock,
+        environment: &Environment,
+    ) -> Result<Self, BucketError> {
         let clock = clock.with_class(class);
-        let counters = Arc::new(RequestCounters::default());
-        let [log_store, bulk_store] = providers::create_stores(&options, class, &counters, &clock)?;
+        let connector = Connector::new(options.request_timeout, clock.clone(), environment.has_proxy());
+        let Stores { log_store, bulk_store, page_source } =
+            providers::create_stores(&options, class, &connector, environment)?;
+        let Connector { counters, sends_md5, .. } = connector;
         let request_timeout = options.request_timeout;
         Ok(Self {
             options: Arc::new(options),
             class,
             log_store,
             bulk_store,
+            page_source,
+            sends_md5,
             counters,
             rate_limits: Arc::default(),
             request_timeout,
@@ -105,6 +133,10 @@ impl Bucket {
 
     pub fn get_url(&self) -> &str {
         &self.options.url
+    }
+
+    fn is_in_memory(&self) -> bool {
+        self.page_source.is_none()
     }
 
     pub(crate) fn get_request_timeout(&self) -> Duration {
@@ -127,7 +159,8 @@ impl Bucket {
         self.counters.get_counts()
     }
 
-    /// Makes one attempt, which ends within the request timeout unless it probes the tables or the body of a slot keeps arriving.
+    /// Makes one attempt, which ends within the request timeout unless it probes the tables, or the body of a slot
+    /// or the pages of a listing keep arriving.
     pub async fn execute(&self, request: StoreRequest) -> StoreResponse {
         let result = self.try_execute(request).await;
         self.rate_limits.record_result(&result);
@@ -252,25 +285,7 @@ impl Bucket {
     }
 
     async fn list_inbox(&self) -> Result<Vec<InboxName>, BucketError> {
-        self.list_directory(INBOX_DIRECTORY, |object| parse_inbox_path(&object.location)).await
-    }
-
-    /// One attempt for each page. Objects that `parse_object` skips do not count toward `MAX_LISTED_INBOX_OBJECTS`,
-    /// so a shorter result is complete.
-    async fn list_directory<T>(
-        &self,
-        directory: &str,
-        parse_object: impl Fn(ObjectMeta) -> Option<T>,
-    ) -> Result<Vec<T>, BucketError> {
-        let directory = Path::from(directory);
-        let mut objects = self.log_store.list(Some(&directory));
-        let mut names = Vec::new();
-        while names.len() < MAX_LISTED_INBOX_OBJECTS
-            && let Some(object) = self.limit_duration(&directory, 0, objects.next()).await?
-        {
-            names.extend(parse_object(object?));
-        }
-        Ok(names)
+        self.list_directory(INBOX_DIRECTORY, None, |object| parse_inbox_path(&object.location)).await
     }
 
     async fn limit_duration<T>(

@@ -84,8 +84,19 @@ pub enum BucketError {
     ConditionNotEnforced(&'static str),
     #[error("a read, a listing or a conditional PUT did not reflect the write before it")]
     WriteNotVisible,
-    #[error("the store sends no Last-Modified header, which row expiry needs as a check of the local clock")]
-    NoModificationTime,
+    #[error("the store keeps an upload whose checksum is wrong, so damage in transit could lose acknowledged writes")]
+    ChecksumNotEnforced,
+    #[error("the store's answer is wrong: {0}")]
+    WrongAnswer(&'static str),
+    #[error(
+        "the response's Date header is {offset_ms:+} ms from the Last-Modified of an object that was just written; \
+         row expiry needs both from one clock, so check the clock of any proxy before the store"
+    )]
+    ContradictoryDate { offset_ms: i64 },
+    #[error("the probe's {request} failed: {cause}")]
+    ProbeFailed { request: &'static str, cause: std::sync::Arc<Self> },
+    #[error("invalid environment variable {name}: {reason}")]
+    InvalidVariable { name: String, reason: String },
     #[error("object database cannot be read: {0}")]
     DatabaseObject(DecodeError),
     #[error(
@@ -99,9 +110,9 @@ pub enum BucketError {
     UnknownZonalBucket { path: Path },
     #[error("the bucket has not answered {request_count} earlier requests")]
     TooManyRequests { request_count: usize },
-    /// The failure of a download that several requests wait for.
+    /// The failure of a download or a probe that several requests wait for.
     #[error(transparent)]
-    SharedDownload(#[from] std::sync::Arc<Self>),
+    Shared(#[from] std::sync::Arc<Self>),
 }
 
 impl BucketError {
@@ -110,8 +121,16 @@ impl BucketError {
         match self {
             Self::Timeout { .. } | Self::WriteNotVisible | Self::TooManyRequests { .. } => true,
             Self::Store(error) => super::retry::is_transient(error),
-            Self::SharedDownload(error) => error.is_transient(),
+            Self::Shared(cause) | Self::ProbeFailed { cause, .. } => cause.is_transient(),
             _ => false,
+        }
+    }
+
+    /// Whether a log in the store could lose acknowledged writes.
+    pub(crate) fn is_unsafe_store(&self) -> bool {
+        match self {
+            Self::Shared(cause) => cause.is_unsafe_store(),
+            error => matches!(error, Self::ConditionNotEnforced(_) | Self::ChecksumNotEnforced),
         }
     }
 

@@ -4,22 +4,25 @@
 //! instance metadata service: without explicit credentials its requests are unsigned.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider, Checksum};
-use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
-use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider, Checksum};
+use object_store::azure::{AzureConfigKey, MicrosoftAzure, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorage, GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::list::PaginatedListStore;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use url::Url;
 
-use super::counters::RequestCounters;
 use super::credentials::refresh_in_background;
+use super::environment::Environment;
 use super::federation::read_federation_file;
+use super::http_client::{is_loopback_host, parse_flag};
+use super::listing::PageSource;
 use super::options::BucketClass;
 use super::session::{SessionConnector, create_bucket_endpoint, parse_zone_id};
-use super::store_clock::StoreClock;
 use super::transport::{Connector, Server};
 use super::{BucketError, BucketOptions};
 
@@ -29,33 +32,48 @@ const PLAIN_HTTP_SETTINGS: [ClientConfigKey; 2] = [ClientConfigKey::AllowHttp, C
 /// As in `object_store`.
 const DEFAULT_REGION: &str = "us-east-1";
 
-/// In multiples of the timeout of a log request.
-const STALL_TIMEOUT_FACTOR: u32 = 10;
+/// Neither store retries. Both take their credentials from a third client, which sends no request to the store.
+pub(super) struct Stores {
+    pub log_store: Arc<dyn ObjectStore>,
+    /// For large transfers.
+    pub bulk_store: Arc<dyn ObjectStore>,
+    pub page_source: Option<Arc<PageSource>>,
+}
 
-/// The log client and the bulk client. Both take their credentials from a third client, which sends no request to the store.
-type Clients = [Box<dyn ObjectStore>; 2];
+impl Stores {
+    fn new<T: ObjectStore + PaginatedListStore>([log_client, bulk_client]: [T; 2], prefix: &Path) -> Self {
+        let log_client = Arc::new(log_client);
+        Self {
+            log_store: Arc::new(PrefixStore::new(log_client.clone() as Arc<dyn ObjectStore>, prefix.clone())),
+            bulk_store: Arc::new(PrefixStore::new(bulk_client, prefix.clone())),
+            page_source: Some(Arc::new(PageSource { store: log_client, prefix: prefix.clone() })),
+        }
+    }
+}
 
-/// Returns the log's store and the store for large transfers. Neither retries.
 pub(super) fn create_stores(
     options: &BucketOptions,
     class: BucketClass,
-    counters: &Arc<RequestCounters>,
-    clock: &StoreClock,
-) -> Result<[Arc<dyn ObjectStore>; 2], BucketError> {
+    connector: &Connector,
+    environment: &Environment,
+) -> Result<Stores, BucketError> {
     if options.url == "memory" {
         let store = Arc::new(InMemory::new());
-        return Ok([store.clone(), store]);
+        return Ok(Stores { log_store: store.clone(), bulk_store: store, page_source: None });
     }
     let BucketUrl { scheme, bucket_name, prefix } = parse_bucket_url(&options.url)?;
-    let stall_timeout = options.request_timeout * STALL_TIMEOUT_FACTOR;
-    let connector =
-        Connector { counters: counters.clone(), clock: clock.clone(), stall_timeout, server: Server::CredentialSource };
-    let clients = match scheme.as_str() {
-        "s3" => create_s3_clients(options, class, &bucket_name, connector)?,
-        "gs" => create_google_clients(options, &bucket_name, connector)?,
-        _ => create_azure_clients(MicrosoftAzureBuilder::from_env(), options, &bucket_name, connector)?,
-    };
-    Ok(clients.map(|client| Arc::new(PrefixStore::new(client, prefix.clone())) as Arc<dyn ObjectStore>))
+    connector.sends_md5.store(scheme != "s3", Ordering::Relaxed);
+    match scheme.as_str() {
+        "s3" => environment.blame_variables("AWS_", |environment| {
+            Ok(Stores::new(create_s3_clients(options, class, &bucket_name, connector, environment)?, &prefix))
+        }),
+        "gs" => environment.blame_variables("GOOGLE_", |environment| {
+            Ok(Stores::new(create_google_clients(options, &bucket_name, connector, environment)?, &prefix))
+        }),
+        _ => environment.blame_variables("AZURE_", |environment| {
+            Ok(Stores::new(create_azure_clients(options, &bucket_name, connector, environment)?, &prefix))
+        }),
+    }
 }
 
 pub struct BucketUrl {
@@ -85,10 +103,14 @@ fn create_s3_clients(
     options: &BucketOptions,
     class: BucketClass,
     bucket_name: &str,
-    connector: Connector,
-) -> Result<Clients, BucketError> {
-    // The store refuses a body that does not match its signed hash. Not every store knows the checksum headers.
-    let mut builder = AmazonS3Builder::from_env()
+    connector: &Connector,
+    environment: &Environment,
+) -> Result<[AmazonS3; 2], BucketError> {
+    let settings = environment.parse_settings("AWS_", &[])?;
+    // The signed hash is the checksum of a PUT. Not every store knows the checksum headers.
+    let mut builder = settings
+        .into_iter()
+        .fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value))
         .with_bucket_name(bucket_name)
         .with_unsigned_payload(false)
         .with_retry(disable_retries())
@@ -113,7 +135,7 @@ fn create_s3_clients(
         // The library would send CreateSession to the AWS host whatever the endpoint is.
         builder = builder.with_s3_express(false);
     }
-    if is_plain_http(endpoint.clone())? {
+    if check_endpoint(endpoint.clone(), environment)? == Scheme::Http {
         for key in PLAIN_HTTP_SETTINGS {
             builder = builder.with_config(AmazonS3ConfigKey::Client(key), "true");
         }
@@ -121,21 +143,20 @@ fn create_s3_clients(
             builder = builder.with_access_key_id("anonymous").with_secret_access_key("none").with_skip_signature(true);
         }
     }
-    let (credentials, connector) = (builder.clone().build()?.credentials().clone(), connector.with_server(Server::S3));
+    let credentials = builder.clone().build()?.credentials().clone();
+    let cached_credentials = refresh_in_background(&credentials);
+    let connector = connector.with_server(Server::S3(cached_credentials.clone()));
     builder = builder.with_http_connector(connector.clone());
     if class == BucketClass::Zonal {
         builder = configure_zonal_bucket(builder, bucket_name, endpoint, connector, &credentials)?;
     }
-    if builder.get_config_value(&AmazonS3ConfigKey::SkipSignature).is_some_and(|value| value != "false")
+    if builder.get_config_value(&AmazonS3ConfigKey::SkipSignature).is_some_and(|value| parse_flag(&value) == Ok(true))
         && builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none()
     {
         builder = builder.with_checksum_algorithm(Checksum::SHA256);
     }
     let log_builder = builder.clone().with_disable_bulk_delete(true);
-    Ok([
-        Box::new(log_builder.with_credentials(refresh_in_background(&credentials)).build()?),
-        Box::new(builder.with_credentials(credentials).build()?),
-    ])
+    Ok([log_builder.with_credentials(cached_credentials).build()?, builder.with_credentials(credentials).build()?])
 }
 
 /// A directory bucket gets its zonal endpoint, and requests that are signed with a session.
@@ -147,7 +168,7 @@ fn configure_zonal_bucket(
     credentials: &AwsCredentialProvider,
 ) -> Result<AmazonS3Builder, BucketError> {
     let host_style = builder.get_config_value(&AmazonS3ConfigKey::VirtualHostedStyleRequest);
-    if endpoint.is_some() && host_style.is_some_and(|value| value != "false") {
+    if endpoint.is_some() && host_style.is_some_and(|value| parse_flag(&value) == Ok(true)) {
         let message = "with AWS_VIRTUAL_HOSTED_STYLE_REQUEST the endpoint names one bucket, so it cannot reach them";
         return Err(BucketError::InvalidZonalBuckets(message.to_owned()));
     }
@@ -165,9 +186,15 @@ fn configure_zonal_bucket(
 fn create_google_clients(
     options: &BucketOptions,
     bucket_name: &str,
-    connector: Connector,
-) -> Result<Clients, BucketError> {
-    let mut builder = GoogleCloudStorageBuilder::from_env()
+    connector: &Connector,
+    environment: &Environment,
+) -> Result<[GoogleCloudStorage; 2], BucketError> {
+    let mut settings = environment.parse_settings("GOOGLE_", &["SERVICE_ACCOUNT"])?;
+    // The alias sorts last, and has the lowest precedence.
+    settings.reverse();
+    let mut builder = settings
+        .into_iter()
+        .fold(GoogleCloudStorageBuilder::new(), |builder, (key, value)| builder.with_config(key, value))
         .with_bucket_name(bucket_name)
         .with_retry(disable_retries())
         .with_http_connector(connector.clone());
@@ -176,7 +203,7 @@ fn create_google_clients(
     }
     let credential_keys = [GoogleConfigKey::ServiceAccount, GoogleConfigKey::ServiceAccountKey];
     let has_service_account = credential_keys.iter().any(|key| builder.get_config_value(key).is_some());
-    if is_plain_http(builder.get_config_value(&GoogleConfigKey::BaseUrl))? {
+    if check_endpoint(builder.get_config_value(&GoogleConfigKey::BaseUrl), environment)? == Scheme::Http {
         builder = builder.with_config(GoogleConfigKey::Client(ClientConfigKey::AllowHttp), "true");
         if !has_service_account {
             builder = builder.with_bearer_token("none").with_skip_signature(true);
@@ -191,25 +218,28 @@ fn create_google_clients(
     let builder = builder.with_http_connector(connector.with_server(Server::Google));
     let log_builder = builder.clone().with_disable_bulk_delete(true);
     Ok([
-        Box::new(log_builder.with_credentials(refresh_in_background(&credentials)).build()?),
-        Box::new(builder.with_credentials(credentials).build()?),
+        log_builder.with_credentials(refresh_in_background(&credentials)).build()?,
+        builder.with_credentials(credentials).build()?,
     ])
 }
 
-pub(super) fn create_azure_clients(
-    builder: MicrosoftAzureBuilder,
+fn create_azure_clients(
     options: &BucketOptions,
     container_name: &str,
-    connector: Connector,
-) -> Result<Clients, BucketError> {
-    let mut builder = builder
+    connector: &Connector,
+    environment: &Environment,
+) -> Result<[MicrosoftAzure; 2], BucketError> {
+    let settings = environment.parse_settings("AZURE_", &["IDENTITY_ENDPOINT"])?;
+    let mut builder = settings
+        .into_iter()
+        .fold(MicrosoftAzureBuilder::new(), |builder, (key, value)| builder.with_config(key, value))
         .with_container_name(container_name)
         .with_retry(disable_retries())
         .with_http_connector(connector.clone());
     if let Some(endpoint) = &options.endpoint {
         builder = builder.with_endpoint(endpoint.clone());
     }
-    if is_plain_http(builder.get_config_value(&AzureConfigKey::Endpoint))? {
+    if check_endpoint(builder.get_config_value(&AzureConfigKey::Endpoint), environment)? == Scheme::Http {
         builder = builder.with_allow_http(true);
         let credential_keys = [AzureConfigKey::AccessKey, AzureConfigKey::SasKey, AzureConfigKey::Token];
         if credential_keys.iter().all(|key| builder.get_config_value(key).is_none()) {
@@ -219,18 +249,32 @@ pub(super) fn create_azure_clients(
     let credentials = builder.clone().build()?.credentials().clone();
     let builder = builder.with_http_connector(connector.with_server(Server::Azure(credentials.clone())));
     Ok([
-        Box::new(builder.clone().with_credentials(refresh_in_background(&credentials)).build()?),
-        Box::new(builder.with_credentials(credentials).build()?),
+        builder.clone().with_credentials(refresh_in_background(&credentials)).build()?,
+        builder.with_credentials(credentials).build()?,
     ])
 }
 
-fn is_plain_http(endpoint: Option<String>) -> Result<bool, BucketError> {
-    let Some(endpoint) = endpoint else { return Ok(false) };
-    match Url::parse(&endpoint).ok().filter(is_plain_url).as_ref().map(Url::scheme) {
-        Some("http") => Ok(true),
-        Some("https") => Ok(false),
-        _ => Err(BucketError::InvalidEndpoint),
+#[derive(PartialEq)]
+enum Scheme {
+    Http,
+    Https,
+}
+
+/// Also checks the variables that apply to the connections to `endpoint`, which is the provider's own if `None`.
+fn check_endpoint(endpoint: Option<String>, environment: &Environment) -> Result<Scheme, BucketError> {
+    let url = endpoint.as_deref().map(parse_endpoint).transpose()?;
+    if !url.as_ref().and_then(Url::host_str).is_some_and(is_loopback_host) {
+        environment.check_proxies()?;
     }
+    match url.is_some_and(|url| url.scheme() == "http") {
+        true => Ok(Scheme::Http),
+        false => environment.check_certificate_paths().map(|()| Scheme::Https),
+    }
+}
+
+pub fn parse_endpoint(endpoint: &str) -> Result<Url, BucketError> {
+    let url = Url::parse(endpoint).ok().filter(|url| is_plain_url(url) && matches!(url.scheme(), "http" | "https"));
+    url.ok_or(BucketError::InvalidEndpoint)
 }
 
 /// Whether `url` has only a scheme, an authority without credentials, and a path.

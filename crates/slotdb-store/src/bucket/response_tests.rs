@@ -1,13 +1,11 @@
 //! Redirects, wrong answers with a success status and damaged uploads, for each provider and each kind of request.
 
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use slotdb_checkpoint::CheckpointBucket;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
 
-use super::tests::{SLOT, create_head, start_emulator};
-use super::transport::{Connector, Server};
+use super::test_server::{TestServer, create_response, find_header, open_bucket_with};
+use super::tests::{SLOT, start_emulator};
 use super::*;
 
 const SCHEMES: [&str; 3] = ["s3", "gs", "az"];
@@ -52,67 +50,11 @@ async fn send_request(bucket: &Bucket, kind: RequestKind) -> Result<(), BucketEr
     }
 }
 
-struct TestServer {
-    endpoint: String,
-    /// The head of each request.
-    heads: Arc<Mutex<Vec<String>>>,
-}
-
 impl TestServer {
-    /// `create_response` gets the request's head and body.
-    async fn start<F: Future<Output = String> + Send>(
-        create_response: impl Fn(String, Vec<u8>) -> F + Send + Sync + 'static,
-    ) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let server = Self { endpoint: format!("http://{}", listener.local_addr().unwrap()), heads: Arc::default() };
-        let heads = server.heads.clone();
-        tokio::spawn(async move {
-            loop {
-                let (mut stream, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
-                while !head.ends_with("\r\n\r\n") && stream.read_line(&mut head).await.unwrap() > 0 {}
-                let mut body = vec![0; find_header(&head, "content-length").map_or(0, |text| text.parse().unwrap())];
-                stream.read_exact(&mut body).await.unwrap();
-                heads.lock().push(head.clone());
-                let _ = stream.write_all(create_response(head, body).await.as_bytes()).await;
-            }
-        });
-        server
-    }
-
-    async fn start_with_response(status: u16, headers: &str, body: &str) -> Self {
-        let response = create_head(status, headers, body.len()) + body;
-        Self::start(move |_, _| std::future::ready(response.clone())).await
-    }
-
-    /// Azure takes the account from the environment, so its client is built here, on the same connector.
-    fn open_bucket(&self, scheme: &str) -> Bucket {
-        let url = if scheme == "az" { "memory".to_owned() } else { format!("{scheme}://test/db") };
-        let options = BucketOptions::new(url).with_endpoint(&self.endpoint).with_credentials("test", "test");
-        let bucket = Bucket::open(&BucketOptions { request_timeout: Duration::from_secs(30), ..options }).unwrap();
-        if scheme != "az" {
-            return bucket;
-        }
-        let builder =
-            object_store::azure::MicrosoftAzureBuilder::new().with_account("test").with_access_key("dGVzdA==");
-        let connector = Connector {
-            counters: Arc::default(),
-            clock: bucket.clock.clone(),
-            stall_timeout: bucket.request_timeout,
-            server: Server::CredentialSource,
-        };
-        let [log_store, bulk_store] =
-            providers::create_azure_clients(builder, &bucket.options, "test", connector).unwrap().map(Arc::from);
-        Bucket { log_store, bulk_store, ..bucket }
-    }
-
     async fn assert_transient_failure(&self, scheme: &str, kind: RequestKind, case: &str) {
         let result = send_request(&self.open_bucket(scheme), kind).await;
         assert!(result.as_ref().is_err_and(BucketError::is_transient), "{scheme} {kind:?}, {case}: {result:?}");
     }
-}
-
-fn find_header<'a>(head: &'a str, name: &str) -> Option<&'a str> {
-    head.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
 }
 
 async fn assert_redirects_fail() {
@@ -221,28 +163,103 @@ async fn put_to_google_and_azure_has_its_md5_and_is_repeated_after_a_mismatch() 
 #[tokio::test]
 async fn upload_to_s3_that_is_damaged_in_transit_is_refused_and_repeated() {
     let emulator = start_emulator();
-    let address = emulator.get_address();
     for (bucket_name, is_signed) in [("test", true), ("test", false), ("test--use1-az4--x-s3", true)] {
-        let is_damaged = Arc::new(Mutex::new(true));
-        let proxy = TestServer::start(move |head, mut body| {
+        let is_damaged = Mutex::new(true);
+        let damage_once = move |_: &mut _, body: &mut Vec<u8>| {
             if !body.is_empty() && std::mem::take(&mut *is_damaged.lock()) {
                 body[0] ^= 1;
             }
-            async move {
-                let (mut stream, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
-                let head = format!("{}\r\nconnection: close\r\n\r\n", head.trim_end());
-                stream.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
-                stream.read_to_string(&mut response).await.unwrap();
-                response
-            }
-        });
-        let options = BucketOptions::new(format!("s3://{bucket_name}/db")).with_endpoint(proxy.await.endpoint);
+            None
+        };
+        let proxy = TestServer::start_proxy(&emulator, damage_once, |_, response| response).await;
+        let options = BucketOptions::new(format!("s3://{bucket_name}/db")).with_endpoint(proxy.endpoint);
         let options = if is_signed { options.with_credentials("test", "test") } else { options };
-        let class = if bucket_name == "test" { BucketClass::Regional } else { BucketClass::Zonal };
-        let client =
-            crate::ObjectClient::new(Bucket::create(options, class, &Default::default()).unwrap().get_object_store());
+        let client = crate::ObjectClient::new(open_bucket_with(options, &[]).unwrap().get_object_store());
         client.put_object("object", "intact".into(), PutCondition::Overwrite).await.unwrap();
         let object = client.get_object("object").await.unwrap().unwrap();
         assert_eq!(object.bytes, "intact", "{bucket_name}, is_signed is {is_signed}");
     }
+}
+
+fn create_listing_page(scheme: &str, keys: &[String], next_token: &str) -> String {
+    let create_object = |key| match scheme {
+        "az" => format!(
+            "<Blob><Name>{key}</Name><Properties><Last-Modified>Thu, 01 Jan 2026 00:00:00 GMT</Last-Modified>\
+             <Content-Length>0</Content-Length><Content-Type>a/b</Content-Type></Properties></Blob>"
+        ),
+        _ => format!(
+            "<Contents><Key>{key}</Key><Size>0</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
+        ),
+    };
+    let objects = String::from_iter(keys.iter().map(create_object));
+    let page = match (scheme, next_token) {
+        ("az", _) => format!(
+            "<EnumerationResults><Blobs>{objects}</Blobs><NextMarker>{next_token}</NextMarker></EnumerationResults>"
+        ),
+        (_, "") => format!("<ListBucketResult><IsTruncated>false</IsTruncated>{objects}</ListBucketResult>"),
+        _ => format!(
+            "<ListBucketResult><NextContinuationToken>{next_token}</NextContinuationToken>{objects}</ListBucketResult>"
+        ),
+    };
+    create_response(200, "", &page)
+}
+
+fn create_inbox_name(number: u64) -> InboxName {
+    InboxName { node_id: slotdb_format::ids::NodeId(1), number }
+}
+
+#[tokio::test]
+async fn listing_omits_keys_that_are_no_paths_and_applies_the_offset() {
+    let [first, second, phantom] = [1, 2, 3].map(|number| ObjectName::Inbox(create_inbox_name(number)).to_string());
+    let paths = ["inbox//a", &first, "inbox/../a", "inbox/a&#x1;", "inbox/a\tb", &format!("{phantom}/"), &second];
+    for scheme in SCHEMES {
+        let page = create_listing_page(scheme, &paths.map(|path| format!("a&amp;b/{path}")), "");
+        let server = TestServer::start(move |_, _| std::future::ready(page.clone())).await;
+        let bucket = server.open_url(&format!("{scheme}://test/a&b"));
+        assert_eq!(bucket.list_inbox().await.unwrap(), [1, 2].map(create_inbox_name), "{scheme}");
+        let client = crate::ObjectClient::new(bucket.get_object_store());
+        let objects = client.list_objects(INBOX_DIRECTORY, Some(second.clone())).try_collect::<Vec<_>>().await;
+        assert_eq!(objects.unwrap().len(), 0, "{scheme}");
+    }
+}
+
+#[tokio::test]
+async fn each_page_of_a_listing_has_its_own_timeout() {
+    const PAGE_COUNT: usize = 60;
+    let list_pages = async |scheme: &'static str| {
+        let server = TestServer::start(move |head, _| async move {
+            let index = head.split_once("=page").map_or(0, |(_, remainder)| remainder[..2].parse().unwrap());
+            tokio::time::sleep(Duration::from_millis(60)).await;
+            match index {
+                PAGE_COUNT => {
+                    create_listing_page(scheme, &[format!("db/{}", ObjectName::Inbox(create_inbox_name(1)))], "")
+                }
+                _ => create_listing_page(scheme, &[], &format!("page{:02}", index + 1)),
+            }
+        });
+        let bucket = Bucket { request_timeout: Duration::from_secs(3), ..server.await.open_bucket(scheme) };
+        assert_eq!(bucket.list_inbox().await.unwrap(), [create_inbox_name(1)]);
+    };
+    futures::future::join_all(SCHEMES.map(list_pages)).await;
+    let server = TestServer::start(|_, _| std::future::ready(create_listing_page("s3", &[], "same"))).await;
+    assert!(matches!(server.open_bucket("s3").list_inbox().await, Err(BucketError::WrongAnswer(_))));
+}
+
+#[tokio::test]
+async fn error_names_its_cause() {
+    // A socket that is bound and does not listen refuses connections.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let closed = TestServer { endpoint: format!("http://{}", socket.local_addr().unwrap()), heads: Arc::default() };
+    let garbled = TestServer::start(|_, _| std::future::ready("no HTTP\r\n\r\n".to_owned())).await;
+    for (scheme, kind) in SCHEMES.into_iter().flat_map(|scheme| REQUEST_KINDS.map(|kind| (scheme, kind))) {
+        for (server, expected) in [(&closed, "Connection refused"), (&garbled, "invalid HTTP")] {
+            let error = send_request(&server.open_bucket(scheme), kind).await.unwrap_err();
+            assert!(error.to_string().contains(expected) && error.is_transient(), "{scheme} {kind:?}: {error}");
+        }
+    }
+    let truncated = super::tests::create_head(200, OBJECT_HEADERS, 100);
+    let server = TestServer::start(move |_, _| std::future::ready(truncated.clone())).await;
+    let error = send_request(&server.open_bucket("s3"), RequestKind::Get).await.unwrap_err();
+    assert!(error.to_string().contains("end of file before message length"), "{error}");
 }

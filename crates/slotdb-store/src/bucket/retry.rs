@@ -12,6 +12,7 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload, RetryError};
 use slotdb_format::store::PutCondition;
 use tokio::time::Instant;
 
+use super::checksum::INCOMPLETE_UPLOAD_CODES;
 use super::responses::find_element_text;
 use super::{BucketError, to_put_error, to_put_mode};
 
@@ -20,9 +21,11 @@ pub const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_DELAY: Duration = Duration::from_millis(50);
 /// Also the delay after a write gets status 429, with which some stores limit a key to one write a second.
 pub(super) const MAX_DELAY: Duration = Duration::from_secs(1);
-/// With status 400, stores report an upload that stalled, ended early or was damaged in transit.
-const UPLOAD_ERROR_CODES: [&str; 5] =
-    ["RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "Md5Mismatch"];
+/// With status 400, stores report an upload that was damaged in transit.
+const DAMAGED_UPLOAD_CODES: [&str; 4] =
+    ["BadDigest", "XAmzContentSHA256Mismatch", "XAmzContentChecksumMismatch", "Md5Mismatch"];
+/// `object_store` reports the result of one key of a bulk delete only as text. These endings are denials.
+const DENIED_KEY_SUFFIXES: [&str; 3] = ["(code: AccessDenied)", "(code: 401)", "(code: 403)"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -90,23 +93,26 @@ pub(crate) async fn attempt_put(
 pub(super) fn is_transient(error: &Error) -> bool {
     match find_status(error) {
         Some(408 | 409 | 429) => true,
-        Some(400) => {
-            let body = find_source::<RetryError>(error).and_then(RetryError::body);
-            body.and_then(|body| find_element_text(body, "Code")).is_some_and(|code| UPLOAD_ERROR_CODES.contains(&code))
-        }
+        Some(400) => find_error_code(error)
+            .is_some_and(|code| DAMAGED_UPLOAD_CODES.contains(&code) || INCOMPLETE_UPLOAD_CODES.contains(&code)),
         Some(300..=499 | 501) => false,
         // S3 can also report an internal error in the body of a response with status 200.
         Some(_) => true,
         None => {
             let is_invalid =
                 find_source::<HttpError>(error).map(HttpError::kind) == Some(HttpErrorKind::InvalidRequest);
-            matches!(error, Error::Generic { .. }) && !is_invalid
+            let is_denied = || DENIED_KEY_SUFFIXES.iter().any(|suffix| error.to_string().ends_with(suffix));
+            matches!(error, Error::Generic { .. }) && !is_invalid && !is_denied()
         }
     }
 }
 
 pub(super) fn find_status(error: &Error) -> Option<u16> {
     Some(find_source::<RetryError>(error)?.status()?.as_u16())
+}
+
+pub(super) fn find_error_code(error: &Error) -> Option<&str> {
+    find_element_text(find_source::<RetryError>(error)?.body()?, "Code")
 }
 
 fn find_source<T: StdError + 'static>(error: &Error) -> Option<&T> {

@@ -6,7 +6,7 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use object_store::aws::{AwsAuthorizer, AwsCredential, AwsCredentialProvider};
+use object_store::aws::{AwsCredential, AwsCredentialProvider};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpService,
 };
@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use super::credentials::{MAX_AGE, refresh_in_background};
 use super::responses::find_element_text;
 use super::retry::is_transient;
+use super::signature::sign_request;
 use super::transport::{Connector, create_invalid_request_error};
 
 const SIGNING_SERVICE: &str = "s3express";
@@ -92,8 +93,7 @@ impl HttpService for SigningService {
         let token = token.as_deref().unwrap_or_default().parse().map_err(create_invalid_request_error)?;
         request.headers_mut().insert(TOKEN_HEADER, token);
         let key = AwsCredential { key_id: key_id.clone(), secret_key: secret_key.clone(), token: None };
-        let authorizer = AwsAuthorizer::new(&key, SIGNING_SERVICE, &self.region).with_sign_payload(false);
-        authorizer.try_authorize(&mut request, None).map_err(create_invalid_request_error)?;
+        sign_request(&mut request, &key, SIGNING_SERVICE, &self.region, false)?;
         self.client.execute(request).await
     }
 }
@@ -113,8 +113,7 @@ impl SessionSource {
     async fn create_session(&self, credential: &AwsCredential) -> Result<AwsCredential, HttpError> {
         let mut request = HttpRequest::new(HttpRequestBody::empty());
         *request.uri_mut() = self.url.parse().map_err(create_invalid_request_error)?;
-        let authorizer = AwsAuthorizer::new(credential, SIGNING_SERVICE, &self.region);
-        authorizer.try_authorize(&mut request, None).map_err(create_invalid_request_error)?;
+        sign_request(&mut request, credential, SIGNING_SERVICE, &self.region, true)?;
         let response = self.client.get().expect("a client has connected").execute(request).await?;
         let (status, bytes) = (response.status(), response.into_body().bytes().await?);
         let text = String::from_utf8_lossy(&bytes);

@@ -23,12 +23,14 @@ impl StoreClock {
         Self { latest: self.latest.clone(), is_zonal: class == BucketClass::Zonal }
     }
 
-    /// Ignores a status that a gateway may have produced instead of the store.
-    pub fn record_response(&self, sent_at: Instant, response: &HttpResponse) {
+    /// Also adds the sample to the extensions of `response`. Ignores a status that a gateway may have produced instead of the store.
+    pub fn record_response(&self, sent_at: Instant, response: &mut HttpResponse) {
         if (response.status().is_success() || matches!(response.status().as_u16(), 404 | 409 | 412))
             && let Some(store_time) = response.headers().get("date").and_then(|date| parse_date(date.to_str().ok()?))
         {
-            self.record_sample(StoreClockSample { sent_at, answered_at: read_monotonic_clock(), store_time });
+            let sample = StoreClockSample { sent_at, answered_at: read_monotonic_clock(), store_time };
+            response.extensions_mut().insert(sample);
+            self.record_sample(sample);
         }
     }
 
@@ -73,7 +75,7 @@ mod tests {
             let (clock, mut response) = (StoreClock::default(), HttpResponse::new(String::new().into()));
             *response.status_mut() = u16::try_into(status).unwrap();
             response.headers_mut().insert("date", date.parse().unwrap());
-            clock.record_response(Instant(0), &response);
+            clock.record_response(Instant(0), &mut response);
             let store_time = clock.latest.lock().map(|(sample, _)| sample.store_time);
             assert_eq!(store_time, is_sample.then_some(Timestamp(784_111_777_000)), "{status} {date}");
         }

@@ -4,12 +4,13 @@
 //! a stored object. A proxy's error page has status 200 too, and so has an error that S3 meets after it sent the status.
 
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
-use reqwest::header::{CONTENT_TYPE, ETAG, RANGE};
+use reqwest::header::{CONTENT_TYPE, ETAG};
 
+use super::request_kind::{RequestKind, get_parameter};
 use super::responses::find_element_text;
 
 /// slotdb stores no object with one of these types.
-const DOCUMENT_TYPES: [&str; 4] = ["text/html", "text/xml", "application/xml", "application/json"];
+pub(super) const DOCUMENT_TYPES: [&str; 4] = ["text/html", "text/xml", "application/xml", "application/json"];
 /// Starts a header of each part of a batch and of its response, in Google Cloud Storage and Azure.
 const BATCH_PART_MARKER: &str = "\ncontent-id:";
 
@@ -42,19 +43,21 @@ pub(super) enum ExpectedResponse {
 }
 
 impl ExpectedResponse {
-    pub fn from_request(request: &HttpRequest) -> Self {
-        let query = request.uri().query().unwrap_or_default();
-        let has_parameter = |expected| query.split('&').any(|pair| pair.trim_end_matches('=') == expected);
+    pub fn from_request(request: &HttpRequest, kind: RequestKind) -> Self {
+        use RequestKind as Kind;
+        let has_parameter = |name| get_parameter(request, name).is_some();
         let read_body = || String::from_utf8_lossy(request.body().as_bytes().map_or(&[], |bytes| bytes));
-        match request.method().as_str() {
-            "PUT" => Self::Stored,
-            "DELETE" => Self::Deleted,
-            "POST" if has_parameter("delete") => Self::BulkDeletion { key_count: read_body().matches("<Key>").count() },
-            "POST" => Self::BatchDeletion { key_count: count_batch_parts(&read_body()) },
-            _ if has_parameter("list-type=2") => Self::BucketListing,
-            _ if has_parameter("comp=list") => Self::AzureListing,
-            _ if has_parameter("session") => Self::Credentials,
-            _ => Self::Object { is_range: request.headers().contains_key(RANGE) },
+        match kind {
+            Kind::Create | Kind::Replace | Kind::Overwrite => Self::Stored,
+            Kind::Get | Kind::GetRange | Kind::Head => Self::Object { is_range: kind == Kind::GetRange },
+            Kind::Delete => Self::Deleted,
+            Kind::BulkDelete if has_parameter("delete") => {
+                Self::BulkDeletion { key_count: read_body().matches("<Key>").count() }
+            }
+            Kind::BulkDelete => Self::BatchDeletion { key_count: count_batch_parts(&read_body()) },
+            Kind::List | Kind::ListAfter | Kind::ListNextPage if has_parameter("comp") => Self::AzureListing,
+            Kind::List | Kind::ListAfter | Kind::ListNextPage => Self::BucketListing,
+            Kind::CreateSession => Self::Credentials,
         }
     }
 

@@ -1,7 +1,9 @@
+use futures::StreamExt;
 use slotdb_checkpoint::CheckpointBucket;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, Operation, StorageProfile};
 use slotdb_format::codec::{DecodeError, MAX_FORMAT_VERSION, ObjectKind, encode_object};
 use slotdb_format::ids::{DatabaseId, NodeId, SlotNumber};
+use slotdb_format::store::MAX_LISTED_INBOX_OBJECTS;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use super::*;
@@ -105,36 +107,17 @@ async fn the_probe_survives_transient_errors_and_reads_the_store_clock() {
     let year_ms = 365 * 86_400_000;
     emulator.set_clock_offset_ms(year_ms).unwrap();
     emulator.add_fault(Fault::new(FaultKind::LostReply).with_operation(Operation::Put).with_count(4)).unwrap();
-    let sample = open_bucket(&emulator, "db").probe_conditional_puts().await.unwrap();
+    let sample = open_bucket(&emulator, "db").probe_for_node().await.unwrap();
     let local_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
     assert!((sample.store_time.0 as i64 - year_ms - local_ms).abs() < 120_000);
     assert_eq!(emulator.get_counters().object_count, 0);
 }
 
 #[tokio::test]
-async fn the_probe_needs_no_further_put_for_the_clock_after_slow_creates() {
-    // Five creates, twice if they time out, and then one more PUT of each object.
-    for (kind, expected_count) in [(FaultKind::Delay { delay_ms: 3100 }, 8), (FaultKind::Hang, 13)] {
-        let emulator = start_emulator();
-        let counter =
-            emulator.add_fault(Fault::new(FaultKind::Delay { delay_ms: 1 }).with_operation(Operation::Put)).unwrap();
-        let mut options = create_options(&emulator, "db");
-        if kind == FaultKind::Hang {
-            options.request_timeout = Duration::from_millis(3100);
-        }
-        emulator.add_fault(Fault::new(kind).with_operation(Operation::Put).with_count(5)).unwrap();
-        let sample = Bucket::open(&options).unwrap().probe_conditional_puts().await.unwrap();
-        assert!(sample.taken_at - sample.started_at <= slotdb_format::time::MAX_CLOCK_SAMPLE_DURATION);
-        assert_eq!(emulator.get_fault_status(counter).unwrap().injected_count, expected_count);
-    }
-}
-
-#[tokio::test]
-async fn the_probe_reads_the_store_clock_from_its_fastest_put() {
+async fn slow_puts_do_not_widen_the_clock_sample() {
     let emulator = start_emulator();
-    let fault = Fault::new(FaultKind::Delay { delay_ms: 2500 }).with_operation(Operation::Put).with_count(5);
-    emulator.add_fault(fault).unwrap();
-    let sample = open_bucket(&emulator, "db").probe_conditional_puts().await.unwrap();
+    emulator.add_fault(Fault::new(FaultKind::Delay { delay_ms: 2500 }).with_operation(Operation::Put)).unwrap();
+    let sample = open_bucket(&emulator, "db").probe_for_node().await.unwrap();
     assert!(sample.taken_at - sample.started_at < Duration::from_millis(2500));
 }
 
@@ -148,16 +131,16 @@ async fn the_probe_deletes_only_abandoned_probe_objects() {
         bucket.put_object(path, Vec::new(), PutCondition::CreateOnly).await.unwrap();
     }
     emulator.set_clock_offset_ms(0).unwrap();
-    bucket.probe_conditional_puts().await.unwrap();
-    assert_eq!(bucket.list_directory("probe", |object| Some(object.location)).await.unwrap(), paths[1..]);
+    bucket.check_requirements().await.unwrap();
+    assert_eq!(bucket.list_directory("probe", None, |object| Some(object.location)).await.unwrap(), paths[1..]);
 }
 
 #[tokio::test]
 async fn the_probe_waits_for_each_key_at_most_twice() {
     let emulator = Emulator::start(EmulatorConfig { profile: StorageProfile::Gcs, ..Default::default() }).unwrap();
-    open_bucket(&emulator, "db").probe_conditional_puts().await.unwrap();
+    open_bucket(&emulator, "db").check_requirements().await.unwrap();
     let counters = emulator.get_counters();
-    // Two creates lose the race. Each of three keys refuses its second PUT and its delete once.
+    // Two creates lose the race. The second writes wait, and each of three keys refuses its delete once.
     assert!(counters.throttled_count <= 8, "throttled_count is {}", counters.throttled_count);
     assert_eq!(counters.object_count, 0);
 }
@@ -176,7 +159,7 @@ async fn a_directory_bucket_is_refused_as_the_main_bucket() {
 async fn the_probe_refuses_a_store_that_ignores_create_only() {
     let emulator = start_emulator();
     emulator.add_fault(Fault::new(FaultKind::IgnoreCreateOnly)).unwrap();
-    let result = open_bucket(&emulator, "db").probe_conditional_puts().await;
+    let result = open_bucket(&emulator, "db").check_requirements().await;
     assert!(matches!(result, Err(BucketError::ConditionNotEnforced(_))), "{result:?}");
 }
 
@@ -223,7 +206,7 @@ async fn the_probe_needs_a_listing() {
     let fault = Fault::new(FaultKind::Hold).with_operation(Operation::List);
     emulator.add_fault(fault).unwrap();
     let bucket = open_bucket(&emulator, "db");
-    let mut probe = Box::pin(bucket.probe_conditional_puts());
+    let mut probe = Box::pin(bucket.check_requirements());
     assert!(tokio::time::timeout(Duration::from_secs(1), &mut probe).await.is_err());
     emulator.clear_faults();
     probe.await.unwrap();

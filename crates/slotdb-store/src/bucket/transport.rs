@@ -3,26 +3,34 @@
 //! The library's own timeout is the same for every request and includes the body, so it would fail
 //! every transfer of a large table over a slow link. A download here fails only when it stalls.
 
+use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::stream;
 use http_body_util::{BodyExt, StreamBody};
-use object_store::ClientOptions;
+use object_store::aws::AwsCredentialProvider;
 use object_store::azure::AzureCredentialProvider;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody, HttpService,
 };
+use object_store::{ClientConfigKey, ClientOptions};
 
-use super::checksum::{add_content_md5, renew_azure_signature};
+use super::checksum::{DamagedUpload, add_content_md5, damage_body};
 use super::counters::RequestCounters;
-use super::http_client::create_http_client;
+use super::http_client::{create_http_client, is_loopback_host};
+use super::listing::omit_foreign_keys;
+use super::request_kind::RequestKind;
 use super::responses::{check_not_found, check_redirect, redact_response};
+use super::signature::{renew_azure_signature, renew_s3_signature};
 use super::store_clock::StoreClock;
 use super::success::ExpectedResponse;
 
 /// The progress of an upload is not visible, so its timeout grows with its size at this rate.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 5e5;
+/// In multiples of the timeout of a log request.
+const STALL_TIMEOUT_FACTOR: u32 = 10;
 
 #[derive(Clone, Debug)]
 pub(super) struct Connector {
@@ -31,6 +39,10 @@ pub(super) struct Connector {
     /// The longest wait for a response, and for each part of its body.
     pub stall_timeout: Duration,
     pub server: Server,
+    /// Whether each PUT gets `Content-MD5`.
+    pub sends_md5: Arc<AtomicBool>,
+    /// Whether the environment names a proxy for all programs.
+    has_proxy: bool,
 }
 
 /// What a connector's requests go to.
@@ -38,13 +50,17 @@ pub(super) struct Connector {
 pub(super) enum Server {
     /// A metadata service or a token endpoint.
     CredentialSource,
-    /// `object_store` adds the checksum of a PUT.
-    S3,
+    S3(AwsCredentialProvider),
     Google,
     Azure(AzureCredentialProvider),
 }
 
 impl Connector {
+    pub fn new(request_timeout: Duration, clock: StoreClock, has_proxy: bool) -> Self {
+        let (stall_timeout, server) = (request_timeout * STALL_TIMEOUT_FACTOR, Server::CredentialSource);
+        Self { counters: Arc::default(), clock, stall_timeout, server, sends_md5: Arc::default(), has_proxy }
+    }
+
     pub fn with_server(&self, server: Server) -> Self {
         Self { server, ..self.clone() }
     }
@@ -52,51 +68,85 @@ impl Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = HttpClient::new(create_http_client(options)?);
-        Ok(HttpClient::new(Service { client, connector: self.clone() }))
+        let client = HttpClient::new(create_http_client(options, true)?);
+        let loopback_client = match self.has_proxy || options.get_config_value(&ClientConfigKey::ProxyUrl).is_some() {
+            true => HttpClient::new(create_http_client(options, false)?),
+            false => client.clone(),
+        };
+        Ok(HttpClient::new(Service { client, loopback_client, connector: self.clone() }))
     }
 }
 
 #[derive(Debug)]
 struct Service {
     client: HttpClient,
+    /// Uses no proxy, for which a loopback address would be its own machine.
+    loopback_client: HttpClient,
     connector: Connector,
 }
 
 #[async_trait::async_trait]
 impl HttpService for Service {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let Connector { counters, clock, stall_timeout, server } = &self.connector;
-        if request.method() == "PUT" && matches!(server, Server::Google | Server::Azure(_)) {
-            add_content_md5(&mut request).await?;
-            if let Server::Azure(credentials) = server {
-                renew_azure_signature(&mut request, credentials).await?;
+        let Connector { counters, clock, server, .. } = &self.connector;
+        if let Server::CredentialSource = server {
+            return self.read_response(self.send_request(request).await?).await;
+        }
+        let kind = RequestKind::from_request(&request).ok_or_else(|| {
+            create_invalid_request_error(std::io::Error::other(
+                "no RequestKind lists this request, so no probe has tried it",
+            ))
+        })?;
+        if kind.is_put() {
+            self.prepare_upload(&mut request).await?;
+        }
+        let expected_response = ExpectedResponse::from_request(&request, kind);
+        counters.count_request(kind, request.body().content_length());
+        let sent_at = crate::read_monotonic_clock();
+        let mut response = self.send_request(request).await?;
+        clock.record_response(sent_at, &mut response);
+        let mut response = expected_response.check_response(self.read_response(response).await?).await?;
+        if kind.is_listing() {
+            response = omit_foreign_keys(response).await?;
+        }
+        // A response to HEAD has no error code, and no error of a PUT counts as success.
+        if kind == RequestKind::Head || kind.is_put() { Ok(response) } else { check_not_found(response).await }
+    }
+}
+
+impl Service {
+    async fn prepare_upload(&self, request: &mut HttpRequest) -> Result<(), HttpError> {
+        let damage = request.extensions().get::<DamagedUpload>().copied();
+        if damage.map_or(self.connector.sends_md5.load(Ordering::Relaxed), |damage| damage.has_md5) {
+            add_content_md5(request).await?;
+            match &self.connector.server {
+                Server::S3(credentials) => renew_s3_signature(request, credentials).await?,
+                Server::Azure(credentials) => renew_azure_signature(request, credentials).await?,
+                Server::Google | Server::CredentialSource => {}
             }
         }
-        let expected_response = match server {
-            Server::CredentialSource => ExpectedResponse::Credentials,
-            _ => ExpectedResponse::from_request(&request),
-        };
-        counters.count_request(&request);
-        // A bulk delete is a POST. A response to HEAD has no error code, and no error of a PUT counts as success.
-        let may_report_absence = matches!(request.method().as_str(), "GET" | "DELETE" | "POST");
+        if damage.is_some() { damage_body(request).await } else { Ok(()) }
+    }
+
+    async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let client =
+            if request.uri().host().is_some_and(is_loopback_host) { &self.loopback_client } else { &self.client };
         let upload_time = Duration::from_secs_f64(request.body().content_length() as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
-        let sent_at = crate::read_monotonic_clock();
-        let response = run_with_timeout(*stall_timeout + upload_time, self.client.execute(request)).await??;
-        if !matches!(server, Server::CredentialSource) {
-            clock.record_response(sent_at, &response);
-        }
+        run_with_timeout(self.connector.stall_timeout + upload_time, client.execute(request)).await?.map_err(add_causes)
+    }
+
+    async fn read_response(&self, response: HttpResponse) -> Result<HttpResponse, HttpError> {
         check_redirect(&response)?;
-        let response = redact_response(response.map(|body| read_body(body, self.connector.clone()))).await?;
-        let response = expected_response.check_response(response).await?;
-        if may_report_absence { check_not_found(response).await } else { Ok(response) }
+        redact_response(response.map(|body| read_body(body, self.connector.clone()))).await
     }
 }
 
 /// Counts the bytes of `body`, and fails it if it stalls.
 fn read_body(body: HttpResponseBody, connector: Connector) -> HttpResponseBody {
     HttpResponseBody::new(StreamBody::new(stream::try_unfold((body, connector), |(mut body, connector)| async move {
-        let Some(frame) = run_with_timeout(connector.stall_timeout, body.frame()).await?.transpose()? else {
+        let Some(frame) =
+            run_with_timeout(connector.stall_timeout, body.frame()).await?.transpose().map_err(add_causes)?
+        else {
             return Ok(None);
         };
         connector.counters.count_download(frame.data_ref().map_or(0, |bytes| bytes.len()));
@@ -104,7 +154,20 @@ fn read_body(body: HttpResponseBody, connector: Connector) -> HttpResponseBody {
     })))
 }
 
-pub(super) fn create_invalid_request_error(error: impl std::error::Error + Send + Sync + 'static) -> HttpError {
+/// The message of a `reqwest` error omits its cause, such as a refused connection or an unknown certificate. The errors
+/// above the transport each quote the one below.
+fn add_causes(error: HttpError) -> HttpError {
+    let message = error.source().map_or_else(|| error.to_string(), format_causes);
+    HttpError::new(error.kind(), std::io::Error::other(message))
+}
+
+/// Joins the messages of `error` and its sources, without those that an earlier one quotes.
+pub(super) fn format_causes(error: &(dyn Error + 'static)) -> String {
+    let causes = std::iter::successors(error.source(), |&cause| cause.source()).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| if text.contains(&cause) { text } else { format!("{text}: {cause}") })
+}
+
+pub(super) fn create_invalid_request_error(error: impl Error + Send + Sync + 'static) -> HttpError {
     HttpError::new(HttpErrorKind::InvalidRequest, error)
 }
 

@@ -78,7 +78,7 @@ impl ZonalBuckets {
     pub async fn warm_connections(&self, bucket_ids: [ZonalBucketId; 3], connection_count: usize) {
         join_all(bucket_ids.map(async |bucket_id| {
             if let Ok(client) = self.resolve_client(bucket_id).await
-                && client.check_create_only().await.is_ok()
+                && client.check_writes().await.is_ok()
             {
                 client.bucket.warm_connections(connection_count).await;
             }
@@ -88,7 +88,7 @@ impl ZonalBuckets {
 
     async fn probe_buckets(&self, clients: &[Arc<ZonalClient>]) -> Result<(), BucketError> {
         let mut probes: FuturesUnordered<_> =
-            clients.iter().map(async |client| (client.bucket.get_url(), client.check_create_only().await)).collect();
+            clients.iter().map(async |client| (client.bucket.get_url(), client.check_requirements().await)).collect();
         let mut results: Vec<_> = probes.by_ref().take(clients.len() - 1).collect().await;
         let timeout = self.regional.get_request_timeout() / LAST_PROBE_TIMEOUT_DIVISOR;
         results.extend(tokio::time::timeout(timeout, probes.next()).await.ok().flatten());
@@ -96,7 +96,7 @@ impl ZonalBuckets {
         for (url, result) in results {
             let Err(error) = result else { continue };
             let is_repeated = !error.is_transient() && std::mem::replace(&mut has_permanent_error, true);
-            if is_repeated || matches!(error, BucketError::ConditionNotEnforced(_)) {
+            if is_repeated || error.is_unsafe_store() {
                 return Err(BucketError::InvalidZonalBuckets(format!("{url}: {error}")));
             }
             tracing::warn!(bucket = url, %error, "starting without a zonal bucket");

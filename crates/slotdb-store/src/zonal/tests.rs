@@ -125,7 +125,9 @@ async fn silent_bucket_holds_a_bounded_number_of_requests() {
     let (buckets, [first_id, second_id, _]) = register_buckets(&emulator).await;
     emulator.add_fault(Fault::new(FaultKind::Hang).with_bucket(BUCKET_NAMES[0])).unwrap();
     let mut blocked = Box::pin(join_all((0..256).map(|_| Box::pin(buckets.execute(create_get(first_id))))));
-    while emulator.get_counters().zonal_operations[&Operation::Get].request_count < 256 + 3 {
+    let count_gets = || emulator.get_counters().zonal_operations[&Operation::Get].request_count;
+    let probe_count = count_gets();
+    while count_gets() < probe_count + 256 {
         tokio::time::sleep(Duration::from_millis(1)).await;
         assert!(futures::poll!(&mut blocked).is_pending());
     }

@@ -25,6 +25,7 @@ pub struct Request {
     pub method: String,
     pub path: String,
     pub range: Option<String>,
+    pub body_length: usize,
 }
 
 pub struct Proxy {
@@ -100,6 +101,7 @@ async fn read_request(client: &mut BufReader<TcpStream>) -> std::io::Result<(Req
     client.read_exact(&mut body).await?;
     let mut words = head.split(' ').map(str::to_owned);
     let range = head.lines().find_map(|line| line.strip_prefix("range: ")).map(str::to_owned);
-    let request = Request { method: words.next().unwrap(), path: words.next().unwrap(), range };
+    let request =
+        Request { method: words.next().unwrap(), path: words.next().unwrap(), range, body_length: body.len() };
     Ok((request, [head.trim_end().as_bytes(), b"\r\nconnection: close\r\n\r\n", &body].concat()))
 }

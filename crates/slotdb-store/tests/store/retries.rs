@@ -16,6 +16,8 @@ use slotdb_store::{Bucket, ObjectClient, StorageError};
 use crate::database::{TestDatabase, list_paths, recover_restored_rows, recover_rows};
 use crate::proxy::{Failure, Proxy, Request, open_bucket};
 
+/// The probe repeats this upload under a new name.
+const DAMAGED_UPLOAD_BYTES: usize = 6;
 const FAILURES: [Failure; 4] =
     [Failure::Status(503), Failure::Status(409), Failure::LostReply, Failure::TruncatedReply];
 
@@ -130,17 +132,17 @@ async fn listings_and_deletions_survive_the_failure_of_any_request() {
     .await;
 }
 
-/// Also asserts that the probe used three objects and deleted them.
+/// Also asserts that the probe created its six objects once and deleted them.
 async fn run_startup_check(emulator: &Emulator, proxy: &Proxy, prefix: &str) {
     let bucket = proxy.open_bucket(prefix);
-    bucket.probe_conditional_puts().await.expect(prefix);
+    bucket.check_requirements().await.expect(prefix);
     let probe_paths: HashSet<_> = proxy
         .get_requests()
         .into_iter()
-        .filter(|request| request.method == "PUT")
+        .filter(|request| request.method == "PUT" && request.body_length != DAMAGED_UPLOAD_BYTES)
         .map(|request| request.path)
         .collect();
-    assert_eq!(probe_paths.len(), 3, "{prefix}: the probe started over");
+    assert_eq!(probe_paths.len(), 6, "{prefix}: the probe started over");
     let database_id = bucket.create_database_id().await.expect(prefix);
     assert_eq!(bucket.read_database_id().await.expect(prefix), Some(database_id));
     assert_eq!(list_paths(&open_bucket(&emulator.get_endpoint(), prefix).get_object_store(), "probe").await, [""; 0]);
@@ -181,8 +183,8 @@ async fn one_write_a_second_to_a_key_is_enough_for_the_startup_check_and_a_backu
 #[tokio::test]
 async fn the_startup_check_survives_lost_replies_with_one_write_a_second_to_a_key() {
     let emulator = start_emulator();
-    // The first write of each of the three objects lands, so every later create loses or is throttled.
-    emulator.add_fault(Fault::new(FaultKind::ErrorAfterApply).with_key_substring("probe/").with_count(3)).unwrap();
+    // The first write of each of the six objects lands, so every later create loses or is throttled.
+    emulator.add_fault(Fault::new(FaultKind::ErrorAfterApply).with_key_substring("probe/").with_count(7)).unwrap();
     run_startup_check(&emulator, &start_throttling_proxy(&emulator).await, "started").await;
 }
 
@@ -191,8 +193,8 @@ async fn the_startup_check_waits_for_the_key_limit_and_repeats_no_put() {
     let emulator = start_emulator();
     let proxy = start_throttling_proxy(&emulator).await;
     proxy.open_bucket("started").probe_for_node().await.unwrap();
-    // Three racing creates and two others, then one more PUT of each object.
-    assert_eq!(proxy.get_requests().iter().filter(|request| request.method == "PUT").count(), 8);
+    // Three racing creates, five others and a damaged one, then one more PUT of each of four objects.
+    assert_eq!(proxy.get_requests().iter().filter(|request| request.method == "PUT").count(), 13);
 }
 
 #[tokio::test]
