@@ -5,7 +5,6 @@
 
 use std::io::IsTerminal;
 
-use anyhow::Context;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets, filter_fn};
 use tracing_subscriber::prelude::*;
@@ -23,8 +22,8 @@ pub enum LogFormat {
 #[command(next_help_heading = "Logging")]
 pub struct LogArgs {
     /// A level (error, warn, info, debug), or a list such as `warn,slotdb_node=debug`.
-    #[arg(long, env = "SLOTDB_LOG", default_value = "info", value_name = "FILTER")]
-    log: String,
+    #[arg(long, env = "SLOTDB_LOG", default_value = "info", value_parser = parse_filter, value_name = "FILTER")]
+    log: Targets,
     #[arg(long, env = "SLOTDB_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text, value_name = "FORMAT")]
     log_format: LogFormat,
 }
@@ -32,7 +31,6 @@ pub struct LogArgs {
 impl LogArgs {
     /// Dropping the guard flushes the queued lines.
     pub fn start_logging(&self) -> anyhow::Result<WorkerGuard> {
-        let targets: Targets = self.log.parse().with_context(|| format!("invalid --log filter {:?}", self.log))?;
         // At verbose levels, HTTP and TLS libraries log URLs and headers, which can hold credentials.
         let library_limit =
             filter_fn(|metadata| metadata.target().starts_with("slotdb") || *metadata.level() <= LevelFilter::WARN);
@@ -43,9 +41,22 @@ impl LogArgs {
             LogFormat::Text => layer.with_ansi(std::io::stderr().is_terminal()).boxed(),
             LogFormat::Json => layer.json().flatten_event(true).boxed(),
         };
-        tracing_subscriber::registry().with(layer).with(targets).with(library_limit).try_init()?;
+        tracing_subscriber::registry().with(layer).with(self.log.clone()).with(library_limit).try_init()?;
         Ok(guard)
     }
+}
+
+/// The parser of `Targets` takes an unknown level for a target, and disables every target that the filter omits. Here
+/// those keep their warnings.
+fn parse_filter(text: &str) -> Result<Targets, String> {
+    text.split(',').map(str::trim).try_fold(Targets::new().with_default(LevelFilter::WARN), |targets, directive| {
+        let (target, level) = directive.rsplit_once('=').unwrap_or(("", directive));
+        match level.parse::<LevelFilter>().ok().filter(|_| !level.is_empty()) {
+            Some(level) if target.is_empty() => Ok(targets.with_default(level)),
+            Some(level) => Ok(targets.with_target(target, level)),
+            None => Err(format!("{level:?} is not one of the levels off, error, warn, info, debug and trace")),
+        }
+    })
 }
 
 /// Prints the warnings of a maintenance command. Those of store requests are omitted: a request is retried, or its
@@ -56,4 +67,18 @@ pub fn start_maintenance_logging() -> anyhow::Result<()> {
     // The report of a failed write to standard error would panic, and replace the exit status.
     let layer = layer.with_writer(std::io::stderr).log_internal_errors(false);
     Ok(tracing_subscriber::registry().with(layer).with(Targets::from_iter(targets)).try_init()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use tracing::Level;
+
+    use super::*;
+
+    #[test]
+    fn only_an_explicit_level_hides_warnings() {
+        for (filter, expected) in [("slotdb_nod=debug", true), ("INFO, slotdb_node=off", true), ("error", false)] {
+            assert_eq!(parse_filter(filter).unwrap().would_enable("slotdb_store", &Level::WARN), expected, "{filter}");
+        }
+    }
 }

@@ -8,6 +8,7 @@ mod cluster_args;
 mod confirmation;
 mod data;
 mod doctor;
+mod environment;
 mod logging;
 mod maintenance;
 mod server;
@@ -69,7 +70,9 @@ fn main() -> ExitCode {
     if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     }
-    run_command(Cli::parse().command).unwrap_or_else(|error| data::report_error(&error))
+    environment::parse_command_line()
+        .and_then(|cli: Cli| run_command(cli.command))
+        .unwrap_or_else(|error| data::report_error(&error))
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {

@@ -3,6 +3,7 @@
 mod access;
 mod audit;
 mod bench;
+mod checksums;
 mod clocks;
 mod confirmation;
 mod copy_guards;
@@ -13,6 +14,7 @@ mod descriptors;
 mod diagnosis;
 mod direct_path;
 mod doctor;
+mod environment;
 mod exit_statuses;
 mod export_destination;
 mod hashed_keys;
