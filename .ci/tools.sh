@@ -3,9 +3,9 @@
 
 target_directory="${CARGO_TARGET_DIR:-$PWD/target}"
 # shellcheck disable=SC2034
-format_3_commit=c140838f15ccf9970ccb2f1dafc9d4a9ce1d4157
+format_4_commit=fad6f5ef3d814c7c86705ce5fe8a0fc4502a19f2
 # shellcheck disable=SC2034
-format_2_commit=fe09d3de00fb32ad93dd77fbba55d21a1ae5d428
+format_3_commit=c140838f15ccf9970ccb2f1dafc9d4a9ce1d4157
 
 # With PREPARE_ONLY set, a script ends here. Before this call it must start no server and leave target/debug alone.
 exit_if_preparing() {

@@ -22,7 +22,7 @@ Found by a developer, a model, in the seeds 184 and 413 of `slotdb-sim stalls`.
 
 **Cost.** None in requests.
 
-## Open: restarts still renew the delay
+## Restarts also renewed the delay
 
 Found by a tester, a model, with `inherited_delay_survives_restarts.py`.
 
@@ -30,6 +30,6 @@ Found by a tester, a model, with `inherited_delay_survives_restarts.py`.
 
 **Cause.** A heartbeat does not carry the age of its delay, so `Timeouts::set_reported_delay` dates it by the first heartbeat that the process receives. Each new process that takes over reports it for another 13 s from then.
 
-**Fix.** None was tried. The age would have to be added to the heartbeat.
+**Fix.** Peer protocol 5 has `longest_delay_age` in the heartbeat, and an inherited delay keeps its expiry. A leader of 0.4.0 sends no age, so the old dating applies under it.
 
-**Test.** `timeouts::tests::known_issue_inherited_delay_does_not_expire_while_replaced_leaders_restart` in `slotdb-cluster` is expected to fail. With a restart every 20 s, the delay expires.
+**Test.** `timeouts::tests::inherited_delay_expires_while_replaced_leaders_restart` in `slotdb-cluster`. It was an expected failure, with the delay still at 250 ms after 60 s.

@@ -12,6 +12,7 @@ use crate::codec::{FORMAT_VERSION, MAX_FORMAT_VERSION, decode_value, encode_valu
 use crate::ids::KeyspaceId;
 use crate::log::{Batch, Effect, StateKey, StoredValue};
 use crate::model::Value;
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// The keyspace of the catalog, and the key in it whose value is the version.
 pub const CATALOG_KEYSPACE: KeyspaceId = KeyspaceId(0);
@@ -37,9 +38,10 @@ impl ClusterVersion {
     }
 
     /// The version in the envelope of a slot that is written at this version.
-    pub const fn get_envelope_version(self) -> u16 {
+    pub fn get_envelope_version(self) -> u16 {
         match self {
             Self::V4 => FORMAT_VERSION,
+            Self::V5 if is_planted(PlantedBug::KeepEnvelopeVersion) => FORMAT_VERSION,
             Self::V5 => MAX_FORMAT_VERSION,
         }
     }

@@ -17,6 +17,10 @@ pub enum PlantedBug {
     /// A strong scan waits for uncommitted batches only if they expire a row of its first page.
     StrongScanIgnoresLaterExpiries,
     DeleteFences,
+    /// Slots keep their envelope version after a raise of the cluster version.
+    KeepEnvelopeVersion,
+    /// A node of an earlier release is still sent batches after a raise.
+    StreamToOutdatedNode,
     /// A compaction omits removals although an older run may have their keys.
     DropRemovalAboveOlderRun,
     /// A checkpoint declares the generation of a running compaction settled.

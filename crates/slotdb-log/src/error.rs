@@ -18,4 +18,10 @@ pub enum LogError {
     /// Not damage: the log has ended, so a node can neither lead nor follow.
     #[error("{0}")]
     Sealed(DatabaseSeal),
+    /// Not damage either: a node of that release acknowledges inserts that this one could overtake.
+    #[error(
+        "another node of this database has release 0.3.0, beside which this release does not run; upgrade every node \
+         to 0.4.0 first, or stop them all"
+    )]
+    OlderRelease,
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotdb_format::cluster_version::ClusterVersion;
-use slotdb_format::codec::FORMAT_VERSION;
+use slotdb_format::codec::MAX_FORMAT_VERSION;
 use slotdb_format::ids::{EpochId, SlotNumber};
 use slotdb_format::log::{
     CompressedEntries, EncodedBatch, EpochHeader, LiveEpoch, LogCursor, LogHead, SealedBatch, Slot,
@@ -82,7 +82,7 @@ impl LogWriter {
             header: EpochHeader { slot_number, epoch_id, window, complete_below: SlotNumber(0) },
             start,
             leader_address,
-            format_version: FORMAT_VERSION,
+            format_version: MAX_FORMAT_VERSION,
             predecessor,
             zonal: zonal_policy.map(|zonal_policy| zonal_policy.quorum),
             batches: uncopied.into_iter().chain(inherited.iter().map(|batch| batch.encoded.clone())).collect(),

@@ -10,6 +10,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_util::io::InspectReader;
 
+use crate::error::CONNECTION_LIMIT_PREFIX;
 use crate::{ClientTls, FrameReader, FrameWriter, NetError, ServerTls, connect_to_any, open_socket};
 
 /// The frame limit until the handshake is complete, so that an unauthenticated peer holds little memory.
@@ -104,7 +105,11 @@ impl Connection {
                 versions.start(),
                 versions.end()
             ))),
-            HelloResponse::Denied { reason } => Err(NetError::Denied(reason)),
+            HelloResponse::ConnectionLimit { limit } => Err(NetError::ConnectionLimit(limit)),
+            HelloResponse::Denied { reason } => Err(match reason.strip_prefix(CONNECTION_LIMIT_PREFIX) {
+                Some(limit) => NetError::for_connection_limit(limit),
+                None => NetError::Denied(reason),
+            }),
             HelloResponse::WrongDatabase { reason } => Err(NetError::WrongDatabase(reason)),
             HelloResponse::Sealed(seal) => Err(NetError::Sealed(seal)),
         }
@@ -117,7 +122,7 @@ impl Connection {
         database_id: DatabaseId,
         authorize: impl FnOnce(&Hello) -> Result<T, NetError>,
     ) -> Result<T, NetError> {
-        let mut acceptance = HelloResponse::Accepted { database_id };
+        let mut is_negotiated = false;
         let result = self.read_handshake_message().await.and_then(|hello: Hello| {
             let (min_version, max_version) = get_protocol_versions(hello.is_peer).into_inner();
             if hello.protocol_version < min_version {
@@ -129,9 +134,7 @@ impl Connection {
                 )));
             }
             self.protocol_version = hello.protocol_version.min(max_version);
-            if hello.protocol_version > min_version {
-                acceptance = HelloResponse::Negotiated { database_id, protocol_version: self.protocol_version };
-            }
+            is_negotiated = hello.protocol_version > min_version;
             let role = authorize(&hello)?;
             match hello.database_id.filter(|expected_id| *expected_id != database_id) {
                 Some(expected_id) => Err(NetError::WrongDatabase(format!(
@@ -141,7 +144,16 @@ impl Connection {
             }
         });
         let response = match &result {
-            Ok(_) => acceptance,
+            Ok(_) if is_negotiated => {
+                HelloResponse::Negotiated { database_id, protocol_version: self.protocol_version }
+            }
+            Ok(_) => HelloResponse::Accepted { database_id },
+            Err(NetError::ConnectionLimit(limit)) if is_negotiated => {
+                HelloResponse::ConnectionLimit { limit: limit.clone() }
+            }
+            Err(NetError::ConnectionLimit(limit)) => {
+                HelloResponse::Denied { reason: format!("{CONNECTION_LIMIT_PREFIX}{limit}") }
+            }
             Err(NetError::Denied(reason)) => HelloResponse::Denied { reason: reason.clone() },
             Err(NetError::WrongDatabase(reason)) => HelloResponse::WrongDatabase { reason: reason.clone() },
             Err(NetError::Sealed(seal)) => HelloResponse::Sealed(seal.clone()),

@@ -3,8 +3,8 @@
 use slotdb_format::codec::DecodeError;
 use slotdb_format::log::DatabaseSeal;
 
-/// Starts the reason of a denial that is temporary. The hello's responses are fixed, so its text is the only marker.
-const CONNECTION_LIMIT_PREFIX: &str = "it has reached its connection limit: ";
+/// At the lowest protocol version, a connection limit is a denial whose reason starts with this text.
+pub(crate) const CONNECTION_LIMIT_PREFIX: &str = "it has reached its connection limit: ";
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
@@ -16,9 +16,12 @@ pub enum NetError {
     FrameTooLarge { size_bytes: usize, limit_bytes: usize },
     #[error("a frame cannot be decoded: {0}")]
     Decode(#[from] DecodeError),
-    /// The node rejected the protocol version or the token, or has reached a connection limit.
+    /// The node rejected the protocol version or the token.
     #[error("the node denied the connection: {0}")]
     Denied(String),
+    /// The text names the limit and its value.
+    #[error("the node denied the connection: {CONNECTION_LIMIT_PREFIX}{0}")]
+    ConnectionLimit(String),
     #[error("{0}")]
     WrongDatabase(String),
     #[error("{0}")]
@@ -31,17 +34,16 @@ pub enum NetError {
 impl NetError {
     /// `limit` names the limit and its value.
     pub fn for_connection_limit(limit: impl std::fmt::Display) -> Self {
-        Self::Denied(format!("{CONNECTION_LIMIT_PREFIX}{limit}"))
+        Self::ConnectionLimit(limit.to_string())
     }
 
     pub fn is_connection_limit(&self) -> bool {
-        matches!(self, Self::Denied(reason) if reason.starts_with(CONNECTION_LIMIT_PREFIX))
+        matches!(self, Self::ConnectionLimit(_))
     }
 
     /// Whether the same settings would fail on this node again.
     pub fn is_permanent(&self) -> bool {
         matches!(self, Self::Denied(_) | Self::WrongDatabase(_) | Self::Sealed(_) | Self::Tls(_))
-            && !self.is_connection_limit()
     }
 
     /// Whether nothing listens at the address.

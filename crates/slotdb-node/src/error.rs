@@ -10,7 +10,7 @@ pub enum NodeError {
     Listen { address: std::net::SocketAddr, cause: String },
     #[error("cannot use the bucket {url}: {cause}")]
     Bucket { url: String, cause: String },
-    #[error("the log is damaged: {0}")]
+    #[error("{}{}", if *.0 == LogError::OlderRelease { "" } else { "the log is damaged: " }, .0)]
     Log(#[from] LogError),
     #[error("the node failed: {0}")]
     Internal(String),

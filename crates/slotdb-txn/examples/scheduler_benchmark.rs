@@ -106,7 +106,7 @@ fn run_node(
     let send_commands = |commands| _ = inputs.send(Some(SchedulerInput::Commands(commands)));
     let mut state = create_state();
     let start = Command::Start { sequencer: Box::new(Sequencer::new(&state)), inherited: Vec::new() };
-    send_commands(vec![start, Command::FinishSearch { covered_until: Instant::NEVER, has_damaged_object: false }]);
+    send_commands(vec![start, Command::FinishSearch { started_at: Instant::NEVER, has_damaged_object: false }]);
     let (mut uncommitted, mut submitted_count, mut sequenced_count) = (VecDeque::new(), 0, 0);
     let origin = std::time::Instant::now();
     let advance_time = || {

@@ -31,7 +31,9 @@ pub(crate) struct PeerDelay {
     /// The longest delay that an earlier leader has reported, and when it is forgotten. As a sample it would be renewed
     /// by each takeover.
     inherited: (Duration, Instant),
-    /// Of the estimator's samples, the current period and `inherited`.
+    /// The longest of the estimator's samples and the current period, and when it became that.
+    observed: (Duration, Instant),
+    /// Of `observed` and `inherited`.
     longest: Duration,
     /// The end of the latest delay above `MIN_TOLERANCE`.
     delay_ended_at: Option<Instant>,
@@ -44,6 +46,7 @@ impl PeerDelay {
             period_started_at: now,
             period_longest: Duration::ZERO,
             inherited: (Duration::ZERO, now),
+            observed: (Duration::ZERO, now),
             longest: Duration::ZERO,
             delay_ended_at: None,
         }
@@ -53,11 +56,14 @@ impl PeerDelay {
     pub fn record_delay(&mut self, now: Instant, delay: Duration) {
         if now - self.period_started_at >= SAMPLE_PERIOD {
             self.estimator.record_sample(std::mem::take(&mut self.period_longest));
-            (self.period_started_at, self.longest) = (now, self.estimator.get_longest().max(self.get_inherited(now)));
+            if self.estimator.get_longest() != self.observed.0 {
+                self.observed = (self.estimator.get_longest(), now);
+            }
+            (self.period_started_at, self.longest) = (now, self.observed.0.max(self.get_inherited(now)));
         }
         let is_repeated = delay > MIN_TOLERANCE && self.record_long_delay(now, delay);
         if delay <= MAX_SINGLE_DELAY || is_repeated {
-            self.add_to_period(delay.min(self.get_max_sample()));
+            self.add_to_period(now, delay.min(self.get_max_sample()));
         }
     }
 
@@ -66,11 +72,10 @@ impl PeerDelay {
         if now < expires_at { delay } else { Duration::ZERO }
     }
 
-    /// `delay` had ended by `reported_at`.
-    fn inherit_delay(&mut self, now: Instant, delay: Duration, reported_at: Instant) {
+    fn inherit_delay(&mut self, now: Instant, delay: Duration, expires_at: Instant) {
         // A successor reports the same value back to this node.
         if delay != self.inherited.0 && delay > self.get_inherited(now) {
-            self.inherited = (delay, reported_at + DELAY_RETENTION);
+            self.inherited = (delay, expires_at);
             self.longest = self.longest.max(self.get_inherited(now));
         }
     }
@@ -78,7 +83,7 @@ impl PeerDelay {
     /// The peer was replaced after `delay`, so its whole delay is not known. It counts only if it follows another.
     fn record_timeout(&mut self, now: Instant, delay: Duration) {
         if self.record_long_delay(now, delay) {
-            self.add_to_period(self.get_max_sample());
+            self.add_to_period(now, self.get_max_sample());
         }
     }
 
@@ -92,9 +97,18 @@ impl PeerDelay {
         (self.longest * 2 + MAX_SINGLE_DELAY).min(MAX_TOLERANCE)
     }
 
-    fn add_to_period(&mut self, delay: Duration) {
+    fn add_to_period(&mut self, now: Instant, delay: Duration) {
         self.period_longest = self.period_longest.max(delay);
-        self.longest = self.longest.max(self.period_longest);
+        self.observed = self.observed.max((delay, now));
+        self.longest = self.longest.max(delay);
+    }
+
+    /// The time since the end of the longest delay. An inherited one keeps the age at which it was reported.
+    fn get_longest_age(&self, now: Instant) -> Duration {
+        match self.observed {
+            (delay, ended_at) if delay >= self.longest => now - ended_at,
+            _ => DELAY_RETENTION.saturating_sub(self.inherited.1 - now),
+        }
     }
 
     /// How long after its scheduled time a message shows that the peer has failed.
@@ -115,8 +129,8 @@ pub(crate) struct Timeouts {
     store_delay: PeerDelay,
     /// The longest delay in the latest heartbeat. It covers the time before this node followed that leader.
     reported_delay: Duration,
-    /// The first heartbeat with that value.
-    reported_at: Instant,
+    /// When that delay expires. Without its age, that counts from the first heartbeat with its value.
+    reported_until: Instant,
     /// The hedge delay of the leader's PUTs.
     put_latency: Duration,
     /// The leader that this node has replaced for its silence, and when its first missing message was due.
@@ -131,7 +145,7 @@ impl Timeouts {
             delay: PeerDelay::new(now),
             store_delay: PeerDelay::new(now),
             reported_delay: Duration::ZERO,
-            reported_at: now,
+            reported_until: now,
             put_latency: Duration::ZERO,
             predecessor: None,
             backlog_until: None,
@@ -180,9 +194,10 @@ impl Timeouts {
         (self.store_delay.longest.saturating_sub(MIN_TOLERANCE) * 4).min(MAX_TOLERANCE)
     }
 
-    pub fn set_reported_delay(&mut self, now: Instant, delay: Duration) {
-        if delay != self.reported_delay {
-            (self.reported_delay, self.reported_at) = (delay, now);
+    pub fn set_reported_delay(&mut self, now: Instant, delay: Duration, age: Option<Duration>) {
+        if age.is_some() || delay != self.reported_delay {
+            (self.reported_delay, self.reported_until) =
+                (delay, now + DELAY_RETENTION.saturating_sub(age.unwrap_or_default()));
         }
     }
 
@@ -193,7 +208,7 @@ impl Timeouts {
     /// This node takes over, and reports the delays from now on.
     pub fn record_takeover(&mut self, now: Instant, silent_leader: Option<(String, Instant)>) {
         silent_leader.iter().for_each(|(_, due_at)| self.delay.record_timeout(now, now - *due_at));
-        self.delay.inherit_delay(now, std::mem::take(&mut self.reported_delay), self.reported_at);
+        self.delay.inherit_delay(now, std::mem::take(&mut self.reported_delay), self.reported_until);
         self.predecessor = silent_leader;
     }
 
@@ -206,6 +221,10 @@ impl Timeouts {
 
     pub fn get_longest_delay(&self) -> Duration {
         self.delay.longest
+    }
+
+    pub fn get_longest_delay_age(&self, now: Instant) -> Duration {
+        self.delay.get_longest_age(now)
     }
 
     pub fn get_put_latency(&self) -> Duration {
@@ -299,7 +318,7 @@ mod tests {
             let now = Instant(now_ms * 1000);
             leader.record_delay(now, Duration::ZERO);
             follower.record_delay(now, Duration::ZERO);
-            follower.set_reported_delay(now, leader.get_longest_delay());
+            follower.set_reported_delay(now, leader.get_longest_delay(), Some(leader.get_longest_delay_age(now)));
             if now_ms.is_multiple_of(restart_interval_ms) {
                 follower.record_takeover(now, None);
                 leader = std::mem::replace(&mut follower, Timeouts::new(now));
@@ -313,10 +332,8 @@ mod tests {
         assert!(get_longest_delay_after_restarts(20_000) < MIN_TOLERANCE);
     }
 
-    /// See `journal/bugs/takeovers-renew-old-delay.md`.
     #[test]
-    #[should_panic(expected = "longest_delay is still 250ms")]
-    fn known_issue_inherited_delay_does_not_expire_while_replaced_leaders_restart() {
+    fn inherited_delay_expires_while_replaced_leaders_restart() {
         let longest_delay = get_longest_delay_after_restarts(5000);
         assert!(longest_delay < MIN_TOLERANCE, "longest_delay is still {longest_delay:?}");
     }

@@ -2,7 +2,7 @@
 
 use super::Follower;
 use crate::node::effects::Effects;
-use crate::wire::{AccessReport, PeerMessage, RESERVATIONS_FLAG};
+use crate::wire::{AccessReport, PeerMessage};
 
 impl Follower {
     /// Reports each change once in each session.
@@ -17,8 +17,6 @@ impl Follower {
     }
 
     pub fn send_access_report(&self, report: AccessReport, effects: &mut Effects) {
-        if self.session.as_ref().is_some_and(|session| session.heartbeat.grant.resend_token & RESERVATIONS_FLAG != 0) {
-            self.send_to_leader(PeerMessage::ReportAccess(report), effects);
-        }
+        self.send_to_leader(PeerMessage::ReportAccess(report), effects);
     }
 }

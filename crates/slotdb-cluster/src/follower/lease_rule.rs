@@ -51,7 +51,7 @@ pub(super) fn get_acquisition_time(
     lease_expiry.max(activity.seen_at + log_timeout).min(isolation_expiry.unwrap_or(Instant::NEVER))
 }
 
-/// The same while the last claim has an older format. That takeover cannot be undone, so the leader must have shown no
+/// The same while the leader may be of an unsupported release. It would go on as a follower, so it must have shown no
 /// sign of life for two lease timeouts, or for one if its address refuses connections. A refusal alone may be a proxy's.
 pub(super) fn get_upgrade_time(activity: &LeaderActivity, watch: &LeaseWatch, timeouts: &Timeouts) -> Instant {
     let lease_timeout = RENEWAL_INTERVAL + timeouts.get_takeover_timeout();

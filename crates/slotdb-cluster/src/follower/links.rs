@@ -9,7 +9,7 @@ use slotdb_format::time::Instant;
 
 use crate::node::effects::Effects;
 use crate::node::io::{CloseCause, Output, PeerLink};
-use crate::wire::{HASHED_KEYS_FLAG, LINK_TIMEOUT, PeerMessage};
+use crate::wire::{LINK_TIMEOUT, PeerMessage};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONTACTS: usize = 6;
@@ -172,8 +172,7 @@ impl Links {
                 effects.send(link, PeerMessage::PreVote { leader_address: leader_address.to_owned() });
             }
             let (address, position) = (self.own_address.clone(), schedule.position);
-            let interval = schedule.interval + HASHED_KEYS_FLAG;
-            effects.send(link, PeerMessage::Ping { address, position, sent_at: now, interval });
+            effects.send(link, PeerMessage::Ping { address, position, sent_at: now, interval: schedule.interval });
         }
     }
 }

@@ -207,7 +207,8 @@ impl Follower {
         }
         (self.silence_started_at, self.last_message_at, self.search, self.is_partitioned) = (now, now, None, false);
         self.answered_ping_sent_at = self.answered_ping_sent_at.max(heartbeat.ping_sent_at);
-        timeouts.set_reported_delay(now, heartbeat.longest_delay);
+        timeouts.set_reported_delay(now, heartbeat.longest_delay, heartbeat.longest_delay_age);
+        replica.has_heard_leader = true;
         timeouts.set_put_latency(heartbeat.put_latency);
         if let Some(cursor) = heartbeat.cursor {
             self.rounds.record_committed(cursor.head.position);

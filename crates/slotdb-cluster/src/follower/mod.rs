@@ -168,11 +168,6 @@ impl Follower {
         self.search.as_ref().is_some_and(|search| search.is_acquisition_due)
     }
 
-    /// See [`Search::find_older_leader`].
-    pub fn find_older_leader(&self, now: Instant, timeouts: &Timeouts) -> Option<&str> {
-        self.search.as_ref()?.find_older_leader(now, timeouts)
-    }
-
     pub fn get_view(&self, now: Instant, timeouts: &Timeouts) -> LeaderView {
         let grant = self.session.as_ref().map(|session| session.heartbeat.grant);
         // A lower limit shows that the whole cluster is overloaded. Moves and inbox objects would only copy its queues.

@@ -13,7 +13,7 @@ use slotdb_log::LogTail;
 use super::lease_rule::{LeaderActivity, get_acquisition_time, get_upgrade_time};
 use super::lease_watch::LeaseWatch;
 use crate::election::timeouts::Timeouts;
-use crate::node::older_format::OlderFormat;
+use crate::replica::Replica;
 
 pub(super) struct Search {
     pub lease: LeaseWatch,
@@ -96,11 +96,8 @@ impl Search {
     }
 
     /// Whether the last leader was this node's predecessor. No other node has its address, so the lease need not pick one.
-    pub fn is_own_succession(&self, tail: &LogTail) -> bool {
-        self.has_predecessor
-            && self.activity.is_absent
-            && !self.lease.is_renewed()
-            && OlderFormat::from_cursor(&tail.get_cursor()).is_none()
+    pub fn is_own_succession(&self) -> bool {
+        self.has_predecessor && self.activity.is_absent && !self.lease.is_renewed()
     }
 
     /// Only the lease's holder counts, because a restored log names the addresses of its source's nodes.
@@ -110,22 +107,20 @@ impl Search {
         }
     }
 
-    /// The address of the leader of an older format, unless it refuses connections or is due to be replaced.
-    pub fn find_older_leader(&self, now: Instant, timeouts: &Timeouts) -> Option<&str> {
-        let is_active = !self.activity.is_absent && now < get_upgrade_time(&self.activity, &self.lease, timeouts);
-        self.iter_addresses().next().filter(|_| is_active).map(String::as_str)
-    }
-
     /// The earliest start of a round after which this node may write the lease. `None` until it has read the lease.
-    pub fn get_acquisition_time(&self, rank_delay: Duration, tail: &LogTail, timeouts: &Timeouts) -> Option<Instant> {
+    pub fn get_acquisition_time(
+        &self,
+        rank_delay: Duration,
+        replica: &Replica,
+        timeouts: &Timeouts,
+    ) -> Option<Instant> {
         let is_absent = self.lease.get_condition()? == PutCondition::CreateOnly;
-        let cursor = tail.get_cursor();
         let is_startup_counted = self.is_holder_refusing && self.activity.seen_at == self.started_at;
         let startup_duration = if is_startup_counted { self.startup_duration } else { Duration::ZERO };
-        Some(match OlderFormat::from_cursor(&cursor) {
+        Some(match replica.find_older_format() {
             Some(_) => get_upgrade_time(&self.activity, &self.lease, timeouts),
             // The database is new.
-            None if is_absent && tail.get_end_slot() == SlotNumber(0) && !self.activity.was_deposed => {
+            None if is_absent && replica.reader.tail.get_end_slot() == SlotNumber(0) && !self.activity.was_deposed => {
                 self.activity.seen_at
             }
             None => get_acquisition_time(&self.activity, &self.lease, startup_duration, timeouts) + rank_delay,

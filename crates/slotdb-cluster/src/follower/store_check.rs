@@ -20,7 +20,7 @@ use crate::election::store_access::{
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
 use crate::node::operation::{CheckTag, Operation};
-use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, Heartbeat, SLOW_FLAG};
+use crate::wire::Heartbeat;
 
 /// A round of empty PUTs waits for the slowest of this many, while the leader needs only one answer. As many failures
 /// in a row are an outage, after which the test starts again.
@@ -58,7 +58,6 @@ impl CheckPlan {
     fn new(fault: LeaderFault, heartbeat: &Heartbeat, cursor: &LogCursor, timeouts: &Timeouts) -> Option<Self> {
         use ProbeKind::*;
         let (store_timeout, commit_timeout) = (timeouts.get_store_timeout(), timeouts.get_commit_timeout());
-        let has_flag = |flag: u64| heartbeat.grant.resend_token & flag != 0;
         // With every kind that writes need, two nodes that each lack another one do not replace each other in turn.
         let create_kind_plan = |other_kinds: &[ProbeKind]| Self {
             kinds: [&[SlotPut, SlotGet, FloorGet, InboxList, InboxGet, TableGet], other_kinds].concat(),
@@ -82,9 +81,9 @@ impl CheckPlan {
                 min_duration: commit_timeout,
                 retry_interval: commit_timeout,
             },
-            LeaderFault::Blocked if has_flag(BLOCKED_FLAG) => create_kind_plan(&[]),
-            LeaderFault::DeletesFailing if has_flag(DELETES_FAILING_FLAG) => create_kind_plan(&[InboxDelete]),
-            LeaderFault::Slow if has_flag(SLOW_FLAG) => Self {
+            LeaderFault::Blocked if heartbeat.faults.is_blocked => create_kind_plan(&[]),
+            LeaderFault::DeletesFailing if heartbeat.faults.are_deletes_failing => create_kind_plan(&[InboxDelete]),
+            LeaderFault::Slow if heartbeat.faults.is_slow => Self {
                 round_timeout: SLOW_REQUEST_LATENCY,
                 // If the store has just recovered for every node, the leader's next round shows that by then.
                 min_duration: get_latency_round_duration(timeouts) + SLOW_REQUEST_LATENCY / 2,

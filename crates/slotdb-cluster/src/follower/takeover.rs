@@ -94,8 +94,8 @@ impl Follower {
         replica: &mut Replica,
         effects: &mut Effects,
     ) -> Option<Instant> {
-        let (search, links, tail) = (self.search.as_mut()?, &mut self.links, &mut replica.reader.tail);
-        tail.expect_slots_below(search.get_lease_resume_slot());
+        let (search, links) = (self.search.as_mut()?, &mut self.links);
+        replica.reader.tail.expect_slots_below(search.get_lease_resume_slot());
         // Relayed followers are many, so they connect to the second standby only shortly before its turn.
         let is_early = self.relay.has_subscription() && now - self.silence_started_at < timeouts.get_takeover_timeout();
         let standby_count = if is_early { 1 } else { usize::MAX };
@@ -113,13 +113,14 @@ impl Follower {
         let turn = timeouts.get_takeover_timeout() - timeouts.get_detection_delay();
         let rank_delay =
             self.succession.as_ref().map_or(Duration::ZERO, |succession| succession.get_rank_delay(links, turn));
-        let acquisition_at = search.get_acquisition_time(rank_delay, tail, timeouts);
+        let acquisition_at = search.get_acquisition_time(rank_delay, replica, timeouts);
+        let tail = &replica.reader.tail;
         let is_due = acquisition_at.is_some() && search.log_read_at >= acquisition_at;
         let mut acquisition =
             is_due.then(|| search.create_acquisition(now, self.node_id, links.get_own_address(), tail)).flatten();
         search.is_acquisition_due = acquisition.is_some();
         acquisition.take_if(|_| !self.may_replace_lease);
-        if acquisition.take_if(|_| search.is_own_succession(tail)).is_some()
+        if acquisition.take_if(|_| search.is_own_succession() && replica.find_older_format().is_none()).is_some()
             && !std::mem::replace(&mut search.is_resuming, true)
         {
             effects.wake_at(now);

@@ -7,7 +7,6 @@ pub(crate) mod abort_list_reader;
 pub(crate) mod abort_list_writer;
 pub(super) mod deletion;
 pub(crate) mod direct_path;
-mod numbering;
 pub(crate) mod resolver;
 pub(crate) mod retirement;
 pub(crate) mod search;
@@ -22,13 +21,14 @@ use slotdb_format::time::Instant;
 use slotdb_format::wire::{EncodedSubmission, SubmissionGroup};
 use slotdb_log::{Backoff, get_transfer_time};
 
-use self::numbering::Numbering;
 use crate::node::effects::Effects;
 use crate::node::operation::{InboxTag, Operation};
 
-/// A node of an earlier release acknowledges direct inserts without a reservation. Those keep their keys against the
-/// writes that arrive this much later, since a write of a direct table needs a search that is no older.
-pub(super) const MAX_SEARCH_AGE: Duration = Duration::from_secs(1);
+/// A working leader folds every inbox object within this time.
+pub(super) const MAX_FOLD_AGE: Duration = Duration::from_secs(1);
+/// Unreserved objects are folded in the order of their numbers. Those that releases up to 0.3.0 have left may hold
+/// acknowledged inserts, and have lower numbers than this.
+const FIRST_OBJECT_NUMBER: u64 = 1 << 48;
 const MAX_OBJECTS_IN_FLIGHT: usize = 32;
 /// Every search reads each object, and more objects would shorten a write by only a small share of its PUT.
 const MAX_OBJECTS_PER_PUT_LATENCY: u32 = 8;
@@ -72,11 +72,8 @@ struct UnstoredObject {
 pub(super) struct InboxWriter {
     node_id: NodeId,
     pub queue: SubmissionQueue,
-    /// Submissions that wait for a listing, with the time at which they left `queue`.
-    unlisted: VecDeque<(Instant, SubmissionGroup)>,
-    listed: SubmissionQueue,
     unstored: BTreeMap<u64, UnstoredObject>,
-    numbering: Numbering,
+    last_number: u64,
     next_object_at: Instant,
 }
 
@@ -85,29 +82,23 @@ impl InboxWriter {
         Self {
             node_id,
             queue: SubmissionQueue::default(),
-            unlisted: VecDeque::new(),
-            listed: SubmissionQueue::default(),
             unstored: BTreeMap::new(),
-            numbering: Numbering::default(),
+            last_number: FIRST_OBJECT_NUMBER,
             next_object_at: Instant(0),
         }
     }
 
     /// `object_interval` is the shortest time between two objects.
     pub fn run_due_work(&mut self, now: Instant, object_interval: Duration, effects: &mut Effects) {
-        self.unlisted.extend(std::iter::from_fn(|| self.queue.take_group()).map(|group| (now, group)));
-        self.numbering.run_due_work(now, self.unlisted.back().map(|(arrived_at, _)| *arrived_at), effects);
-        while let Some((_, group)) = self.unlisted.pop_front_if(|(time, _)| self.numbering.is_covered(*time)) {
-            group.into_iter().for_each(|submission| self.listed.push(submission));
-        }
-        if !self.listed.is_empty()
+        if !self.queue.is_empty()
             && self.unstored.len() < MAX_OBJECTS_IN_FLIGHT
             && effects.poll_deadline(now, self.next_object_at)
-            && let Some(submissions) = self.listed.take_group()
+            && let Some(submissions) = self.queue.take_group()
         {
             let bytes = submissions.encode_inbox_object();
             let object = UnstoredObject { submissions, bytes, retry: Backoff::default() };
-            self.unstored.insert(self.numbering.allocate_number(), object);
+            self.last_number += 1;
+            self.unstored.insert(self.last_number, object);
             self.next_object_at = now + get_object_interval(object_interval, effects);
             effects.wake_at(self.next_object_at);
         }
@@ -115,10 +106,11 @@ impl InboxWriter {
             if effects.poll_deadline(now, object.retry.due_at) {
                 let hedge_delay = effects.store_latency.put.get_hedge_delay();
                 object.retry.start_hedged_attempt(now, hedge_delay + get_transfer_time(object.bytes.len()));
-                let name = InboxName { node_id: self.node_id, number: self.numbering.allocate_number() };
+                self.last_number += 1;
+                let name = InboxName { node_id: self.node_id, number: self.last_number };
                 let (chunks, condition) = (vec![object.bytes.clone()], PutCondition::CreateOnly);
                 let request = StoreRequest::Put { name: ObjectName::Inbox(name), chunks, condition };
-                effects.start_store_request(Operation::WriteInbox(InboxTag::Put { object_number, name }), request);
+                effects.start_store_request(Operation::WriteInbox(InboxTag { object_number, name }), request);
             }
         }
     }
@@ -130,13 +122,11 @@ impl InboxWriter {
         tag: InboxTag,
         response: &StoreResponse,
     ) -> Option<(InboxName, SubmissionGroup)> {
-        match tag {
-            InboxTag::List { started_at } => self.numbering.handle_response(now, started_at, response),
-            InboxTag::Put { object_number, name } if *response == StoreResponse::Done => {
-                return Some((name, self.unstored.remove(&object_number)?.submissions));
-            }
-            InboxTag::Put { object_number, .. } => self.unstored.get_mut(&object_number)?.retry.record_failure(now),
+        let InboxTag { object_number, name } = tag;
+        if *response == StoreResponse::Done {
+            return Some((name, self.unstored.remove(&object_number)?.submissions));
         }
+        self.unstored.get_mut(&object_number)?.retry.record_failure(now);
         None
     }
 
@@ -144,8 +134,6 @@ impl InboxWriter {
     pub fn retain_pending(&mut self, is_pending: impl Fn(&IntentId) -> bool) {
         let has_pending = |group: &SubmissionGroup| group.iter().any(|submission| is_pending(&submission.get_id()));
         self.queue.0.retain(has_pending);
-        self.unlisted.retain(|(_, group)| has_pending(group));
-        self.listed.0.retain(has_pending);
         self.unstored.retain(|_, object| has_pending(&object.submissions));
     }
 }

@@ -63,7 +63,7 @@ impl DirectWriter {
         Self { min_timeout: max_fold_delay / 8, ..Self::default() }
     }
 
-    /// `min_interval` is the shortest time between two objects, or `None` if the leader takes no reservations.
+    /// `min_interval` is the shortest time between two objects, or `None` without a leader.
     pub fn run_due_work(&mut self, now: Instant, min_interval: Option<Duration>, effects: &mut Effects) {
         while !self.queue.is_empty()
             && (min_interval.is_none() || effects.poll_deadline(now, self.next_request_at))

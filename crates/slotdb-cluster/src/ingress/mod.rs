@@ -46,7 +46,7 @@ use crate::ingress::pacing::Pacing;
 use crate::ingress::write_runs::{CommittedRun, ReceivedSubmission};
 use crate::node::effects::Effects;
 use crate::reads::purge_check::PurgeCheck;
-use crate::wire::{PeerMessage, RESERVATIONS_FLAG};
+use crate::wire::PeerMessage;
 
 pub(super) struct Ingress {
     pub credits: Credits,
@@ -370,8 +370,7 @@ impl Ingress {
                 self.advance_pending(now, intent_id, &LoadedRecords::default(), replica, effects);
             }
         }
-        let takes_reservations = view.grant.is_some_and(|grant| grant.resend_token & RESERVATIONS_FLAG != 0);
-        self.direct_writer.run_due_work(now, takes_reservations.then_some(pacing.inbox_interval), effects);
+        self.direct_writer.run_due_work(now, view.grant.map(|_| pacing.inbox_interval), effects);
         self.reroute_failed_inserts(now, replica, effects);
         if !view.is_format_unconfirmed {
             self.release_aborts(now, replica, effects);

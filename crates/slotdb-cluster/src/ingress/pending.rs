@@ -9,7 +9,7 @@ use slotdb_format::wire::{ClientResponse, EncodedSubmission, get_timeout_ms};
 use slotdb_format::writer_day::WriterDay;
 
 use super::credits::AccountedUsage;
-use crate::inbox::{MAX_SEARCH_AGE, SubmissionQueue};
+use crate::inbox::{MAX_FOLD_AGE, SubmissionQueue};
 use crate::node::effects::Effects;
 
 /// The leader keeps an attempt for at most this long, which bounds its work for a connection that has closed.
@@ -211,7 +211,7 @@ impl Pending {
 
     /// Sooner for an abort, whose id a writer can settle without any entry that would answer it.
     pub fn is_renewal_due(&self, now: Instant) -> bool {
-        let interval = if self.submission.is_abort() { MAX_SEARCH_AGE } else { MAX_ATTEMPT_TIMEOUT / 5 * 4 };
+        let interval = if self.submission.is_abort() { MAX_FOLD_AGE } else { MAX_ATTEMPT_TIMEOUT / 5 * 4 };
         self.accounted.has_credit() && now - self.renewed_at >= interval
     }
 

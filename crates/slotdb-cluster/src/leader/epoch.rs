@@ -37,6 +37,7 @@ pub(super) struct LeaderEpoch {
     steps: TakeoverSteps,
     /// As last logged.
     is_zonal: bool,
+    max_cluster_version: ClusterVersion,
 }
 
 impl LeaderEpoch {
@@ -64,6 +65,7 @@ impl LeaderEpoch {
             progress_at: now,
             steps: TakeoverSteps::default(),
             is_zonal: false,
+            max_cluster_version: config.tuning.max_cluster_version,
         }
     }
 
@@ -105,7 +107,7 @@ impl LeaderEpoch {
             // No node of an earlier release has led a new database, so none is waited for.
             let is_new = replica.get_cursor().get_claim_format_version().is_none();
             self.log.raise_cluster_version(if is_new {
-                ClusterVersion::LATEST
+                self.max_cluster_version
             } else {
                 replica.state.get_catalog().get_cluster_version()
             });

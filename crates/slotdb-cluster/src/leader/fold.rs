@@ -1,8 +1,7 @@
 //! The fold task: copies inbox objects into the log, and deletes each only after the log has
 //! committed every one of its intents.
 //!
-//! It tells the scheduler when a search has ended, since a submission that uses a direct table waits for one that
-//! started less than [`MAX_SEARCH_AGE`] before its arrival.
+//! It tells the scheduler when a search has ended, since a submission that uses a direct table waits for the first.
 //!
 //! The first search starts when the epoch is active, so it finds every insert that an earlier leader has confirmed.
 //! Each of its reserved objects is sequenced before the next is queued, and all of them before anything else.
@@ -22,7 +21,7 @@ use slotdb_log::LogWriter;
 use super::reservations::Reservations;
 use super::scheduler_link::SchedulerLink;
 use super::takeover_listings::TakeoverListings;
-use crate::inbox::MAX_SEARCH_AGE;
+use crate::inbox::MAX_FOLD_AGE;
 use crate::inbox::deletion::InboxDeletes;
 use crate::inbox::search::{FoundObject, InboxSearch, SearchError};
 use crate::node::effects::Effects;
@@ -31,7 +30,7 @@ use crate::node::operation::{FoldTag, LeaderTag, Operation};
 /// Finds the objects of nodes that died or cannot reach the leader, within a second in all.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
 /// The same second still leaves 100 ms each for the listing, the GET and the slot's PUT, but nothing for a retry.
-const IDLE_SEARCH_INTERVAL: Duration = MAX_SEARCH_AGE.saturating_sub(Duration::from_millis(300));
+const IDLE_SEARCH_INTERVAL: Duration = MAX_FOLD_AGE.saturating_sub(Duration::from_millis(300));
 /// While searches find such objects, their writers are waiting for it. A writer's next object follows its verdict,
 /// which can take longer, so this interval lasts for `SEARCH_INTERVAL`.
 const BUSY_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -77,8 +76,6 @@ pub(super) struct FoldTask {
     pub is_idle: bool,
     found: BTreeMap<FoldOrder, FoundObject>,
     found_bytes: usize,
-    /// The scheduler holds what arrives from this time on, until another search has finished.
-    covered_until: Instant,
     /// The first search has been queued, and its reserved objects have been sequenced.
     is_recovered: bool,
     /// The reserved object of the first search that the scheduler is working on.
@@ -87,18 +84,17 @@ pub(super) struct FoldTask {
     pub reservations: Reservations,
     /// Otherwise no keys are reserved, and every insert waits for its verdict.
     is_fold_timely: bool,
-    max_search_age: Duration,
 }
 
 impl FoldTask {
-    pub fn new(is_fold_timely: bool, max_search_age: Duration) -> Self {
-        Self { is_fold_timely, max_search_age, ..Self::default() }
+    pub fn new(is_fold_timely: bool) -> Self {
+        Self { is_fold_timely, ..Self::default() }
     }
 
     /// Forgets everything that a discarded scheduler was given. Responses to earlier searches are ignored.
     pub fn restart(&mut self) {
         let (deletes, reservations) = (std::mem::take(&mut self.deletes), self.reservations.restart());
-        let initial = Self::new(self.is_fold_timely, self.max_search_age);
+        let initial = Self::new(self.is_fold_timely);
         *self = Self { search_count: self.search_count, deletes, reservations, ..initial };
     }
 
@@ -113,7 +109,7 @@ impl FoldTask {
         self.listings.record_arrival(now);
         inbox_name.into_iter().for_each(|name| self.reservations.record_landed(now, name));
         // Objects that the search finds overtake held submissions, so it must find this one too.
-        let inbox_name = inbox_name.filter(|name| now < self.covered_until || self.queued.contains(name));
+        let inbox_name = inbox_name.filter(|name| self.is_recovered || self.queued.contains(name));
         if !scheduler.has_capacity_for(&submissions, inbox_name) {
             scheduler.record_overflow();
         } else if inbox_name.is_none_or(|name| self.queued.insert(name)) {
@@ -213,8 +209,8 @@ impl FoldTask {
             Some(SearchError::Damaged(error)) => tracing::error!(%error, "an inbox object cannot be folded"),
             None => {}
         }
-        (self.covered_until, self.is_recovered) = (search.started_at + self.max_search_age, true);
-        scheduler.finish_search(self.covered_until, search.get_error().is_some());
+        self.is_recovered = true;
+        scheduler.finish_search(search.started_at, search.get_error().is_some());
     }
 
     fn advance_reservations(&mut self, now: Instant, epoch: ActiveEpoch, effects: &mut Effects) {
@@ -240,7 +236,7 @@ impl FoldTask {
         if !self.is_recovered {
             self.listings.run_due_work(now, log_time, effects);
         }
-        let has_capacity = self.is_fold_timely && now < self.covered_until && self.queued.len() < MAX_UNDELETED_OBJECTS;
+        let has_capacity = self.is_fold_timely && self.is_recovered && self.queued.len() < MAX_UNDELETED_OBJECTS;
         self.reservations.answer_requests(now, log_time, has_capacity);
         epoch.into_iter().for_each(|epoch| self.advance_reservations(now, epoch, effects));
         let committed_position = epoch.unwrap_or_default().committed_position;

@@ -12,7 +12,7 @@ use super::relays::{Delivery, RelayCandidate, get_direct_count};
 use crate::election::timeouts::{PeerDelay, Timeouts};
 use crate::node::effects::Effects;
 use crate::replica::Replica;
-use crate::wire::{AccessReport, CreditGrant, HASHED_KEYS_FLAG, Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT};
+use crate::wire::{AccessReport, CreditGrant, Heartbeat, LINK_TIMEOUT, PeerMessage, STANDBY_COUNT, StoreFaults};
 use crate::{Output, PeerLink};
 
 /// A follower loses its rank when its ping is overdue by this many tolerances, and its subscribers by half as many.
@@ -33,8 +33,6 @@ struct FollowerLink {
     delivery: Delivery,
     link_delay: LinkDelay,
     is_store_lost: bool,
-    /// Its release cannot read or write hashed keys.
-    is_older_release: bool,
     /// It has failed at checkpoint duty in this round, which ends when the leader fails too or the holder leaves.
     has_failed_duty: bool,
 }
@@ -48,6 +46,7 @@ pub(super) struct WriterProgress {
     pub next_slot: SlotNumber,
     pub store_silence: Duration,
     pub grant: CreditGrant,
+    pub faults: StoreFaults,
 }
 
 pub(super) struct Followers {
@@ -97,11 +96,6 @@ impl Followers {
         self.links.iter().any(|follower| follower.link == link)
     }
 
-    /// The address of a follower of release 0.3.0.
-    pub fn find_older_release(&self) -> Option<&str> {
-        self.links.iter().find(|follower| follower.is_older_release).map(|follower| follower.address.as_str())
-    }
-
     pub fn get_standby_link(&self, now: Instant) -> Option<PeerLink> {
         self.iter_ranked(now).next().map(|follower| follower.link)
     }
@@ -128,8 +122,6 @@ impl Followers {
         position: Position,
         committed: Position,
     ) {
-        let is_older_release = ping_interval.subsec_nanos().is_multiple_of(1000);
-        let ping_interval = if is_older_release { ping_interval } else { ping_interval - HASHED_KEYS_FLAG };
         let index = self.links.iter().position(|follower| follower.link == link).unwrap_or_else(|| {
             let delivery = Delivery::default();
             let follower = FollowerLink {
@@ -143,7 +135,6 @@ impl Followers {
                 delivery,
                 link_delay: LinkDelay::default(),
                 is_store_lost: false,
-                is_older_release,
                 has_failed_duty: false,
             };
             self.links.push(follower);
@@ -245,7 +236,9 @@ impl Followers {
                 .map(get_address),
             put_latency: timeouts.get_put_latency(),
             longest_delay: timeouts.get_longest_delay(),
+            longest_delay_age: Some(timeouts.get_longest_delay_age(now)),
             grant: progress.grant,
+            faults: progress.faults,
         };
         effects.send(link, PeerMessage::Heartbeat(Box::new(heartbeat)));
     }
@@ -305,10 +298,6 @@ impl Followers {
     pub fn run_due_work(&mut self, now: Instant, timeouts: &Timeouts, replica: &Replica, effects: &mut Effects) {
         self.tolerance = timeouts.get_tolerance();
         self.demote_lagging_standby(now, timeouts);
-        if replica.state.get_catalog().get_purge_position() > Position(0) {
-            // Such a follower would finish a purge without hashing its keys, or cannot read the checkpoints any more.
-            self.links.iter_mut().for_each(|follower| follower.is_store_lost |= follower.is_older_release);
-        }
         self.links.sort_by_key(|follower| follower.is_store_lost);
         let link_timeout = LINK_TIMEOUT + timeouts.get_detection_delay();
         for follower in self.links.extract_if(.., |follower| now - follower.ping_due_at >= link_timeout) {
@@ -378,30 +367,6 @@ mod tests {
             followers.demote_lagging_standby(now, &timeouts);
         }
         links.iter().position(|link| followers.get_standby_link(Instant(1_000_000)) == Some(*link)).unwrap()
-    }
-
-    #[test]
-    fn older_follower_loses_its_rank_and_the_checkpoint_duty_after_a_purge() {
-        let (now, links) = (Instant(0), [0, 1].map(|number| PeerLink::Inbound(ConnectionId(number))));
-        let find_roles = |operation, flags: [Duration; 2]| {
-            let (mut followers, script) = (Followers::new(now, 4), create_follower([operation]));
-            for (link, flag) in links.into_iter().zip(flags) {
-                followers.record_ping(
-                    now,
-                    link,
-                    (String::new(), Duration::from_millis(10) + flag),
-                    Position(0),
-                    Position(0),
-                );
-            }
-            followers.run_due_work(now, &Timeouts::new(now), &script.node.replica, &mut Effects::default());
-            [followers.get_standby_link(now), followers.checkpointer].map(Option::unwrap)
-        };
-        let purge = || Operation::Purge { position: None };
-        assert_eq!(find_roles(Operation::Abort, [Duration::ZERO; 2]), links);
-        assert_eq!(find_roles(purge(), [HASHED_KEYS_FLAG; 2]), links);
-        assert_eq!(find_roles(purge(), [Duration::ZERO, HASHED_KEYS_FLAG]), [links[1]; 2]);
-        assert_eq!(find_roles(purge(), [HASHED_KEYS_FLAG, Duration::ZERO]), [links[0]; 2]);
     }
 
     /// The first six holders of checkpoint duty if each declines it. `None` is the leader. `initial_count` of the three

@@ -52,8 +52,7 @@ use crate::election::store_access::{is_log_writable, is_probe_late};
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
 use crate::node::operation::{FoldTag, LeaderTag, Operation, SearchTag};
-use crate::node::purge_refusal::format_purge_refusal;
-use crate::wire::{AccessReport, Barrier, BarrierKeys, CreditGrant, PeerMessage, RESERVATIONS_FLAG, ReservationReply};
+use crate::wire::{AccessReport, Barrier, BarrierKeys, CreditGrant, PeerMessage, ReservationReply, StoreFaults};
 
 /// No slot starts while this much is written and not committed.
 const MAX_UNCOMMITTED_BYTES: usize = 64 << 20;
@@ -105,7 +104,7 @@ impl Leader {
             epoch: LeaderEpoch::new(now, &config, &plan, replica),
             scheduler: SchedulerLink::start_scheduler(now, config.tuning.get_scheduler_limits(), effects),
             credits: CreditControl::new(now, credit_limit),
-            fold: FoldTask::new(config.tuning.is_fold_timely(), config.tuning.max_search_age),
+            fold: FoldTask::new(config.tuning.is_fold_timely()),
             followers: Followers::new(now, config.tuning.min_direct_followers),
             store_watch: StoreWatch::default(),
             isolation: Isolation::default(),
@@ -154,11 +153,6 @@ impl Leader {
         self.followers.get_count()
     }
 
-    /// Why no purge may start, if a follower has release 0.3.0.
-    pub fn find_purge_refusal(&self) -> Option<String> {
-        self.followers.find_older_release().map(format_purge_refusal)
-    }
-
     pub fn is_checkpointer(&self) -> bool {
         self.is_active() && self.followers.is_leader_checkpointing()
     }
@@ -199,8 +193,7 @@ impl Leader {
     }
 
     fn get_grant(&self) -> CreditGrant {
-        let resend_token = self.scheduler.get_resend_token() | RESERVATIONS_FLAG;
-        CreditGrant { limit: self.credits.get_limit(), resend_token }
+        CreditGrant { limit: self.credits.get_limit(), resend_token: self.scheduler.get_resend_token() }
     }
 
     pub fn get_store_silence(&self, now: Instant) -> Duration {
@@ -226,6 +219,7 @@ impl Leader {
             next_slot: self.epoch.log.get_next_slot(),
             store_silence: self.store_watch.get_silence(now),
             grant: self.get_grant(),
+            faults: StoreFaults::default(),
         }
     }
 
@@ -245,7 +239,7 @@ impl Leader {
         };
         let mut progress = self.get_progress(now);
         if !is_planted(PlantedBug::LeaderOmitsFailingReads) {
-            progress.grant.resend_token |= self.store_watch.get_fault_flags(now, timeouts);
+            progress.faults = self.store_watch.get_faults(now, timeouts);
         }
         self.followers.record_ping(now, link, (address, interval), position, replica.state.get_position());
         self.followers.stream_batches(replica, progress, effects);
@@ -519,7 +513,6 @@ impl Leader {
         let is_memory_low = replica.is_memory_above(self.config.tuning.max_memory_state_bytes / 16 * 3);
         let is_congested = is_memory_low || self.followers.get_link_delay(now) > MAX_LINK_DELAY;
         self.scheduler.update_state(&replica.state, is_congested, is_memory_low);
-        self.scheduler.update_purge_refusal(self.find_purge_refusal());
         let mut awaited_time = Timestamp(0);
         if let Some(writer) = self.epoch.log.get_writer() {
             // Without writes, only an empty entry leads to the checkpoint that compaction or collection needs.

@@ -23,7 +23,7 @@ use slotdb_format::time::{Instant, Timestamp};
 
 use super::path_record::PathRecord;
 use crate::PeerLink;
-use crate::inbox::MAX_SEARCH_AGE;
+use crate::inbox::MAX_FOLD_AGE;
 use crate::node::effects::Effects;
 use crate::wire::{PeerMessage, ReservationReply};
 
@@ -78,7 +78,7 @@ impl Reservations {
         for (link, request_number, key_hashes) in std::mem::take(&mut self.requests) {
             let reply = self.reserve_keys(log_time, (link, request_number), &key_hashes, has_capacity);
             if reply != ReservationReply::Refused {
-                self.idle_at = now + MAX_SEARCH_AGE;
+                self.idle_at = now + MAX_FOLD_AGE;
             }
             self.replies.push_back((link, request_number, reply));
         }
@@ -225,7 +225,7 @@ mod tests {
 
     #[test]
     fn path_closes_only_after_the_first_search_and_the_commit_of_every_reserved_object() {
-        let idle_at = Instant(0) + MAX_SEARCH_AGE;
+        let idle_at = Instant(0) + MAX_FOLD_AGE;
         assert_eq!(Reservations::default().should_open_path(idle_at, Position(5)), None);
         let mut reservations = start_reservations();
         assert_eq!(reservations.should_open_path(Instant(1), Position(0)), Some(false));

@@ -35,8 +35,6 @@ pub(super) struct SchedulerLink {
     sent_at: Instant,
     is_congested: bool,
     is_memory_low: bool,
-    /// That of the scheduler's sequencer.
-    purge_refusal: Option<String>,
     is_batch_requested: bool,
 }
 
@@ -55,7 +53,6 @@ impl SchedulerLink {
             sent_at: Instant(0),
             is_congested: false,
             is_memory_low: false,
-            purge_refusal: None,
             is_batch_requested: false,
         }
     }
@@ -90,8 +87,8 @@ impl SchedulerLink {
         }
     }
 
-    pub fn finish_search(&mut self, covered_until: Instant, has_damaged_object: bool) {
-        self.commands.push(Command::FinishSearch { covered_until, has_damaged_object });
+    pub fn finish_search(&mut self, started_at: Instant, has_damaged_object: bool) {
+        self.commands.push(Command::FinishSearch { started_at, has_damaged_object });
     }
 
     pub fn finish_listing(&mut self, started_at: Instant, log_time: Timestamp) {
@@ -100,7 +97,7 @@ impl SchedulerLink {
 
     /// The leader's first batch follows `state` and then the `inherited` batches.
     pub fn start_sequencer(&mut self, state: &State, inherited: Vec<Arc<Batch>>) {
-        (self.sent_state, self.purge_refusal) = (Some((state.get_snapshot(), state.get_position())), None);
+        self.sent_state = Some((state.get_snapshot(), state.get_position()));
         self.commands.push(Command::Start { sequencer: Box::new(Sequencer::new(state)), inherited });
     }
 
@@ -167,13 +164,6 @@ impl SchedulerLink {
         if (is_congested, is_memory_low) != (self.is_congested, self.is_memory_low) {
             (self.is_congested, self.is_memory_low) = (is_congested, is_memory_low);
             self.commands.push(Command::SetCongested { is_congested, is_memory_low });
-        }
-    }
-
-    pub fn update_purge_refusal(&mut self, purge_refusal: Option<String>) {
-        if self.sent_state.is_some() && purge_refusal != self.purge_refusal {
-            self.purge_refusal.clone_from(&purge_refusal);
-            self.commands.push(Command::SetPurgeRefusal(purge_refusal));
         }
     }
 

@@ -4,7 +4,6 @@
 //! it sends probes beside either. Its followers compare the result with their own access; see [`crate::election::store_access`].
 
 use std::collections::BTreeMap;
-use std::ops::BitOr;
 use std::time::Duration;
 
 use slotdb_format::ids::NodeId;
@@ -22,7 +21,7 @@ use crate::election::store_access::{
 use crate::election::timeouts::Timeouts;
 use crate::node::effects::Effects;
 use crate::node::operation::{LeaderTag, Operation};
-use crate::wire::{BLOCKED_FLAG, DELETES_FAILING_FLAG, SLOW_FLAG};
+use crate::wire::StoreFaults;
 
 /// The kind of probe that stands for an epoch's request, if that reads the regional bucket.
 pub(super) fn find_read_kind(tag: EpochTag) -> Option<ProbeKind> {
@@ -62,15 +61,15 @@ impl StoreWatch {
         self.silence.get_duration(now)
     }
 
-    /// The bits of a heartbeat's resend token for slow requests, and for the kinds of request that have failed for
-    /// the failure timeout.
-    pub fn get_fault_flags(&self, now: Instant, timeouts: &Timeouts) -> u64 {
+    /// A kind of request counts once it has failed for the failure timeout.
+    pub fn get_faults(&self, now: Instant, timeouts: &Timeouts) -> StoreFaults {
         let kinds = self.failing_kinds.iter();
-        let lost_kinds = kinds.filter(|(_, failing)| now - failing.failed_at >= get_failure_timeout(timeouts));
-        lost_kinds
-            .map(|(kind, _)| if *kind == ProbeKind::InboxDelete { DELETES_FAILING_FLAG } else { BLOCKED_FLAG })
-            .chain(self.latency.is_slow().then_some(SLOW_FLAG))
-            .fold(if self.is_open_blocked { BLOCKED_FLAG } else { 0 }, BitOr::bitor)
+        let mut lost_kinds = kinds.filter(|(_, failing)| now - failing.failed_at >= get_failure_timeout(timeouts));
+        StoreFaults {
+            is_blocked: self.is_open_blocked || lost_kinds.clone().any(|(kind, _)| *kind != ProbeKind::InboxDelete),
+            are_deletes_failing: lost_kinds.any(|(kind, _)| *kind == ProbeKind::InboxDelete),
+            is_slow: self.latency.is_slow(),
+        }
     }
 
     pub fn record_request(&mut self, now: Instant, request: &StoreRequest) {

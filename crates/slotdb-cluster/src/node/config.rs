@@ -3,12 +3,11 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::ids::NodeId;
 use slotdb_format::time::StoreClockSample;
 use slotdb_log::{SlotPolicy, ZonalPolicy};
 use slotdb_txn::scheduler::SchedulerLimits;
-
-use crate::inbox::MAX_SEARCH_AGE;
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -48,14 +47,12 @@ pub struct NodeTuning {
     /// The direct path closes while an acknowledged row is unfolded, or the state is stale, for this long.
     /// Nothing else stops a node from acknowledging rows faster than the leader folds them.
     pub max_fold_delay: Duration,
-    /// The leader reserves keys, and decides writes of direct tables, only this long after the start of a finished
-    /// search of the inbox. Nodes of earlier releases rely on the default, so only tests change it.
-    #[doc(hidden)]
-    pub max_search_age: Duration,
     /// The leader streams to at least this many followers itself, and they relay to the rest. At least 2.
     pub min_direct_followers: usize,
     /// The leader raises the cluster version once no node of an earlier release has had a link to it for this long.
     pub version_raise_delay: Duration,
+    /// The highest version that this node logs. The simulation lowers it for a node that stands for an earlier release.
+    pub max_cluster_version: ClusterVersion,
     pub scheduler_limits: SchedulerLimits,
 }
 
@@ -87,9 +84,9 @@ impl Default for NodeTuning {
             takeover_pass_slot_count: None,
             max_staleness: Duration::from_millis(300),
             max_fold_delay: Duration::from_millis(800),
-            max_search_age: MAX_SEARCH_AGE,
             min_direct_followers: 4,
             version_raise_delay: Duration::from_secs(10),
+            max_cluster_version: ClusterVersion::LATEST,
             scheduler_limits: SchedulerLimits::default(),
         }
     }

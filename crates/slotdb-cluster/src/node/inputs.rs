@@ -1,7 +1,6 @@
 //! Passes each input of a node to the component that waits for it.
 
 use slotdb_format::ids::ConnectionId;
-use slotdb_format::model::InvalidInput;
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::{Instant, Now};
 use slotdb_format::wire::{ClientRequest, ClientResponse, EncodedSubmission};
@@ -15,7 +14,7 @@ use crate::election::store_access::is_probe_late;
 use crate::follower::FollowerEvent;
 use crate::ingress::write_runs::ReceivedSubmission;
 use crate::leader::LeaderContext;
-use crate::node::io::{Input, OperationId, PeerLink};
+use crate::node::io::{CloseCause, Input, OperationId, PeerLink};
 use crate::node::operation::{LeaseTag, Operation};
 use crate::wire::{LINK_TIMEOUT, PeerMessage, STANDBY_PING_INTERVAL};
 
@@ -95,6 +94,10 @@ impl Node {
                 }
                 self.handle_peer_message(instant, link, message)
             }
+            // After a raise, the other node stops at its next read of the log.
+            Input::PeerClosed { cause: CloseCause::OlderRelease, .. } if !self.is_version_raised() => {
+                return Err(LogError::OlderRelease);
+            }
             Input::PeerClosed { link, cause } => {
                 self.peer_versions.outdated_links.remove(&link);
                 match &mut self.role {
@@ -124,13 +127,6 @@ impl Node {
 
     pub(crate) fn handle_client_request(&mut self, now: Now, connection_id: ConnectionId, request: ClientRequest) {
         let instant = now.instant;
-        if let ClientRequest::Read { request_id, request } = &request
-            && request.query.get_probed_purge_position().is_some()
-            && let Some(message) = self.find_purge_refusal(instant)
-        {
-            let response = ClientResponse::Read { request_id: *request_id, result: Err(InvalidInput(message).into()) };
-            return self.effects.respond(connection_id, response);
-        }
         let (replica, effects) = (&mut self.replica, &mut self.effects);
         match request {
             ClientRequest::Submit { submission, route } => {

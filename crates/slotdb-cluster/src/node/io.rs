@@ -35,6 +35,8 @@ pub enum CloseCause {
     Refused,
     /// A running node has denied this node's protocol version or token.
     Denied,
+    /// The other node serves this database with release 0.3.0.
+    OlderRelease,
     /// Any other cause. It says nothing about the other node.
     Broken,
 }

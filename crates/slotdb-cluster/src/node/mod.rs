@@ -7,7 +7,6 @@ pub(crate) mod io;
 pub(crate) mod older_format;
 pub(crate) mod operation;
 pub(crate) mod own_access;
-pub(crate) mod purge_refusal;
 pub(crate) mod refusals;
 pub(crate) mod seal_wait;
 pub(crate) mod status;
@@ -317,7 +316,7 @@ impl Node {
             is_partitioned: view.is_partitioned || self.older_format.is_some(),
             detection_delay: self.timeouts.get_detection_delay(),
             is_access_impaired: self.is_access_impaired() && !is_planted(PlantedBug::KeepClientsWithoutStore),
-            is_format_unconfirmed: self.older_format.is_some() || is_log_unread,
+            is_format_unconfirmed: self.replica.find_older_format().is_some() || is_log_unread,
             ..view
         }
     }

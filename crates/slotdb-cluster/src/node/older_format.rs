@@ -1,22 +1,25 @@
-//! A node whose log was last claimed by a release with an older format.
+//! A node whose log was last claimed by an earlier release, and that has reached no leader.
 //!
-//! That release cannot read what this one stores. So the node follows the log from the bucket, refuses every read and
-//! write, and stores nothing but its own takeover. The takeover cannot be undone, and starts only once the old leader
-//! has stopped.
+//! The bucket does not tell release 0.4.0 from 0.3.0, beside which no node may run. So until the node hears a leader, it
+//! stores nothing but its own takeover, which starts only once the old leader has stopped.
 
-use slotdb_format::codec::FORMAT_VERSION;
+use slotdb_format::codec::{FORMAT_VERSION, MAX_FORMAT_VERSION};
 use slotdb_format::log::LogCursor;
 
 /// The format version of the last valid claim. `Display` gives the reason for which the node is not ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the leader is a release that writes format {0} or older, and this node writes format {FORMAT_VERSION}; \
-     it serves once every other node is replaced and that leader is stopped, which upgrades the database"
+    "the last leader was of an earlier release, with format {0}, and this node has not reached it; it serves once it \
+     reaches a leader of release 0.4.0 or later, or that leader has stopped. Upgrade nodes of 0.3.0 or older to 0.4.0 first"
 )]
 pub struct OlderFormat(u16);
 
 impl OlderFormat {
     pub(crate) fn from_cursor(cursor: &LogCursor) -> Option<Self> {
-        cursor.get_claim_format_version().filter(|version| *version < FORMAT_VERSION).map(Self)
+        cursor.get_claim_format_version().filter(|version| *version < MAX_FORMAT_VERSION).map(Self)
+    }
+
+    pub(crate) fn may_be_supported(self) -> bool {
+        self.0 >= FORMAT_VERSION
     }
 }

@@ -101,15 +101,10 @@ pub(crate) struct InboxDelete {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum InboxTag {
-    List {
-        started_at: Instant,
-    },
-    /// `object_number` is the same for every attempt at one object.
-    Put {
-        object_number: u64,
-        name: InboxName,
-    },
+pub(crate) struct InboxTag {
+    /// The same for every attempt at one object.
+    pub object_number: u64,
+    pub name: InboxName,
 }
 
 #[derive(Clone, Copy)]

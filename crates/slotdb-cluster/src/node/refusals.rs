@@ -1,5 +1,5 @@
 //! A node that refuses every read and write: for good at the seal of its log, where it also gives up its role, and for
-//! as long as the leader has an older format.
+//! as long as the leader may be of an unsupported release.
 
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::time::Now;
@@ -7,6 +7,7 @@ use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal};
 
 use super::Role;
 use crate::ingress::write_runs::ReceivedSubmission;
+use crate::wire::LINK_TIMEOUT;
 use crate::{Input, Node, OlderFormat};
 
 impl Node {
@@ -29,13 +30,16 @@ impl Node {
     }
 
     pub(crate) fn update_older_format(&mut self) {
-        let older_format = OlderFormat::from_cursor(&self.replica.get_cursor());
+        // In a rolling upgrade, the first heartbeat follows the start at once, and requests wait for it.
+        let is_starting = self.ran_at - self.started_at < LINK_TIMEOUT;
+        let older_format =
+            self.replica.find_older_format().filter(|format| !(is_starting && format.may_be_supported()));
         match (std::mem::replace(&mut self.older_format, older_format), older_format) {
             (None, Some(older_format)) => {
                 tracing::warn!("not ready: {older_format}");
                 self.refuse_waiting_reads();
             }
-            (Some(_), None) => tracing::info!("ready: the leader writes the format of this release"),
+            (Some(_), None) => tracing::info!("ready: the leader has a supported release"),
             _ => {}
         }
     }

@@ -43,10 +43,6 @@ impl Node {
     /// The store counters are left at 0 for the driver to fill in.
     pub fn get_status(&self, now: Now) -> NodeStatus {
         let (role, leader_address) = self.get_role();
-        let leader_address = leader_address.or_else(|| match (&self.role, self.get_older_format()) {
-            (Role::Follower(follower), Some(_)) => follower.find_older_leader(now.instant, &self.timeouts),
-            _ => None,
-        });
         let follower_count = if let Role::Leader(leader) = &self.role { leader.get_follower_count() } else { 0 };
         let state = &self.replica.state;
         NodeStatus {

@@ -5,6 +5,7 @@
 
 use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::collections::HashSet;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
 
 use super::Role;
@@ -38,19 +39,21 @@ impl Node {
         self.replica.state.get_catalog().get_cluster_version()
     }
 
-    fn is_version_raised(&self) -> bool {
+    pub(super) fn is_version_raised(&self) -> bool {
         self.get_cluster_version() == ClusterVersion::LATEST
             || matches!(&self.role, Role::Leader(leader) if leader.get_cluster_version() == ClusterVersion::LATEST)
     }
 
     /// Whether the node on `link` could misread what this node sends.
     pub(super) fn is_link_refused(&self, link: PeerLink) -> bool {
-        self.peer_versions.outdated_links.contains(&link) && self.is_version_raised()
+        self.peer_versions.outdated_links.contains(&link)
+            && self.is_version_raised()
+            && !is_planted(PlantedBug::StreamToOutdatedNode)
     }
 
     /// A follower links to a new leader only once it has found it, so the raise waits for `version_raise_delay`.
     pub(super) fn raise_version_if_due(&mut self, now: Instant) {
-        if self.is_version_raised() {
+        if self.is_version_raised() || self.config.tuning.max_cluster_version < ClusterVersion::LATEST {
             return;
         }
         let versions = &mut self.peer_versions;

@@ -19,6 +19,7 @@ use slotdb_txn::{Checkpoint, LoadedRecords, State};
 
 use super::{NodeTuning, Output};
 use crate::node::effects::Effects;
+use crate::node::older_format::OlderFormat;
 use crate::node::operation::Operation;
 use crate::replica::announcements::Announcements;
 use crate::replica::replay::{NextBatch, Replay};
@@ -62,6 +63,8 @@ pub(super) struct Replica {
     pub is_suspended: bool,
     /// The log time of the node's last run, or 0 while its clock is provisional.
     pub log_time: Timestamp,
+    /// A leader has sent a heartbeat to this process, so the cluster has release 0.4.0 or later.
+    pub has_heard_leader: bool,
     /// The last step did not drain the tail.
     is_replaying: bool,
     tuning: NodeTuning,
@@ -99,6 +102,7 @@ impl Replica {
             announcements: Announcements::default(),
             is_suspended: false,
             log_time: Timestamp(0),
+            has_heard_leader: false,
             is_replaying: false,
             tuning,
             backlog: BatchQueue::default(),
@@ -116,6 +120,11 @@ impl Replica {
 
     pub fn get_cursor(&self) -> LogCursor {
         self.reader.tail.get_cursor()
+    }
+
+    /// `Some` while the leader may be of a release beside which this node must not run.
+    pub fn find_older_format(&self) -> Option<OlderFormat> {
+        OlderFormat::from_cursor(&self.get_cursor()).filter(|_| !self.has_heard_leader)
     }
 
     /// Takes a batch that a leader, possibly this node, knows to be committed.

@@ -1,24 +1,24 @@
 //! When a follower acknowledges a direct insert. The test plays the leader.
 
 use slotdb_format::codec::{ObjectKind, encode_object};
-use slotdb_format::ids::{IntentId, Sequence, SlotNumber, WriterId};
+use slotdb_format::ids::{IntentId, NodeId, Sequence, SlotNumber, WriterId};
 use slotdb_format::log::SealedBatch;
 use slotdb_format::model::{Insert, Intent, Operation, Submission, TableOptions};
 use slotdb_format::store::{InboxName, ObjectName};
 use slotdb_format::stored::abort_list::AbortList;
+use slotdb_format::stored::inbox::get_fold_order;
 use slotdb_format::wire::ClientResponse;
 use slotdb_format::writer_day::WriterDay;
 use slotdb_txn::{KeyProbe, LoadedRecords, Sequencer};
 
-use super::script::{LEADER, OWN_ADDRESS, Script, create_cursor};
-use crate::wire::{PeerMessage, RESERVATIONS_FLAG, ReservationReply};
+use super::script::{LEADER, OWN_ADDRESS, Peer, Script, create_cursor, encode_lease};
+use crate::wire::{PeerMessage, ReservationReply};
 
 const INTENT_ID: IntentId = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
 
 /// A follower whose state has the direct table `orders`.
-fn start_follower(resend_token: u64) -> Script {
+fn start_follower() -> Script {
     let mut script = Script::new_follower(&[OWN_ADDRESS]);
-    script.leader_resend_token = resend_token;
     let operation = Operation::CreateTable { name: "orders".into(), options: TableOptions { direct: true } };
     let intent = Intent { id: IntentId { writer_id: WriterId(2), ..INTENT_ID }, settled_below: Sequence(0), operation };
     let (mut sequencer, time) = (Sequencer::new(&script.node.replica.state), script.get_now().wall_clock);
@@ -46,7 +46,7 @@ fn is_acknowledged(script: &Script) -> bool {
 
 /// `abort_list` is written after the insert has arrived. The leader confirms `confirmed_ids`.
 fn run_insert(abort_list: AbortList, confirmed_ids: Vec<IntentId>) -> bool {
-    let mut script = start_follower(RESERVATIONS_FLAG);
+    let mut script = start_follower();
     submit_insert(&mut script, 1);
     let abort_list = AbortList { revision: 1, ..abort_list };
     script.store_object(ObjectName::AbortList(0), encode_object(ObjectKind::AbortList, &abort_list));
@@ -72,16 +72,25 @@ fn abort_list_covers_the_ids_of_retired_writers() {
     assert_eq!([5, 6].map(is_listed), [false, true]);
 }
 
+/// Release 0.3.0 counted from 1, and acknowledged the inserts in such objects.
 #[test]
-fn insert_takes_the_log_if_it_is_large_or_the_leader_has_an_earlier_release() {
-    for (resend_token, value_bytes) in [(RESERVATIONS_FLAG, 100_000), (0, 1)] {
-        let mut script = start_follower(resend_token);
-        submit_insert(&mut script, value_bytes);
-        assert!(
-            matches!(script.write_messages[..], [PeerMessage::Forward { inbox_name: None, .. }]),
-            "value_bytes is {value_bytes}"
-        );
-    }
+fn queued_write_is_folded_after_the_objects_of_earlier_releases() {
+    let mut script = Script::new_follower(&["first", "second", OWN_ADDRESS]);
+    script.lease_encoder = Some(|now| encode_lease(now, true));
+    script.set_peer(LEADER, Peer::Paused);
+    script.submit_operation(0, Operation::Insert(Insert::new("orders", 1, vec![0])));
+    script.run_for(3000);
+    let name =
+        script.put_names.iter().find_map(|name| if let ObjectName::Inbox(name) = name { Some(*name) } else { None });
+    let old_name = InboxName { node_id: NodeId(u128::MAX >> 1), number: u32::MAX.into() };
+    assert!(get_fold_order(old_name) < get_fold_order(name.expect("the write is queued in the inbox")));
+}
+
+#[test]
+fn insert_takes_the_log_if_it_is_large() {
+    let mut script = start_follower();
+    submit_insert(&mut script, 100_000);
+    assert!(matches!(script.write_messages[..], [PeerMessage::Forward { inbox_name: None, .. }]));
 }
 
 #[test]
@@ -90,7 +99,7 @@ fn insert_takes_the_log_without_a_reservation() {
     for reply in
         [None, Some(ReservationReply::Refused), Some(ReservationReply::Granted { name, are_reserved: vec![false] })]
     {
-        let mut script = start_follower(RESERVATIONS_FLAG);
+        let mut script = start_follower();
         submit_insert(&mut script, 1);
         reply.into_iter().for_each(|reply| send_reply(&mut script, reply));
         script.run_for(500);

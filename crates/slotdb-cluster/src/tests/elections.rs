@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotdb_format::codec::FORMAT_VERSION;
+use slotdb_format::codec::MAX_FORMAT_VERSION;
 use slotdb_format::ids::{ConnectionId, EpochId, NodeId, SlotNumber};
 use slotdb_format::log::{EpochHeader, LogHead, Slot};
 use slotdb_format::store::ObjectName;
@@ -237,7 +237,7 @@ fn standby_of_a_deposed_leader_has_no_rank_once_it_has_read_a_claim() {
         header: EpochHeader { slot_number, epoch_id, window: 4, complete_below: SlotNumber(0) },
         start: LogHead::default(),
         leader_address: OTHER.to_owned(),
-        format_version: FORMAT_VERSION,
+        format_version: MAX_FORMAT_VERSION,
         predecessor: create_cursor().epoch.map(|epoch| epoch.id),
         zonal: None,
         batches: Vec::new(),

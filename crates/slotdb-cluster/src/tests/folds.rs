@@ -1,6 +1,6 @@
 //! When a leader that changes to its zonal buckets may delete an inbox object.
 
-use slotdb_format::codec::FORMAT_VERSION;
+use slotdb_format::codec::MAX_FORMAT_VERSION;
 use slotdb_format::ids::{EpochId, NodeId, Position, SlotNumber};
 use slotdb_format::log::{Entry, EpochHeader, LogHead, SealedBatch, Slot, ZonalBucketId};
 use slotdb_format::store::{InboxName, ObjectName};
@@ -62,7 +62,7 @@ fn entries_of_a_rival_at_the_same_positions_delete_no_inbox_object() {
         header: create_header(epoch_id.claim_slot, SlotNumber(0)),
         start: LogHead::default(),
         leader_address: String::new(),
-        format_version: FORMAT_VERSION,
+        format_version: MAX_FORMAT_VERSION,
         predecessor: Some(EpochId { claim_slot: SlotNumber(0), node_id: NodeId(1) }),
         zonal: None,
         batches: Vec::new(),

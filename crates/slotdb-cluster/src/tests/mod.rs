@@ -5,7 +5,6 @@ mod direct_inserts;
 mod elections;
 mod folds;
 mod late_heartbeats;
-mod purge_refusals;
 pub(crate) mod purges;
 mod resume_record;
 mod script;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use slotdb_format::codec::FORMAT_VERSION;
+use slotdb_format::codec::MAX_FORMAT_VERSION;
 use slotdb_format::ids::{ConnectionId, EpochId, IntentId, NodeId, Sequence, SlotNumber, WriterId};
 use slotdb_format::log::{LiveEpoch, LogCursor, LogHead};
 use slotdb_format::model::{Intent, Operation, Route, Submission};
@@ -15,7 +15,7 @@ use slotdb_format::wire::{ClientRequest, ClientResponse, NodeRole};
 use slotdb_txn::Checkpoint;
 use slotdb_txn::scheduler::Report;
 
-use crate::wire::{CreditGrant, Heartbeat, PeerMessage};
+use crate::wire::{Heartbeat, PeerMessage};
 use crate::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink};
 
 pub const OWN_ADDRESS: &str = "own";
@@ -71,7 +71,6 @@ pub struct Script {
     pub responses: Vec<ClientResponse>,
     /// The node's forwards and requests for reservations.
     pub write_messages: Vec<PeerMessage>,
-    pub leader_resend_token: u64,
     /// Encodes the lease that `LEADER` writes once a second, if it does.
     pub lease_encoder: Option<fn(Instant) -> Bytes>,
 }
@@ -116,7 +115,6 @@ impl Script {
             put_names: Vec::new(),
             responses: Vec::new(),
             write_messages: Vec::new(),
-            leader_resend_token: 0,
             lease_encoder: None,
         }
     }
@@ -292,7 +290,6 @@ impl Script {
             standby_addresses: followers.iter().take(2).map(|address| address.to_string()).collect(),
             put_latency: self.leader_put_latency,
             follower_count: followers.len() as u32,
-            grant: CreditGrant { resend_token: self.leader_resend_token, ..CreditGrant::default() },
             ..Heartbeat::default()
         }
     }
@@ -340,7 +337,7 @@ pub fn encode_lease(renewed_at: Instant, has_followers: bool) -> Bytes {
 pub fn create_cursor() -> LogCursor {
     let epoch = LiveEpoch {
         id: EpochId { claim_slot: SlotNumber(0), node_id: NodeId(2) },
-        format_version: FORMAT_VERSION,
+        format_version: MAX_FORMAT_VERSION,
         zonal: None,
         resume_head: LogHead::default(),
         resume_zonal_slot: None,

@@ -1,6 +1,6 @@
 //! What a starting node stores before it replaces a lease whose reading is older than the end of the log.
 
-use slotdb_format::codec::FORMAT_VERSION;
+use slotdb_format::codec::MAX_FORMAT_VERSION;
 use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
 use slotdb_format::log::{Entry, EpochHeader, LogHead, SealedBatch, Slot};
 use slotdb_format::store::ObjectName;
@@ -32,7 +32,7 @@ fn start_after_leader(lease_delay_ms: i64, lag_ms: i64) -> Script {
         header: create_header(SlotNumber(0)),
         start: LogHead::default(),
         leader_address: LEADER.into(),
-        format_version: FORMAT_VERSION,
+        format_version: MAX_FORMAT_VERSION,
         predecessor: None,
         zonal: None,
         batches: Vec::new(),

@@ -2,17 +2,19 @@
 
 use bytes::Bytes;
 use slotdb_format::codec::{ObjectKind, decode_object, encode_object};
-use slotdb_format::ids::{EpochId, NodeId, SlotNumber};
-use slotdb_format::log::{LogCursor, LogHead};
+use slotdb_format::ids::{ConnectionId, EpochId, NodeId, SlotNumber};
+use slotdb_format::log::{EpochHeader, LogCursor, LogHead, Slot};
 use slotdb_format::model::Operation;
 use slotdb_format::store::ObjectName;
 use slotdb_format::stored::lease::{ClockReading, Lease};
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, NodeRole, Refusal, RequestError};
+use slotdb_log::LogError;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::elections::store_fences;
 use super::script::{LEADER, Peer, Script, encode_lease};
+use crate::{CloseCause, Input, Output, PeerLink};
 
 const OLD_WINDOW: u32 = 4;
 
@@ -63,16 +65,39 @@ fn node_beside_a_live_old_leader_refuses_writes_and_stores_nothing() {
     }
 }
 
+/// A leader of release 0.3.0 or 0.4.0 that renews its lease, and that the node does not reach.
+fn start_beside_unreachable_leader_of_format_3() -> Script {
+    let mut script = Script::new();
+    let epoch_id = EpochId { claim_slot: SlotNumber(0), node_id: NodeId(2) };
+    let header =
+        EpochHeader { slot_number: SlotNumber(0), epoch_id, window: OLD_WINDOW, complete_below: SlotNumber(0) };
+    let (start, leader_address, batches) = (LogHead::default(), LEADER.to_owned(), Vec::new());
+    let claim =
+        Slot::Claim { header, start, leader_address, format_version: 3, predecessor: None, zonal: None, batches };
+    script.store_object(ObjectName::Slot(SlotNumber(0)), claim.encode().concat().into());
+    script.lease_encoder = Some(|now| encode_lease(now, false));
+    script.set_peer(LEADER, Peer::Paused);
+    script
+}
+
 #[test]
-fn status_names_an_old_leader_only_while_it_is_active() {
-    let get_leader_address = |script: &Script| script.node.get_status(script.get_now()).leader_address;
-    let mut script = start_beside_old_leader(Peer::OtherRelease);
-    script.run_for(5000);
-    assert_eq!(get_leader_address(&script).as_deref(), Some(LEADER));
+fn node_does_not_run_beside_a_leader_of_format_3_through_the_bucket_alone() {
+    let mut script = start_beside_unreachable_leader_of_format_3();
+    script.submit_operation(0, Operation::DropTable { name: "orders".into() });
+    script.expect_no_takeover();
+    assert!(script.node.get_older_format().is_some_and(|reason| reason.to_string().contains("to 0.4.0 first")));
+    assert_eq!((script.put_names.len(), script.node.get_read_view().is_none()), (0, true));
     script.fail_leader(Peer::Stopped);
-    script.is_store_failing = true;
-    script.run_for(15_000);
-    assert_eq!(get_leader_address(&script), None);
+    assert!(script.wait_for_takeover(5000).is_some());
+}
+
+#[test]
+fn node_stops_when_it_meets_release_0_3_0() {
+    let mut script = start_beside_unreachable_leader_of_format_3();
+    let input = Input::PeerClosed { link: PeerLink::Inbound(ConnectionId(1)), cause: CloseCause::OlderRelease };
+    script.node.handle_input(script.get_now(), input);
+    let mut outputs = std::iter::from_fn(|| script.node.poll_output());
+    assert!(outputs.any(|output| matches!(output, Output::Stopped(Err(LogError::OlderRelease)))));
 }
 
 #[test]

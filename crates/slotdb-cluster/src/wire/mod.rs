@@ -1,5 +1,10 @@
 //! Messages between nodes. A node opens a link to each node that may be the leader and pings it.
 //! None of them decides what commits; losing one only costs time.
+//!
+//! The types here are protocol version 5. [`v4`] translates them for a link to a node of release 0.4.0. A new message is
+//! a variant at the end of [`PeerMessage`], which that adapter drops, so send it only at cluster version 5.
+
+pub mod v4;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -23,19 +28,6 @@ pub(crate) const LINK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// All nodes together may always have this cost unanswered: 15,000 writes/s of 330 bytes for 240 ms.
 /// A delay at a lower load has another cause, and less credit would only add to it.
 pub(crate) const MIN_CLUSTER_COST: usize = 2 << 20;
-/// Set in a heartbeat's [`CreditGrant::resend_token`] for [`crate::election::store_access::LeaderFault::Blocked`]. An earlier
-/// release, which could not decode a new field, only forwards its submissions again.
-pub(crate) const BLOCKED_FLAG: u64 = 1 << 62;
-/// The same for [`crate::election::store_access::LeaderFault::DeletesFailing`].
-pub(crate) const DELETES_FAILING_FLAG: u64 = 1 << 61;
-/// The same for [`crate::election::store_access::LeaderFault::Slow`].
-pub(crate) const SLOW_FLAG: u64 = 1 << 59;
-/// Set in [`CreditGrant::resend_token`] by a leader that can decode [`PeerMessage::ReserveKeys`] and the messages after
-/// it. A follower of an earlier release only compares tokens.
-pub(crate) const RESERVATIONS_FLAG: u64 = 1 << 63;
-/// Added to the `interval` of a ping by a node that reads hashed keys. Release 0.3.0 sends whole milliseconds, and
-/// rounds a received interval down to microseconds.
-pub(crate) const HASHED_KEYS_FLAG: Duration = Duration::from_nanos(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -59,7 +51,8 @@ pub enum PeerMessage {
         keyspaces: Vec<KeyspaceId>,
     },
     Barrier(Barrier, BarrierKeys),
-    Heartbeat(Box<Heartbeat>),
+    /// Only between [`v4`] and the link.
+    V4Heartbeat(Box<v4::Heartbeat>),
     /// From a leader that shuts down, it hands over to the standby.
     NotLeader {
         /// The working leader that the sender hears, and the time since its last sign of life there.
@@ -94,7 +87,7 @@ pub enum PeerMessage {
     /// Answers the first message after `NotReceiving`, since the next ping may queue behind many submissions.
     Receiving,
     /// Asks the leader for its estimate of the present log time. Answered by `LogTime`.
-    /// The leader also sends one back, which a follower answers with `ClockVote` and one of an earlier release ignores.
+    /// The leader also sends one back, which a follower answers with `ClockVote`.
     RequestLogTime {
         requested_at: Instant,
     },
@@ -124,7 +117,7 @@ pub enum PeerMessage {
     ReportLoad(LoadReport),
     AssignLoad(LoadAssignment),
     ReportUsage(CreditUsage),
-    /// Asks for the name of an inbox object with direct inserts. Only for a leader with [`RESERVATIONS_FLAG`].
+    /// Asks for the name of an inbox object with direct inserts.
     ReserveKeys {
         request_number: u64,
         key_hashes: Vec<u64>,
@@ -133,9 +126,8 @@ pub enum PeerMessage {
         request_number: u64,
         reply: ReservationReply,
     },
-    /// Only for a leader with [`RESERVATIONS_FLAG`].
     ReportAccess(AccessReport),
-    /// Answers a `RequestLogTime` from the leader, which a leader of an earlier release never sends.
+    /// Answers a `RequestLogTime` from the leader.
     /// The leader answers with its own clocks, but only to a follower on another machine.
     ClockVote {
         requested_at: Instant,
@@ -143,6 +135,7 @@ pub enum PeerMessage {
         instant: Instant,
         wall_clock: Timestamp,
     },
+    Heartbeat(Box<Heartbeat>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,7 +218,18 @@ pub struct Heartbeat {
     pub put_latency: Duration,
     /// The longest recent stall of the leader or its predecessor.
     pub longest_delay: Duration,
+    /// The time since that stall. `None` from a leader of release 0.4.0.
+    pub longest_delay_age: Option<Duration>,
     pub grant: CreditGrant,
+    pub faults: StoreFaults,
+}
+
+/// The leader's failures at the store that its other fields do not show. Each names a `LeaderFault`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreFaults {
+    pub is_blocked: bool,
+    pub are_deletes_failing: bool,
+    pub is_slow: bool,
 }
 
 /// The keys that a barrier's uncommitted batches write. A keyspace with too many is omitted.

@@ -14,7 +14,7 @@ pub enum Slot<B = EncodedBatch> {
         header: EpochHeader,
         start: LogHead,
         leader_address: String,
-        /// The format version of the release that leads the epoch.
+        /// The highest format version of the release that leads the epoch. Releases 0.3.0 and 0.4.0 both write 3.
         format_version: u16,
         /// The epoch that this claim ends. Without one, the claim was sent after its fences and a floor check.
         predecessor: Option<EpochId>,

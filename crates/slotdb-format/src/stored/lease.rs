@@ -184,7 +184,7 @@ impl Lease {
     pub fn decode_for_log(bytes: &[u8], cursor: &LogCursor) -> Result<Self, DecodeError> {
         let lease = decode_body(bytes)?.0;
         let is_outdated =
-            get_format_version(bytes)? < FORMAT_VERSION && cursor.get_claim_format_version() == Some(FORMAT_VERSION);
+            get_format_version(bytes)? < FORMAT_VERSION && cursor.get_claim_format_version() >= Some(FORMAT_VERSION);
         Ok(if is_outdated { Self::new_without_holder(lease.resume_slot) } else { lease })
     }
 

@@ -81,4 +81,8 @@ pub enum HelloResponse {
         database_id: DatabaseId,
         protocol_version: u32,
     },
+    /// A later attempt may succeed. `limit` names the limit and its value. A hello with the lowest version gets `Denied`.
+    ConnectionLimit {
+        limit: String,
+    },
 }

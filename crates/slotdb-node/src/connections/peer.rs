@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use slotdb_cluster::wire::PeerMessage;
+use slotdb_cluster::wire::{PeerMessage, v4};
 use slotdb_cluster::{CloseCause, Input, PeerLink};
 use slotdb_format::limits::MAX_FRAME_BYTES;
+use slotdb_format::wire::MIN_PEER_PROTOCOL_VERSION;
 use slotdb_net::{Connection, FrameReader, FrameWriter, NetError};
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
@@ -37,6 +38,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 enum LinkError {
     #[error(transparent)]
     Net(#[from] NetError),
+    #[error(transparent)]
+    OlderRelease(#[from] v4::OlderRelease),
     #[error("the handshake timed out")]
     HandshakeTimeout,
     #[error("the node does not read its messages")]
@@ -103,7 +106,8 @@ fn spawn_link(
             tracing::debug!(?link, %error, "a peer link closed");
             let cause = match error {
                 LinkError::Net(NetError::WrongDatabase(_) | NetError::Sealed(_)) => CloseCause::Refused,
-                LinkError::Net(NetError::Denied(_)) => CloseCause::Denied,
+                LinkError::Net(NetError::Denied(_) | NetError::ConnectionLimit(_)) => CloseCause::Denied,
+                LinkError::OlderRelease(_) => CloseCause::OlderRelease,
                 LinkError::Net(error) if error.is_connection_refused() => CloseCause::Refused,
                 _ => CloseCause::Broken,
             };
@@ -130,13 +134,14 @@ async fn exchange_messages(
     context: &Arc<Context>,
     link: PeerLink,
     address: Option<String>,
-    Connection { reader, writer, .. }: Connection,
+    Connection { reader, writer, protocol_version }: Connection,
     receiver: mpsc::Receiver<PeerMessage>,
 ) -> Result<(), LinkError> {
-    let mut receiving = std::pin::pin!(receive_messages(PeerAddress { context, address }, link, reader));
+    let is_v4 = protocol_version == MIN_PEER_PROTOCOL_VERSION;
+    let mut receiving = std::pin::pin!(receive_messages(PeerAddress { context, address }, link, reader, is_v4));
     let send_result = tokio::select! {
         result = &mut receiving => return result,
-        result = send_messages(receiver, writer) => result,
+        result = send_messages(receiver, writer, is_v4) => result,
     };
     if !matches!(send_result, Err(LinkError::SlowReceiver)) {
         // Closing a socket with unread input resets it, and either side could lose its last messages.
@@ -145,7 +150,12 @@ async fn exchange_messages(
     send_result
 }
 
-async fn receive_messages(mut peer: PeerAddress<'_>, link: PeerLink, mut reader: FrameReader) -> Result<(), LinkError> {
+async fn receive_messages(
+    mut peer: PeerAddress<'_>,
+    link: PeerLink,
+    mut reader: FrameReader,
+    is_v4: bool,
+) -> Result<(), LinkError> {
     let context = peer.context;
     let quota = Arc::new(Semaphore::new(RECEIVE_QUOTA_BYTES));
     let mut joiner = FrameJoiner::default();
@@ -160,6 +170,7 @@ async fn receive_messages(mut peer: PeerAddress<'_>, link: PeerLink, mut reader:
         let Some((message, message_bytes)) = joiner.add_frame(frame, frame_bytes).map_err(NetError::from)? else {
             continue;
         };
+        let message = if is_v4 { v4::decode_message(message)? } else { message };
         if let PeerMessage::Ping { address, .. } = &message {
             peer.address.get_or_insert_with(|| address.clone());
         }
@@ -176,7 +187,11 @@ async fn receive_messages(mut peer: PeerAddress<'_>, link: PeerLink, mut reader:
     }
 }
 
-async fn send_messages(mut receiver: mpsc::Receiver<PeerMessage>, mut writer: FrameWriter) -> Result<(), LinkError> {
+async fn send_messages(
+    mut receiver: mpsc::Receiver<PeerMessage>,
+    mut writer: FrameWriter,
+    is_v4: bool,
+) -> Result<(), LinkError> {
     let mut messages = Vec::new();
     let mut splitter = FrameSplitter::default();
     let mut is_flushed = true;
@@ -192,7 +207,8 @@ async fn send_messages(mut receiver: mpsc::Receiver<PeerMessage>, mut writer: Fr
                     let shutdown = tokio::time::timeout(STALL_TIMEOUT, writer.shutdown()).await;
                     return Ok(shutdown.map_err(|_| LinkError::SlowReceiver)??);
                 }
-                for frame in messages.drain(..).filter_map(|message| splitter.add_message(message)) {
+                let translate = |message| if is_v4 { v4::encode_message(message) } else { Some(message) };
+                for frame in messages.drain(..).filter_map(translate).filter_map(|message| splitter.add_message(message)) {
                     queue_frame(&mut writer, frame)?;
                     if writer.get_queued_bytes() > MAX_UNSENT_BYTES {
                         return Err(LinkError::SlowReceiver);

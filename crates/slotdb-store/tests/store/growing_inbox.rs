@@ -127,11 +127,3 @@ async fn a_copy_has_the_predecessors_of_an_unreserved_write_and_ends() {
     // The second listing finds write 1, which may follow insert 101.
     assert_copied_numbers(create_unreserved_name(2), list_missed_names, &[1, 2, 100, 101]).await;
 }
-
-/// Nodes of 0.3.0 acknowledge insert 3 and then insert 1.
-#[tokio::test]
-#[should_panic(expected = "left: [1, 2]")]
-async fn known_issue_copy_lacks_an_unreserved_predecessor_with_a_higher_number() {
-    let list_missed_names = |_| [3, 1].map(create_unreserved_name).into();
-    assert_copied_numbers(create_unreserved_name(2), list_missed_names, &[1, 2, 3]).await;
-}

@@ -1,7 +1,7 @@
 //! Keeps later writes from overtaking an insert in the inbox, which may have been acknowledged.
 //!
-//! A submission that uses a direct table is held until a recent search of the inbox has been sequenced. Any other is
-//! held only in a takeover, until the first search or a listing that started after its arrival.
+//! A submission that uses a direct table is held until the first search of the inbox has been sequenced. Any other is
+//! held until that search or a listing that started after its arrival.
 //! An insert from the inbox that must wait reserves its key, and later writes of that key wait for it.
 //!
 //! In a takeover, log time passes no time at which an insert that is not sequenced may have been acknowledged. So a
@@ -21,19 +21,19 @@ use slotdb_format::time::{Instant, Timestamp};
 use super::queued::QueuedSubmission;
 use crate::Catalog;
 
-/// A search covers the second after its start, so this selects one that starts a second after the arrival. By then
+/// The search must start this long after the arrival. By then
 /// a node that still sees the dropped table is too stale for the direct path, and gives no new insert that table's id.
-const NAME_REUSE_DELAY: Duration = Duration::from_secs(2);
+const NAME_REUSE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct FinishedSearch {
-    pub covered_until: Instant,
+    pub started_at: Instant,
     pub has_damaged_object: bool,
 }
 
 #[derive(Default)]
 pub(super) struct DirectOrder {
-    last_search: FinishedSearch,
+    last_search: Option<FinishedSearch>,
     /// What was received before this time follows every insert that an earlier leader had confirmed at its arrival.
     ordered_until: Instant,
     /// Every confirmed insert of an earlier leader that is not sequenced was acknowledged at this log time or later.
@@ -72,14 +72,18 @@ impl DirectOrder {
     }
 
     fn is_covered(&self, received_at: Option<Instant>) -> bool {
-        is_received_before(received_at, self.last_search.covered_until)
+        is_received_before(received_at, self.last_search.map_or(Instant(0), |_| Instant::NEVER))
+    }
+
+    fn may_reuse_name(&self, received_at: Option<Instant>) -> bool {
+        let FinishedSearch { started_at, has_damaged_object } = self.last_search.unwrap_or_default();
+        !has_damaged_object && is_received_before(received_at.map(|time| time + NAME_REUSE_DELAY), started_at)
     }
 
     pub fn find_wait_reason(&self, queued: &QueuedSubmission, catalog: &Catalog) -> Option<WaitReason> {
         if let Operation::CreateTable { name, .. } = &queued.submission.intent.operation
             && catalog.is_dropped_direct_table(name)
-            && (self.last_search.has_damaged_object
-                || !self.is_covered(queued.received_at.map(|received_at| received_at + NAME_REUSE_DELAY)))
+            && !self.may_reuse_name(queued.received_at)
             && !is_planted(PlantedBug::IgnoreTableId)
         {
             return Some(WaitReason::Search);
@@ -114,7 +118,7 @@ impl DirectOrder {
 
     /// Returns the held submissions, to be admitted again.
     pub fn finish_search(&mut self, search: FinishedSearch) -> VecDeque<Box<QueuedSubmission>> {
-        self.last_search = search;
+        self.last_search = Some(search);
         self.finish_listing(Instant::NEVER)
     }
 

@@ -32,9 +32,9 @@ pub enum Command {
     },
     /// The objects that a search of the inbox found, oldest first.
     Fold(Vec<(InboxName, SubmissionGroup)>),
-    /// A search has ended. Submissions that were received before `covered_until` may use direct tables.
+    /// A search has ended. After the first one, submissions may use direct tables.
     FinishSearch {
-        covered_until: Instant,
+        started_at: Instant,
         has_damaged_object: bool,
     },
     /// A listing of the inbox had no reserved object. Before the first `FinishSearch`, submissions that were received
@@ -50,8 +50,6 @@ pub enum Command {
         /// Pauses index builds until a checkpoint frees memory. A follower's lag must not, since it may never end.
         is_memory_low: bool,
     },
-    /// Sets [`Sequencer::purge_refusal`]. It follows `Start`.
-    SetPurgeRefusal(Option<String>),
     /// `time` is the leader's log time. A read waits for an entry at `awaited_time` or later.
     AdvanceTime {
         time: Timestamp,

@@ -52,7 +52,6 @@ impl Sequencer {
             background: self.background.copy_cursors(),
             fields: Default::default(),
             pools: None,
-            purge_refusal: None,
             ..*self
         })
     }

@@ -70,8 +70,6 @@ pub struct Sequencer {
     last_time: Timestamp,
     /// The end of the inherited batches. Background work waits until the state has them.
     inherited_position: Position,
-    /// While this is set, a new purge is invalid, with this message.
-    pub purge_refusal: Option<String>,
 }
 
 /// The result of evaluating an intent.
@@ -100,7 +98,6 @@ impl Sequencer {
             pools: Some(RefCell::default()),
             last_time: state.head.time,
             inherited_position: Position(0),
-            purge_refusal: None,
             state,
         }
     }
@@ -343,7 +340,6 @@ impl Sequencer {
             catalog: &self.catalog,
             first_expiry_key: self.background.expiries.get_first_key(),
             earliest_expiry: self.background.expiries.get_earliest_time(),
-            purge_refusal: self.purge_refusal.as_deref(),
             fields: &self.fields,
             pools: self.pools.as_ref(),
             loader,

@@ -70,9 +70,6 @@ pub(super) fn start_purge(view: &View<'_, '_>, position: Option<Position>) -> Re
     }
     let key = StateKey { keyspace: CATALOG, key: Bytes::from_static(PURGE_KEY) };
     let is_new = position > view.catalog.get_purge_position();
-    if let Some(message) = view.purge_refusal.filter(|_| is_new) {
-        return Err(InvalidInput::new(message).into());
-    }
     Ok(if is_new { vec![create_effect(key, &position), create_hashing_request(position)] } else { Vec::new() })
 }
 

@@ -32,7 +32,6 @@ pub(super) struct View<'a, 'b> {
     /// The expiry queue has no lower key, and no key with a lower time.
     pub first_expiry_key: &'a Bytes,
     pub earliest_expiry: Timestamp,
-    pub purge_refusal: Option<&'a str>,
     pub fields: &'a RefCell<FieldCache>,
     /// `None` on a copy of the sequencer, where an allocation takes no key and the verdict is not used.
     pub pools: Option<&'a RefCell<Pools>>,

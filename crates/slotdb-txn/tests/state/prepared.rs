@@ -36,7 +36,7 @@ impl Scenario {
         let (sequencer, time) = (Box::new(Sequencer::new(&serial.state)), serial.time);
         let (now, jobs, intents, outcomes) = Default::default();
         let mut scenario = Self { serial, scheduler: Scheduler::new(limits), now, time, jobs, intents, outcomes };
-        scenario.send_command(Command::FinishSearch { covered_until: Instant::NEVER, has_damaged_object: false });
+        scenario.send_command(Command::FinishSearch { started_at: Instant::NEVER, has_damaged_object: false });
         scenario.send_command(Command::Start { sequencer, inherited: Vec::new() });
         scenario
     }

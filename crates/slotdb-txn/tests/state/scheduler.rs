@@ -46,7 +46,7 @@ impl Scenario {
             batches,
         };
         scenario.send_command(Command::AdvanceTime { time: database.time, awaited_time: Timestamp(0) });
-        scenario.send_command(Command::FinishSearch { covered_until: Instant::NEVER, has_damaged_object: false });
+        scenario.send_command(Command::FinishSearch { started_at: Instant::NEVER, has_damaged_object: false });
         scenario.send_command(Command::Start {
             sequencer: Box::new(Sequencer::new(&scenario.state)),
             inherited: Vec::new(),
@@ -422,19 +422,6 @@ fn range_deletion_waits_for_an_inbox_insert_in_its_range_that_waits_for_a_load()
 }
 
 #[test]
-fn purge_changes_nothing_while_the_leader_refuses_it() {
-    let mut scenario = Scenario::start(TestDatabase::new());
-    for (sequence, refusal) in (0..).zip([Some("refused".to_owned()), None]) {
-        scenario.send_command(Command::SetPurgeRefusal(refusal.clone()));
-        scenario.submit(None, [(1, sequence, Operation::Purge { position: None })]);
-        scenario.finish_loads();
-        assert_eq!(scenario.close_batch(), [1]);
-        scenario.commit_batches();
-        assert_eq!(scenario.state.get_catalog().get_purge_position().0 == 0, refusal.is_some());
-    }
-}
-
-#[test]
 fn purge_follows_the_removal_of_the_rows_that_had_expired_at_its_arrival() {
     let mut database = TestDatabase::new();
     database.commit(write_rows((0..1000).map(|key| create_seat(key, "1", Some(1000)))));
@@ -490,10 +477,17 @@ fn background_work_keeps_its_rate_in_short_batches_and_yields_to_other_writes() 
     assert!((12_000..28_000).contains(&idle_count), "40 ms alone have {idle_count} effects");
 }
 
+/// The new scheduler has had no search of the inbox.
+fn restart_scheduler(scenario: &mut Scenario) {
+    scenario.scheduler = Scheduler::new(SchedulerLimits { min_compressed_bytes: usize::MAX, ..Default::default() });
+    let sequencer = Box::new(Sequencer::new(&scenario.state));
+    scenario.send_command(Command::Start { sequencer, inherited: Vec::new() });
+}
+
 #[test]
 fn allocation_from_a_direct_pool_waits_for_a_search_of_the_inbox() {
     let mut scenario = Scenario::start(TestDatabase::new());
-    scenario.send_command(Command::FinishSearch { covered_until: Instant(0), has_damaged_object: false });
+    restart_scheduler(&mut scenario);
     let kind = MutationKind::Allocate(Box::new(Allocation::new("orders", 1, create_json("{}"))));
     scenario.submit(None, [(1, 0, write_rows([mutate_seat(Key::default(), kind)]))]);
     scenario.finish_loads();
@@ -501,7 +495,7 @@ fn allocation_from_a_direct_pool_waits_for_a_search_of_the_inbox() {
     let submissions = [EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent })].into_iter().collect();
     scenario.send_command(Command::Fold(vec![(InboxName { node_id: NodeId(1), number: 1 }, submissions)]));
     scenario.finish_loads();
-    scenario.send_command(Command::FinishSearch { covered_until: Instant::NEVER, has_damaged_object: false });
+    scenario.send_command(Command::FinishSearch { started_at: Instant::NEVER, has_damaged_object: false });
     scenario.finish_loads();
     assert_eq!(scenario.close_batch(), [2, 1]);
     scenario.commit_batches();
@@ -509,8 +503,8 @@ fn allocation_from_a_direct_pool_waits_for_a_search_of_the_inbox() {
 }
 
 /// Returns the writers of the entries that follow.
-fn finish_search(scenario: &mut Scenario, covered_until: Instant, has_damaged_object: bool) -> Vec<u128> {
-    scenario.send_command(Command::FinishSearch { covered_until, has_damaged_object });
+fn finish_search(scenario: &mut Scenario, started_at: Instant, has_damaged_object: bool) -> Vec<u128> {
+    scenario.send_command(Command::FinishSearch { started_at, has_damaged_object });
     scenario.finish_loads();
     // Without an entry, the request for a batch would remain.
     scenario.send_command(Command::AppendTick);
@@ -522,7 +516,7 @@ fn name_of_a_direct_table_is_reused_only_after_a_later_search_of_every_object() 
     for is_found in [false, true] {
         let mut scenario = Scenario::start(TestDatabase::new());
         scenario.submit(None, [(1, 0, Operation::DropTable { name: "orders".into() })]);
-        assert_eq!(finish_search(&mut scenario, Instant(1_000_000), false), [1]);
+        assert_eq!(finish_search(&mut scenario, Instant(0), false), [1]);
         let operation = Operation::CreateTable { name: "orders".into(), options: Default::default() };
         let intent = create_intent(2, 0, 0, operation);
         let submissions = [EncodedSubmission::from(&Submission { unfolded: Vec::new(), intent })].into_iter().collect();
@@ -530,18 +524,16 @@ fn name_of_a_direct_table_is_reused_only_after_a_later_search_of_every_object() 
             true => Command::Fold(vec![(InboxName { node_id: NodeId(1), number: 1 }, submissions)]),
             false => Command::Submit { submissions, inbox_name: None, received_at: scenario.now },
         });
-        assert_eq!(finish_search(&mut scenario, Instant(1_500_000), false), [], "is_found is {is_found}");
-        assert_eq!(finish_search(&mut scenario, Instant(3_000_000), true), [], "is_found is {is_found}");
-        assert_eq!(finish_search(&mut scenario, Instant(3_000_000), false), [2], "is_found is {is_found}");
+        assert_eq!(finish_search(&mut scenario, Instant(500_000), false), [], "is_found is {is_found}");
+        assert_eq!(finish_search(&mut scenario, Instant(2_000_000), true), [], "is_found is {is_found}");
+        assert_eq!(finish_search(&mut scenario, Instant(2_000_000), false), [2], "is_found is {is_found}");
     }
 }
 
 #[test]
 fn listing_in_a_takeover_releases_only_earlier_writes_of_ordinary_tables() {
     let mut scenario = Scenario::start(TestDatabase::new());
-    scenario.scheduler = Scheduler::new(SchedulerLimits { min_compressed_bytes: usize::MAX, ..Default::default() });
-    let sequencer = Box::new(Sequencer::new(&scenario.state));
-    scenario.send_command(Command::Start { sequencer, inherited: Vec::new() });
+    restart_scheduler(&mut scenario);
     let insert_seat = |key| Operation::Insert(create_insert("seats", key, "{}"));
     scenario.submit(None, [(1, 0, Operation::DropTable { name: "orders".into() }), (2, 0, insert_seat(1))]);
     scenario.now = Instant(2);

@@ -7,11 +7,10 @@ use slotdb_emulator::{Fault, FaultKind, Operation};
 use crate::cluster::{Cluster, TIMEOUT, get_integer_keys, parse_json};
 
 /// With the default limits, a stalled log ends local reads after 300 ms and direct acknowledgements after 800 ms, or
-/// once repeats have filled the window. So does a pause of this process that delays a search of the inbox.
+/// once repeats have filled the window.
 async fn start_cluster() -> Cluster {
     let cluster = Cluster::start_with_options(1, |options| {
         (options.tuning.max_staleness, options.tuning.max_fold_delay) = (TIMEOUT, TIMEOUT);
-        options.tuning.max_search_age = TIMEOUT;
         options.tuning.slot_policy.max_bytes_per_second = 0;
     })
     .await;

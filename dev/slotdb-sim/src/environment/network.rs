@@ -50,6 +50,8 @@ pub struct Network {
     /// Pairs of sender and receiver.
     blocked_paths: BTreeSet<(Host, Host)>,
     path_delays: BTreeMap<(Host, Host), Duration>,
+    /// The nodes whose latest process stands for release 0.4.0.
+    pub outdated_hosts: BTreeSet<Host>,
 }
 
 impl Network {
@@ -65,6 +67,11 @@ impl Network {
 
     pub fn get_host(&self, socket_id: SocketId) -> Host {
         self.sockets[socket_id.0].host
+    }
+
+    /// Whether the connection of `socket_id` has peer protocol 4.
+    pub fn is_outdated(&self, socket_id: SocketId) -> bool {
+        [socket_id, socket_id.get_remote()].iter().any(|end| self.outdated_hosts.contains(&self.get_host(*end)))
     }
 
     pub fn send_packet(&mut self, source: SocketId, packet: Packet, arrival_time: Instant) {

@@ -33,6 +33,8 @@ pub enum Property {
     Erasure,
     /// A read of history is refused only if its position or time is no longer retained.
     Retention,
+    /// A node of an earlier release applies nothing that follows a raise of the cluster version.
+    Compatibility,
     /// A process panicked, or reported damage in an intact bucket.
     NoCrash,
 }

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use slotdb_checkpoint::Retention;
+use slotdb_cluster::wire::v4;
 use slotdb_cluster::{CloseCause, Input, Node, NodeConfig, NodeTuning, OperationId, Output, PeerLink, ReadOutcome};
+use slotdb_format::cluster_version::ClusterVersion;
+use slotdb_format::codec::get_format_version;
 use slotdb_format::ids::{ConnectionId, NodeId};
 use slotdb_format::store::{ObjectName, StoreRequest};
 use slotdb_format::stored::lease::{decode_renewed_at, find_preceding_slot, raise_store_time};
@@ -57,6 +60,8 @@ struct Process {
     /// Results that arrived during a pause.
     unread_results: Vec<(u64, CommandResult)>,
     scheduler: Option<SchedulerThread>,
+    /// Below the latest version, the process stands for release 0.4.0.
+    max_version: ClusterVersion,
 }
 
 /// An accepted connection has its socket's number as its [`ConnectionId`].
@@ -121,6 +126,15 @@ impl Machine {
         self.settings.tuning.zonal_policy = policy;
     }
 
+    /// Applies from the next start of the process.
+    pub fn set_max_cluster_version(&mut self, version: ClusterVersion) {
+        self.settings.tuning.max_cluster_version = version;
+    }
+
+    pub fn get_cluster_version(&self) -> Option<ClusterVersion> {
+        Some(self.process.as_ref()?.node.as_ref()?.get_cluster_version())
+    }
+
     pub fn request_shutdown(&mut self, context: &mut Context) {
         self.handle_input(Input::Shutdown, context);
     }
@@ -146,7 +160,13 @@ impl Machine {
                     Host::Node(_) => Endpoint::Peer(PeerLink::Inbound(connection_id)),
                 };
                 process.endpoints.insert(socket_id, endpoint);
-                return environment.send_packet(socket_id, Packet::Accepted);
+                environment.send_packet(socket_id, Packet::Accepted);
+                match endpoint {
+                    Endpoint::Peer(link) if environment.network.is_outdated(socket_id) => {
+                        Input::PeerAccepted { link, protocol_version: ClusterVersion::V4.to_number() }
+                    }
+                    _ => return,
+                }
             }
             (Packet::Closed { is_refused }, Some(process), Some(endpoint)) => {
                 process.endpoints.remove(&socket_id);
@@ -160,6 +180,13 @@ impl Machine {
             }
             (Packet::Request(request), _, Some(Endpoint::Client(connection_id))) => {
                 Input::Client { connection_id, request }
+            }
+            (Packet::Peer(message), _, Some(Endpoint::Peer(link))) if environment.network.is_outdated(socket_id) => {
+                let Some(encoded) = v4::encode_message(message) else { return };
+                Input::Peer {
+                    link,
+                    message: v4::decode_message(encoded).expect("the adapter decodes its own messages"),
+                }
             }
             (Packet::Peer(message), _, Some(Endpoint::Peer(link))) => Input::Peer { link, message },
             (Packet::Accepted | Packet::Closed { .. }, ..) => return,
@@ -175,6 +202,16 @@ impl Machine {
         let Some(process) = &mut self.process else { return };
         if context.environment.get_time() < self.inactive_until {
             return process.unread_results.push((call_number, result));
+        }
+        if let CommandResult::Read(Some(object)) = &result
+            && process.waiters.contains_key(&call_number)
+            && process.max_version < ClusterVersion::LATEST
+            && get_format_version(&object.bytes)
+                .is_ok_and(|version| u32::from(version) > process.max_version.to_number())
+        {
+            // Release 0.4.0 stops at this object, and its operator then upgrades it.
+            self.set_max_cluster_version(ClusterVersion::LATEST);
+            return self.kill_process(Duration::from_millis(200), true, context);
         }
         match process.waiters.remove(&call_number) {
             Some(Waiter::Node(operation_id)) => {
@@ -222,6 +259,10 @@ impl Machine {
     fn resume_process(&mut self, context: &mut Context) {
         let environment = &mut context.environment;
         let process = self.process.get_or_insert_with(|| Process::new(&self.settings, &mut environment.random));
+        match process.max_version < ClusterVersion::LATEST {
+            true => environment.network.outdated_hosts.insert(Host::Node(self.index)),
+            false => environment.network.outdated_hosts.remove(&Host::Node(self.index)),
+        };
         for (number, result) in process.unread_results.drain(..) {
             environment.repeat_result(StoreCallId { node_index: self.index, number }, result);
         }
@@ -248,6 +289,13 @@ impl Machine {
             }
             deadline = deadline.min(self.clock.to_true_time(node.handle_timeout(now)));
             context.oracle.check_applied_head(self.index, node.get_log_head())?;
+            let version = node.get_cluster_version();
+            require!(
+                version <= process.max_version,
+                Compatibility,
+                "node {} has applied version {version}",
+                self.index
+            );
             let held_count = node.count_held_slots();
             require!(held_count <= MAX_HELD_SLOTS, Progress, "node {} holds {held_count} slots", self.index);
         }
@@ -301,7 +349,7 @@ impl Machine {
                         node_id,
                         address: self.index.to_string(),
                         store_clock: context.environment.store.sample_clock(true_time, now.instant, node_id),
-                        tuning: self.settings.tuning.clone(),
+                        tuning: NodeTuning { max_cluster_version: process.max_version, ..self.settings.tuning.clone() },
                     };
                     let lease = context.environment.store.bucket.get_bytes(&ObjectName::Lease.to_string());
                     let renewed_at = lease.and_then(|bytes| decode_renewed_at(bytes));
@@ -369,6 +417,7 @@ impl Process {
             unsent_commands: VecDeque::new(),
             unread_results: Vec::new(),
             scheduler: None,
+            max_version: settings.tuning.max_cluster_version,
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use slotdb_client::Request;
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::log::ZonalBucketId;
 use slotdb_format::model::Operation;
 use slotdb_format::wire::NodeRole;
@@ -38,6 +39,8 @@ pub enum NodeFault {
     Pause(Duration),
     /// A graceful shutdown and a restart.
     Shutdown,
+    /// The release with which the node next starts.
+    SetRelease(ClusterVersion),
     /// Holds back packets between the node and other nodes, and its clients if `includes_clients`.
     Partition {
         blocks_incoming: bool,
@@ -352,6 +355,7 @@ impl Simulation {
             NodeFault::DisconnectBucket(bucket_id) => {
                 context.environment.store.zones.outages.insert(Outage { bucket_id, node_index: Some(node_index) });
             }
+            NodeFault::SetRelease(version) => machine.set_max_cluster_version(version),
             NodeFault::SetZonalPolicy(policy) => machine.set_zonal_policy(policy),
             NodeFault::LosePutReplies => _ = context.environment.store.reply_losing_nodes.insert(node_index),
             NodeFault::LosePuts => _ = context.environment.store.put_losing_nodes.insert(node_index),

@@ -6,6 +6,7 @@ mod erasure;
 mod faults;
 mod recovery;
 mod scenario;
+mod upgrade;
 mod zonal;
 
 use std::fmt::Debug;
@@ -16,6 +17,7 @@ use std::time::Duration;
 pub use faults::{Fault, NodeFault, Target, ZoneFault, list_unannounced_kill_faults};
 pub use scenario::Scenario;
 use slotdb_checkpoint::TABLE_DIRECTORY;
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::codec::encode_value;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::NodeRole;
@@ -258,6 +260,11 @@ impl Simulation {
     /// The nodes that consider themselves to have `role`.
     pub fn get_node_status(&self, node_index: usize) -> Option<slotdb_format::wire::NodeStatus> {
         self.machines[node_index].get_status(self.get_time())
+    }
+
+    /// `None` while the node is down.
+    pub fn get_cluster_version(&self, node_index: usize) -> Option<ClusterVersion> {
+        self.machines[node_index].get_cluster_version()
     }
 
     pub fn list_nodes(&self, role: NodeRole) -> Vec<usize> {

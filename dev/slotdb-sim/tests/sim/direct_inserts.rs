@@ -180,42 +180,6 @@ fn default_route_gives_only_verdicts_during_a_failover() {
     }
 }
 
-/// Two nodes without a leader queue inserts of one key. The second starts over 2 s after the first was acknowledged, and
-/// has the earlier modification time. The second node's own takeover races with its insert, unless `is_lease_blocked`.
-#[test]
-fn store_clock_step_does_not_reorder_unfolded_inserts() {
-    let run_seed = |seed, is_lease_blocked| {
-        let (mut simulation, leader_index, first_index) = start_cluster(seed)?;
-        let second_index = 3 - leader_index - first_index;
-        let is_stored = store_unreserved_insert(&mut simulation, first_index, create_order_insert())?;
-        let first_id = simulation.get_oracle().list_open_inserts().pop();
-        kill_node(&mut simulation, leader_index, 8 * SECOND);
-        kill_node(&mut simulation, second_index, 3 * SECOND);
-        simulation.inject_fault(Fault::SetStoreClockOffset { offset_ms: -86_400_000 });
-        if is_lease_blocked {
-            simulation.inject_fault(Fault::Node(Target::Node(second_index), NodeFault::FailRequests("PUT lease")));
-        }
-        simulation.run_for(3 * SECOND + Duration::from_millis(seed * 15))?;
-        let count_objects =
-            |simulation: &mut Simulation| simulation.get_bucket_mut().list_objects(INBOX_DIRECTORY, None).len();
-        let object_count = count_objects(&mut simulation);
-        start_request(&mut simulation, second_index, create_order(1, 1, Route::Direct));
-        run_until(&mut simulation, |simulation| count_objects(simulation) > object_count)?;
-        kill_node(&mut simulation, second_index, 30 * SECOND);
-        simulation.run_for(SECOND)?;
-        let are_both_unfolded =
-            count_objects(&mut simulation) > object_count && simulation.get_oracle().list_open_inserts().len() == 2;
-        simulation.run_for(10 * SECOND)?;
-        assert!(first_id.is_none_or(|intent_id| simulation.get_oracle().is_committed(intent_id)), "seed {seed}");
-        simulation.run_to_end().map(|_| is_stored && are_both_unfolded)
-    };
-    for (seed, is_lease_blocked) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let are_both_unfolded =
-            run_seed(seed, is_lease_blocked).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-        assert!(are_both_unfolded || !is_lease_blocked, "seed {seed} did not leave both inserts in the inbox");
-    }
-}
-
 #[test]
 fn undecodable_inbox_object_stops_no_resolve_without_a_direct_table() {
     let mut simulation = Simulation::new(Scenario::new_healthy(0, 3));

@@ -196,8 +196,10 @@ fn successor_that_is_killed_after_the_standby_read_its_claim_is_replaced() {
 fn late_pre_vote_starts_only_one_takeover() {
     for seed in 0..10 {
         let (mut simulation, leader_index) = start_cluster(Scenario::new_healthy(seed, 3));
-        simulation.inject_fault(Fault::Node(Target::Followers, PARTITION));
         simulation.inject_fault(Fault::Node(Target::Leaders, NodeFault::Pause(60 * SECOND)));
+        // A message of the leader that the partition held back would later count as a sign of life.
+        simulation.run_for(Duration::from_millis(3)).unwrap();
+        simulation.inject_fault(Fault::Node(Target::Followers, PARTITION));
         // Neither may win the lease before the pre-vote.
         simulation.inject_fault(Fault::Node(Target::AllNodes, NodeFault::DisconnectStore));
         simulation.run_for(SECOND * 7 / 10).unwrap();

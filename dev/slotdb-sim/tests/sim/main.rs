@@ -28,6 +28,8 @@ mod slow_leaders;
 mod slow_nodes;
 mod slow_takeovers;
 mod takeover;
+#[cfg(debug_assertions)]
+mod upgrades;
 mod zonal;
 #[cfg(debug_assertions)]
 mod zonal_model;

@@ -110,9 +110,9 @@ impl Queues {
                 }
                 self.arrivals.push(Arrival::Found(objects));
             }
-            (Command::FinishSearch { covered_until, has_damaged_object }, _) => {
+            (Command::FinishSearch { started_at, has_damaged_object }, _) => {
                 self.direct_order.raise_max_time(Timestamp::MAX);
-                self.arrivals.push(Arrival::SearchFinished(FinishedSearch { covered_until, has_damaged_object }))
+                self.arrivals.push(Arrival::SearchFinished(FinishedSearch { started_at, has_damaged_object }))
             }
             (Command::FinishListing { started_at, log_time }, _) => {
                 self.direct_order.raise_max_time(log_time);
@@ -132,12 +132,11 @@ impl Queues {
             (Command::AppendTick, Some(sequencer)) if sequencer.get_open_bytes() == 0 => {
                 sequencer.append_tick(self.get_time())
             }
-            (Command::SetPurgeRefusal(message), Some(sequencer)) => sequencer.purge_refusal = message,
             (Command::RaiseClusterVersion(version), sequencer) => {
                 sequencer.as_mut().expect("the command follows Start").raise_cluster_version(version, self.get_time())
             }
             (Command::CloseBatch, _) => self.is_batch_requested = true,
-            (Command::AdvanceState(_) | Command::AppendTick | Command::SetPurgeRefusal(_), _) => {}
+            (Command::AdvanceState(_) | Command::AppendTick, _) => {}
         }
     }
 

@@ -1,0 +1,204 @@
+//! Peer protocol 4, that of release 0.4.0. It differs from version 5 in the ping and the heartbeat.
+//!
+//! Release 0.3.0 has the same version number and layout. Only the marks that 0.4.0 hides in those two messages tell the
+//! two apart.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use slotdb_format::ids::SlotNumber;
+use slotdb_format::log::LogCursor;
+use slotdb_format::time::Instant;
+
+use super::{CreditGrant, PeerMessage, StoreFaults};
+
+/// Bits of a heartbeat's `resend_token`. Release 0.4.0 always sets the first, and the others are [`StoreFaults`].
+const RELEASE_FLAG: u64 = 1 << 63;
+const BLOCKED_FLAG: u64 = 1 << 62;
+const DELETES_FAILING_FLAG: u64 = 1 << 61;
+const SLOW_FLAG: u64 = 1 << 59;
+/// Release 0.4.0 adds this to the `interval` of a ping, which is otherwise whole milliseconds.
+const RELEASE_MARK_NANOS: u64 = 1;
+
+/// The sender has release 0.3.0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node has release 0.3.0")]
+pub struct OlderRelease;
+
+/// See [`super::Heartbeat`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    ping_sent_at: Instant,
+    cursor: Option<LogCursor>,
+    current_at: Option<Instant>,
+    stall: Duration,
+    next_slot: SlotNumber,
+    rank: u32,
+    standby_addresses: Vec<String>,
+    is_checkpointer: bool,
+    follower_count: u32,
+    store_silence: Duration,
+    relay_address: Option<String>,
+    put_latency: Duration,
+    longest_delay: Duration,
+    grant: CreditGrant,
+}
+
+/// The form of `message` on a link of version 4. `None` if that version has no such message.
+pub fn encode_message(message: PeerMessage) -> Option<PeerMessage> {
+    use PeerMessage::*;
+    Some(match message {
+        Ping { address, position, sent_at, interval } => {
+            Ping { address, position, sent_at, interval: interval + Duration::from_nanos(RELEASE_MARK_NANOS) }
+        }
+        Heartbeat(heartbeat) => V4Heartbeat(Box::new((*heartbeat).into())),
+        Forward { .. }
+        | RequestBarrier { .. }
+        | Barrier(..)
+        | NotLeader { .. }
+        | Committed { .. }
+        | Subscribe { .. }
+        | Subscribed
+        | PreVote { .. }
+        | TakingOver { .. }
+        | NotReceiving
+        | Receiving
+        | RequestLogTime { .. }
+        | LogTime { .. }
+        | AdvanceLog { .. }
+        | Uncommitted { .. }
+        | Confirmed { .. }
+        | ReportLoad(_)
+        | AssignLoad(_)
+        | ReportUsage(_)
+        | ReserveKeys { .. }
+        | Reservation { .. }
+        | ReportAccess(_)
+        | ClockVote { .. } => message,
+        _ => return None,
+    })
+}
+
+/// The inverse of [`encode_message`].
+pub fn decode_message(mut message: PeerMessage) -> Result<PeerMessage, OlderRelease> {
+    if let PeerMessage::Ping { interval, .. } = &mut message {
+        if u64::from(interval.subsec_nanos()) % 1000 != RELEASE_MARK_NANOS {
+            return Err(OlderRelease);
+        }
+        *interval -= Duration::from_nanos(RELEASE_MARK_NANOS);
+    }
+    match message {
+        PeerMessage::V4Heartbeat(heartbeat) => Ok(PeerMessage::Heartbeat(Box::new((*heartbeat).try_into()?))),
+        message => Ok(message),
+    }
+}
+
+impl From<super::Heartbeat> for Heartbeat {
+    fn from(heartbeat: super::Heartbeat) -> Self {
+        let StoreFaults { is_blocked, are_deletes_failing, is_slow } = heartbeat.faults;
+        let flags = RELEASE_FLAG
+            | (u64::from(is_blocked) * BLOCKED_FLAG)
+            | (u64::from(are_deletes_failing) * DELETES_FAILING_FLAG)
+            | (u64::from(is_slow) * SLOW_FLAG);
+        Self {
+            ping_sent_at: heartbeat.ping_sent_at,
+            cursor: heartbeat.cursor,
+            current_at: heartbeat.current_at,
+            stall: heartbeat.stall,
+            next_slot: heartbeat.next_slot,
+            rank: heartbeat.rank,
+            standby_addresses: heartbeat.standby_addresses,
+            is_checkpointer: heartbeat.is_checkpointer,
+            follower_count: heartbeat.follower_count,
+            store_silence: heartbeat.store_silence,
+            relay_address: heartbeat.relay_address,
+            put_latency: heartbeat.put_latency,
+            longest_delay: heartbeat.longest_delay,
+            grant: CreditGrant { resend_token: heartbeat.grant.resend_token | flags, ..heartbeat.grant },
+        }
+    }
+}
+
+impl TryFrom<Heartbeat> for super::Heartbeat {
+    type Error = OlderRelease;
+
+    fn try_from(heartbeat: Heartbeat) -> Result<Self, OlderRelease> {
+        let has_flag = |flag: u64| heartbeat.grant.resend_token & flag != 0;
+        if !has_flag(RELEASE_FLAG) {
+            return Err(OlderRelease);
+        }
+        let faults = StoreFaults {
+            is_blocked: has_flag(BLOCKED_FLAG),
+            are_deletes_failing: has_flag(DELETES_FAILING_FLAG),
+            is_slow: has_flag(SLOW_FLAG),
+        };
+        Ok(Self {
+            ping_sent_at: heartbeat.ping_sent_at,
+            cursor: heartbeat.cursor,
+            current_at: heartbeat.current_at,
+            stall: heartbeat.stall,
+            next_slot: heartbeat.next_slot,
+            rank: heartbeat.rank,
+            standby_addresses: heartbeat.standby_addresses,
+            is_checkpointer: heartbeat.is_checkpointer,
+            follower_count: heartbeat.follower_count,
+            store_silence: heartbeat.store_silence,
+            relay_address: heartbeat.relay_address,
+            put_latency: heartbeat.put_latency,
+            longest_delay: heartbeat.longest_delay,
+            longest_delay_age: None,
+            grant: CreditGrant { resend_token: heartbeat.grant.resend_token % SLOW_FLAG, ..heartbeat.grant },
+            faults,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotdb_format::codec::{decode_value, encode_value};
+    use slotdb_format::ids::Position;
+
+    use super::*;
+
+    fn decode_bytes(bytes: &[u8]) -> Result<PeerMessage, OlderRelease> {
+        decode_message(decode_value(bytes).unwrap())
+    }
+
+    /// The variant index, 13 fields of which four are durations, and the grant.
+    fn create_heartbeat_bytes(resend_token: u64) -> Vec<u8> {
+        [&[4][..], &[0; 17], &encode_value(&(9_usize, resend_token))].concat()
+    }
+
+    #[test]
+    fn each_fault_has_its_bit_in_the_resend_token() {
+        let no_faults = StoreFaults::default();
+        for (faults, flags) in [
+            (no_faults, 0),
+            (StoreFaults { is_blocked: true, ..no_faults }, 1 << 62),
+            (StoreFaults { are_deletes_failing: true, ..no_faults }, 1 << 61),
+            (StoreFaults { is_slow: true, ..no_faults }, 1 << 59),
+        ] {
+            let grant = CreditGrant { limit: 9, resend_token: 7 };
+            let message =
+                PeerMessage::Heartbeat(Box::new(crate::wire::Heartbeat { grant, faults, ..Default::default() }));
+            let bytes = create_heartbeat_bytes(1 << 63 | flags | 7);
+            assert_eq!(encode_value(&encode_message(message.clone()).unwrap()), bytes);
+            assert_eq!(decode_bytes(&bytes), Ok(message));
+        }
+    }
+
+    #[test]
+    fn ping_has_the_mark_of_its_release() {
+        let interval = Duration::from_millis(10);
+        let ping = PeerMessage::Ping { address: String::new(), position: Position(0), sent_at: Instant(0), interval };
+        let bytes = encode_value(&(0_u8, "", 0_u8, 0_u8, Duration::from_nanos(10_000_001)));
+        assert_eq!(encode_value(&encode_message(ping.clone()).unwrap()), bytes);
+        assert_eq!(decode_bytes(&bytes), Ok(ping.clone()));
+        assert_eq!(decode_message(ping), Err(OlderRelease));
+    }
+
+    #[test]
+    fn heartbeat_without_the_release_flag_is_refused() {
+        assert_eq!(decode_bytes(&create_heartbeat_bytes(7)), Err(OlderRelease));
+    }
+}

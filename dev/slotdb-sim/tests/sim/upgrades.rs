@@ -1,0 +1,96 @@
+//! The raise of the cluster version, and nodes of the release before it.
+
+use slotdb_format::cluster_version::ClusterVersion::{self, V4, V5};
+use slotdb_format::planted_bugs::PlantedBug;
+use slotdb_format::wire::NodeRole;
+use slotdb_sim::oracle::{CheckResult, Property};
+use slotdb_sim::simulation::{Fault, NodeFault, RunReport, Scenario, Simulation, Target, run_scenario};
+use slotdb_sim::workload::create_schema;
+
+use crate::direct_inserts::kill_node;
+use crate::failover::SECOND;
+use crate::planted_bugs::assert_caught;
+
+fn run_upgrade(seed: u64) -> CheckResult<RunReport> {
+    run_scenario(Scenario::from_seed(seed).add_upgrade())
+}
+
+fn start_old_cluster(seed: u64) -> Simulation {
+    let mut scenario = Scenario::new_healthy(seed, 3);
+    scenario.nodes.iter_mut().for_each(|node| node.tuning.max_cluster_version = V4);
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_scripts(0..3, |_| create_schema()).unwrap();
+    simulation
+}
+
+fn replace_node(simulation: &mut Simulation, index: usize, version: ClusterVersion) {
+    simulation.inject_fault(Fault::Node(Target::Node(index), NodeFault::SetRelease(version)));
+    kill_node(simulation, index, SECOND / 2);
+    simulation.run_for(2 * SECOND).unwrap();
+}
+
+fn list_versions(simulation: &Simulation) -> [Option<ClusterVersion>; 3] {
+    [0, 1, 2].map(|index| simulation.get_cluster_version(index))
+}
+
+/// Upgrades two nodes, and restarts the third until one of those leads. Returns the third.
+fn upgrade_all_but_one(simulation: &mut Simulation) -> usize {
+    (0..2).for_each(|index| replace_node(simulation, index, V5));
+    replace_node(simulation, 2, V4);
+    assert!(matches!(simulation.list_nodes(NodeRole::Leader)[..], [0 | 1]));
+    2
+}
+
+#[test]
+fn new_database_has_the_latest_version_from_its_first_entry() {
+    let mut simulation = Simulation::new(Scenario::new_healthy(0, 3));
+    simulation.run_scripts(0..3, |_| create_schema()).unwrap();
+    assert_eq!(list_versions(&simulation), [Some(V5); 3]);
+}
+
+#[test]
+fn version_rises_only_after_the_last_node_is_upgraded() {
+    for seed in 0..5 {
+        let mut simulation = start_old_cluster(seed);
+        let old_index = upgrade_all_but_one(&mut simulation);
+        simulation.run_for(15 * SECOND).unwrap();
+        // The successor's followers have no link to it at first.
+        let leader_index = simulation.list_nodes(NodeRole::Leader)[0];
+        replace_node(&mut simulation, leader_index, V5);
+        simulation.run_for(15 * SECOND).unwrap();
+        assert_eq!(list_versions(&simulation), [Some(V4); 3], "seed {seed}");
+        replace_node(&mut simulation, old_index, V5);
+        simulation.run_for(11 * SECOND).unwrap();
+        assert_eq!(list_versions(&simulation), [Some(V5); 3], "seed {seed}");
+        simulation.run_to_end().unwrap();
+    }
+}
+
+/// The last old node is paused until the version has risen.
+fn run_late_old_node(seed: u64) -> CheckResult<RunReport> {
+    let mut simulation = start_old_cluster(seed);
+    let old_index = upgrade_all_but_one(&mut simulation);
+    simulation.inject_fault(Fault::Node(Target::Node(old_index), NodeFault::Pause(14 * SECOND)));
+    simulation.run_for(13 * SECOND)?;
+    assert_eq!(list_versions(&simulation), [Some(V5), Some(V5), Some(V4)], "seed {seed}");
+    simulation.run_for(6 * SECOND)?;
+    assert_eq!(list_versions(&simulation), [Some(V5); 3], "seed {seed}: the old node has not stopped");
+    simulation.run_to_end()
+}
+
+#[test]
+fn old_node_that_misses_the_raise_stops() {
+    (0..5).for_each(|seed| _ = run_late_old_node(seed).unwrap());
+}
+
+#[test]
+fn upgrades_under_random_faults_keep_every_promise() {
+    let failures = Vec::from_iter((0..150).filter_map(|seed| Some((seed, run_upgrade(seed).err()?))));
+    assert_eq!(failures, []);
+}
+
+#[test]
+fn old_node_that_reads_past_the_raise_is_caught() {
+    assert_caught(PlantedBug::KeepEnvelopeVersion, run_upgrade, Property::Compatibility);
+    assert_caught(PlantedBug::StreamToOutdatedNode, run_upgrade, Property::Compatibility);
+}
