@@ -23,9 +23,9 @@ use slotdb_history::{History, HistorySize, read_slot_step};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{TableCursor, TableStore};
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
+use slotdb_test_database::*;
 
 use crate::counting_store::CountingStore;
-use crate::database::*;
 use crate::history::create_request;
 
 /// A round is 3 s of log time.

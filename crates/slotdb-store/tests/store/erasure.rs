@@ -16,9 +16,8 @@ use slotdb_format::time::Timestamp;
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_lsm::table::{TableCursor, TableStore};
 use slotdb_store::{ObjectClient, recover_state};
+use slotdb_test_database::{create_checkpointer, list_paths};
 use slotdb_txn::{KeyProbe, LoadedRecords, Sequencer, State};
-
-use crate::database::{create_checkpointer, list_paths};
 
 const RETENTION: Retention = Retention { default_ms: 5000, min_ms: 0, recent_ms: 5000, replay_bytes: 0 };
 /// The age limit of garbage, the retention, and the delay on an idle database.

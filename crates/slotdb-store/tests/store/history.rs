@@ -16,12 +16,12 @@ use slotdb_format::wire::{Refusal, RequestError};
 use slotdb_history::{History, HistoryBucket};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_store::{Bucket, BucketOptions, CheckpointService, ObjectClient, StorageConfig, create_table_cache};
+use slotdb_test_database::{
+    RETENTION, TABLE, TestDatabase, create_checkpointer, create_scan, list_paths, recover_rows, to_rows,
+};
 use slotdb_txn::State;
 
 use crate::counting_store::CountingStore;
-use crate::database::{
-    RETENTION, TABLE, TestDatabase, create_checkpointer, create_scan, list_paths, recover_rows, to_rows,
-};
 
 async fn open_service(database: &TestDatabase) -> CheckpointService {
     CheckpointService::open(database.client.clone(), StorageConfig::default(), drop).await.unwrap().0

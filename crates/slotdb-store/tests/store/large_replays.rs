@@ -17,10 +17,10 @@ use slotdb_format::time::Timestamp;
 use slotdb_format::wire::Refusal;
 use slotdb_history::History;
 use slotdb_store::{ObjectClient, StorageConfig, create_table_cache};
+use slotdb_test_database::{RETENTION, TABLE, TestDatabase, create_checkpointer};
 use tokio::time::{Instant, advance, sleep, timeout};
 
 use crate::counting_store::CountingStore;
-use crate::database::{RETENTION, TABLE, TestDatabase, create_checkpointer};
 use crate::history::create_request;
 
 const POSITION: u64 = 12_000;

@@ -10,9 +10,8 @@ use slotdb_format::log::{EpochHeader, LiveEpoch, LogCursor, Slot, ZonalBucketId}
 use slotdb_format::store::{ObjectName, PutCondition, StoredObject};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_store::{LogScanner, ObjectClient, UncopiedBatches};
+use slotdb_test_database::{RETENTION, TestDatabase, create_checkpointer, list_paths};
 use tokio::sync::Notify;
-
-use crate::database::{RETENTION, TestDatabase, create_checkpointer, list_paths};
 
 /// Stops before one request until it is resumed. A process that is never resumed has crashed.
 /// Listings are in reverse order.

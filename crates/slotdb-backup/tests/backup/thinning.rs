@@ -14,9 +14,9 @@ use slotdb_format::ids::Position;
 use slotdb_format::model::{Key, Mutation, MutationKind, Operation, TableOptions, Transaction};
 use slotdb_lsm::compaction::TreeConfig;
 use slotdb_store::ObjectClient;
+use slotdb_test_database::{Rows, TestDatabase, create_checkpointer, recover_restored_rows, recover_rows};
 use tokio::sync::Notify;
 
-use crate::database::{Rows, TestDatabase, create_checkpointer, recover_restored_rows, recover_rows};
 use crate::proxy::{Failure, Proxy, Request, open_bucket};
 
 /// Enough for compaction to replace a checkpoint's newest table, and for thinning to drop the checkpoint.

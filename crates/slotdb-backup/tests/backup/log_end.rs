@@ -7,8 +7,7 @@ use slotdb_format::ids::SlotNumber;
 use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_store::{Bucket, BucketOptions, ObjectClient};
-
-use crate::database::TestDatabase;
+use slotdb_test_database::TestDatabase;
 
 async fn put_object(database: &TestDatabase, name: ObjectName, bytes: Bytes) {
     database.client.put_object(&name.to_string(), bytes, PutCondition::Overwrite).await.unwrap();

@@ -17,8 +17,8 @@ use slotdb_format::model::{Operation, Query};
 use slotdb_format::time::Timestamp;
 use slotdb_history::retry_if_collected;
 use slotdb_store::{ObjectClient, StorageError, recover_state};
+use slotdb_test_database::{RETENTION, TestDatabase, create_checkpointer, list_paths, recover_rows};
 
-use crate::database::{RETENTION, TestDatabase, create_checkpointer, list_paths, recover_rows};
 use crate::interrupting_store::InterruptingStore;
 use crate::interruptions::{parse_inbox_number, write_insert};
 use crate::proxy::{Failure, Proxy, open_bucket};

@@ -5,8 +5,8 @@ use slotdb_backup::{back_up_database, verify_database};
 use slotdb_checkpoint::{CheckpointBucket, read_newest};
 use slotdb_format::ids::SlotNumber;
 use slotdb_format::store::{ObjectName, PutCondition, StoreRequest, StoreResponse};
+use slotdb_test_database::{RETENTION, TestDatabase, create_checkpointer};
 
-use crate::database::{RETENTION, TestDatabase, create_checkpointer};
 use crate::proxy::{Failure, Proxy, Request, open_bucket};
 use crate::retries::{create_client, create_source, start_emulator};
 

@@ -16,8 +16,8 @@ use slotdb_backup::{back_up_database, extend_backup, restore_database};
 use slotdb_format::ids::{NodeId, SlotNumber};
 use slotdb_format::store::{INBOX_DIRECTORY, InboxName};
 use slotdb_store::ObjectClient;
+use slotdb_test_database::{TestDatabase, list_paths};
 
-use crate::database::{TestDatabase, list_paths};
 use crate::interruptions::{parse_inbox_number, write_named_insert};
 
 #[derive(Debug)]

@@ -13,8 +13,7 @@ use slotdb_format::log::DatabaseSeal;
 use slotdb_format::model::Operation;
 use slotdb_history::read_slot_step;
 use slotdb_store::{ObjectClient, StorageError};
-
-use crate::database::{RETENTION, Rows, TestDatabase, create_checkpointer, list_paths, recover_restored_rows};
+use slotdb_test_database::{RETENTION, Rows, TestDatabase, create_checkpointer, list_paths, recover_restored_rows};
 
 async fn create_database(round_count: usize) -> TestDatabase {
     let mut database = TestDatabase::create().await;

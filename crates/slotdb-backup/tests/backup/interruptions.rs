@@ -19,8 +19,8 @@ use slotdb_format::model::{Insert, Intent, Operation, Submission};
 use slotdb_format::store::{InboxName, ObjectName};
 use slotdb_format::stored::inbox::{decode_inbox_object, get_fold_order};
 use slotdb_store::{ObjectClient, StorageError, recover_state};
+use slotdb_test_database::{Rows, TestDatabase, list_paths, recover_rows};
 
-use crate::database::{Rows, TestDatabase, list_paths, recover_rows};
 use crate::interrupting_store::InterruptingStore;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -19,11 +19,11 @@ use slotdb_format::stored::lease::{ClockReading, Lease, encode_lease_without_hol
 use slotdb_format::stored::time_lags::TimeLags;
 use slotdb_format::time::Timestamp;
 use slotdb_store::{Bucket, BucketOptions, ObjectClient, StorageError, recover_state};
+use slotdb_test_database::{TestDatabase, WRITER_ID, list_paths, recover_restored_rows, recover_rows};
 use slotdb_txn::{IntentStatus, LoadedRecords};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::database::{TestDatabase, WRITER_ID, list_paths, recover_restored_rows, recover_rows};
 use crate::interruptions::parse_inbox_number;
 use crate::interruptions::write_insert;
 use crate::proxy::{Failure, Proxy, open_bucket};

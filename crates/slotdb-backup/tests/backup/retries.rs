@@ -12,8 +12,8 @@ use slotdb_checkpoint::CheckpointBucket;
 use slotdb_emulator::{Emulator, EmulatorConfig, Fault, FaultKind, Operation, StorageProfile};
 use slotdb_format::ids::Position;
 use slotdb_store::{Bucket, ObjectClient, StorageError};
+use slotdb_test_database::{TestDatabase, list_paths, recover_restored_rows, recover_rows};
 
-use crate::database::{TestDatabase, list_paths, recover_restored_rows, recover_rows};
 use crate::proxy::{Failure, Proxy, Request, open_bucket};
 
 /// The probe repeats this upload under a new name.

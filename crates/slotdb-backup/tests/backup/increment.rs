@@ -10,8 +10,8 @@ use slotdb_emulator::{Emulator, EmulatorConfig, StorageProfile};
 use slotdb_format::ids::{CheckpointNumber, Position};
 use slotdb_format::model::Operation;
 use slotdb_store::ObjectClient;
+use slotdb_test_database::*;
 
-use crate::database::*;
 use crate::interruptions::{parse_inbox_number, write_insert};
 use crate::proxy::{Failure, Proxy, Request, open_bucket};
 use crate::retries::create_client;
