@@ -61,3 +61,22 @@ A review found two more, each shown by a test:
   up to the purge's position are now left alone.
 
 A conflict holds a value that was never applied, and nothing says whether its owner wants it gone, so a purge removes all of them up to its position.
+
+## Text in metadata, after 0.4.0
+
+A tester found a customer's id in the field path of a stored rejection after a purge. The two earlier searches had looked for row values and row keys. This one listed every stored
+field that can hold a string or bytes, and `crates/slotdb-store/tests/store/user_text.rs` puts a marker in each position of a request.
+
+| Copy | Remedy |
+|---|---|
+| The field path of a rejection | Emptied |
+| The name of a dropped table or index in a rejection | A placeholder. The empty name was taken: it marks a used key. A name that exists stays, since named tokens are checked against it |
+| The names in the catalog's drop history, and the record of the last drop | Hashed, and removed. Forgetting the drops would have ended the wait for a dropped direct table's inbox, and moved the sweep's coverage backwards |
+| A keyed repeat between the purge's entry and the sweep logged the whole first verdict again | The sequencer erases what it repeats |
+| The cursor of an index build was a row key, also that of a removal which no compaction had reached | It follows only a row that is live at its entry, and a purge resets it |
+| The expiries' range tombstone likewise, also in the base and in its own keyspace | It ends only after a row that its entry expires, and the base cuts it to the time |
+
+The test's own search had skipped checkpoint objects, where three of these were. The erasing functions now name every field and variant, so a new one does not compile without a rule.
+
+Nothing was found in conflicts, failed builds' messages, abort lists, archive spans, or the bounds and samples of tables.
+A purge at an earlier position cannot rewrite the entries after that position, so a repeat or a cursor that was logged before the command stays with them.

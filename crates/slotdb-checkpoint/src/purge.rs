@@ -240,8 +240,9 @@ async fn write_base(
         BaseCause::Expiry(start) if record.cursor.head.position == start => return Ok(None),
         BaseCause::Expiry(_) => {}
     }
-    let record =
+    let mut record =
         CheckpointRecord { number: parent_number.next(), ..engine.erase_garbage(record, hashed_position).await? };
+    std::sync::Arc::make_mut(&mut record.catalog).erase_tombstone_keys();
     let checkpoint = RetainedCheckpoint { base_id: Some(writer.allocate_id()), ..record.to_retained() };
     writer.get_store().write_object(checkpoint.to_path(), vec![record.encode()]).await?;
     let first_span = match cause {

@@ -67,7 +67,7 @@ pub struct PurgeProgress {
 pub enum PurgeStage {
     #[default]
     Finished,
-    /// The sweep removes conflicts, and row keys in verdicts.
+    /// The sweep removes conflicts, and the text of users in verdicts.
     Sweeping,
     /// Compaction removes the garbage of the checkpoints up to this time.
     Compacting(Timestamp),

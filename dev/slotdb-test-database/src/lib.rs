@@ -193,7 +193,32 @@ impl TestDatabase {
                 loaded = request.execute().await.unwrap();
             }
         }
-        let (time, entries) = sequencer.take_batch().unwrap();
+        self.commit_entries(&mut sequencer).await;
+    }
+
+    /// Commits the first `batch_count` batches of a new leader's expiries and index builds, or all if there are fewer.
+    pub async fn commit_background_work(&mut self, batch_count: usize) {
+        let (mut sequencer, time) = (Sequencer::new(&self.state), self.cursor.head.time);
+        for _ in 0..batch_count {
+            // Jobs are started by one step, and their results are appended by the next.
+            for _ in 0..3 {
+                if sequencer.get_open_bytes() == 0 {
+                    for load in sequencer.run_background_step(time).loads {
+                        load.execute().await.unwrap();
+                    }
+                }
+            }
+            if sequencer.get_open_bytes() == 0 {
+                return;
+            }
+            self.commit_entries(&mut sequencer).await;
+            sequencer.advance_state(self.state.get_view(), None);
+            self.history.resize(self.cursor.head.position.0 as usize + 1, self.history.last().unwrap().clone());
+        }
+    }
+
+    async fn commit_entries(&mut self, sequencer: &mut Sequencer) {
+        let ((time, entries), head) = (sequencer.take_batch().unwrap(), self.cursor.head);
         let slot_number = self.cursor.resume_slot;
         let epoch_id = *self.epoch_id.get_or_insert(EpochId { claim_slot: slot_number, node_id: NodeId(1) });
         let sealed = SealedBatch::seal(epoch_id, head, time, entries);

@@ -95,22 +95,49 @@ impl StoredOutcome {
         }
     }
 
-    /// Removes the row keys that a rejection or an error names.
-    pub fn erase_row_keys(&mut self) {
+    /// Removes all text of users, except for the names that are still in the schema. `has_name(table, index)` tells
+    /// whether that table, or that index of it, exists. Every field and variant is named, so a new one needs a rule.
+    pub fn erase_user_text(&mut self, has_name: impl Fn(&str, Option<&str>) -> bool) {
         match self {
-            Self::Rejected(rejection) => {
-                // An absent row with the empty key means an exhausted pool, so any other gets a placeholder.
-                let needs_key = rejection.reason == StoredReason::RowAbsent && rejection.key != Key::default();
-                (rejection.key, rejection.row_version) = (if needs_key { Key::from("") } else { Key::default() }, None);
-            }
+            Self::Rejected(rejection) => rejection.erase_user_text(has_name),
             Self::Invalid(message) => *message = "the request was invalid; a purge has erased the reason".to_owned(),
-            _ => {}
+            Self::CommittedWithResults(results) => results.clear(),
+            Self::Committed | Self::Aborted => {}
         }
     }
 
     /// Encoded size of an outcome other than `Committed`, for which it is 0.
     pub fn get_failure_bytes(&self) -> usize {
         if matches!(self, Self::Committed) { 0 } else { get_encoded_size(self) }
+    }
+}
+
+impl StoredRejection {
+    /// Replaces the name of a table or index that no longer exists.
+    pub const ERASED_NAME: &str = "(erased)";
+
+    fn erase_user_text(&mut self, has_name: impl Fn(&str, Option<&str>) -> bool) {
+        let Self { table, key, reason, row_version } = self;
+        // An absent row with the empty key means an exhausted pool, so any other gets a placeholder.
+        let needs_key = *reason == StoredReason::RowAbsent && *key != Key::default();
+        (*key, *row_version) = (if needs_key { Key::from("") } else { Key::default() }, None);
+        match reason {
+            StoredReason::FieldMismatch { path }
+            | StoredReason::BelowFloor { path }
+            | StoredReason::AboveCeiling { path } => path.clear(),
+            StoredReason::UniqueViolation { index } if !has_name(table, Some(index)) => {
+                *index = Self::ERASED_NAME.into()
+            }
+            StoredReason::UniqueViolation { index: _ }
+            | StoredReason::RowExists
+            | StoredReason::RowAbsent
+            | StoredReason::VersionMismatch
+            | StoredReason::RangeChanged => {}
+        }
+        // The empty name marks an attempt whose idempotency key is used.
+        if !table.is_empty() && !has_name(table, None) {
+            *table = Self::ERASED_NAME.into();
+        }
     }
 }
 

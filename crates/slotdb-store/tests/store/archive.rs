@@ -31,7 +31,7 @@ use crate::history::create_request;
 /// A round is 3 s of log time.
 const LONG_RETENTION: Retention = Retention { default_ms: 240_000, min_ms: 0, recent_ms: 5000, replay_bytes: 20_000 };
 
-async fn create_database(round_count: usize) -> TestDatabase {
+pub async fn create_database(round_count: usize) -> TestDatabase {
     let mut database = TestDatabase::create().await;
     restart_checkpointer(&mut database);
     database.run_rounds(round_count).await;
@@ -154,7 +154,7 @@ async fn find_values(client: &ObjectClient, store: &Arc<dyn ObjectStore>) -> BTr
 }
 
 /// The entries of all tables, archive objects and slots.
-async fn decode_objects(client: &ObjectClient, store: &Arc<dyn ObjectStore>) -> String {
+pub async fn decode_objects(client: &ObjectClient, store: &Arc<dyn ObjectStore>) -> String {
     let (newest, mut contents, mut tables) = (read_newest(client).await.unwrap().record, Vec::new(), BTreeSet::new());
     for checkpoint in newest.iter_retained() {
         for run in read_retained(client, &checkpoint).await.unwrap().decode_manifest().unwrap().runs {
@@ -175,6 +175,7 @@ async fn decode_objects(client: &ObjectClient, store: &Arc<dyn ObjectStore>) -> 
             !path.starts_with("tables/") || tables.contains(&path),
             "no checkpoint has {path}, so it is not decoded"
         );
+        contents.push(bytes.to_vec());
         while path.starts_with("archive/") && !bytes.is_empty() {
             let section = bytes.split_to(19 + u32::from_le_bytes(bytes[7..11].try_into().unwrap()) as usize);
             let batches = decode_block(&section).unwrap_or_default();
@@ -199,7 +200,7 @@ fn list_live_values(database: &TestDatabase, position: Position) -> BTreeSet<u64
 }
 
 /// Restarts the checkpointer after `restart_round` rounds.
-async fn run_purge(database: &mut TestDatabase, position: Position, restart_round: usize) {
+pub async fn run_purge(database: &mut TestDatabase, position: Position, restart_round: usize) {
     database.commit_operation(Operation::Purge { position: Some(position) }).await;
     for round in 0..200 {
         if round == restart_round {

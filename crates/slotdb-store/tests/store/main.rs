@@ -7,3 +7,4 @@ mod erasure;
 mod history;
 mod large_replays;
 mod protocol;
+mod user_text;

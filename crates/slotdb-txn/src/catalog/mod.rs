@@ -3,6 +3,7 @@
 //! Every request reaches a keyspace through the catalog at its position, so none can read a dropped one.
 //! Its maps are persistent: a clone shares them, and a change copies only a path of each tree.
 
+mod erasure;
 pub(crate) mod index;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use slotdb_format::cluster_version::{CLUSTER_VERSION_KEY, ClusterVersion};
 use slotdb_format::ids::{KeyspaceId, Position, WriterId};
 use slotdb_format::limits::MAX_TABLES;
@@ -78,7 +80,7 @@ pub struct Format1Catalog {
 /// When tables were dropped, so that a watch or range check does not continue in a later table of the same name.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct DropHistory {
-    /// The last drop of each of the `MAX_TABLES` names that were dropped most recently.
+    /// The last drop of each of the `MAX_TABLES` names that were dropped most recently. A purge hashes them.
     last_drops: RedBlackTreeMapSync<Name, TableDrop>,
     /// The same names, by the position of that drop.
     names: RedBlackTreeMapSync<Position, Name>,
@@ -131,7 +133,7 @@ impl Catalog {
         self.retention.idempotency_key_ms
     }
 
-    /// The history before this position is given up, with the conflicts and the row keys of verdicts up to it.
+    /// The history before this position is given up, with the conflicts and the text in verdicts up to it.
     pub fn get_purge_position(&self) -> Position {
         self.purge_position
     }
@@ -144,10 +146,6 @@ impl Catalog {
     #[inline]
     pub fn is_writer_retired(&self, writer_id: WriterId) -> bool {
         writer_id.is_dated_before(self.first_writer_day)
-    }
-
-    pub fn raise_purge_position(&mut self, position: Position) {
-        self.purge_position = self.purge_position.max(position);
     }
 
     pub fn get_range_tombstones(&self) -> &RangeTombstones {
@@ -237,9 +235,7 @@ impl Catalog {
 
     /// Whether an earlier table with the name of `table` may have been dropped after `position`.
     pub(super) fn may_be_replaced_after(&self, table: &Table, position: Position) -> bool {
-        let last_drop = self.drops.last_drops.get(&table.name);
-        let drop_position = last_drop.map_or(self.drops.forgotten_position, |drop| drop.position);
-        position < get_creation_position(table.keyspace).min(drop_position)
+        position < get_creation_position(table.keyspace) && position < self.drops.get_drop_bound(&table.name)
     }
 
     /// Whether no purge has passed `conflict`, and its table exists. That is the table that had its name at its position.
@@ -255,7 +251,7 @@ impl Catalog {
 
     /// Whether no table has `name`, and the last one that had it was direct. Its inserts may still be in the inbox.
     pub fn is_dropped_direct_table(&self, name: &str) -> bool {
-        !self.tables.contains_key(name) && self.drops.last_drops.get(name).is_some_and(|drop| drop.was_direct)
+        !self.tables.contains_key(name) && self.drops.find_last_drop(name).is_some_and(|drop| drop.was_direct)
     }
 
     /// The table of `insert`, unless the insert was stored for an earlier table of that name.
@@ -286,8 +282,7 @@ impl Catalog {
 
     /// Whether no table has had `name` at any position from `position` on.
     pub fn is_absent_since(&self, name: &str, position: Position) -> bool {
-        let drop_position = self.drops.last_drops.get(name).map_or(self.drops.forgotten_position, |drop| drop.position);
-        !self.tables.contains_key(name) && drop_position <= position
+        !self.tables.contains_key(name) && self.drops.get_drop_bound(name) <= position
     }
 
     pub(super) fn get_live_keyspaces(&self) -> &RedBlackTreeSetSync<KeyspaceId> {
@@ -313,8 +308,18 @@ impl Catalog {
 }
 
 impl DropHistory {
+    fn find_last_drop(&self, name: &str) -> Option<TableDrop> {
+        self.last_drops.get(name).or_else(|| self.last_drops.get(&hash_table_name(name))).copied()
+    }
+
+    /// No table with `name` was dropped after the result.
+    fn get_drop_bound(&self, name: &str) -> Position {
+        self.find_last_drop(name).map_or(self.forgotten_position, |drop| drop.position)
+    }
+
     fn record_drop(&mut self, name: Name, drop: TableDrop) {
-        if let Some(previous) = self.last_drops.get(&name) {
+        if let Some(previous) = self.find_last_drop(&name) {
+            self.last_drops.remove_mut(&self.names[&previous.position]);
             self.names.remove_mut(&previous.position);
         }
         self.names.insert_mut(drop.position, name.clone());
@@ -325,6 +330,16 @@ impl DropHistory {
             self.names.remove_mut(&position);
         }
     }
+}
+
+/// No table has such a name, since it starts with a control character. Part of the stored format.
+fn hash_table_name(name: &str) -> Name {
+    let hash = u128::from_be_bytes(*Sha256::digest(name).first_chunk().expect("a SHA-256 has 32 bytes"));
+    format!("\0{hash:032x}").into()
+}
+
+fn is_hashed_name(name: &str) -> bool {
+    name.starts_with('\0')
 }
 
 impl From<StoredCatalog> for Catalog {
@@ -441,6 +456,22 @@ mod tests {
         }
         assert!(catalog.tables.values().all(|table| Arc::strong_count(table) == 1));
         assert_eq!(Vec::from_iter(versions.iter().map(|version| version.drops.names.size())), Vec::from_iter(0..100));
+    }
+
+    #[test]
+    fn a_drop_keeps_its_effect_once_its_name_is_hashed() {
+        let mut catalog = Catalog::default();
+        (5..8).for_each(|number| cycle_table(&mut catalog, number));
+        catalog.raise_purge_position(Position(6));
+        let mut catalog = Catalog::from(StoredCatalog::from(catalog));
+        assert_eq!(
+            Vec::from_iter(catalog.drops.last_drops.keys().filter(|name| !is_hashed_name(name))),
+            [&"table7".into()]
+        );
+        assert_eq!([4, 5].map(|position| catalog.is_absent_since("table5", Position(position))), [false, true]);
+        catalog.drops.record_drop("table5".into(), TableDrop { position: Position(9), was_direct: true });
+        assert_eq!((catalog.drops.last_drops.size(), catalog.drops.names.size()), (3, 3));
+        assert!(catalog.is_dropped_direct_table("table5"));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Which stored records hold row content that belongs to no table, and what replaces them.
 //!
-//! A dropped table leaves its conflicts and its expiry entries, and a purge gives up conflicts and the row keys in
-//! verdicts. Earlier formats also copied rows or indexed
+//! A dropped table leaves its conflicts and its expiry entries, and a purge gives up conflicts, the text in
+//! verdicts, and the names and row keys that the catalog's records repeat. Earlier formats also copied rows or indexed
 //! values into idempotency records, expiry entries and the errors of failed index builds.
 //! No request or evaluation depends on any of this, so it is erased without a log entry.
 
@@ -15,14 +15,14 @@ use serde::de::DeserializeOwned;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::StoredValue;
 
-use crate::catalog::{Catalog, Table};
+use crate::catalog::{Catalog, DROP_KEY, Table};
 use crate::keyspace::{
-    CATALOG, CONFLICTS, EXPIRIES, IDEMPOTENCY_KEYS, KeyRecord, decode_stored_value, encode_stored_value,
-    get_expiring_keyspace,
+    CATALOG, CONFLICTS, EXPIRIES, IDEMPOTENCY_KEYS, KeyRecord, RANGE_TOMBSTONES, decode_stored_value,
+    encode_stored_value, get_expiring_keyspace,
 };
 
 /// The keyspaces for which [`erase_copies`] can have a result, in ascending order.
-pub(super) const ERASED_KEYSPACES: [KeyspaceId; 4] = [CATALOG, IDEMPOTENCY_KEYS, CONFLICTS, EXPIRIES];
+pub(super) const ERASED_KEYSPACES: [KeyspaceId; 5] = [CATALOG, IDEMPOTENCY_KEYS, CONFLICTS, EXPIRIES, RANGE_TOMBSTONES];
 /// A drop leaves records in this one of `ERASED_KEYSPACES` and in the later ones.
 pub(super) const FIRST_DROP_KEYSPACE: KeyspaceId = CONFLICTS;
 
@@ -33,16 +33,21 @@ pub(super) fn erase_copies(
     version: Position,
     stored: &StoredValue,
 ) -> Option<Option<StoredValue>> {
+    let is_purged = version <= catalog.get_purge_position();
     match keyspace {
+        // These records only carry a change to the catalog, which a checkpoint stores whole.
+        RANGE_TOMBSTONES => is_purged.then_some(None),
+        CATALOG if key == DROP_KEY => is_purged.then_some(None),
         // Only the key of a table is a name.
-        CATALOG if !key.is_empty() && str::from_utf8(key).is_ok() => encode_again::<Table>(stored).map(Some),
+        CATALOG if !key.is_empty() && str::from_utf8(key).is_ok() => rewrite_value(stored, |table: &mut Table| {
+            if is_purged {
+                table.erase_cursors();
+            }
+        }),
         IDEMPOTENCY_KEYS if *stored == StoredValue::Tombstone => Some(None),
-        IDEMPOTENCY_KEYS if version <= catalog.get_purge_position() => {
-            let mut record: KeyRecord = decode_stored_value(stored);
-            record.outcome.erase_row_keys();
-            Some(encode_stored_value(&record)).filter(|erased| erased != stored).map(Some)
+        IDEMPOTENCY_KEYS => {
+            rewrite_value(stored, |KeyRecord { payload_hash: _, outcome }| catalog.erase_outcome(version, outcome))
         }
-        IDEMPOTENCY_KEYS => encode_again::<KeyRecord>(stored).map(Some),
         CONFLICTS if !catalog.retains_conflict(&decode_stored_value(stored)) => Some(None),
         EXPIRIES if catalog.get_table_name(get_expiring_keyspace(key)).is_none() => Some(None),
         EXPIRIES if stored.get_value_bytes() > 0 => Some(Some(encode_stored_value(&()))),
@@ -50,7 +55,12 @@ pub(super) fn erase_copies(
     }
 }
 
-/// Decoding a `T` drops the copies of earlier formats. `None` if `stored` has none.
-fn encode_again<T: Serialize + DeserializeOwned>(stored: &StoredValue) -> Option<StoredValue> {
-    Some(encode_stored_value(&decode_stored_value::<T>(stored))).filter(|encoded| encoded != stored)
+/// The result of [`erase_copies`] for a `T` that `erase` changes. Decoding it drops the copies of earlier formats.
+fn rewrite_value<T: Serialize + DeserializeOwned>(
+    stored: &StoredValue,
+    erase: impl FnOnce(&mut T),
+) -> Option<Option<StoredValue>> {
+    let mut value = decode_stored_value(stored);
+    erase(&mut value);
+    Some(encode_stored_value(&value)).filter(|encoded| encoded != stored).map(Some)
 }

@@ -26,13 +26,15 @@ pub(super) fn evaluate_with_key(
     let state_key = create_state_key(key);
     let payload_hash = transaction.map(compute_payload_hash);
     if let Some(record) = get_key_record(view, &state_key)? {
-        let first: KeyRecord = decode_stored_value(&record.value);
+        let mut first: KeyRecord = decode_stored_value(&record.value);
         if first.payload_hash.zip(payload_hash).is_some_and(|(first_hash, hash)| first_hash != hash) {
             let position = record.version;
             let message =
                 format!("idempotency key {key:?} was used at position {position} with a different transaction");
             return Ok(Outcome::Invalid(InvalidInput(message)).into());
         }
+        // The entry repeats the outcome, and the sweep may not have erased the record yet.
+        view.catalog.erase_outcome(record.version, &mut first.outcome);
         let verdict = StoredVerdict { position: record.version, outcome: first.outcome };
         let outcome = verdict.to_verdict(None).outcome;
         return Ok(Decision { first_verdict: Some(verdict), ..outcome.into() });

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_INDEXES_PER_TABLE, MAX_TABLES};
-use slotdb_format::log::{Effect, StateKey};
+use slotdb_format::log::{Effect, StateKey, StoredValue};
 use slotdb_format::model::{InvalidInput, Name, TableOptions, split_pinned_name};
 use slotdb_format::writer_day::WriterDay;
 use slotdb_lsm::{RangeTombstone, get_successor};
@@ -119,19 +119,23 @@ fn start_build(view: &mut View<'_, '_>, table: Table, index_number: usize) -> Re
     let index = &table.indexes[index_number];
     let mut run = view.scan(table.keyspace, &Bytes::new(), MAX_FIRST_STEP_ROWS)?;
     run.truncate(MAX_FIRST_STEP_ROWS);
-    let (mut next_key, mut rows, mut step_bytes) = (run.last_key.as_deref().map(get_successor), Vec::new(), 0);
-    let mut row_count = 0;
+    let (mut is_complete, mut rows, mut step_bytes) = (run.last_key.is_none(), Vec::new(), 0);
+    let (mut row_count, mut next_key) = (0, Bytes::new());
     for (key, record) in run.into_present_records() {
         step_bytes += key.len() + record.value.get_value_bytes() * index.paths.len();
         if step_bytes > MAX_FIRST_STEP_BYTES {
-            next_key = Some(key);
+            is_complete = false;
             break;
+        }
+        // The log must not repeat the key of a deleted row, which a purge may have passed.
+        if matches!(record.value, StoredValue::Live { .. }) {
+            next_key = get_successor(&key);
         }
         row_count += 1;
         rows.extend(IndexedRow::new(index, StateKey { keyspace: table.keyspace, key }, &record.value));
     }
     let (mut effects, status) = match create_entry_effects(index, rows, view.time, |_| None) {
-        Ok(effects) => (effects, index.create_build_status(next_key, row_count)),
+        Ok(effects) => (effects, index.create_build_status((!is_complete).then_some(next_key), row_count)),
         Err(error) => (Vec::new(), IndexStatus::Failed(error.0)),
     };
     effects.extend(create_status_effects(view.catalog, table, index_number, status, view.position));

@@ -190,7 +190,7 @@ async fn collect_writer_changes(
     let records = writers.into_values().zip(stored_records).map(|((version, recent), stored)| {
         let mut record = stored.map(|stored| WriterRecord::decode(&stored.value)).unwrap_or_default();
         record.merge(&recent);
-        record.erase_row_keys(catalog.get_purge_position());
+        record.erase_user_text(catalog);
         Some(Record { version, value: record.encode() })
     });
     Ok(keys.into_iter().zip(records).collect())

@@ -95,7 +95,7 @@ pub(crate) async fn sweep_records(
             }
             let mut record = WriterRecord::decode(stored);
             record.expire_verdicts(head.time);
-            record.erase_row_keys(required.purge_position);
+            record.erase_user_text(catalog);
             Some(record.encode()).filter(|encoded| encoded != stored).map(Some)
         };
         if rewrite_records(reader, WRITERS, &mut progress.last_writer_key, expire_verdicts, &mut changes).await? {

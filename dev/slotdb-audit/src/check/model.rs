@@ -4,6 +4,7 @@
 //! answer is then accepted.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 
 use serde_json::Value as Json;
 use slotdb::model::{Insert, Mutation, MutationKind, Name, Transaction};
@@ -62,8 +63,16 @@ impl Rejection {
         let is_absent = self.row.is_none() && failed_check.reason == FailureReason::RowAbsent;
         let is_exhausted = self.key == Key::default();
         let has_same_key = if is_key_erased { !is_exhausted } else { self.key == failed_check.key };
-        has_same_row && has_same_key && (is_absent || self.reason == failed_check.reason)
+        has_same_row && has_same_key && (is_absent || matches_reason(&failed_check.reason, &self.reason, is_key_erased))
     }
+}
+
+/// Whether `reported` is `expected`, or `is_erased` and it lacks only the field path.
+pub fn matches_reason(reported: &FailureReason, expected: &FailureReason, is_erased: bool) -> bool {
+    use FailureReason::{AboveCeiling, BelowFloor, FieldMismatch};
+    let has_no_path =
+        matches!(reported, FieldMismatch { path } | BelowFloor { path } | AboveCeiling { path } if path.is_empty());
+    reported == expected || (is_erased && has_no_path && discriminant(reported) == discriminant(expected))
 }
 
 #[derive(Default)]

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use slotdb::model::{Insert, MutationKind, Operation, Verdict};
 use slotdb::{ChangeKind, IntentId, Outcome, Position, Row, Value};
 
+use super::model::matches_reason;
 use super::retention::is_erased;
 use super::{Promise, Report};
 use crate::history::{History, Write, WriteResult};
@@ -87,15 +88,17 @@ impl<'a> Timeline<'a> {
         get_idempotency_key(write).map_or(write.call.start_us, |key| self.first_starts_us[key])
     }
 
-    /// Equality, except that a repeated rejection omits its row once that is gone, and its key after a purge.
+    /// Equality, except that a repeated rejection omits its row once that is gone, and its key and path after a purge.
     /// The replay compares results.
     pub fn is_same_decision(&self, left: &Verdict, right: &Verdict) -> bool {
         match (&left.outcome, &right.outcome) {
             (Outcome::Rejected(first), Outcome::Rejected(second)) if first.row.is_none() || second.row.is_none() => {
                 let has_erased_key =
                     [first, second].iter().any(|check| is_erased(self.purge_position, left.position, check));
-                (left.position, &first.table, &first.reason, first.is_exhausted())
-                    == (right.position, &second.table, &second.reason, second.is_exhausted())
+                (left.position, &first.table, first.is_exhausted())
+                    == (right.position, &second.table, second.is_exhausted())
+                    && (matches_reason(&first.reason, &second.reason, has_erased_key)
+                        || matches_reason(&second.reason, &first.reason, has_erased_key))
                     && (first.key == second.key || has_erased_key)
             }
             (Outcome::Invalid(_), Outcome::Invalid(_)) if left.position <= self.purge_position => {

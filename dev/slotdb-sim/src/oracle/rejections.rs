@@ -12,7 +12,7 @@ use crate::workload::has_padding;
 
 impl Oracle {
     /// Whether `reported` is `expected`, or lacks only a row that is no longer live at the end of the log,
-    /// or results whose entry is no longer retained, or a row key that a purge has erased.
+    /// or results whose entry is no longer retained, or text that a purge has erased.
     pub(super) fn is_permitted_report(&self, reported: &Verdict, expected: &Verdict) -> bool {
         if is_purged_report(&self.evaluator.tables, reported, expected) {
             return true;
@@ -30,13 +30,25 @@ impl Oracle {
     }
 }
 
-/// Whether a purge has passed the failure `expected`, and `reported` is that without its row keys.
+/// Whether a purge has passed the failure `expected`, and `reported` is that without the text of users. Only the
+/// name of a table or index that was dropped after it may be missing.
 pub(super) fn is_purged_report(tables: &Tables, reported: &Verdict, expected: &Verdict) -> bool {
-    let mut outcome = StoredOutcome::from(expected.outcome.clone());
-    outcome.erase_row_keys();
+    let is_dropped = |name: &str, index: Option<&str>| {
+        let indexes =
+            tables.find_table(&name.into(), expected.position).map_or(&[][..], |table| &table.dropped_indexes);
+        tables.is_dropped_between(&name.into(), expected.position, tables.get_position())
+            || indexes.iter().any(|(position, other, _)| Some(&**other) == index && *position > expected.position)
+    };
+    let is_report = |(erases_table, erases_index)| {
+        let mut outcome = StoredOutcome::from(expected.outcome.clone());
+        outcome.erase_user_text(|table, index| {
+            !(if index.is_some() { erases_index } else { erases_table } && is_dropped(table, index))
+        });
+        *reported == StoredVerdict { position: expected.position, outcome }.to_verdict(None)
+    };
     expected.outcome != Outcome::Committed
         && expected.position <= tables.get_purge_position(tables.get_position())
-        && *reported == StoredVerdict { position: expected.position, outcome }.to_verdict(None)
+        && [(false, false), (false, true), (true, true)].into_iter().any(is_report)
 }
 
 /// Gives a rejection the committed row at its position, unless that has changed by `entry_position`,

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use slotdb_format::block::{Record, RowBlock};
 use slotdb_format::ids::KeyspaceId;
-use slotdb_format::log::StateKey;
+use slotdb_format::log::{StateKey, StoredValue};
 use slotdb_format::model::KeyRange;
 use slotdb_format::time::Timestamp;
 use slotdb_lsm::{LoadError, ScanRequest, break_if, get_successor};
@@ -39,6 +39,8 @@ pub(super) struct BuildChunk {
     pub row_count: u64,
     /// `None` in the last chunk of the table.
     pub next_key: Option<Bytes>,
+    /// The last row that was not deleted at the job's snapshot.
+    pub last_row_key: Option<StateKey>,
 }
 
 impl IndexBuild {
@@ -102,7 +104,7 @@ async fn prepare_chunks(snapshot: Snapshot, index: Index, start: StateKey) -> Re
     let (mut scanner, mut budget, mut chunks) =
         (snapshot.create_scanner(&request), JobBudget::new(&snapshot), Vec::new());
     loop {
-        let (mut rows, mut row_count) = (Vec::new(), 0);
+        let (mut rows, mut row_count, mut last_row_key) = (Vec::new(), 0, None);
         let visit = |block: &RowBlock, row_index| {
             budget.add_read_bytes(ROW_OVERHEAD_BYTES);
             if let Some(Record { value, .. }) = block.get_record(row_index) {
@@ -110,6 +112,9 @@ async fn prepare_chunks(snapshot: Snapshot, index: Index, start: StateKey) -> Re
                 budget.add_read_bytes(value.get_value_bytes() * index.paths.len());
                 // A shared key would keep the block, with its values, in memory.
                 let key = StateKey { keyspace, key: Bytes::copy_from_slice(block.get_key(row_index)) };
+                if matches!(value, StoredValue::Live { .. }) {
+                    last_row_key = Some(key.clone());
+                }
                 if let Some(row) = IndexedRow::new(&index, key, &value) {
                     budget.add_effects(1, row.key.key.len() + row.entry_key.as_ref().map_or(0, |key| key.key.len()));
                     rows.push(row);
@@ -123,7 +128,7 @@ async fn prepare_chunks(snapshot: Snapshot, index: Index, start: StateKey) -> Re
         }
         budget.finish_chunk();
         let is_last = next_key.is_none() || budget.is_job_full();
-        chunks.push(BuildChunk { rows, row_count, next_key });
+        chunks.push(BuildChunk { rows, row_count, next_key, last_row_key });
         if is_last {
             return Ok(chunks);
         }

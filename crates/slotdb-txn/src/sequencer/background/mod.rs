@@ -11,6 +11,7 @@ mod queue;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::log::{Effect, Entry};
 use slotdb_format::time::Timestamp;
+use slotdb_lsm::get_successor;
 
 use self::index_build::IndexBuild;
 use self::pipeline::{LaterWrites, RetainedLayers};
@@ -83,7 +84,6 @@ impl Sequencer {
         self.retain_layers();
         self.background.expiries.set_delay(Some(0));
         self.background.key_times.set_delay(self.catalog.retention.idempotency_key_ms.map(|delay_ms| delay_ms.max(1)));
-        self.background.key_times.set_purge_position(self.catalog.get_purge_position());
         let mut step = BackgroundStep::default();
         for keyspace in [EXPIRIES, IDEMPOTENCY_KEY_TIMES] {
             self.advance_queue(keyspace, time, &mut step);
@@ -130,6 +130,7 @@ impl Sequencer {
 
     fn advance_queue(&mut self, keyspace: KeyspaceId, time: Timestamp, step: &mut BackgroundStep) {
         let (queue, next_position) = (self.background.get_queue(keyspace), self.overlay.get_next_position());
+        queue.set_purge_position(self.catalog.get_purge_position());
         step.loads.extend(queue.advance_jobs(&self.state.head, time));
         let (chunk, due_time) = (queue.pipeline.take_chunk(), queue.get_due_time());
         step.has_more_work |= queue.pipeline.has_chunk();
@@ -163,8 +164,16 @@ impl Sequencer {
         if let Some((position, chunk)) = build.pipeline.take_chunk() {
             let (later_writes, entry_time) = (self.get_later_writes(position), self.get_batch_time(time));
             let result = create_entry_effects(&build.index, chunk.rows, entry_time, |key| later_writes.get_write(key));
+            // The log must not repeat the key of a deleted row, which a purge may have passed.
+            let last_row_key = chunk.last_row_key.filter(|key| later_writes.get_write(key).is_none());
+            let next_key = chunk.next_key.and_then(|_| match last_row_key {
+                Some(row_key) => Some(get_successor(&row_key.key)),
+                None => build
+                    .find_index(&self.catalog)
+                    .and_then(|(table, number)| table.indexes[number].get_next_build_key()),
+            });
             let (mut effects, status) = match result {
-                Ok(effects) => (effects, build.advance_status(chunk.next_key, chunk.row_count, entry_time)),
+                Ok(effects) => (effects, build.advance_status(next_key, chunk.row_count, entry_time)),
                 Err(error) => (Vec::new(), Some(IndexStatus::Failed(error.0))),
             };
             if let Some((status, (table, index_number))) = status.zip(build.find_index(&self.catalog)) {

@@ -24,7 +24,9 @@ use super::expiry::ExpiredRows;
 use super::pipeline::{JobBudget, Pipeline};
 use crate::erasure::expired_keys::to_hashed_name;
 use crate::erasure::hashed_keys::{filter_expired_key, is_hashed_key};
-use crate::keyspace::{EXPIRIES, IDEMPOTENCY_KEYS, create_ordered_key, get_key_time, split_ordered_key};
+use crate::keyspace::{
+    EXPIRIES, IDEMPOTENCY_KEYS, create_ordered_key, get_expiring_keyspace, get_key_time, split_ordered_key,
+};
 use crate::{Catalog, LoadRequest, Snapshot};
 
 /// What a job's read budget is charged for each queue key, besides its size. A removed key is only skipped.
@@ -61,6 +63,9 @@ pub(super) struct QueueChunk {
     /// Each applies unless its key has been written after the job's snapshot.
     pub effects: Vec<Effect>,
     has_consumed_keys: bool,
+    /// The end of the range tombstone: after the last row that the chunk expires, or else at a time alone. The key at
+    /// `end` may be that of a row which was deleted before a purge.
+    deleted_key: Bytes,
     end: Cursor,
     /// See [`TimeQueue::blocked_position`].
     blocked_position: Option<Position>,
@@ -159,13 +164,12 @@ impl TimeQueue {
     /// Moves past `chunk`. Returns the tombstone for the entry at `position`, unless `chunk` had no key and the last
     /// tombstone ends at a time alone. One that ends within a time has a copy of a row key.
     pub(super) fn consume_chunk(&mut self, chunk: &QueueChunk, position: Position) -> Option<RangeTombstone> {
-        let previous_key = std::mem::replace(&mut self.consumed_key, chunk.end.next_key.clone());
+        self.consumed_key = chunk.end.next_key.clone();
         // A cursor that waits at an idempotency key needs no tombstone, which a purge would take for an expiry by text.
-        let previous_end = if self.keyspace == EXPIRIES { &previous_key } else { &self.deleted_key };
-        (chunk.has_consumed_keys || previous_end.len() > TIME_BYTES).then(|| {
-            let end =
-                if self.keyspace == EXPIRIES { self.consumed_key.clone() } else { get_time_prefix(&self.consumed_key) };
-            self.deleted_key = end.max(self.deleted_key.clone());
+        let is_needed = chunk.has_consumed_keys || self.deleted_key.len() > TIME_BYTES;
+        let repeats_row_key = self.keyspace == EXPIRIES && chunk.deleted_key <= self.deleted_key;
+        (is_needed && !repeats_row_key).then(|| {
+            self.deleted_key = chunk.deleted_key.clone().max(self.deleted_key.clone());
             let [start, end] =
                 [Bytes::new(), self.deleted_key.clone()].map(|key| StateKey { keyspace: self.keyspace, key });
             RangeTombstone { start, end, position }
@@ -199,7 +203,7 @@ async fn prepare_chunks(
     loop {
         let (mut effects, mut expired_rows) = (Vec::new(), ExpiredRows::new(&snapshot));
         let (mut has_consumed_keys, mut later_time) = (false, None);
-        let (mut consumed_times, mut unhashed_key) = (Vec::new(), None);
+        let (mut consumed_times, mut unhashed_key, mut last_row_key) = (Vec::new(), None, None);
         let visit = |block: &RowBlock, index| {
             let key = block.get_key(index);
             budget.add_read_bytes(key.len() + KEY_OVERHEAD_BYTES);
@@ -213,6 +217,9 @@ async fn prepare_chunks(
             let key = Bytes::copy_from_slice(key);
             if keyspace == EXPIRIES {
                 expired_rows.add_row(&key, &mut budget);
+                if snapshot.catalog.get_table_name(get_expiring_keyspace(&key)).is_some() {
+                    last_row_key = Some(key);
+                }
             } else {
                 let (time, mut name) = split_ordered_key(&key);
                 let needs_hash = logs_hashes && !is_hashed_key(&name);
@@ -248,7 +255,9 @@ async fn prepare_chunks(
         // The range tombstone does not cover the time at which the chunk ends.
         consumed_times.retain(|key| *key >= get_time_prefix(&end.next_key));
         effects.extend(consumed_times.into_iter().map(|key| Effect { key: StateKey { keyspace, key }, value: None }));
-        chunks.push(QueueChunk { effects, has_consumed_keys, end, blocked_position });
+        let deleted_key =
+            last_row_key.map_or(Bytes::new(), |key| get_successor(&key)).max(get_time_prefix(&end.next_key));
+        chunks.push(QueueChunk { effects, has_consumed_keys, deleted_key, end, blocked_position });
         if is_last {
             return Ok(chunks);
         }

@@ -16,6 +16,7 @@ use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Timestamp;
 
 use self::verdicts::VerdictList;
+use crate::Catalog;
 use crate::keyspace::encode_stored_value;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -135,14 +136,13 @@ impl WriterRecord {
         }
     }
 
-    /// Removes the row keys from the verdicts up to `position`.
-    pub fn erase_row_keys(&mut self, position: Position) {
-        if position > Position(0) && self.verdicts.get_failure_bytes() > 0 {
-            for (sequence, mut verdict) in std::mem::take(&mut self.verdicts).iter() {
-                if verdict.position <= position {
-                    verdict.outcome.erase_row_keys();
-                }
-                self.verdicts.insert(sequence, &verdict);
+    /// Removes the text of users from the verdicts that the last purge of `catalog` has passed.
+    pub fn erase_user_text(&mut self, catalog: &Catalog) {
+        let Self { verdicts, settled_below: _, discarded: _, written_at: _ } = self;
+        if catalog.get_purge_position() > Position(0) && verdicts.get_failure_bytes() > 0 {
+            for (sequence, mut verdict) in std::mem::take(verdicts).iter() {
+                catalog.erase_outcome(verdict.position, &mut verdict.outcome);
+                verdicts.insert(sequence, &verdict);
             }
         }
     }
