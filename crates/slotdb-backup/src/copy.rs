@@ -199,14 +199,17 @@ impl<'a> DatabaseCopy<'a> {
         if read_id(self.source).await? != self.source_id {
             return Err(StorageError::InvalidArgument("the source was deleted or replaced during the copy".to_owned()));
         }
+        self.find_damage(record).await?.map_or(Ok(()), |error| Err(create_damage_error(&error)))
+    }
+
+    /// Reads back what [`Self::verify_record`] does. Returns the error of an object that is damaged or missing.
+    pub async fn find_damage(&self, record: &CheckpointRecord) -> Result<Option<StorageError>, StorageError> {
         let result = verify_copy(self.destination, record, &mut *self.verified_tables.lock().await).await;
         self.require_ownership().await?;
-        result.map_err(|error| match error {
-            StorageError::Unavailable(_) => error,
-            _ => StorageError::InvalidArgument(format!(
-                "the copy is damaged: {error}; run `slotdb verify` on the source, and copy it into a new prefix"
-            )),
-        })
+        match result {
+            Err(error @ StorageError::Unavailable(_)) => Err(error),
+            result => Ok(result.err()),
+        }
     }
 
     /// Publishes `record` as the only checkpoint of a database with a new id. The copy's log is the archive of `record`.
@@ -272,6 +275,12 @@ impl<'a> DatabaseCopy<'a> {
 
 async fn read_id(client: &ObjectClient) -> Result<Option<Bytes>, StorageError> {
     Ok(client.get_object(DATABASE_PATH).await?.map(|object| object.bytes))
+}
+
+pub(super) fn create_damage_error(error: &StorageError) -> StorageError {
+    StorageError::InvalidArgument(format!(
+        "the copy is damaged: {error}; run `slotdb verify` on the source, and copy it into a new prefix"
+    ))
 }
 
 fn create_ownership_error() -> StorageError {

@@ -17,7 +17,7 @@ use slotdb_lsm::compaction::TreeConfig;
 use tokio::sync::OnceCell;
 
 use super::copy::{CopySummary, DatabaseCopy};
-use super::fallback::{find_readable_checkpoint, substitute_damaged_floor};
+use super::fallback::{find_readable_checkpoint, open_source};
 use super::inbox::read_inbox;
 use super::retry::CheckpointChoice;
 use super::scan::create_scanner;
@@ -36,21 +36,20 @@ pub async fn restore_database(
     on_progress: &(dyn Fn(u64) + Sync),
 ) -> Result<CopySummary, StorageError> {
     require_floor(source).await?;
-    let source = &substitute_damaged_floor(source).await?;
+    // A source that cannot be read is refused before anything is written.
+    let (source, checkpoint) = &open_source(source, point).await?;
     if let Some(LogPoint::Time(time)) = point {
         check_time(source, time).await?;
     }
     let copy = OnceCell::new();
     let start_copy = || copy.get_or_try_init(|| DatabaseCopy::start(source, destination, on_progress));
-    // A source that cannot be read is refused before anything is written.
-    let checkpoint = find_readable_checkpoint(source, point).await?;
     let progress = checkpoint.record.history.purge;
     if point.is_none() {
         start_copy().await?.copy_inbox().await?;
     }
     let attempt = |newest, choice| write_state(source, destination, newest, choice, point, progress, start_copy());
     // Another attempt starts from another checkpoint before `point`, if one is retained.
-    let (record, unconfirmed_after) = checkpoint.run_attempts(source, attempt).await?;
+    let (record, unconfirmed_after) = checkpoint.run_attempts(source, point, attempt).await?;
     let copy = copy.into_inner().expect("a successful attempt has started the copy");
     finish_restore(&copy, record, unconfirmed_after).await
 }
@@ -68,7 +67,7 @@ pub async fn cut_over_database<E: From<StorageError>>(
     let progress = checkpoint.record.history.purge;
     let copy = &DatabaseCopy::start(source, destination, on_progress).await?;
     let write_last_state = || {
-        checkpoint.run_attempts(source, |newest, choice| {
+        checkpoint.run_attempts(source, None, |newest, choice| {
             write_state(source, destination, newest, choice, None, progress, ready(Ok(copy)))
         })
     };
@@ -138,7 +137,12 @@ async fn write_state<'a, 'b: 'a>(
     if let Some(LogPoint::Time(time)) = point {
         check_time_is_recorded(source, time).await?;
     }
-    start_copy.await?.copy_tables(&record).await?;
+    let copy = start_copy.await?;
+    copy.copy_tables(&record).await?;
+    // Another checkpoint may not need a damaged table. No later check reads these tables again.
+    if let Some(error) = copy.find_damage(&record).await? {
+        return Err(error);
+    }
 
     let cache = create_table_cache(destination.clone(), &StorageConfig::default());
     let mut engine = start_engine(cache, TreeConfig::default())?;

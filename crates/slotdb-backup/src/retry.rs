@@ -11,12 +11,16 @@ use slotdb_history::retry_if_collected;
 
 use slotdb_store::ObjectClient;
 
-/// How often an attempt halves the index of its checkpoint among the retained ones, of which 0 is the oldest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct CheckpointChoice(u32);
+pub(super) enum CheckpointChoice {
+    /// How often an attempt halves the index of its checkpoint among the retained ones, of which 0 is the oldest.
+    Halved(u32),
+    /// The one with this index.
+    Exact(usize),
+}
 
 impl CheckpointChoice {
-    pub const LATEST: Self = Self(0);
+    pub const LATEST: Self = Self::Halved(0);
 
     /// A checkpoint that `newest` retains, and from which the log reaches `point`.
     pub fn find_checkpoint(
@@ -24,9 +28,13 @@ impl CheckpointChoice {
         newest: &CheckpointRecord,
         point: Option<LogPoint>,
     ) -> Result<RetainedCheckpoint, StorageError> {
+        let halving_count = match self {
+            Self::Halved(count) => count,
+            Self::Exact(index) => return Ok(newest.iter_retained().nth(index).expect("the index is one of `newest`")),
+        };
         let latest = point.map_or(Ok(newest.to_retained()), |point| newest.find_checkpoint(point))?;
         let latest_index = newest.iter_retained().take_while(|checkpoint| *checkpoint != latest).count();
-        Ok(newest.iter_retained().nth(latest_index >> self.0).unwrap_or(latest))
+        Ok(newest.iter_retained().nth(latest_index >> halving_count).unwrap_or(latest))
     }
 
     /// The record of [`Self::find_checkpoint`].
@@ -50,6 +58,6 @@ pub(super) async fn retry_with_older_checkpoints<T, F: Future<Output = Result<T,
     let result = retry_if_collected(source, |newest| attempt(newest, CheckpointChoice::LATEST)).await;
     let Err(StorageError::NotRetained { .. }) = result else { return result };
     let halving_count = AtomicU32::new(1);
-    let choose_older = || CheckpointChoice(halving_count.fetch_add(1, Ordering::Relaxed));
+    let choose_older = || CheckpointChoice::Halved(halving_count.fetch_add(1, Ordering::Relaxed));
     retry_if_collected(source, |newest| attempt(newest, choose_older())).await
 }

@@ -117,8 +117,12 @@ pub(super) async fn verify_copy(
         manifests.push(read_retained(client, checkpoint).await?.decode_manifest()?);
     }
     let tables = manifests.into_iter().flat_map(|manifest| manifest.runs).flatten();
-    let tables: Vec<_> = tables.filter(|(name, _)| verified_tables.insert(*name)).collect();
-    verify_tables(client, &tables).try_for_each(async |_| Ok(())).await
+    let mut new_names = HashSet::new();
+    let tables: Vec<_> =
+        tables.filter(|(name, _)| !verified_tables.contains(name) && new_names.insert(*name)).collect();
+    verify_tables(client, &tables).try_for_each(async |_| Ok(())).await?;
+    verified_tables.extend(new_names);
+    Ok(())
 }
 
 impl VerifyReport {

@@ -109,6 +109,8 @@ impl Checkpointer {
         let history_ms = self.retention.get_history_ms(&catalog);
         let recent = self.retention.select_checkpoints(&mut history, cursor.head, history_ms);
 
+        // The slots of this checkpoint's step stay until the next one, so that `parent` can replace it if it is damaged.
+        let unarchived_start = history.unarchived.map(|unarchived| unarchived.start);
         let (writer, slot_step, erased_time) =
             (&self.archive_writer, self.slot_step.take(), history.purge.get_erased_time());
         let (new_spans, maintenance, written) = futures::join!(
@@ -124,7 +126,7 @@ impl Checkpointer {
         history.replaced_objects.retain(|(number, _)| *number > self.collected.number);
         history.replaced_objects.truncate(MAX_REPLACED_OBJECTS);
         history.purge.observe_tables(cursor.head, written.swept_position, written.has_due_garbage);
-        let in_use = self.retention.raise_floor(&mut history, cursor.head);
+        let in_use = self.retention.raise_floor(&mut history, cursor.head, unarchived_start);
         let had_base_job = self.base_job.is_some();
         self.base_job.take_if(|job| job.is_obsolete(&parent));
         if let Some(job) = &mut self.base_job {
@@ -213,7 +215,7 @@ impl Checkpointer {
     }
 }
 
-/// Archives `slot_step`, and combines the roots up to `end`.
+/// Combines the roots up to `end`, and then archives `slot_step`, so that a merge replaces only roots of `parent`.
 async fn maintain_archive(
     writer: &ArchiveWriter,
     history: &mut RetainedHistory,
@@ -221,6 +223,11 @@ async fn maintain_archive(
     parent: &CheckpointRecord,
     end: Position,
 ) -> Result<(), StorageError> {
+    // The base of a purge reads the objects up to its position and replaces the last, so those must stay as they are.
+    let start = if history.purge.needs_source() { history.purge.position } else { Position(0) };
+    let boundaries: Vec<_> = history.checkpoints.iter().map(|checkpoint| checkpoint.cursor.head.position).collect();
+    let names = writer.combine_roots(&mut history.archive, start..end, &boundaries).await?;
+    history.replaced_objects.extend(names.into_iter().map(|name| (parent.number.next(), name)));
     if let (Some(unarchived), Some(step)) = (&mut history.unarchived, slot_step)
         && unarchived.start == step.start
     {
@@ -234,11 +241,6 @@ async fn maintain_archive(
             .for_each(|later| later.log_bytes += step_bytes);
         history.unarchived.take_if(|unarchived| unarchived.start.head.position >= unarchived.end);
     }
-    // The base of a purge reads the objects up to its position and replaces the last, so those must stay as they are.
-    let start = if history.purge.needs_source() { history.purge.position } else { Position(0) };
-    let boundaries: Vec<_> = history.checkpoints.iter().map(|checkpoint| checkpoint.cursor.head.position).collect();
-    let names = writer.combine_roots(&mut history.archive, start..end, &boundaries).await?;
-    history.replaced_objects.extend(names.into_iter().map(|name| (parent.number.next(), name)));
     Ok(())
 }
 

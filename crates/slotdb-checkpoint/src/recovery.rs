@@ -1,4 +1,4 @@
-//! Derives from listings what a damaged floor or a damaged newest checkpoint has recorded. No function here writes.
+//! Derives from listings what a damaged floor, newest checkpoint or archive group has recorded. No function here writes.
 
 use std::sync::Arc;
 
@@ -69,8 +69,7 @@ fn get_log_end(record: &CheckpointRecord) -> LogHead {
 }
 
 /// Repeats in the history of `parent` what its damaged successor may have done, as far as a read at `point` needs it:
-/// the archiving of an earlier format's slots, a merge of archive objects, the thinning or expiry of checkpoints, and
-/// the installation of a base.
+/// a merge of archive objects, the thinning or expiry of checkpoints, and the installation of a base.
 pub async fn recover_history(
     bucket: &(impl CheckpointBucket + ArchiveStore + Clone + 'static),
     parent: &mut CheckpointRecord,
@@ -78,15 +77,8 @@ pub async fn recover_history(
 ) -> Result<(), StorageError> {
     let (paths, listing) = futures::try_join!(list_checkpoint_paths(bucket), ArchiveListing::list_objects(bucket))?;
     let (start, settled_below) = (parent.get_oldest_head().position, parent.engine.settled_below);
-    let unarchived_heads = parent.history.unarchived.and_then(|log| {
-        let last = parent.iter_retained().find(|checkpoint| checkpoint.cursor.head.position == log.end)?;
-        Some((log.start.head, last.cursor.head))
-    });
     let (history, reader) = (&mut parent.history, ArchiveReader::new(Arc::new(bucket.clone())));
-    if let Some((start, end)) = unarchived_heads {
-        listing.add_archived_slots(bucket, &mut history.archive, start, end).await?;
-    }
-    listing.add_merged_objects(bucket, &mut history.archive, unarchived_heads.map(|(_, end)| end)).await?;
+    listing.add_merged_objects(bucket, &mut history.archive).await?;
     history
         .checkpoints
         .retain(|checkpoint| checkpoint.number.0 == 0 || paths.binary_search(&checkpoint.to_path()).is_ok());
@@ -116,6 +108,17 @@ pub async fn recover_history(
         }
     }
     Ok(())
+}
+
+/// If the damaged object at `path` only lists other objects of the archive of `record`, names those in `record` instead.
+/// Returns whether it did.
+pub async fn recover_archive_group(
+    bucket: &(impl CheckpointBucket + ArchiveStore + Clone + 'static),
+    record: &mut CheckpointRecord,
+    path: &str,
+) -> Result<bool, StorageError> {
+    let (listing, reader) = (ArchiveListing::list_objects(bucket).await?, ArchiveReader::new(Arc::new(bucket.clone())));
+    listing.replace_group(bucket, &reader, &mut record.history.archive, path).await
 }
 
 /// In ascending order.

@@ -3,7 +3,7 @@
 //! Recent checkpoints are all retained, because nodes and scans read their tables. Older ones are thinned: each keeps
 //! tables that compaction has replaced, and saves only a replay. See `journal/history-archive.md`.
 
-use slotdb_format::log::LogHead;
+use slotdb_format::log::{LogCursor, LogHead};
 use slotdb_format::model::DEFAULT_HISTORY_RETENTION_MS;
 use slotdb_format::time::Timestamp;
 use slotdb_txn::Catalog;
@@ -104,10 +104,15 @@ impl Retention {
         (has_gap && is_due && second_ms - first_ms > interval_ms).then_some(Timestamp(start_ms))
     }
 
-    /// Raises the floor as far as the archive and `min_ms` allow. Returns the checkpoint that `min_ms` allows.
-    pub(crate) fn raise_floor(&self, history: &mut RetainedHistory, head: LogHead) -> RetainedCheckpoint {
+    /// Raises the floor as far as `unarchived_start` and `min_ms` allow. Returns the checkpoint that `min_ms` allows.
+    pub(crate) fn raise_floor(
+        &self,
+        history: &mut RetainedHistory,
+        head: LogHead,
+        unarchived_start: Option<LogCursor>,
+    ) -> RetainedCheckpoint {
         let checkpoint = history.checkpoints[find_index_before(&history.checkpoints, head, self.min_ms)];
-        let cursors = [checkpoint.cursor].into_iter().chain(history.unarchived.map(|unarchived| unarchived.start));
+        let cursors = [checkpoint.cursor].into_iter().chain(unarchived_start);
         let cursor = cursors.min_by_key(|cursor| cursor.resume_slot).unwrap_or(checkpoint.cursor);
         if cursor.resume_slot >= history.floor_cursor.resume_slot {
             history.floor_cursor = cursor;

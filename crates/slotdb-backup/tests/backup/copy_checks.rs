@@ -41,6 +41,13 @@ async fn create_source() -> (TestDatabase, [String; 3]) {
     (database, [table_path, slot_path, inbox_path])
 }
 
+/// As [`create_source`], but no replay from an earlier checkpoint can replace the table.
+async fn create_source_without_archive() -> (TestDatabase, [String; 3]) {
+    let (database, paths) = create_source().await;
+    database.client.delete_objects(list_paths(&database.store, "archive").await).await.unwrap();
+    (database, paths)
+}
+
 /// Returns the position before which the history is gone.
 async fn purge_history(database: &mut TestDatabase) -> Position {
     let position = database.cursor.head.position;
@@ -57,7 +64,7 @@ async fn purge_history(database: &mut TestDatabase) -> Position {
 
 #[tokio::test]
 async fn a_copy_of_a_damaged_source_is_not_published_or_extended() {
-    let (database, paths) = create_source().await;
+    let (database, paths) = create_source_without_archive().await;
     for path in paths {
         let ((backup_store, backup), (restored_store, restored)) = (create_destination(), create_destination());
         database.flip_bit(&path, 20).await;
@@ -75,7 +82,7 @@ async fn a_copy_of_a_damaged_source_is_not_published_or_extended() {
 
 #[tokio::test]
 async fn a_cut_over_does_not_seal_a_source_that_it_cannot_restore() {
-    let (database, paths) = create_source().await;
+    let (database, paths) = create_source_without_archive().await;
     let seal_source = async || -> Result<(), StorageError> { panic!("the source is sealed") };
     for path in &paths {
         database.flip_bit(path, 20).await;

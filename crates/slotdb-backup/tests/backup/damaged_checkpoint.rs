@@ -32,7 +32,7 @@ async fn damage_newest_checkpoint(store: &Arc<dyn ObjectStore>) -> String {
     path
 }
 
-async fn restore_rows(source: &ObjectClient, position: Option<Position>) -> Result<(Position, Rows), StorageError> {
+pub async fn restore_rows(source: &ObjectClient, position: Option<Position>) -> Result<(Position, Rows), StorageError> {
     let store: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
     let point = position.map(LogPoint::Position);
     let summary = restore_database(source, &ObjectClient::new(store.clone()), point, &drop).await?;
@@ -345,7 +345,7 @@ async fn a_damaged_version_field_is_not_a_newer_format() {
 }
 
 /// Positions 1 to 13 are in slots, as after an upgrade from format 2. The newest checkpoint has archived those up to
-/// `step_end`, whose slots are deleted, and is damaged.
+/// `step_end`, has been collected, and is damaged.
 async fn create_upgraded_database(round_count: usize, step_end: Position) -> TestDatabase {
     let mut database = create_database(0).await;
     database.write_batches(4).await;
@@ -367,25 +367,17 @@ async fn create_upgraded_database(round_count: usize, step_end: Position) -> Tes
 
 #[tokio::test]
 async fn the_slots_of_an_earlier_format_that_a_damaged_checkpoint_has_archived_are_restored() {
-    // With some counts, the damaged checkpoint also merges the new archive object.
-    for round_count in 0..5 {
-        let database = create_upgraded_database(round_count, Position(13)).await;
-        for position in [1, 12, 14] {
+    // With some counts, the damaged checkpoint also merges archive objects.
+    for (round_count, step_end) in (0..5).flat_map(|round_count| [(round_count, 6), (round_count, 13)]) {
+        let database = create_upgraded_database(round_count, Position(step_end)).await;
+        for position in [1, 5, 8, 12, 14] {
             assert_restored(&database, &database.client, Some(Position(position))).await;
         }
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "the other objects cannot replace it")]
-async fn known_issue_a_damaged_checkpoint_blocks_the_partly_archived_history_of_an_earlier_format() {
-    let database = create_upgraded_database(4, Position(6)).await;
-    assert_restored(&database, &database.client, Some(Position(5))).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the last earlier run is refused")]
-async fn known_issue_an_unpublished_checkpoint_hides_an_earlier_run_of_a_damaged_backup() {
+async fn an_unpublished_checkpoint_hides_no_earlier_run_of_a_damaged_backup() {
     let (mut database, store) = (create_database(1).await, Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
     let backup = ObjectClient::new(store.clone());
     back_up_database(&database.client, &backup, None, &drop).await.unwrap();
@@ -393,7 +385,6 @@ async fn known_issue_an_unpublished_checkpoint_hides_an_earlier_run_of_a_damaged
     let end = run_increments(&mut database, &backup).await;
     unpublished.number.0 = read_newest(&backup).await.unwrap().record.number.0 - 1;
     damage_newest_checkpoint(&store).await;
-    assert_restored(&database, &backup, Some(end)).await;
     store.put(&get_checkpoint_path(unpublished.number).into(), unpublished.encode().into()).await.unwrap();
-    restore_rows(&backup, Some(end)).await.expect("the last earlier run is refused");
+    assert_restored(&database, &backup, Some(end)).await;
 }

@@ -2,6 +2,7 @@
 
 mod copy_checks;
 mod damaged_checkpoint;
+mod damaged_objects;
 mod growing_inbox;
 mod growing_log;
 mod increment;

@@ -1,4 +1,4 @@
-//! Finds the data objects that only a damaged checkpoint names.
+//! Finds the data objects that only a damaged checkpoint or a damaged group names.
 //!
 //! Invariant: an object counts only if the hash chain runs through it between two known heads.
 
@@ -31,18 +31,51 @@ impl ArchiveListing {
         self.0.range(position..).next().is_some()
     }
 
-    /// Adds the object that holds all the batches from `start` to `end`, which `archive` lacks, if there is one.
-    pub async fn add_archived_slots(
+    /// Replaces the span of `archive` whose list is the object at `group_path` by the blocks of the data objects below it.
+    /// Returns whether it did.
+    pub async fn replace_group(
         &self,
         bucket: &impl CheckpointBucket,
+        reader: &ArchiveReader,
         archive: &mut Archive,
-        start: LogHead,
+        group_path: &str,
+    ) -> Result<bool, StorageError> {
+        let Some(name) = self.0.values().flatten().find(|name| name.to_string() == group_path) else {
+            return Ok(false);
+        };
+        // A group is named by its last position, so the search descends only through the groups above it.
+        let is_above = |Root { span, .. }: &Root| {
+            span.kind == SpanKind::Group && (span.start.position..span.end.position).contains(&name.position)
+        };
+        while let Some(index) = archive.roots.iter().position(is_above) {
+            let span = archive.roots[index].span.clone();
+            if span.name == *name {
+                let Some(blocks) = self.find_chain(bucket, span.start, span.end).await? else { return Ok(false) };
+                archive.roots.splice(index..=index, blocks);
+                return Ok(true);
+            }
+            let children = reader.read_children(&span).await?;
+            archive.roots.splice(index..=index, children.iter().map(|span| Root { level: 0, span: span.clone() }));
+        }
+        Ok(false)
+    }
+
+    /// The blocks of the consecutive objects that lead from `start` to `end`, if there are any.
+    async fn find_chain(
+        &self,
+        bucket: &impl CheckpointBucket,
+        mut start: LogHead,
         end: LogHead,
-    ) -> Result<(), StorageError> {
-        let blocks = self.find_blocks(bucket, start, None, &list_ends(archive, Some(end))).await?;
-        let index = archive.roots.partition_point(|root| root.span.end.position <= start.position);
-        archive.roots.splice(index..index, blocks);
-        Ok(())
+    ) -> Result<Option<Vec<Root>>, StorageError> {
+        let mut chain = Vec::new();
+        while start != end {
+            let is_on_chain = |last: &LogHead, _: &[LogHead]| *last == end || last.position < end.position;
+            let blocks = self.find_longest_object(bucket, start, None, is_on_chain).await?;
+            let Some(last) = blocks.last() else { return Ok(None) };
+            start = last.span.end;
+            chain.extend(blocks);
+        }
+        Ok(Some(chain))
     }
 
     /// If a root of `archive` is deleted, puts each merged object before the roots that it replaces.
@@ -50,12 +83,11 @@ impl ArchiveListing {
         &self,
         bucket: &impl CheckpointBucket,
         archive: &mut Archive,
-        unarchived_end: Option<LogHead>,
     ) -> Result<(), StorageError> {
         if archive.iter_roots().all(|span| self.get_names(span.name.position).contains(&span.name)) {
             return Ok(());
         }
-        let ends = list_ends(archive, unarchived_end);
+        let ends = Vec::from_iter(archive.iter_roots().map(|span| span.end));
         for root in std::mem::take(&mut archive.roots) {
             if root.span.kind != SpanKind::Group {
                 archive.roots.extend(self.find_blocks(bucket, root.span.start, Some(root.span.name), &ends).await?);
@@ -97,25 +129,32 @@ impl ArchiveListing {
         replaced_name: Option<ArchiveName>,
         ends: &[LogHead],
     ) -> Result<Vec<Root>, StorageError> {
+        let is_on_chain = |end: &LogHead, heads: &[LogHead]| {
+            ends.contains(end) || ends.last().is_some_and(|last| heads.contains(last))
+        };
+        self.find_longest_object(bucket, start, replaced_name, is_on_chain).await
+    }
+
+    /// The blocks of the longest object but `replaced_name` that continues `start`. `is_on_chain` gets the end and all
+    /// heads of each.
+    async fn find_longest_object(
+        &self,
+        bucket: &impl CheckpointBucket,
+        start: LogHead,
+        replaced_name: Option<ArchiveName>,
+        is_on_chain: impl Fn(&LogHead, &[LogHead]) -> bool,
+    ) -> Result<Vec<Root>, StorageError> {
         let (mut longest_blocks, mut longest_end) = (Vec::new(), start.position);
         for &name in self.get_names(start.position).iter().filter(|name| Some(**name) != replaced_name) {
             let Some(object) = bucket.get_object(&name.to_string()).await? else { continue };
             let Some((blocks, heads)) = decode_blocks(name, &object.bytes, start) else { continue };
             let end = heads[heads.len() - 1];
-            let is_on_chain = ends.contains(&end) || ends.last().is_some_and(|last| heads.contains(last));
-            if is_on_chain && end.position > longest_end {
+            if is_on_chain(&end, &heads) && end.position > longest_end {
                 (longest_blocks, longest_end) = (blocks, end.position);
             }
         }
         Ok(longest_blocks)
     }
-}
-
-/// The ends of the roots of `archive`, and `unarchived_end`, in log order.
-fn list_ends(archive: &Archive, unarchived_end: Option<LogHead>) -> Vec<LogHead> {
-    let mut ends = Vec::from_iter(archive.iter_roots().map(|span| span.end).chain(unarchived_end));
-    ends.sort_by_key(|end| end.position);
-    ends
 }
 
 /// The blocks in `bytes`, and every head from `start` on. `None` if their batches do not continue `start`.

@@ -105,7 +105,7 @@ impl ArchiveReader {
     }
 
     /// Empty for a block.
-    async fn read_children(&self, span: &Span) -> Result<Arc<[Span]>, StorageError> {
+    pub(super) async fn read_children(&self, span: &Span) -> Result<Arc<[Span]>, StorageError> {
         match self.start_read(span).await.inspect_err(|_| self.forget_section(span))? {
             Section::Spans(children) => Ok(children),
             Section::Batches(_) => Ok(Arc::default()),
