@@ -4,7 +4,7 @@ use slotdb_emulator::{Fault, FaultKind};
 use slotdb_format::limits::MAX_VALUE_BYTES;
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError, WriteLimit};
 
-use super::limits::{create_insert, is_committed, open_connection, read_response};
+use super::limits::{create_insert, is_committed, open_connection, open_pinned_connection, read_response, read_result};
 use super::*;
 
 async fn wait_for_pending_count(node: &NodeHandle, expected: u64) {
@@ -23,18 +23,20 @@ async fn flooding_connection_that_knows_no_credit_is_refused_alone() {
     connect_client(&nodes).await.wait_until_folded().await.unwrap();
     emulator.add_fault(Fault::new(FaultKind::InternalError)).unwrap();
 
-    let (mut flooding, mut other) = (open_connection(&nodes[0]).await, open_connection(&nodes[0]).await);
+    let (mut flooding, mut other) = (open_pinned_connection(&nodes[0]).await, open_pinned_connection(&nodes[0]).await);
     (0..FLOOD_COUNT).for_each(|sequence| flooding.writer.queue_message(&create_insert(sequence, 8)).unwrap());
     flooding.writer.flush().await.unwrap();
     // The last write of the flood is refused too.
     loop {
-        let response = read_response(&mut flooding).await.unwrap();
+        let response = read_result(&mut flooding).await;
         let ClientResponse::SubmitFailed { intent_id, error } = response else { panic!("{response:?}") };
         assert_eq!(error, RequestError::Refused(Refusal::Overloaded));
         if intent_id.sequence.0 == FLOOD_COUNT - 1 {
             break;
         }
     }
+    // A slow machine gets this far at any step, so the test always includes it.
+    wait_until("the node has lost the store", async || nodes[0].is_store_lost()).await;
     let flood_count = nodes[0].get_status().await.unwrap().pending_intent_count;
     (FLOOD_COUNT..FLOOD_COUNT + 1000).for_each(|key| other.writer.queue_message(&create_insert(key, 8)).unwrap());
     other.writer.flush().await.unwrap();
@@ -44,7 +46,7 @@ async fn flooding_connection_that_knows_no_credit_is_refused_alone() {
 
     emulator.clear_faults();
     for _ in 0..1000 {
-        let response = read_response(&mut other).await.unwrap();
+        let response = read_result(&mut other).await;
         assert!(is_committed(&response), "{response:?}");
     }
 }
@@ -58,7 +60,7 @@ async fn refusal_names_its_limit_and_work_ends_at_its_timeout_or_with_its_connec
     connect_client(&nodes).await.wait_until_folded().await.unwrap();
     emulator.add_fault(Fault::new(FaultKind::InternalError)).unwrap();
 
-    let mut connection = open_connection(&nodes[0]).await;
+    let mut connection = open_pinned_connection(&nodes[0]).await;
     for sequence in 0..=20 {
         let ClientRequest::Submit { submission, route } = create_insert(sequence, 8) else { unreachable!() };
         let timeout_ms = if sequence < 5 { u32::MAX } else { 1000 };
@@ -66,7 +68,7 @@ async fn refusal_names_its_limit_and_work_ends_at_its_timeout_or_with_its_connec
     }
     connection.writer.flush().await.unwrap();
     let error = loop {
-        match read_response(&mut connection).await.unwrap() {
+        match read_result(&mut connection).await {
             ClientResponse::CreditLimit(_) => {}
             ClientResponse::SubmitFailed { error, .. } => break error,
             response => panic!("expected a refusal, got {response:?}"),

@@ -30,6 +30,23 @@ pub(super) async fn read_response(connection: &mut Connection) -> Result<ClientR
     tokio::time::timeout(TIMEOUT, connection.reader.read_message()).await.expect("the node answers or closes")
 }
 
+/// A node that has lost the store closes the connections of all other writers, to move them.
+pub(super) async fn open_pinned_connection(node: &NodeHandle) -> Connection {
+    let mut connection = open_connection(node).await;
+    connection.writer.send_message(&ClientRequest::Subscribe { is_movable: false }).await.unwrap();
+    connection
+}
+
+/// The next response to a request of a connection from [`open_pinned_connection`].
+pub(super) async fn read_result(connection: &mut Connection) -> ClientResponse {
+    loop {
+        match read_response(connection).await.unwrap() {
+            ClientResponse::Advice(_) | ClientResponse::Pong => {}
+            response => return response,
+        }
+    }
+}
+
 async fn send_request(connection: &mut Connection, request: &ClientRequest) -> Result<ClientResponse, NetError> {
     connection.writer.send_message(request).await?;
     read_response(connection).await
@@ -168,7 +185,7 @@ async fn excess_submissions_are_refused_in_an_outage_and_the_others_commit_after
     let database = connect_client(&nodes).await;
     emulator.add_fault(Fault::new(FaultKind::InternalError)).unwrap();
 
-    let mut connection = open_connection(&nodes[0]).await;
+    let mut connection = open_pinned_connection(&nodes[0]).await;
     for sequence in 0..SUBMISSION_COUNT {
         connection.writer.queue_message(&create_insert(sequence as u64, 8)).unwrap();
     }
@@ -177,13 +194,13 @@ async fn excess_submissions_are_refused_in_an_outage_and_the_others_commit_after
         matches!(response, ClientResponse::SubmitFailed { error: RequestError::Refused(Refusal::Overloaded), .. })
     };
     for _ in PENDING_LIMIT..SUBMISSION_COUNT {
-        let response = read_response(&mut connection).await.unwrap();
+        let response = read_result(&mut connection).await;
         assert!(is_refused(&response), "{response:?}");
     }
     emulator.clear_faults();
     let mut committed_count = 0;
     for _ in 0..PENDING_LIMIT {
-        let response = read_response(&mut connection).await.unwrap();
+        let response = read_result(&mut connection).await;
         assert!(is_committed(&response) || is_refused(&response), "{response:?}");
         committed_count += usize::from(is_committed(&response));
     }
