@@ -48,6 +48,10 @@ pub enum PlantedBug {
     /// The first claim after an epoch of format 1 or 2 is sent beside its fences.
     EarlyClaimAfterOldEpoch,
     AbortWithoutInboxSearch,
+    /// A node acknowledges a direct insert although the abort list has its id.
+    AcknowledgeListedId,
+    /// A node acknowledges a direct insert although the abort list retires its writer.
+    AcknowledgeRetiredWriter,
     /// A node acknowledges a direct insert that the leader has not sequenced.
     AcknowledgeWithoutConfirmation,
     ReserveKeyTwice,

@@ -2,6 +2,7 @@
 //! insert, and the release of an abort. No id gets both.
 
 use slotdb_format::log::DatabaseSeal;
+use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::Instant;
 use slotdb_format::wire::{ClientResponse, Refusal};
@@ -50,7 +51,11 @@ impl Ingress {
             // An id that has left the list was decided, and would no longer be pending here.
             let is_safe = pending.is_checked(self.state_generation)
                 && replica.state.get_position() >= list.position
-                && !list.contains_id(intent_id);
+                && (!list.contains_id(intent_id)
+                    || is_planted(match list.intent_ids.contains(&intent_id) {
+                        true => PlantedBug::AcknowledgeListedId,
+                        false => PlantedBug::AcknowledgeRetiredWriter,
+                    }));
             if is_safe
                 && self.direct_path.is_open()
                 && let Some(response) = pending.create_acknowledgement()

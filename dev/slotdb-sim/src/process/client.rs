@@ -58,8 +58,6 @@ pub struct ClientProcess {
     /// Steps with their start times.
     scheduled_steps: Vec<(Instant, Step)>,
     next_operation_time: Instant,
-    /// When a request last ended without an error.
-    pub succeeded_at: Instant,
 }
 
 impl ClientProcess {
@@ -84,7 +82,6 @@ impl ClientProcess {
             pending: BTreeMap::new(),
             scheduled_steps: Vec::new(),
             next_operation_time: Instant(0),
-            succeeded_at: Instant(0),
         }
     }
 
@@ -270,9 +267,6 @@ impl ClientProcess {
     }
 
     fn continue_step(&mut self, step: Step, result: Result<Reply, ClientError>, context: &mut Context) -> CheckResult {
-        if result.is_ok() {
-            self.succeeded_at = context.environment.get_time();
-        }
         // No retry can resolve an id of a retired writer.
         if let (Request::Resolve(intent_id), Err(ClientError::InvalidInput(_) | ClientError::OutcomeUnknown { .. })) =
             (&step.request, &result)

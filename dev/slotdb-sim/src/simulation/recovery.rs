@@ -20,8 +20,6 @@ use crate::workload::{
 
 /// How long a healthy cluster may take for one phase of the checks.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
-/// Each success of a client restarts its timeout, since its requests can be many. All of them end within this many.
-const MAX_CLIENT_TIMEOUT_COUNT: u32 = 2;
 /// The documented 20 s after which a failing checkpointer gives up, as measured by the slowest simulated clock.
 const CHECKPOINTER_TIMEOUT: Duration = Duration::from_secs(23);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -177,22 +175,12 @@ impl Simulation {
     }
 
     fn wait_for_clients(&mut self, is_selected: impl Fn(usize, &ClientProcess) -> bool) -> CheckResult {
-        let (started_at, timeout) = (self.get_time(), self.get_progress_timeout());
-        self.wait_with_timeout(timeout * MAX_CLIENT_TIMEOUT_COUNT, |simulation| {
-            let mut wait_reason = None;
-            for (index, client) in
-                simulation.clients.iter().enumerate().filter(|(index, client)| is_selected(*index, client))
-            {
-                let Some(request) = client.find_unfinished_request() else { continue };
-                let is_stuck = simulation.get_time() - client.succeeded_at.max(started_at) >= timeout;
-                require!(
-                    !is_stuck,
-                    Progress,
-                    "after {timeout:?} without new faults or a success, client {index} waits for {request:?}"
-                );
-                wait_reason.get_or_insert_with(|| format!("client {index} waits for {request:?}"));
-            }
-            Ok(wait_reason)
+        self.wait_until(|simulation| {
+            let mut clients =
+                simulation.clients.iter().enumerate().filter(|(index, client)| is_selected(*index, client));
+            Ok(clients.find_map(|(index, client)| {
+                Some(format!("client {index} waits for {:?}", client.find_unfinished_request()?))
+            }))
         })
     }
 
@@ -205,16 +193,9 @@ impl Simulation {
         PROGRESS_TIMEOUT + CHECKPOINTER_TIMEOUT * rotation_count
     }
 
-    fn wait_until(&mut self, find_wait_reason: impl Fn(&Self) -> CheckResult<Option<String>>) -> CheckResult {
-        self.wait_with_timeout(self.get_progress_timeout(), find_wait_reason)
-    }
-
     /// Runs until `find_wait_reason` returns `None`.
-    fn wait_with_timeout(
-        &mut self,
-        timeout: Duration,
-        find_wait_reason: impl Fn(&Self) -> CheckResult<Option<String>>,
-    ) -> CheckResult {
+    fn wait_until(&mut self, find_wait_reason: impl Fn(&Self) -> CheckResult<Option<String>>) -> CheckResult {
+        let timeout = self.get_progress_timeout();
         let deadline = self.get_time() + timeout;
         while let Some(wait_reason) = find_wait_reason(self)? {
             if self.get_time() >= deadline {

@@ -1,5 +1,6 @@
 //! Simulation, model checking and decoder tests.
 
+mod abort_list;
 mod clocks;
 mod compaction;
 mod damage;

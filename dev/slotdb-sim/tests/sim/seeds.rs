@@ -39,7 +39,7 @@ fn known_issue_time_is_refused_although_no_clock_was_wrong() {
 
 /// See `journal/bugs/failing-seeds.md`.
 #[test]
-#[should_panic(expected = "without new faults or a success")]
+#[should_panic(expected = "without new faults, client")]
 fn known_issue_client_stays_on_a_follower_that_refuses_its_writes() {
     run_scenario(Scenario::from_seed(80_061_766)).unwrap();
 }
