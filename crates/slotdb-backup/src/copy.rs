@@ -30,7 +30,7 @@ use slotdb_format::store::{ObjectName, PutCondition};
 use slotdb_format::stored::lease::encode_lease_without_holder;
 use slotdb_history::read_recorded_slot;
 
-use super::destination::{DATABASE_PATH, create_object};
+use super::destination::{DATABASE_PATH, PREDECESSOR_PATH, create_object};
 use super::inbox::{CONCURRENT_INBOX_COPIES, InboxObject, Reservation, read_inbox, reserve_names};
 use super::time_lags::{copy_lags, find_unrecorded_period, read_latest_lease};
 use super::verify::verify_copy;
@@ -176,6 +176,12 @@ impl<'a> DatabaseCopy<'a> {
             self.record_object(ObjectName::Inbox(object.name).to_string(), object.bytes.len() as u64);
         }
         reserve_names(self.destination, objects).await
+    }
+
+    /// Tells the copy's nodes that the source is sealed, which its own nodes may be unable to read.
+    pub async fn record_sealed_source(&self) -> Result<(), StorageError> {
+        let Some(source_id) = self.source_id.clone() else { return Ok(()) };
+        self.destination.put_object(PREDECESSOR_PATH, source_id, PutCondition::Overwrite).await
     }
 
     /// Makes an object that the caller has written count as a copied one.

@@ -15,6 +15,8 @@ use slotdb_store::{BucketOptions, ObjectClient};
 /// The object is empty.
 pub(super) const BACKUP_MARKER_PATH: &str = "backup";
 pub(super) const DATABASE_PATH: &str = "database";
+/// A copy of the object `database` of the source that a cut-over has sealed. A seal is final, so it stays true.
+pub(super) const PREDECESSOR_PATH: &str = "predecessor";
 
 /// Fails unless the requests for `destination` reach the bucket that its URL names. Sends no request.
 pub fn validate_destination(source: &BucketOptions, destination: &BucketOptions) -> Result<(), StorageError> {
@@ -102,9 +104,20 @@ pub(super) async fn require_finished_copy(client: &ObjectClient) -> Result<(), S
 }
 
 pub(super) async fn read_copy_id(client: &ObjectClient) -> Result<DatabaseId, StorageError> {
-    let object = client.get_object(DATABASE_PATH).await?.ok_or(StorageError::IncompleteCopy)?;
-    decode_object(ObjectKind::Database, &object.bytes)
-        .map_err(|source| StorageError::Damaged { path: DATABASE_PATH.to_owned(), source })
+    read_database_id(client, DATABASE_PATH).await?.ok_or(StorageError::IncompleteCopy)
+}
+
+/// The sealed database that this one has replaced in a cut-over. A damaged object counts as none.
+pub async fn read_predecessor_id(client: &ObjectClient) -> Result<Option<DatabaseId>, StorageError> {
+    match read_database_id(client, PREDECESSOR_PATH).await {
+        Err(StorageError::Damaged { .. }) => Ok(None),
+        result => result,
+    }
+}
+
+async fn read_database_id(client: &ObjectClient, path: &str) -> Result<Option<DatabaseId>, StorageError> {
+    let id = client.get_object(path).await?.map(|object| decode_object(ObjectKind::Database, &object.bytes));
+    id.transpose().map_err(|source| StorageError::Damaged { path: path.to_owned(), source })
 }
 
 /// Creates the object unless it exists, and returns what the store holds afterwards.

@@ -18,7 +18,7 @@ mod verify;
 
 pub use backup::{back_up_database, check_history_start};
 pub use copy::CopySummary;
-pub use destination::{PrefixKind, classify_prefix, has_log, is_backup, validate_destination};
+pub use destination::{PrefixKind, classify_prefix, has_log, is_backup, read_predecessor_id, validate_destination};
 pub use increment::extend_backup;
 pub use log::{LogEntry, scan_log};
 pub use log_goal::find_log_goal;

@@ -75,6 +75,7 @@ pub async fn cut_over_database<E: From<StorageError>>(
     copy.verify_record(&write_last_state().await?.0).await?;
     read_inbox(source).try_for_each(|_| ready(Ok(()))).await?;
     seal_source().await?;
+    copy.record_sealed_source().await?;
     copy.copy_inbox().await?;
     let (record, unconfirmed_after) = write_last_state().await?;
     Ok(finish_restore(copy, record, unconfirmed_after).await?)

@@ -19,7 +19,7 @@ use crate::checkpoints::Checkpoints;
 use crate::clock::{Clock, convert_from_std};
 use crate::context::Context;
 use crate::faults::{InjectedFaults, poll_peer_block_file};
-use crate::identity::{refuse_backup, select_database};
+use crate::identity::{load_predecessor_id, refuse_backup, select_database};
 use crate::inputs::Event;
 use crate::reactor::Reactor;
 use crate::security::Grant;
@@ -67,8 +67,8 @@ async fn open_node(options: NodeOptions, runtimes: Runtimes, faults: InjectedFau
         tokio::try_join!(read_complete_below(&client), read_clock_reading(&client))
             .map_err(|error| NodeError::from_bucket(&bucket, &error))
     };
-    let ((checkpoints, checkpoint), (complete_below, clock_reading)) =
-        tokio::try_join!(Checkpoints::open(&context), read_lease)?;
+    let ((checkpoints, checkpoint), (complete_below, clock_reading), ()) =
+        tokio::try_join!(Checkpoints::open(&context), read_lease, load_predecessor_id(&context.identity, &bucket))?;
     // Binding late makes a starting node refuse connections, so clients and peers do not wait for it.
     let (listener, address) = {
         let _runtime = context.runtimes.client.enter();

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use slotdb_backup::{PrefixKind, classify_prefix};
+use slotdb_backup::{PrefixKind, classify_prefix, read_predecessor_id};
 use slotdb_format::ids::DatabaseId;
 use slotdb_format::log::DatabaseSeal;
 use slotdb_format::time::MAX_CLOCK_SKEW_MS;
@@ -22,6 +22,8 @@ const NOTICE_DURATION: Duration = Duration::from_secs(3);
 pub struct Identity {
     pub database_id: DatabaseId,
     pub seal: OnceLock<DatabaseSeal>,
+    /// The sealed database that this one has replaced. Its nodes may not know that, so their notices do not count.
+    pub predecessor_id: OnceLock<DatabaseId>,
     /// False if the operator has named the database, or if no client or load balancer can know the address.
     pub accepts_notices: bool,
     /// The database of a running cluster that expects one of its nodes at this address, and when it last said so.
@@ -31,12 +33,18 @@ pub struct Identity {
 impl Identity {
     pub fn new(database_id: DatabaseId, options: &NodeOptions) -> Self {
         let accepts_notices = options.database_id.is_none() && options.listen_address.port() != 0;
-        Self { database_id, seal: OnceLock::new(), accepts_notices, notice: Mutex::default() }
+        Self {
+            database_id,
+            seal: OnceLock::new(),
+            predecessor_id: OnceLock::new(),
+            accepts_notices,
+            notice: Mutex::default(),
+        }
     }
 
     /// An authenticated node has said that this address belonged to a node of `expected_id`.
     pub fn record_notice(&self, expected_id: DatabaseId) {
-        if expected_id == self.database_id || !self.accepts_notices {
+        if expected_id == self.database_id || self.predecessor_id.get() == Some(&expected_id) || !self.accepts_notices {
             return;
         }
         let was_serving = self.check_serving().is_ok();
@@ -60,6 +68,15 @@ impl Identity {
             )))
         })
     }
+}
+
+/// Sets [`Identity::predecessor_id`] from `bucket`.
+pub async fn load_predecessor_id(identity: &Identity, bucket: &Bucket) -> Result<(), NodeError> {
+    let id = read_predecessor_id(&ObjectClient::new(bucket.get_object_store())).await;
+    if let Some(id) = id.map_err(|error| NodeError::from_bucket(bucket, &error))? {
+        identity.predecessor_id.get_or_init(|| id);
+    }
+    Ok(())
 }
 
 /// Fails if `bucket` holds a backup or an unfinished copy.

@@ -86,3 +86,25 @@ fn damaged_inbox_object_stops_only_the_resolve_of_a_possible_direct_insert() {
     assert_eq!(output.expect_exit_code(3).parse_lines()[0]["outcome"], "aborted");
     node.run_client(&["resolve", "--intent-id", &format!("{:032x}-0", 8), "--timeout-ms", "5000"]).expect_error(&path);
 }
+
+/// The same damaged bytes hide an acknowledged insert of the id, or one of another id, so neither answer is safe.
+#[test]
+fn a_resolve_that_a_damaged_inbox_object_stops_names_the_remedies_and_succeeds_after_either() {
+    for is_put_back in [false, true] {
+        let store = Store::start();
+        let node = store.start_node(LIVE, "100");
+        run_client(&node, &["create-table", "orders", "--direct"]);
+        let path = ObjectName::Inbox(InboxName { node_id: NodeId(1), number: 1 }).to_string();
+        store.write_object(&path, vec![0; 64]);
+        let resolve_id = || {
+            node.run_client(&["resolve", "--intent-id", &format!("{:032x}-1", 1), "--json", "--timeout-ms", "10000"])
+        };
+        resolve_id().expect_error("put back an intact version of that object, or delete it to give up its inserts");
+        match is_put_back {
+            true => store.write_inbox_object(1, "order", json!(1)),
+            false => store.delete_object(&path),
+        }
+        let (exit_code, outcome) = if is_put_back { (0, "committed") } else { (3, "aborted") };
+        assert_eq!(resolve_id().expect_exit_code(exit_code).parse_lines()[0]["outcome"], outcome);
+    }
+}

@@ -187,10 +187,8 @@ async fn a_node_is_ready_once_it_has_measured_slow_gets_of_the_floor() {
     wait_until("the node is ready", async || send_get(&node, "/readyz", None).await.0 == 200).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the successor refuses clients")]
-async fn known_issue_two_linked_nodes_without_the_store_hold_back_the_successor() {
-    let store = Store::start();
+/// Two linked nodes of `OLD` that have lost the store, and the address of a third, which they watch.
+async fn start_nodes_without_store(store: &Store) -> ([Server; 2], String) {
     let old_nodes = [(); 2].map(|()| {
         let mut command = store.create_command(OLD, &["serve", "--listen", ANY_PORT, "--http-listen", ANY_PORT]);
         Server::start(command.env("AWS_ACCESS_KEY_ID", "old"))
@@ -203,12 +201,32 @@ async fn known_issue_two_linked_nodes_without_the_store_hold_back_the_successor(
     for node in &old_nodes {
         wait_until("the node is not ready", async || send_get(node, "/readyz", None).await.0 == 503).await;
     }
+    (old_nodes, replaced_node.addresses.clone())
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn linked_nodes_without_the_store_do_not_hold_back_the_successor_of_a_cut_over() {
+    let store = Store::start();
+    let (_old_nodes, address) = start_nodes_without_store(&store).await;
     store.run_command(OLD, &["restore", "--to", NEW, "--seal-source"]).expect_exit_code(0);
-    let successor = store.start_node(NEW, &replaced_node.addresses, &[]);
+    let successor = store.start_node(NEW, &address, &[]);
     // A notice arrives in this time.
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert_ne!(send_get(&successor, "/v1/tables", None).await.0, 421, "the successor refuses clients");
+}
+
+/// No node can read a later seal. To all of them, this is an outage in which a node starts on a test restore.
+#[tokio::test(flavor = "multi_thread")]
+async fn linked_nodes_without_the_store_hold_back_any_other_copy_until_a_named_remedy() {
+    let store = Store::start();
+    let (old_nodes, address) = start_nodes_without_store(&store).await;
+    store.run_command(OLD, &["restore", "--to", NEW]).expect_exit_code(0);
+    store.run_command(OLD, &["seal", "--successor", NEW]).expect_exit_code(0);
+    let node = store.start_node(NEW, &address, &[]);
+    wait_until("the node refuses clients", async || send_get(&node, "/v1/tables", None).await.0 == 421).await;
+    node.run_client(&["create-table", "seats"]).expect_error("stop that cluster, or pass --database-id");
+    drop(old_nodes);
+    wait_until("the node is ready", async || send_get(&node, "/readyz", None).await.0 == 200).await;
 }
 
 #[test]

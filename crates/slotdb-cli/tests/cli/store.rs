@@ -69,6 +69,10 @@ impl Store {
         self.runtime.block_on(self.client.put_object(path, bytes.into(), PutCondition::Overwrite)).unwrap();
     }
 
+    pub fn delete_object(&self, path: &str) {
+        self.runtime.block_on(self.client.delete_objects(vec![path.to_owned()])).unwrap();
+    }
+
     pub fn download_directory(&self, directory: &Path) {
         for path in self.list_paths("") {
             std::fs::create_dir_all(directory.join(&path).parent().unwrap()).unwrap();

@@ -21,7 +21,7 @@ const MAX_DECODE_ATTEMPTS: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum SearchError {
-    #[error(transparent)]
+    #[error("{0}; put back an intact version of that object, or delete it to give up its inserts")]
     Damaged(LogError),
     #[error("the inbox has {MAX_LISTED_INBOX_OBJECTS} or more objects")]
     TruncatedListing,
