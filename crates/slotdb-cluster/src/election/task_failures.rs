@@ -14,8 +14,11 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 16;
 
 #[derive(Default)]
 struct TaskFailure {
-    /// Of a task of the duty, only failures while this node has the duty count.
-    first_failed_at: Option<Instant>,
+    /// From the first failure to the last. Of a task of the duty, only the time with the duty counts. A takeover removes
+    /// the duty for a moment, so the earlier time is kept.
+    duration: Duration,
+    /// `None` if the node has been without the duty since.
+    last_failed_at: Option<Instant>,
     decline_count: u32,
 }
 
@@ -32,28 +35,31 @@ impl TaskFailures {
         }
         let failure = self.0.entry(task).or_default();
         let timeout = TASK_FAILURE_TIMEOUT * (1 << failure.decline_count.min(MAX_TIMEOUT_DOUBLINGS));
-        let is_lasting = now - *failure.first_failed_at.get_or_insert(now) >= timeout;
-        let is_declining = is_lasting && task != CheckpointTask::Open;
+        failure.duration += now - failure.last_failed_at.replace(now).unwrap_or(now);
+        let is_declining = failure.duration >= timeout && task != CheckpointTask::Open;
         if is_declining {
-            *failure = TaskFailure { first_failed_at: None, decline_count: failure.decline_count + 1 };
+            *failure = TaskFailure { decline_count: failure.decline_count + 1, ..TaskFailure::default() };
         }
         is_declining
     }
 
     /// Some node has published a checkpoint, so the store accepts its writes.
     pub fn record_new_checkpoint(&mut self) {
-        self.0.entry(CheckpointTask::Write).and_modify(|failure| failure.decline_count = 0);
+        self.0
+            .entry(CheckpointTask::Write)
+            .and_modify(|failure| (failure.duration, failure.decline_count) = Default::default());
     }
 
     /// This node does not have checkpoint duty.
     pub fn discard_duty_failures(&mut self) {
         let duty_failures = self.0.iter_mut().filter(|(task, _)| **task != CheckpointTask::Open);
-        duty_failures.for_each(|(_, failure)| failure.first_failed_at = None);
+        duty_failures.for_each(|(_, failure)| failure.last_failed_at = None);
     }
 
     pub fn is_open_failing(&self, now: Instant) -> bool {
-        let failed_at = self.0.get(&CheckpointTask::Open).and_then(|failure| failure.first_failed_at);
-        failed_at.is_some_and(|failed_at| now - failed_at >= TASK_FAILURE_TIMEOUT)
+        self.0.get(&CheckpointTask::Open).is_some_and(|failure| {
+            failure.duration + (now - failure.last_failed_at.unwrap_or(now)) >= TASK_FAILURE_TIMEOUT
+        })
     }
 }
 
@@ -74,6 +80,18 @@ mod tests {
     fn duty_is_declined_only_for_lasting_failures_and_less_often_each_time() {
         assert_eq!(list_declines(|second| second % 30 == 0), Vec::<u64>::new());
         assert_eq!(list_declines(|_| false), [20, 70, 160]);
+    }
+
+    #[test]
+    fn takeovers_do_not_restart_the_timeout() {
+        let mut failures = TaskFailures::default();
+        let is_declining = |second: &u64| {
+            if second.is_multiple_of(15) {
+                failures.discard_duty_failures();
+            }
+            failures.record_result(Instant(second * 1_000_000), CheckpointTask::Write, false)
+        };
+        assert_eq!((0..100).find(is_declining), Some(21));
     }
 
     #[test]

@@ -29,17 +29,3 @@ fn a_seed_replays_identically() {
     }
     assert_ne!(run_seed(0).digest, run_seed(1).digest);
 }
-
-/// See `journal/bugs/failing-seeds.md`.
-#[test]
-#[should_panic(expected = "no clock was wrong")]
-fn known_issue_time_is_refused_although_no_clock_was_wrong() {
-    run_scenario(Scenario::from_seed(80_015_149)).unwrap();
-}
-
-/// See `journal/bugs/failing-seeds.md`.
-#[test]
-#[should_panic(expected = "without new faults, client")]
-fn known_issue_client_stays_on_a_follower_that_refuses_its_writes() {
-    run_scenario(Scenario::from_seed(80_061_766)).unwrap();
-}
