@@ -42,6 +42,7 @@ But only unanswered PUTs show that a node has lost the store, and a candidate wh
 
 Two planted bugs about the abort list could no longer be caught in the simulation, because the leader's confirmation covers nearly all of their cases. The list still protects against a successor of the
 released version, so the check stays and has unit tests. The resolver's and the retirement's searches are tested with inserts that the test acknowledges as a released node would.
+Both bugs are [caught again](bugs/loosened-checks.md#restored-after-040): the list is needed between current nodes too.
 
 ## Costs
 

@@ -10,6 +10,6 @@ Found by the `sources` tester, a model: `sources/damaged_checkpoint_after_upgrad
 
 **Still refused, with the object and a remedy.** One checkpoint archives at most 4,096 batches or 32 MiB. If the damaged one did not put all remaining slots into one object, the old positions
 from its step on are refused. No intact checkpoint has the head at the end of that object or the cursor of the remaining slots, and an object of any log continues position 0.
-No fix was attempted. Test: `known_issue_a_damaged_checkpoint_blocks_the_partly_archived_history_of_an_earlier_format`.
+[Fixed](../restore-around-damage.md) after 0.4.0. Test: `the_slots_of_an_earlier_format_that_a_damaged_checkpoint_has_archived_are_restored`.
 
 **Cost.** None for an intact source. The fallback reads that object once more.

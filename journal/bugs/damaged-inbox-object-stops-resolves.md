@@ -15,6 +15,7 @@ For a new client's other ids, the number could say what the write was. That was 
 and gaps in a writer's numbers or two writers for each client.
 
 **Tests.** `undecodable_inbox_object_stops_no_resolve_without_a_direct_table`, `damaged_inbox_object_stops_only_the_resolve_of_a_possible_direct_insert` and
-`refused_resolve_says_never_stored_only_for_a_write_that_never_took_route_direct`. `known_issue_damaged_inbox_object_stops_resolves` has the rest.
+`refused_resolve_says_never_stored_only_for_a_write_that_never_took_route_direct`. `a_resolve_that_a_damaged_inbox_object_stops_names_the_remedies_and_succeeds_after_either` has the rest:
+the same damaged bytes end in a commit if the object is put back, and in an abort if it is deleted, so only the refusal is safe.
 
 **Cost.** Only while an object is damaged: one proof that the state is current, or a second search. Not timed.

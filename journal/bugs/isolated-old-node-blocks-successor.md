@@ -12,6 +12,9 @@ Two old nodes that both lack the store, and of which one follows the other, stil
 the new one, this looks exactly like an outage of the store during which a node starts with the bucket of a test restore, and serving would then lose writes. Only the
 old bucket tells the two apart, and the new node may have no access to it. The refusal names both remedies.
 
-**Test.** `a_node_without_the_store_is_not_ready_and_does_not_hold_back_the_successor`; `known_issue_two_linked_nodes_without_the_store_hold_back_the_successor` shows the rest.
+**Test.** `a_node_without_the_store_is_not_ready_and_does_not_hold_back_the_successor`.
+
+**After 0.4.0.** The argument holds only for a separate `seal`. `restore --seal-source` knows that its source is sealed, and now writes that id to the copy's object `predecessor`, whose nodes ignore its notices.
+The two tests `linked_nodes_without_the_store_...` cover that case and the refusal in the other.
 
 **Cost.** The last node of a cluster does not guard its former peers' addresses while it lacks the store.

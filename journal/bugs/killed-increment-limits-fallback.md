@@ -1,4 +1,4 @@
-# A killed increment limits the fallbacks of a damaged backup (open)
+# A killed increment limits the fallbacks of a damaged backup
 
 Found by the `floors` tester, a model: `floors/interrupted_increment_disables_fallback`. Release 0.3.0 has no fallback.
 
@@ -8,4 +8,4 @@ Found by the `floors` tester, a model: `floors/interrupted_increment_disables_fa
 
 **Next step.** Try the lower ones too. No fix was attempted.
 
-**Test.** `known_issue_an_unpublished_checkpoint_hides_an_earlier_run_of_a_damaged_backup`.
+[Fixed](../restore-around-damage.md) after 0.4.0. **Test.** `an_unpublished_checkpoint_hides_no_earlier_run_of_a_damaged_backup`.

@@ -107,3 +107,12 @@ Still outside the simulation, with tests of their own and no planted bug: a clie
 | The expected failure of a late last lease | Its replacement requires a refusal only if the last slot is late too | Accepted: a correct leader of 0.3.0 leaves the same lease |
 | `.ci/stores` | [Azurite starts its requests in order of arrival](azurite-accepts-no-connections.md) | The load and checks are the same, but the server is easier: unchanged, it fails 4 of 6 runs on a loaded machine. `docs/operations/stores.md` says so |
 | Three tests of a newer format | A change of only the version now counts as damage, so they change a second byte | As strict. A fourth has a valid checksum |
+
+## Restored after 0.4.0
+
+| Check | Result |
+|---|---|
+| Each success of a client restarted its progress timeout, up to twice its length | One timeout again, as in `c140838`. The 2,100 fixed seeds pass. One test created its schema by eight writes with slots 2 s apart, which cannot take under 15 s; its set-up is now two scripts |
+| The two planted bugs of the abort list | `abort_list.rs` catches both. The earlier guess, that the list protects only against an older successor, was wrong: a successor sequences an abort after a listing beside its fences, and the old leader can confirm the insert between that listing and the fences |
+| Unreserved inserts were exempt from the race checks | Only a test hook made such inserts, to imitate release 0.3.0, beside which nodes no longer run. The hook and its exemption go with that code |
+| Two failover limits hold on their fixed seeds only | Open. See above for the causes |

@@ -122,7 +122,10 @@ fn insert_is_acknowledged_only_if_the_slot_interval_lets_others_see_it_within_a_
             node.tuning.slot_policy.slot_interval = Duration::from_millis(slot_interval_ms);
         }
         let mut simulation = Simulation::new(scenario);
-        simulation.run_scripts([0], |_| create_schema()).unwrap();
+        // Each write takes a slot, and all of them together take longer than one script may.
+        for requests in create_schema().chunks(4) {
+            simulation.run_scripts([0], |_| requests.to_vec()).unwrap();
+        }
         simulation.run_for(5 * SECOND).unwrap();
         for key in 0..5 {
             // The insert arrives just after a slot has started.
