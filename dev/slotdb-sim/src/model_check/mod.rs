@@ -6,11 +6,13 @@
 
 pub mod direct;
 mod goal;
+pub mod mirror;
 mod modular;
 mod observation;
 mod old_release;
 mod process;
 mod search;
+pub mod segments;
 mod system;
 pub mod zonal;
 

@@ -268,8 +268,45 @@ impl Process {
         self.reader.tail.get_cursor()
     }
 
-    fn get_writer(&self) -> Option<&LogWriter> {
+    pub fn get_writer(&self) -> Option<&LogWriter> {
         if let Role::Leading { epoch, .. } = &self.role { epoch.get_writer() } else { None }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self.role, Role::Idle)
+    }
+
+    /// Whether the probe of [`Decision::Probe`] has shown that the present epoch had no successor.
+    pub fn has_proof(&self) -> bool {
+        self.get_writer().is_some_and(|writer| writer.get_current_at() == Some(PROBE_TIME))
+    }
+
+    /// Starts a slot with a new batch of one entry, whose log time is `time`.
+    pub fn write_batch(&mut self, time: Timestamp, log: &Observer) -> CheckResult {
+        let Role::Leading { epoch, .. } = &mut self.role else { unreachable!("only a leader writes a batch") };
+        epoch.get_writer_mut().expect("the claim is sent").start_slot(NOW, time, create_entries(1).into());
+        self.poll_outputs(log)
+    }
+
+    /// Starts a candidacy with `assumption`. It replaces the present epoch, if any, and knows that epoch's batches in flight.
+    pub fn take_over(&mut self, assumption: Assumption, log: &Observer) -> CheckResult {
+        if let Some(stream) = self.get_stream() {
+            self.announced = stream.announced;
+        }
+        self.become_idle();
+        let usual_assumption = std::mem::replace(&mut self.bounds.assumption, assumption);
+        self.apply_decision(Decision::TakeOver, log)?;
+        self.bounds.assumption = usual_assumption;
+        Ok(())
+    }
+
+    /// Ends the candidacy without the claim that the last step created, whose PUT no step has served yet.
+    pub fn withdraw_claim(&mut self) {
+        let name = ObjectName::Slot(self.get_writer().expect("the claim is sent").get_epoch_id().claim_slot);
+        self.requests.retain(|(tag, request)| {
+            !matches!(tag, Tag::Epoch(EpochTag::Writer(_))) || get_object_name(request) != name
+        });
+        self.become_idle();
     }
 
     fn reload_checkpoint(&mut self, checkpoint: LogCursor) {
@@ -278,7 +315,7 @@ impl Process {
         self.become_idle();
     }
 
-    fn become_idle(&mut self) {
+    pub fn become_idle(&mut self) {
         (self.role, self.early_floor) = (Role::Idle, None);
         self.abandon_requests(|_| true);
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use slotdb_format::ids::{NodeId, Position, SlotNumber};
-use slotdb_format::log::{FENCE_OBJECT, Floor, LogCursor, Slot};
+use slotdb_format::log::{BatchHeader, FENCE_OBJECT, Floor, LogCursor, Slot};
 use slotdb_format::store::{ObjectName, ObjectVersion, PutCondition, StoreRequest, StoreResponse, StoredObject};
 use slotdb_format::time::Timestamp;
 
@@ -102,6 +102,8 @@ pub struct System {
     old_release: Option<OldRelease>,
     slots: Shared<BTreeMap<SlotNumber, SlotObject>>,
     log: Shared<CommittedLog>,
+    /// Those that `log` has committed, in order.
+    batches: Shared<Vec<BatchHeader>>,
     checkpoint: LogCursor,
     floor_slot: SlotNumber,
     floor_raise_count: u8,
@@ -121,6 +123,7 @@ impl System {
             old_release: None,
             slots: Shared::default(),
             log: Shared::default(),
+            batches: Shared::default(),
             checkpoint: LogCursor::default(),
             floor_slot: SlotNumber(0),
             floor_raise_count: 0,
@@ -312,7 +315,9 @@ impl System {
             (StoreRequest::Put { .. }, Some(_)) => StoreResponse::ConditionFailed,
             (StoreRequest::Put { chunks, .. }, None) => {
                 let bytes = Bytes::from(chunks.concat());
-                self.log.make_mut().handle_slot_written(slot_number, &bytes)?;
+                for batch in self.log.make_mut().handle_slot_written(slot_number, &bytes)? {
+                    self.batches.make_mut().push(batch.header);
+                }
                 let first = SlotObject { bytes: Bytes::new(), was_first_fence: bytes == FENCE_OBJECT[..] };
                 self.slots.make_mut().entry(slot_number).or_insert(first).bytes = bytes;
                 StoreResponse::Done
@@ -324,6 +329,18 @@ impl System {
 
     pub fn get_log(&self) -> &CommittedLog {
         &self.log
+    }
+
+    pub fn get_batches(&self) -> &[BatchHeader] {
+        &self.batches
+    }
+
+    pub fn get_process(&self, process_index: usize) -> &Process {
+        &self.processes[process_index]
+    }
+
+    pub fn update_process<T>(&mut self, process_index: usize, update: impl FnOnce(&mut Process, &Observer) -> T) -> T {
+        update(self.processes[process_index].make_mut(), &Observer::new(&self.log, self.checkpoint, None))
     }
 
     pub fn describe_step(&self, step: Step) -> String {
