@@ -15,13 +15,10 @@ use object_store::client::{HttpError, HttpRequest};
 use object_store::path::Path;
 use object_store::{PutMode, PutOptions};
 
-use super::retry::{find_error_code, find_status};
-use super::startup::create_probe_path;
-use super::transport::create_invalid_request_error;
+use super::http_errors::create_invalid_request_error;
+use super::probe_paths::create_probe_path;
+use super::retry::{INCOMPLETE_UPLOAD_CODES, find_error_code, find_status};
 use super::{Bucket, BucketError, retry_request};
-
-/// With status 400, these report an upload that the store has not received whole, and so has not verified.
-pub(super) const INCOMPLETE_UPLOAD_CODES: [&str; 2] = ["RequestTimeout", "IncompleteBody"];
 
 /// The extension of a PUT whose body the transport changes after its checksums are computed.
 #[derive(Clone, Copy)]

@@ -9,7 +9,7 @@ use object_store::gcp::{GcpCredential, GcpCredentialProvider};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use super::transport::format_causes;
+use super::http_errors::format_causes;
 
 /// Returns `None` unless `path` is a federation file. `object_store` reads, or reports, any other.
 pub(super) fn read_federation_file(path: &str, stall_timeout: Duration) -> Option<GcpCredentialProvider> {

@@ -12,7 +12,7 @@ use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Certificate, Client, ClientBuilder, NoProxy, Proxy, redirect};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 
-use super::transport::format_causes;
+use super::http_errors::format_causes;
 
 type SettingError = Box<dyn Error + Send + Sync>;
 

@@ -10,8 +10,8 @@ use object_store::path::Path;
 use slotdb_format::store::PutCondition;
 use tokio::time::Instant;
 
+use super::probe_paths::get_probe_path;
 use super::retry::{Access, retry_transient_errors};
-use super::startup::get_probe_path;
 use super::{Bucket, BucketError};
 
 /// Some stores refuse a delete of a key for this long after its write.

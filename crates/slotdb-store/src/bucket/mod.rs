@@ -11,10 +11,12 @@ mod credentials;
 mod environment;
 mod federation;
 mod http_client;
+mod http_errors;
 mod listing;
 mod measurement;
 mod options;
 mod probe;
+mod probe_paths;
 #[cfg(test)]
 mod probe_tests;
 mod providers;
@@ -58,8 +60,8 @@ pub use counters::RequestCounts;
 pub use measurement::{RequestOutcome, TimedRequest};
 pub use options::{BucketError, BucketOptions, Credentials};
 pub use providers::{parse_bucket_url, parse_endpoint};
+pub(crate) use retry::retry_request;
 pub use startup::ClockSample;
-pub(crate) use startup::retry_request;
 
 use counters::RequestCounters;
 use environment::Environment;

@@ -19,10 +19,10 @@ use slotdb_format::time::{MAX_CLOCK_SAMPLE_DURATION, MAX_CLOCK_SKEW_MS, StoreClo
 use tokio_util::sync::CancellationToken;
 
 use super::options::BucketClass;
+use super::probe_paths::{PROBE_DIRECTORY, create_probe_path, is_probe_path};
 use super::request_kind::RequestKind;
 use super::retry::{MAX_DELAY, attempt_put};
-use super::startup::{ClockSample, PROBE_DIRECTORY, create_probe_path};
-use super::{Bucket, BucketError, retry_request, to_stored_object};
+use super::{Bucket, BucketError, ClockSample, retry_request, to_stored_object};
 
 const CONCURRENT_CREATE_COUNT: usize = 3;
 /// The content of every object after its first write.
@@ -402,10 +402,4 @@ fn require_visible(condition: bool) -> Result<(), BucketError> {
 
 fn require_answer(condition: bool, reason: &'static str) -> Result<(), BucketError> {
     if condition { Ok(()) } else { Err(BucketError::WrongAnswer(reason)) }
-}
-
-/// Excludes the objects of a database under a nested prefix.
-fn is_probe_path(path: &Path) -> bool {
-    let name = path.as_ref().strip_prefix(PROBE_DIRECTORY).and_then(|name| name.strip_prefix('/'));
-    name.is_some_and(|name| name.len() == 32 && u128::from_str_radix(name, 16).is_ok())
 }

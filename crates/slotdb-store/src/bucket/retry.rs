@@ -6,13 +6,13 @@
 use std::error::Error as StdError;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload, RetryError};
 use slotdb_format::store::PutCondition;
 use tokio::time::Instant;
 
-use super::checksum::INCOMPLETE_UPLOAD_CODES;
 use super::responses::find_element_text;
 use super::{BucketError, to_put_error, to_put_mode};
 
@@ -21,6 +21,8 @@ pub const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_DELAY: Duration = Duration::from_millis(50);
 /// Also the delay after a write gets status 429, with which some stores limit a key to one write a second.
 pub(super) const MAX_DELAY: Duration = Duration::from_secs(1);
+/// With status 400, these report an upload that the store has not received whole, and so has not verified.
+pub(super) const INCOMPLETE_UPLOAD_CODES: [&str; 2] = ["RequestTimeout", "IncompleteBody"];
 /// With status 400, stores report an upload that was damaged in transit.
 const DAMAGED_UPLOAD_CODES: [&str; 4] =
     ["BadDigest", "XAmzContentSHA256Mismatch", "XAmzContentChecksumMismatch", "Md5Mismatch"];
@@ -46,6 +48,18 @@ pub(crate) async fn retry_transient_errors<T, E: Into<BucketError>, F: Future<Ou
         };
         backoff.wait_for_retry(error).await?;
     }
+}
+
+/// Logs each transient error, so that an operator sees why the process has not started.
+pub(crate) async fn retry_request<T, F: Future<Output = Result<T, BucketError>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T, BucketError> {
+    let log_error = |error: &BucketError| {
+        if error.is_transient() {
+            tracing::warn!(%error, "a start-up request to the store failed; retrying");
+        }
+    };
+    retry_transient_errors(Access::Write, || attempt().inspect_err(log_error)).await
 }
 
 /// The delays between the attempts of one request. They double, with jitter.

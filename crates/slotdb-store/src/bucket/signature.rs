@@ -9,7 +9,7 @@ use reqwest::header::AUTHORIZATION;
 use sha2::{Digest, Sha256};
 use url::{Position, Url};
 
-use super::transport::create_invalid_request_error;
+use super::http_errors::create_invalid_request_error;
 
 const PAYLOAD_HASH_HEADER: &str = "x-amz-content-sha256";
 /// What Signature Version 4 encodes in a query.

@@ -3,7 +3,6 @@
 
 use std::time::Instant;
 
-use futures::TryFutureExt;
 use object_store::path::Path;
 use slotdb_format::codec::{ObjectKind, decode_object, encode_object};
 use slotdb_format::ids::DatabaseId;
@@ -12,12 +11,11 @@ use slotdb_format::time::{self, StoreClockSample, Timestamp};
 
 use super::options::BucketClass;
 use super::probe::Cleanup;
-use super::retry::{Access, Backoff, retry_transient_errors};
+use super::retry::{Access, Backoff, retry_request};
 use super::session::parse_zone_id;
 use super::{Bucket, BucketError, parse_bucket_url};
 
 const DATABASE_OBJECT: &str = "database";
-pub(super) const PROBE_DIRECTORY: &str = "probe";
 
 /// The store's clock read `store_time`, rounded down to a second, at some moment from `started_at` to `taken_at`.
 #[derive(Clone, Copy, Debug)]
@@ -96,24 +94,4 @@ impl Bucket {
         let database_id = object.map(|object| decode_object(ObjectKind::Database, &object.bytes));
         database_id.transpose().map_err(BucketError::DatabaseObject)
     }
-}
-
-pub(super) fn create_probe_path() -> Path {
-    get_probe_path(rand::random())
-}
-
-pub(super) fn get_probe_path(id: u128) -> Path {
-    Path::from(format!("{PROBE_DIRECTORY}/{id:032x}"))
-}
-
-/// Logs each transient error, so that an operator sees why the process has not started.
-pub(crate) async fn retry_request<T, F: Future<Output = Result<T, BucketError>>>(
-    attempt: impl Fn() -> F,
-) -> Result<T, BucketError> {
-    let log_error = |error: &BucketError| {
-        if error.is_transient() {
-            tracing::warn!(%error, "a start-up request to the store failed; retrying");
-        }
-    };
-    retry_transient_errors(Access::Write, || attempt().inspect_err(log_error)).await
 }

@@ -3,7 +3,6 @@
 //! The library's own timeout is the same for every request and includes the body, so it would fail
 //! every transfer of a large table over a slow link. A download here fails only when it stalls.
 
-use std::error::Error;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -20,6 +19,7 @@ use object_store::{ClientConfigKey, ClientOptions};
 use super::checksum::{DamagedUpload, add_content_md5, damage_body};
 use super::counters::RequestCounters;
 use super::http_client::{create_http_client, is_loopback_host};
+use super::http_errors::{add_causes, create_invalid_request_error};
 use super::listing::omit_foreign_keys;
 use super::request_kind::RequestKind;
 use super::responses::{check_not_found, check_redirect, redact_response};
@@ -152,23 +152,6 @@ fn read_body(body: HttpResponseBody, connector: Connector) -> HttpResponseBody {
         connector.counters.count_download(frame.data_ref().map_or(0, |bytes| bytes.len()));
         Ok(Some((frame, (body, connector))))
     })))
-}
-
-/// The message of a `reqwest` error omits its cause, such as a refused connection or an unknown certificate. The errors
-/// above the transport each quote the one below.
-fn add_causes(error: HttpError) -> HttpError {
-    let message = error.source().map_or_else(|| error.to_string(), format_causes);
-    HttpError::new(error.kind(), std::io::Error::other(message))
-}
-
-/// Joins the messages of `error` and its sources, without those that an earlier one quotes.
-pub(super) fn format_causes(error: &(dyn Error + 'static)) -> String {
-    let causes = std::iter::successors(error.source(), |&cause| cause.source()).map(ToString::to_string);
-    causes.fold(error.to_string(), |text, cause| if text.contains(&cause) { text } else { format!("{text}: {cause}") })
-}
-
-pub(super) fn create_invalid_request_error(error: impl Error + Send + Sync + 'static) -> HttpError {
-    HttpError::new(HttpErrorKind::InvalidRequest, error)
 }
 
 async fn run_with_timeout<F: Future>(timeout: Duration, future: F) -> Result<F::Output, HttpError> {
