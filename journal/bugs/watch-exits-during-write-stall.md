@@ -6,4 +6,4 @@
 - **Fix.** That fix is undone for `watch`. The old bug is the lesser one: the watch also prints a change that was in flight at its start, and skips none.
 - **Failed attempt.** Retries of the strong snapshot kept the command running, but its start position then included a put that was sent 13 s after its launch, so it did not print that put.
 - **Test.** `current_position::watch_starts_during_a_write_stall` in `slotdb-cli`.
-- **Cost.** The old bug is open again for `watch`.
+- **Cost.** The old bug was open again for `watch`, until `../client-protocol-4.md`.

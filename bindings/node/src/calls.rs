@@ -9,7 +9,7 @@ use slotdb::json::{
 };
 use slotdb::{
     Check, Consistency, Database, IndexDefinition, Key, Lookup, Position, ReadWriteTransaction, Result, Route, Row,
-    Scan, TableOptions, Timestamp, TransactionBuilder, Value, Verdict, create_key_range,
+    Scan, TableOptions, Timestamp, Value, create_key_range,
 };
 
 use crate::rows::{encode_row_parts, encode_rows};
@@ -41,14 +41,16 @@ impl DatabaseCall {
     pub async fn execute(self, database: Database) -> Result<String> {
         match self {
             Self::Commit { transaction, range_checks, unfolded_reads } => {
-                let has_key = transaction.idempotency_key.is_some();
                 let mut builder = transaction.into_builder(&database)?;
                 for read in unfolded_reads {
                     let (table, key, value) = read.into_parts()?;
                     let row = Some(Row { key: key.clone(), value, version: Position(0), expires_at: None });
                     builder = builder.check_unchanged(&Lookup { table: table.into(), key, row, position: Position(0) });
                 }
-                encode_json(JsonVerdict::from(commit_with_range_checks(builder, range_checks, has_key).await?))
+                for (index, text) in range_checks {
+                    builder = builder.insert_check(index, parse_json::<Check>(&text)?);
+                }
+                encode_json(JsonVerdict::from(builder.commit().await?))
             }
             Self::Insert(write) => {
                 let (table, key, value) = write.into_parts()?;
@@ -91,29 +93,6 @@ impl DatabaseCall {
                 encode_json(())
             }
         }
-    }
-}
-
-/// Release 0.3.0 sent the range checks last. If the idempotency key was used with another payload, the transaction is
-/// repeated in that order, so that a retry across the upgrade gets its first verdict.
-async fn commit_with_range_checks(
-    mut builder: TransactionBuilder,
-    range_checks: Vec<(usize, String)>,
-    has_key: bool,
-) -> Result<Verdict> {
-    let mut legacy_builder = (has_key && !range_checks.is_empty()).then(|| builder.clone());
-    for (index, text) in range_checks {
-        let check = parse_json::<Check>(&text)?;
-        legacy_builder = legacy_builder.map(|builder| builder.add_check(check.clone()));
-        builder = builder.insert_check(index, check);
-    }
-    match (builder.commit().await, legacy_builder) {
-        (Err(slotdb::Error::InvalidInput(cause)), Some(builder))
-            if cause.0.ends_with("with a different transaction") =>
-        {
-            builder.commit().await
-        }
-        (result, _) => result,
     }
 }
 

@@ -87,17 +87,6 @@ test("a value is copied when it is added, and large numbers keep their type", as
   assert.deepEqual(await database.listTables(), [{ name: "rows", direct: false, indexes: [] }]);
 });
 
-test("a keyed retry gets the verdict of release 0.3.0, which sent range checks last", async (context) => {
-  const { database } = await startDatabase(context);
-  const page = await database.scan("rows");
-  const createBuilder = (delta = 1) => database.transaction({ idempotencyKey: "pay" }).increment("rows", 1, "n", delta);
-  const first = await createBuilder().checkAbsent("rows", 1).checkRangeUnchanged(page).commit();
-  const retry = await createBuilder().checkRangeUnchanged(page).checkAbsent("rows", 1).commit();
-  assert.deepEqual([retry.committed, retry.position, retry.counter], [true, first.position, 1]);
-  await assert.rejects(createBuilder(2).checkRangeUnchanged(page).checkAbsent("rows", 1).commit(), InvalidInputError);
-  assert.deepEqual((await database.get("rows", 1))?.value, { n: 1 });
-});
-
 test("a scan of several pages is one result, and every kind of row has the same fields", async (context) => {
   const { database } = await startDatabase(context);
   const expected = [];

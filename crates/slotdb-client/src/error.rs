@@ -2,7 +2,7 @@
 
 use slotdb_format::ids::Position;
 use slotdb_format::model::InvalidInput;
-use slotdb_format::wire::{Refusal, RequestError, WriteLimit};
+use slotdb_format::wire::{Cause, Denial, Refusal, RequestError, WriteLimit};
 
 use super::WriteId;
 
@@ -31,10 +31,10 @@ pub enum RefusalReason {
     QueueFull,
     /// No node served the request within its timeout.
     #[error("{0}")]
-    Unavailable(String),
+    Unavailable(Cause<UnavailabilityCode>),
     /// The token or the TLS settings do not permit the connection or the request.
     #[error("{0}")]
-    PermissionDenied(String),
+    PermissionDenied(Denial),
     #[error(
         "the requested history is no longer retained, or is from before a restore; the oldest readable position is {oldest_position}"
     )]
@@ -51,14 +51,21 @@ pub enum RefusalReason {
     Closed,
 }
 
-impl RefusalReason {
-    /// Part of the text of [`Self::Unavailable`] for a request whose timeout no longer restarted for that reason.
-    #[doc(hidden)]
-    pub const INTERRUPTED_CAUSE: &str = "the connection failed repeatedly during a transfer";
-    /// Part of that text for a request that allows a slow download, if pings were answered for half of its timeout.
-    #[doc(hidden)]
-    pub const RESPONSIVE_CAUSE: &str = "the node has not responded, although it answered pings";
+/// What a request was waiting for when its timeout ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum UnavailabilityCode {
+    #[default]
+    Other,
+    /// The last node that answered could not serve the request.
+    NodeRefused,
+    /// The connection failed so often during a transfer that the timeout no longer restarted.
+    Interrupted,
+    /// The request allows a slow download, and its node answered pings for half of the timeout.
+    NodeBusy,
+}
 
+impl RefusalReason {
     /// The name by which clients in other languages identify the reason.
     pub fn get_code(&self) -> &'static str {
         match self {
@@ -107,8 +114,12 @@ impl From<RequestError> for ClientError {
         Self::Refused(match refusal {
             Refusal::Overloaded => RefusalReason::Overloaded,
             Refusal::LimitReached(limit) => RefusalReason::LimitReached(limit),
-            Refusal::Unavailable(_) => RefusalReason::Unavailable(refusal.to_string()),
-            Refusal::PermissionDenied(_) => RefusalReason::PermissionDenied(refusal.to_string()),
+            Refusal::Unavailable(_) => {
+                RefusalReason::Unavailable(Cause::new(UnavailabilityCode::NodeRefused, refusal.to_string()))
+            }
+            Refusal::PermissionDenied(Denial { code, .. }) => {
+                RefusalReason::PermissionDenied(Denial::new(code, refusal.to_string()))
+            }
             // A write that this refusal shows to be unapplied is sent again instead.
             Refusal::WriterRetired { .. } => return InvalidInput(refusal.to_string()).into(),
             Refusal::Sealed(seal) => RefusalReason::Sealed(seal.to_string()),

@@ -36,7 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coalescing::Coalescer;
-pub use error::{ClientError, RefusalReason};
+pub use error::{ClientError, RefusalReason, UnavailabilityCode};
 use intent_ids::IntentIds;
 pub use io::{
     Acknowledgement, ClientConfig, ClientLimits, ClientOutput, CloseReason, DEFAULT_TIMEOUT, Reply, Request,
@@ -56,7 +56,7 @@ use slotdb_format::model::{
     Consistency, Intent, InvalidInput, Operation, Query, ReadRequest, ReadTimeouts, Route, Submission, Transaction,
 };
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientRequest, Refusal, WriteLimit, get_timeout_ms};
+use slotdb_format::wire::{ClientRequest, DenialCode, WriteLimit, get_timeout_ms};
 use slotdb_format::writer_day::WriterOwner;
 use unfolded::UnfoldedInserts;
 pub use write_id::WriteId;
@@ -202,9 +202,6 @@ impl Client {
     pub fn handle_connected(&mut self, now: Instant, connection_id: ConnectionId) {
         if self.is_current(connection_id) {
             self.link.handle_connected(now);
-            if self.link.is_subscription_omitted() {
-                self.pending.send_queue.credit_limit = usize::MAX;
-            }
         } else {
             self.handle_secondary_connected(now, connection_id);
         }
@@ -397,15 +394,12 @@ impl Client {
         self.pending.record_attempt(now, request_id, self.download_time);
         let pending = self.pending.get_mut(request_id).expect("a queued request is in the table");
         let timeout_ms = get_timeout_ms(now, pending.get_deadline());
-        let create_submit = |submission, route| match self.link.is_subscription_omitted() {
-            true => ClientRequest::Submit { submission, route },
-            false => ClientRequest::SubmitWithTimeout { timeout_ms, route, submission },
-        };
+        let create_submit = |submission, route| ClientRequest::SubmitWithTimeout { timeout_ms, route, submission };
         let (is_stored, size_bytes) = (pending.is_stored(), pending.size_bytes);
         let read_timeouts = pending.get_read_timeouts(now, self.link.get_node_count());
         let is_denied = matches!(pending.last_refusal, Some(ClientError::Refused(RefusalReason::PermissionDenied(_))));
-        let is_resolve_denial = |error: &mut ClientError| matches!(error, ClientError::Refused(RefusalReason::PermissionDenied(cause)) if cause.ends_with(Refusal::ID_RESOLUTION_CAUSE));
-        // Each denial causes one lookup, because the next node may be of a release that cannot decode it.
+        let is_resolve_denial = |error: &mut ClientError| matches!(error, ClientError::Refused(RefusalReason::PermissionDenied(cause)) if cause.code == DenialCode::IdResolution);
+        // Each denial causes one lookup, because the token may regain its rights.
         let needs_lookup = is_stored && pending.last_refusal.take_if(is_resolve_denial).is_some();
         match &mut pending.body {
             // The token has lost every write right.
@@ -422,7 +416,7 @@ impl Client {
             // The token has lost its right to the table. A resolve needs none, and never aborts a stored insert.
             Body::Write(write) if is_stored && is_denied => {
                 let submission = Submission { unfolded: Vec::new(), intent: create_abort(write.submission.intent.id) };
-                (create_submit(Arc::new(submission), Route::WITH_RESULTS), size_bytes)
+                (create_submit(Arc::new(submission), Route::Log), size_bytes)
             }
             // The insert is durable already; the resend only asks for its position.
             Body::Write(write) if is_stored => (create_submit(write.submission.clone(), Route::Log), size_bytes),
@@ -434,13 +428,7 @@ impl Client {
                 }
                 let route = if write.has_reservation && unfolded.is_empty() { write.route } else { Route::Log };
                 let Intent { id, operation, .. } = &write.submission.intent;
-                let route = match (operation, self.link.get_connection_id()) {
-                    (Operation::Abort, Some(connection_id)) if self.log_only_ids.was_refused_on(*id, connection_id) => {
-                        Route::NEVER_STORED
-                    }
-                    _ if operation.may_have_results() => Route::WITH_RESULTS,
-                    _ => route,
-                };
+                let is_unstored_abort = *operation == Operation::Abort && self.log_only_ids.contains(*id);
                 let attached_bytes = get_encoded_size(&unfolded);
                 write.has_attachment = !unfolded.is_empty();
                 // The attachment is not kept with the request, whose size the limits have counted without it.
@@ -448,7 +436,11 @@ impl Client {
                     true => write.submission.clone(),
                     false => Arc::new(Submission { unfolded, intent: write.submission.intent.clone() }),
                 };
-                (create_submit(submission, route), size_bytes + attached_bytes)
+                let message = match is_unstored_abort {
+                    true => ClientRequest::AbortUnstored { timeout_ms, submission },
+                    false => create_submit(submission, route),
+                };
+                (message, size_bytes + attached_bytes)
             }
             Body::Read { request, selects_unfolded } => {
                 request.min_position = request.min_position.max(self.last_position);

@@ -35,9 +35,8 @@ pub(super) struct Link {
     /// Of this link or of a secondary connection.
     newest_connection_id: ConnectionId,
     state: State,
-    subscription: Subscription,
-    /// By `cursor`: how many open connections to the node in a row have ended with their subscription unanswered.
-    unanswered_subscription_counts: Vec<usize>,
+    /// Whether the open connection has carried [`ClientRequest::Subscribe`].
+    is_subscribed: bool,
     /// Failures since a request was last served.
     failure_count: usize,
     last_failure: Option<String>,
@@ -49,16 +48,6 @@ enum State {
     Closed { backoff_end: Instant },
     Connecting { start: Instant, deadline: Instant },
     Open { liveness: Box<Liveness>, drain_deadline: Option<Instant> },
-}
-
-/// The progress of [`ClientRequest::Subscribe`] on the current or next connection.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Subscription {
-    Unsent,
-    Unanswered,
-    Answered,
-    /// Two connections in a row were closed in answer to it, as a node before version 0.3 does. One may be a reset.
-    Omitted,
 }
 
 impl Client {
@@ -81,8 +70,7 @@ impl Link {
             connection_id: ConnectionId(0),
             newest_connection_id: ConnectionId(0),
             state: State::Closed { backoff_end: Instant::default() },
-            subscription: Subscription::Unsent,
-            unanswered_subscription_counts: vec![0; node_count],
+            is_subscribed: false,
             failure_count: 0,
             last_failure: None,
             denial: None,
@@ -131,20 +119,10 @@ impl Link {
 
     /// The next subscription or ping for the open connection.
     pub fn poll_control_message(&mut self) -> Option<ClientRequest> {
-        if self.subscription == Subscription::Unsent {
-            self.subscription = Subscription::Unanswered;
+        if !std::mem::replace(&mut self.is_subscribed, true) {
             return Some(ClientRequest::Subscribe { is_movable: self.get_node_count() > 1 });
         }
         self.get_liveness()?.take_queued_ping().then_some(ClientRequest::Ping)
-    }
-
-    /// Whether the node may be of a version before 0.3, which closes a connection on any later request.
-    pub fn is_subscription_omitted(&self) -> bool {
-        self.subscription == Subscription::Omitted
-    }
-
-    pub fn handle_advice(&mut self) {
-        self.subscription = Subscription::Answered;
     }
 
     pub fn allocate_connection_id(&mut self) -> ConnectionId {
@@ -197,7 +175,7 @@ impl Link {
     /// Returns the reason if the connection must be dropped now.
     pub fn check_timeouts(&mut self, now: Instant, is_response_expected: bool) -> Option<&'static str> {
         let ping_timeout = self.get_ping_timeout();
-        let reason = match &mut self.state {
+        match &mut self.state {
             State::Closed { .. } => None,
             State::Connecting { deadline, .. } => (*deadline <= now).then_some("the handshake timed out"),
             State::Open { drain_deadline: Some(deadline), .. } if *deadline <= now || !is_response_expected => {
@@ -206,25 +184,15 @@ impl Link {
             State::Open { liveness, .. } => {
                 (!liveness.check_responsive(now, ping_timeout)).then_some("the node stopped responding")
             }
-        };
-        // The client closes this connection itself, which says nothing about the node's version.
-        reason.inspect(|_| self.subscription = Subscription::Unsent)
+        }
     }
 
     /// Selects the next node. Returns a denial if a round with one has ended without a handshake.
     pub fn handle_closed(&mut self, now: Instant, reason: CloseReason) -> Option<RefusalReason> {
         let was_drained = matches!(self.state, State::Open { drain_deadline: Some(_), .. });
-        if matches!(self.state, State::Open { .. }) {
-            let count = &mut self.unanswered_subscription_counts[self.cursor];
-            *count = if self.subscription == Subscription::Unanswered { *count + 1 } else { 0 };
-        }
         self.state = State::Closed { backoff_end: now };
         self.cursor = (self.cursor + 1) % self.node_order.len();
-        self.subscription = if self.unanswered_subscription_counts[self.cursor] >= 2 {
-            Subscription::Omitted
-        } else {
-            Subscription::Unsent
-        };
+        self.is_subscribed = false;
         self.last_failure = Some(match reason {
             CloseReason::Failed(message) => message,
             // A seal explains why the other addresses serve another database, and names it.

@@ -83,7 +83,6 @@ impl Client {
 
     /// `advice` is from the current connection.
     pub(super) fn handle_advice(&mut self, advice: Advice) {
-        self.link.handle_advice();
         self.coalescer.send_interval = advice.send_interval;
         if matches!(advice.placement, Placement::Leave | Placement::Move) {
             self.relocation.is_leaving = advice.placement == Placement::Leave;

@@ -7,11 +7,11 @@ use slotdb_format::ids::{ConnectionId, IntentId, KeyspaceId, RequestId};
 use slotdb_format::model::{Intent, Operation, Outcome, QueryResult, ReadResponse, Route, Verdict};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, Refusal, RequestError};
+use slotdb_format::wire::{Cause, ClientResponse, DenialCode, Refusal, RequestError};
 
 use super::liveness::Liveness;
 use super::pending::{Body, PendingRequest, Phase};
-use super::{Acknowledgement, Client, ClientError, ClientOutput, RefusalReason, Reply, WriteId};
+use super::{Acknowledgement, Client, ClientError, ClientOutput, RefusalReason, Reply, UnavailabilityCode, WriteId};
 
 /// The delay before a refused request is sent again, unless it goes to a node that it has not tried.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -119,7 +119,10 @@ impl Client {
         let Some(request) = self.remove_request(request_id) else { return };
         // If the wait for the index's build fails, the caller gets this id in an unknown outcome.
         if let Body::Write(write) = &request.body
-            && matches!(write.submission.intent.operation, Operation::CreateIndex { .. })
+            && matches!(
+                write.submission.intent.operation,
+                Operation::CreateIndex { .. } | Operation::CreatePinnedIndex { .. }
+            )
         {
             self.intent_ids.keep_resolvable(write.submission.intent.id);
         }
@@ -150,10 +153,12 @@ impl Client {
         request.refusal_count += 1;
         request.last_refusal = Some(error.clone().into());
         let (refusal_count, is_stored, is_abort) = (request.refusal_count, request.is_stored(), request.is_abort());
-        let refused_abort = request.get_intent_id().filter(|_| is_abort).zip(self.link.get_connection_id());
         let is_ambiguous = matches!(&request.body, Body::Write(write) if write.is_ambiguous);
         let has_attachment = matches!(&request.body, Body::Write(write) if write.has_attachment);
-        let is_verdict_hidden = matches!(error, RequestError::Refused(Refusal::PermissionDenied(cause)) if cause == Refusal::HIDDEN_VERDICT_CAUSE);
+        let denial_code = match error {
+            RequestError::Refused(Refusal::PermissionDenied(denial)) => Some(denial.code),
+            _ => None,
+        };
         self.pending.set_phase(request_id, Phase::Delayed(now + RETRY_DELAY));
         if let RequestError::Refused(Refusal::WriterRetired { first_day, position }) = error {
             self.intent_ids.advance_day(*first_day);
@@ -164,14 +169,6 @@ impl Client {
                 if !is_stored && !is_abort && (!is_ambiguous || is_planted(PlantedBug::ReissueAmbiguousWrite)) =>
             {
                 self.reissue_write(request_id);
-            }
-            // The next attempt has `Route::NEVER_STORED`, so this refusal does not count against the node.
-            RequestError::Refused(Refusal::Unavailable(_))
-                if refused_abort
-                    .is_some_and(|(id, connection_id)| self.log_only_ids.record_refusal(id, connection_id)) =>
-            {
-                self.pending.get_mut(request_id).into_iter().for_each(|request| request.refusal_count -= 1);
-                self.pending.set_phase(request_id, Phase::Queued);
             }
             RequestError::Refused(Refusal::Unavailable(_)) => {
                 let has_untried_node = refusal_count < self.link.get_node_count();
@@ -190,7 +187,7 @@ impl Client {
             }
             // The insert was folded, and its verdict is no longer retained, or is not for this token.
             _ if is_stored
-                && (is_verdict_hidden
+                && (denial_code == Some(DenialCode::HiddenVerdict)
                     || matches!(
                         error,
                         RequestError::Invalid(_) | RequestError::Refused(Refusal::WriterRetired { .. })
@@ -201,8 +198,7 @@ impl Client {
             }
             _ if is_stored => {}
             // The denial may be that of an attached insert, and then ends with its fold.
-            RequestError::Refused(Refusal::PermissionDenied(cause))
-                if has_attachment && cause.starts_with(Refusal::INSERT_CAUSE_PREFIX) => {}
+            _ if has_attachment && denial_code == Some(DenialCode::Insert) => {}
             _ => self.fail_request(request_id, error.clone().into()),
         }
     }
@@ -220,21 +216,25 @@ impl Client {
         let Some(request) = self.pending.get_mut(request_id) else { return };
         let responsive_duration = self.responsive_duration - request.initial_responsive_duration;
         let was_responsive = request.download_timeout.is_some_and(|timeout| responsive_duration >= timeout / 2);
-        let cause = match (request.last_refusal.take(), self.link.get_last_failure(), &request.body) {
-            (Some(ClientError::Refused(reason)), _, _) => reason.to_string(),
-            (_, Some(failure), _) if request.is_past_interruption_limit() => {
-                format!("{}: {failure}", RefusalReason::INTERRUPTED_CAUSE)
+        let Cause { message, code } = match (request.last_refusal.take(), self.link.get_last_failure(), &request.body) {
+            (Some(ClientError::Refused(RefusalReason::Unavailable(cause))), _, _) => cause,
+            (Some(ClientError::Refused(reason)), _, _) => reason.to_string().into(),
+            (_, Some(failure), _) if request.is_past_interruption_limit() => Cause::new(
+                UnavailabilityCode::Interrupted,
+                format!("the connection failed repeatedly during a transfer: {failure}"),
+            ),
+            _ if was_responsive && request.is_in_flight() => {
+                Cause::new(UnavailabilityCode::NodeBusy, "the node has not responded, although it answered pings")
             }
-            _ if was_responsive && request.is_in_flight() => RefusalReason::RESPONSIVE_CAUSE.to_owned(),
-            (_, Some(failure), _) => failure.to_owned(),
+            (_, Some(failure), _) => failure.into(),
             (_, _, body) if is_held_read || matches!(body, Body::WaitUntilFolded(_)) => {
-                "acknowledged inserts are not folded yet".to_owned()
+                "acknowledged inserts are not folded yet".into()
             }
-            _ if request.is_in_flight() => "the node has not responded".to_owned(),
-            _ => "the request was still queued in the client".to_owned(),
+            _ if request.is_in_flight() => "the node has not responded".into(),
+            _ => "the request was still queued in the client".into(),
         };
-        let message = format!("timed out after {} ms; {cause}", (now - request.start).as_millis());
-        self.fail_request(request_id, RefusalReason::Unavailable(message).into());
+        let message = format!("timed out after {} ms; {message}", (now - request.start).as_millis());
+        self.fail_request(request_id, RefusalReason::Unavailable(Cause::new(code, message)).into());
     }
 
     /// Ends every request whose caller is waiting. A write that has been sent gets an unknown outcome.

@@ -165,6 +165,10 @@ impl UnfoldedInserts {
             | Query::IsDecided { .. }
             | Query::KeyErasure { .. }
             | Query::Retention
+            | Query::PurgeCheck { .. }
+            | Query::WrittenHead
+            | Query::IsCommitted { .. }
+            | Query::SplitKeys { .. }
             | Query::TableCreation { .. }
             | Query::Conflicts { .. }
             | Query::Changes { .. }

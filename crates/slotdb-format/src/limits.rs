@@ -36,6 +36,14 @@ pub const MAX_RETAINED_FAILURE_BYTES: usize = 64 << 20;
 pub const MAX_PAGE_ROWS: usize = 10_000;
 /// A page of a scan ends with the row that takes it past this size.
 pub const MAX_PAGE_BYTES: usize = 4 << 20;
+/// Filters of one scan.
+pub const MAX_SCAN_FILTERS: usize = 32;
+/// Fields that one scan selects.
+pub const MAX_SCAN_FIELDS: usize = 256;
+/// The operands of all filters of one scan.
+pub const MAX_SCAN_OPERAND_BYTES: usize = 64 << 10;
+/// Parts into which one request splits a range.
+pub const MAX_SPLIT_PARTS: usize = 256;
 /// Ranges in one watch.
 pub const MAX_WATCH_RANGES: usize = 64;
 /// One message on a connection.

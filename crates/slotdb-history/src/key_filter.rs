@@ -40,6 +40,10 @@ impl KeyFilter {
             | Query::IsDecided { .. }
             | Query::KeyErasure { .. }
             | Query::Retention
+            | Query::PurgeCheck { .. }
+            | Query::WrittenHead
+            | Query::IsCommitted { .. }
+            | Query::SplitKeys { .. }
             | Query::TableCreation { .. }
             | Query::Results { .. }
             | Query::Changes { .. }

@@ -201,7 +201,7 @@ impl<B: HistoryBucket> History<B> {
         point: LogPoint,
         request: &ReadRequest,
     ) -> Result<Option<ReadResponse>, RequestError> {
-        let Query::Scan { ref table, index: Some(ref index), ref range, is_reverse, limit } = request.query else {
+        let Query::Scan { ref table, index: Some(ref index), ref range, is_reverse, limit, .. } = request.query else {
             return Ok(None);
         };
         let catalog = &self.replays.read_point(&self.source, point).await.map_err(to_request_error)?.catalog;
@@ -388,7 +388,7 @@ async fn execute_query(
     let part = intersect_ranges(range, part);
     *range = part.clone();
     let mut response = snapshot.execute_query(&query, &request.unfolded).await?;
-    if let QueryResult::Page { remaining, .. } = &mut response.result {
+    if let QueryResult::Page { remaining, .. } | QueryResult::Count { remaining, .. } = &mut response.result {
         let rest = match is_reverse {
             true => KeyRange { start, end: remaining.take().map_or(part.start, |range| range.end) },
             false => KeyRange { start: remaining.take().map_or(part.end, |range| range.start), end },

@@ -120,6 +120,11 @@ pub trait BaseReader: Send + Sync {
         self.read_block(run_index, request, is_sequential)
     }
 
+    /// Stored keys in `range`, in any order, each with the bytes that it represents. It performs no I/O.
+    fn list_samples(&self, _keyspace: KeyspaceId, _range: &KeyRange) -> Vec<(Bytes, u64)> {
+        Vec::new()
+    }
+
     /// The most records that one load of a range holds for the sequencer.
     fn get_load_page_limit(&self) -> usize {
         DEFAULT_LOAD_PAGE_LIMIT

@@ -142,7 +142,8 @@ fn release_layers(state: &mut State) {
 fn measure_scans(state: &State, event_count: u64) {
     let times = (0..20_000u32).map(|number| {
         let range = KeyRange::prefix((xxh3_64(&number.to_le_bytes()) % event_count) as i64);
-        let query = Query::Scan { table: "seats".into(), index: None, range, is_reverse: false, limit: 1000 };
+        let query =
+            Query::Scan { table: "seats".into(), index: None, range, is_reverse: false, limit: 1000, selection: None };
         measure_time(|| {
             let result = block_on(state.get_snapshot().execute_query(&query, &[])).unwrap().result;
             assert!(matches!(result, QueryResult::Page { rows, remaining: None } if rows.len() as u64 == SCAN_ROWS));

@@ -9,24 +9,28 @@ mod runtime;
 mod value;
 
 pub use api::{
-    Conflicts, CursorPage, Database, DuplicateGroup, IndexDefinition, IndexViolations, InsertReceipt, KeyVerdict,
-    KeyedRun, Lookup, Page, Pages, ReadWriteTransaction, Scan, TransactionBuilder, Verdict, Watch, WatchItem,
-    WatchOptions, WriteReport, create_deleted_range, create_field_updates, create_key_range,
+    Conflicts, Count, CursorPage, Database, DuplicateGroup, IndexDefinition, IndexViolations, InsertReceipt,
+    KeyVerdict, KeyedRun, Lookup, Page, Pages, ReadWriteTransaction, Scan, TransactionBuilder, Verdict, Watch,
+    WatchItem, WatchOptions, WriteReport, create_deleted_range, create_field_updates, create_key_range,
 };
 pub use runtime::ConnectOptions;
 #[cfg(feature = "host")]
 pub use runtime::host;
-pub use slotdb_client::{Acknowledgement, ClientError as Error, ClientLimits, RefusalReason, WriteId};
+pub use slotdb_client::{
+    Acknowledgement, ClientError as Error, ClientLimits, RefusalReason, UnavailabilityCode, WriteId,
+};
 pub use slotdb_format::ids::{DatabaseId, IntentId, Position};
 pub use slotdb_format::model::{
     Allocation, Change, ChangeKind, ChangeSet, Check, Comparison, Condition, Conflict, Consistency, Decimal,
-    FailedCheck, FailureReason, IndexBuildInfo, IndexInfo, InvalidInput, Key, KeyPart, KeyRange, MutationResult,
-    Outcome, RetentionStatus, Route, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo, TableOptions, Value,
+    FailedCheck, FailureReason, FieldFilter, IndexBuildInfo, IndexInfo, InvalidInput, Key, KeyPart, KeyRange,
+    MutationResult, Outcome, RetentionStatus, Route, Row, TableChange, TableChangeKind, TableChangeSet, TableInfo,
+    TableOptions, Value,
 };
 pub use slotdb_format::time::Timestamp;
 pub use slotdb_format::wire::{
-    AccessCounts, ClientActivity, ClientUsage, DurationHistogram, FlowStatus, NodeRole, NodeStatistics, NodeStatus,
-    RecentActivity, StoreOperationStatistics, StoredSizes, WriteLimit, WriteStages, ZonalBucketStatus, ZonalNodeStatus,
+    AccessCounts, Cause, ClientActivity, ClientUsage, DenialCode, DurationHistogram, FlowStatus, NodeRole,
+    NodeStatistics, NodeStatus, RecentActivity, StoreOperationStatistics, StoredSizes, WriteLimit, WriteStages,
+    ZonalBucketStatus, ZonalNodeStatus,
 };
 pub use slotdb_format::{limits, model};
 #[cfg(feature = "embedded")]

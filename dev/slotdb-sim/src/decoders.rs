@@ -103,7 +103,9 @@ fn repair_checksum(input: &[u8]) -> Bytes {
 /// Runs a valid request on a database with the workload's schema.
 fn evaluate_request(request: &ClientRequest) {
     match request {
-        ClientRequest::Submit { submission, .. } | ClientRequest::SubmitWithTimeout { submission, .. }
+        ClientRequest::Submit { submission, .. }
+        | ClientRequest::SubmitWithTimeout { submission, .. }
+        | ClientRequest::AbortUnstored { submission, .. }
             if submission.validate().is_ok() =>
         {
             drop(create_state(Some(submission)))

@@ -54,7 +54,14 @@ pub fn create_checkpointer(client: &ObjectClient, config: TreeConfig, retention:
 }
 
 pub fn create_scan() -> Query {
-    Query::Scan { table: TABLE.into(), index: None, range: KeyRange::all(), is_reverse: false, limit: 10_000 }
+    Query::Scan {
+        table: TABLE.into(),
+        index: None,
+        range: KeyRange::all(),
+        is_reverse: false,
+        limit: 10_000,
+        selection: None,
+    }
 }
 
 pub fn to_rows(response: ReadResponse) -> Rows {

@@ -352,5 +352,5 @@ async fn a_restore_from_before_the_entry_of_a_purge_accepts_its_probe() {
     restore_database(&database.client, &restored, Some(LogPoint::Position(position)), &drop).await.unwrap();
     let state = recover_state(store).await.unwrap();
     assert_eq!(state.get_catalog().get_purge_position(), position);
-    state.get_snapshot().execute_query(&Query::create_purge_probe(position), &[]).await.unwrap();
+    state.get_snapshot().execute_query(&Query::PurgeCheck { position }, &[]).await.unwrap();
 }

@@ -149,7 +149,7 @@ async fn wait_for_node(address: &str, options: ConnectOptions, position: Positio
     let mut result = Ok(());
     loop {
         match database.get_status().await {
-            Err(Error::Refused(RefusalReason::Unavailable(reason))) => return Ok(Erasure::NodeAbsent(reason)),
+            Err(Error::Refused(RefusalReason::Unavailable(reason))) => return Ok(Erasure::NodeAbsent(reason.into())),
             status => status.and(result)?,
         }
         result = match database.get_retention().await {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use indicatif::HumanCount;
 use serde_json::json;
 use slotdb::json::JsonKey;
-use slotdb::{ConnectOptions, Consistency, Database, IndexBuildInfo};
+use slotdb::{Consistency, Database, IndexBuildInfo};
 
 use super::index_comparison::is_index_damaged;
 use super::output::{EXIT_NEGATIVE, Printer, escape_controls};
@@ -60,12 +60,6 @@ pub(super) async fn report_build_progress(database: &Database, table: &str, inde
             eprintln!("{}", format_build(build));
         }
     }
-}
-
-/// The builds for `slotdb status`, which reports a node that does not answer by itself.
-pub(super) async fn read_index_builds(address: Option<&String>, options: ConnectOptions) -> Vec<IndexBuildInfo> {
-    let Ok(database) = Database::connect_with_options(address, options).await else { return Vec::new() };
-    database.with_consistency(Consistency::Local).list_index_builds().await.unwrap_or_default()
 }
 
 pub(super) fn format_build(build: &IndexBuildInfo) -> String {

@@ -11,6 +11,7 @@ mod retries;
 mod schema;
 mod status;
 mod transfer;
+mod watch_start;
 mod write;
 mod zonal_status;
 

@@ -2,12 +2,12 @@
 //!
 //! A transaction names its table, and a drop can give that name to another table at any moment. So each one checks an
 //! empty range at a position where the name still referred to the pinned table. The leader fails that check after a
-//! drop. A leader of release 0.3.0 also fails it once the position has left its memory, which is then verified again.
+//! drop.
 
 use std::cell::Cell;
 
 use anyhow::{bail, ensure};
-use slotdb::model::{Operation, Query, QueryResult, Transaction, create_pinned_name};
+use slotdb::model::{Operation, Query, QueryResult, Transaction};
 use slotdb::{
     Acknowledgement, Check, Condition, Database, Error, FailureReason, IndexDefinition, InvalidInput, KeyRange,
     KeyVerdict, Outcome, Position, RefusalReason,
@@ -56,8 +56,7 @@ impl<'a> PinnedTable<'a> {
                 (Outcome::Invalid(error), _) => return Err(Error::from(error.clone()).into()),
                 (Outcome::Aborted, _) if abort_count < MAX_UNKNOWN_RETRY_COUNT => abort_count += 1,
                 (Outcome::Aborted, _) => bail!("a transaction timed out {} times, and was aborted", abort_count + 1),
-                // The rejection of an attempt whose key is used names no table.
-                (Outcome::Rejected(check), Some(idempotency_key)) if check.table.is_empty() => {
+                (Outcome::Rejected(check), Some(idempotency_key)) if check.is_key_used() => {
                     if let Some(first_verdict) = self.database.lookup_key(idempotency_key).await? {
                         return Ok(first_verdict);
                     }
@@ -81,24 +80,15 @@ impl<'a> PinnedTable<'a> {
         let checks = [Condition::Absent, Condition::Exists].map(create_check).into();
         let transaction = Transaction { checks, mutations: Vec::new(), idempotency_key: Some(idempotency_key) };
         match self.send_transaction(transaction).await?.outcome {
-            Outcome::Rejected(check) => Ok(check.table.is_empty()),
+            Outcome::Rejected(check) => Ok(check.is_key_used()),
             outcome => bail!("the test of an idempotency key has the outcome {outcome:?}; run the command again"),
         }
     }
 
     /// Creates `index` on this table or on none, and waits for its build. The inner error is that of the index itself.
     pub async fn create_index(&self, index: IndexDefinition) -> anyhow::Result<Result<(), InvalidInput>> {
-        let create_index = async |index: IndexDefinition| {
-            commit_with_retries(|| self.database.create_index(self.name, index.clone())).await
-        };
-        let pinned_name = create_pinned_name(self.name, self.creation_position);
-        let mut result = create_index(index.clone().pin_table(self.creation_position)).await;
-        // Only a node of release 0.3.0 takes the pinned name for a name. It has no such check.
-        if matches!(&result, Err(Error::InvalidInput(error)) if is_name_error(error, &pinned_name)) {
-            self.verify_identity().await?;
-            result = create_index(index).await;
-        }
-        match result {
+        let index = index.pin_table(self.creation_position);
+        match commit_with_retries(|| self.database.create_index(self.name, index.clone())).await {
             Ok(()) => Ok(Ok(())),
             Err(Error::InvalidInput(error)) => self.verify_identity().await.map(|()| Err(error)),
             Err(error) => Err(error.into()),
@@ -135,29 +125,5 @@ impl<'a> PinnedTable<'a> {
 
     fn record_verified_position(&self, position: Position) {
         self.verified_position.set(position.max(self.verified_position.get()));
-    }
-}
-
-/// Whether `error` is one of the two with which release 0.3.0 refuses `pinned_name` as the name of a table.
-fn is_name_error(error: &InvalidInput, pinned_name: &str) -> bool {
-    error.0.contains(&format!("{pinned_name:?}"))
-        || error.0.contains(&format!("the size of a table name in bytes is {};", pinned_name.len()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn both_name_errors_of_release_0_3_0_are_recognized() {
-        let long_name = "x".repeat(128);
-        for (table, message, expected) in [
-            ("t", format!("name {:?} contains a control character", create_pinned_name("t", Position(7))), true),
-            (&long_name, "the size of a table name in bytes is 130; the limit is 128".to_owned(), true),
-            (&long_name, format!("table {long_name:?} does not exist"), false),
-        ] {
-            let error = InvalidInput(message);
-            assert_eq!(is_name_error(&error, &create_pinned_name(table, Position(7))), expected, "{error}");
-        }
     }
 }

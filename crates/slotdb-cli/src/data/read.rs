@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
 use super::output::{EXIT_NEGATIVE, Printer, format_key, format_row, format_value, print_message};
+use super::watch_start::{WatchStart, wait_for_change_set};
 
 const CONFLICT_PAGE_ROWS: u32 = 1000;
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -146,18 +147,26 @@ pub async fn scan_rows(args: ScanArgs, database: &Database, printer: &mut Printe
 }
 
 pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut Printer) -> anyhow::Result<ExitCode> {
-    let after = match args.after {
-        Some(position) => Position(position),
-        // `read_current_position` waits out a stall of writes, and would skip the changes that are sent meanwhile.
-        None => database.query(Query::Tables).await?.position,
-    };
-    let printed_position = Arc::new(AtomicU64::new(after.0));
+    let start = WatchStart::read(database, args.after.map(Position)).await?;
+    let printed_position = Arc::new(AtomicU64::new(start.committed_position.0));
     let mut stop_signal = register_stop_signals(printed_position.clone())?;
     let (names_tables, range) = (args.names.len() != 1, args.range.into_range(false));
     let options = args.tables.map(|tables| tables.0).unwrap_or_default().include_previous(args.previous);
     let options = args.names.iter().fold(options, |options, name| options.table(name, range.clone()));
     let names = Vec::from_iter(options.get_ranges().iter().map(|(name, _)| &**name)).join(", ");
-    eprintln!("watching table {names} after position {after}");
+    eprintln!("watching table {names} after position {}", start.get_expected_position());
+    if args.limit == Some(0) {
+        return Ok(ExitCode::SUCCESS);
+    }
+    let stop_message = describe_stop(start.committed_position.0);
+    let after = tokio::select! {
+        exit_status = &mut stop_signal => {
+            print_message(stop_message);
+            return Ok(ExitCode::from(exit_status?));
+        }
+        result = start.wait_for_position(database) => result.context(stop_message)?,
+    };
+    printed_position.store(after.0, Relaxed);
     let mut watch = database.watch_tables(options, after);
     for _ in 0..args.limit.unwrap_or(u64::MAX) {
         let result = tokio::select! {
@@ -166,7 +175,7 @@ pub async fn watch_changes(args: WatchArgs, database: &Database, printer: &mut P
                 print_message(describe_stop(watch.get_resume_position().0));
                 return Ok(ExitCode::from(exit_status?));
             }
-            result = watch.next_change_set() => result,
+            result = wait_for_change_set(database, &mut watch) => result,
         };
         let change_set = result.with_context(|| describe_stop(watch.get_resume_position().0))?;
         let position = change_set.position.0;

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
-use slotdb::{ConnectOptions, Consistency, Database, NodeRole, NodeStatus, RetentionStatus};
+use slotdb::{Consistency, Database, NodeRole, NodeStatus, RetentionStatus};
 use slotdb_flags::ConnectArgs;
 
 use super::activity::{
     ActivityReport, Finding, diagnose_activity, format_activity, format_diagnosis, sample_statistics,
 };
 use super::history::format_history;
-use super::indexes::{format_build, read_index_builds};
+use super::indexes::format_build;
 use super::output::Printer;
 use super::zonal_status::{ZonalReport, sample_zonal_status};
 use crate::bill::{Bill, Prices, RequestUsage, Usage};
@@ -87,18 +87,24 @@ pub async fn show_status(
         options.timeout = DEFAULT_NODE_TIMEOUT;
     }
     let interval = Duration::from_millis(args.sample_ms.into());
+    let clients =
+        Vec::from_iter(connection.nodes.iter().map(|address| Database::connect_lazily([address], options.clone())));
+    let nodes = connection.nodes.iter().zip(&clients);
+    let nodes = Vec::from_iter(nodes.filter_map(|(address, client)| Some((address.as_str(), client.as_ref().ok()?))));
     let (samples, zonal_samples, statistics) = tokio::join!(
-        join_all(connection.nodes.iter().map(|address| sample_node(address, options.clone(), interval))),
-        join_all(connection.nodes.iter().map(|address| sample_zonal_status(address, options.clone(), interval))),
-        sample_statistics(&connection.nodes, &options, interval),
+        join_all(clients.iter().map(async |client| sample_node(&client.clone()?, interval).await)),
+        join_all(nodes.iter().map(|(_, client)| sample_zonal_status(client, interval))),
+        sample_statistics(&nodes, interval),
     );
     let zonal = ZonalReport::new(&args.prices, &Vec::from_iter(zonal_samples.into_iter().flatten()));
-    // The query reads the bucket, so it follows the samples.
-    let responsive_node = connection.nodes.iter().zip(&samples).find(|(_, samples)| samples.is_ok());
-    let index_builds = read_index_builds(responsive_node.map(|(address, _)| address), options.clone()).await;
-    let history = match responsive_node {
-        Some((address, _)) => read_history(address, options, args.prices.storage_price).await.ok(),
-        None => None,
+    // The query of the history reads the bucket, so it follows the samples.
+    let (index_builds, history) = match clients.iter().zip(&samples).find(|(_, samples)| samples.is_ok()) {
+        Some((Ok(client), _)) => {
+            let client = client.with_consistency(Consistency::Local);
+            let index_builds = client.list_index_builds().await.unwrap_or_default();
+            (index_builds, read_history(&client, args.prices.storage_price).await.ok())
+        }
+        _ => (Vec::new(), None),
     };
     let report = create_report(&args, &connection.nodes, samples, zonal, history, ActivityReport::new(&statistics));
     let report = Report { index_builds, ..report };
@@ -110,15 +116,13 @@ pub async fn show_status(
     Ok(if is_healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-async fn read_history(address: &str, options: ConnectOptions, storage_price: f64) -> slotdb::Result<HistoryReport> {
-    let database = Database::connect_with_options([address], options).await?;
-    let retention = database.with_consistency(Consistency::Local).get_retention().await?;
+async fn read_history(database: &Database, storage_price: f64) -> slotdb::Result<HistoryReport> {
+    let retention = database.get_retention().await?;
     let gigabytes = (retention.archive_bytes + retention.checkpoint_bytes) as f64 / 1e9;
     Ok(HistoryReport { retention, storage_dollars_per_month: gigabytes * storage_price })
 }
 
-async fn sample_node(address: &str, options: ConnectOptions, interval: Duration) -> Samples {
-    let database = Database::connect_with_options([address], options).await?;
+async fn sample_node(database: &Database, interval: Duration) -> Samples {
     let first = database.get_status().await?;
     tokio::time::sleep(interval).await;
     Ok([first, database.get_status().await?])
@@ -207,9 +211,7 @@ fn list_omissions(report: &Report) -> Vec<String> {
         Some(status) if status.role == NodeRole::Detached => {
             Some(format!("The node {} cannot reach a leader, so its requests go through the bucket.", node.address))
         }
-        Some(_) if !has_statistics(&node.address) => {
-            Some(format!("The node {} has sent no statistics. A node before version 0.3 has none.", node.address))
-        }
+        Some(_) if !has_statistics(&node.address) => Some(format!("The node {} has sent no statistics.", node.address)),
         Some(_) => None,
     });
     let has_leader = report.nodes.iter().flat_map(|node| &node.status).any(|status| status.role == NodeRole::Leader);
@@ -270,6 +272,9 @@ fn format_report(report: &Report) -> String {
         report.writes_per_put,
         report.request_dollars_per_hour,
     );
+    if let Some(version) = report.nodes.iter().filter_map(|node| Some(node.status.as_ref()?.cluster_version)).max() {
+        let _ = write!(text, "\ncluster version: {version}");
+    }
     report.index_builds.iter().for_each(|build| _ = write!(text, "\n{}", format_build(build)));
     if let Some(HistoryReport { retention, storage_dollars_per_month }) = &report.history {
         let _ = write!(text, "\n{}, ${storage_dollars_per_month:.2} per month", format_history(retention));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use slotdb::{ConnectOptions, Database, ZonalBucketStatus, ZonalNodeStatus};
+use slotdb::{Database, ZonalBucketStatus, ZonalNodeStatus};
 
 use crate::bill::{Prices, RequestUsage};
 
@@ -36,9 +36,7 @@ struct BucketReport {
     errors_per_second: f64,
 }
 
-/// It has its own connection, because a node of an earlier release closes one that carries this request.
-pub async fn sample_zonal_status(address: &str, options: ConnectOptions, interval: Duration) -> Option<ZonalSamples> {
-    let database = Database::connect_with_options([address], options).await.ok()?;
+pub async fn sample_zonal_status(database: &Database, interval: Duration) -> Option<ZonalSamples> {
     let (first, started_at) = (database.get_zonal_status().await.ok()?, Instant::now());
     tokio::time::sleep(interval).await;
     Some(ZonalSamples { statuses: [first, database.get_zonal_status().await.ok()?], elapsed: started_at.elapsed() })

@@ -1,5 +1,7 @@
 //! The current position of a command is at or after every position that any client has read.
 
+use std::io::{BufRead, BufReader};
+
 use slotdb_emulator::{Fault, FaultKind, Operation};
 
 use crate::process::{Output, Server};
@@ -39,9 +41,7 @@ fn current_position_covers_a_slot_that_only_a_follower_has_read() {
 }
 
 #[test]
-#[ignore = "depends on timing"]
-#[should_panic(expected = "the watch starts at")]
-fn known_issue_watch_starts_before_a_slot_that_only_a_follower_has_read() {
+fn watch_starts_after_a_slot_that_only_a_follower_has_read() {
     let (position, watch_position, output) = run_commands_on_lagging_leader();
     assert!(watch_position >= position, "the watch starts at {watch_position}, before {position}; {output:?}");
 }
@@ -49,10 +49,63 @@ fn known_issue_watch_starts_before_a_slot_that_only_a_follower_has_read() {
 #[test]
 fn watch_starts_during_a_write_stall() {
     let store = Store::start();
+    let node = start_stalled_node(&store);
+    put_during_stall(&node, "1", "2000");
+    node.run_client(&["watch", "t", "--limit", "0"]).expect_exit_code(0);
+}
+
+/// A node with the table `t`, whose log PUTs fail.
+fn start_stalled_node(store: &Store) -> Server {
     let node = store.start_node(LIVE, "100");
     run_client(&node, &["create-table", "t"]);
     let fault = Fault::new(FaultKind::SlowDown).with_operation(Operation::Put).with_key_substring("/log/");
     store.emulator.add_fault(fault).unwrap();
-    node.run_client(&["put", "t", "1", "0", "--timeout-ms", "2000"]).expect_error("is unknown");
-    node.run_client(&["watch", "t", "--limit", "0"]).expect_exit_code(0);
+    node
+}
+
+fn put_during_stall(node: &Server, key: &str, timeout_ms: &str) {
+    node.run_client(&["put", "t", key, "0", "--timeout-ms", timeout_ms]).expect_error("is unknown");
+}
+
+/// Starts a watch of one change. The result ends the stall, puts the keys 8 and 9, and returns that change's key.
+fn start_watch(node: &Server, timeout_ms: &str) -> impl FnOnce(&Store, &Server) -> serde_json::Value + use<> {
+    let arguments = ["watch", "t", "--limit", "1", "--json", "--timeout-ms", timeout_ms];
+    let mut watch = node.create_client_command(&arguments).spawn().unwrap();
+    let mut messages = BufReader::new(watch.stderr.take().unwrap()).lines();
+    assert!(messages.next().unwrap().unwrap().starts_with("watching table t"));
+    move |store, node| {
+        store.emulator.clear_faults();
+        for key in ["8", "9"] {
+            run_client(node, &["put", "t", key, "0"]);
+        }
+        let output = Output::from(watch.wait_with_output().unwrap());
+        assert_eq!(output.exit_code, Some(0), "{:?}", Vec::from_iter(messages));
+        output.parse_lines()[0]["changes"][0]["key"][0].clone()
+    }
+}
+
+#[test]
+fn watch_outlasts_a_write_stall_and_prints_the_first_change_after_its_start() {
+    for has_earlier_write in [true, false] {
+        let store = Store::start();
+        let node = start_stalled_node(&store);
+        if has_earlier_write {
+            put_during_stall(&node, "1", "1000");
+        }
+        let finish_watch = start_watch(&node, "1000");
+        put_during_stall(&node, "2", "4000");
+        assert_eq!(finish_watch(&store, &node), 2);
+    }
+}
+
+#[test]
+fn watch_prints_a_change_at_the_position_of_a_discarded_batch() {
+    let store = Store::start();
+    let mut node = start_stalled_node(&store);
+    put_during_stall(&node, "1", "1000");
+    let finish_watch = start_watch(&node, "60000");
+    node.stop(rustix::process::Signal::KILL);
+    store.emulator.clear_faults();
+    let successor = Server::start(&mut store.create_command(LIVE, &["bench", "node", "--listen", &node.addresses]));
+    assert_eq!(finish_watch(&store, &successor), 8);
 }

@@ -165,24 +165,8 @@ fn expired_keys_stop_an_import_only_in_a_copy_that_may_have_had_them() {
     }
 }
 
-#[test]
-fn import_of_release_0_3_0_is_resumed_only_while_its_keys_are_retained() {
-    const IMPORT: &str = "import t rows.jsonl --key id --concurrency 1 --state-directory release";
-    let fixture = Fixture::start(&["t"]);
-    fixture.write_numbered_rows(1001);
-    fixture.run_command("put t 1000 0").expect_exit_code(0);
-    fixture.run_command("set-retention --idempotency-key-seconds 3600").expect_exit_code(0);
-    for _ in 0..2 {
-        fixture.run_command(IMPORT).expect_error("already has a row [1000]");
-        convert_state_to_release(&fixture.directory.path().join("release"));
-    }
-    expire_keys(&fixture);
-    fixture.run_command(&format!("{IMPORT} --replace")).expect_exit_code(1).expect_error("pass --restart");
-    assert_eq!(run_client(&fixture.server, &["get", "t", "7"])[0]["value"], 0);
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn archived_attempt_of_release_0_3_0_needs_no_resolve_in_an_unrelated_database() {
+async fn unfinished_import_of_release_0_3_0_is_refused_until_it_is_restarted() {
     const IMPORT: &str = "import own rows.jsonl --key id --concurrency 1 --state-directory release";
     let fixture = Fixture::start(&["own"]);
     let [path, state_directory] = ["rows.jsonl", "release"].map(|name| fixture.directory.path().join(name));
@@ -190,7 +174,9 @@ async fn archived_attempt_of_release_0_3_0_needs_no_resolve_in_an_unrelated_data
     fixture.run_command("put own 1000 0").expect_exit_code(0);
     fixture.run_command(IMPORT).expect_error("already has a row [1000]");
     convert_state_to_release(&state_directory);
-    fixture.run_command(&format!("{IMPORT} --replace")).expect_exit_code(0);
+    fixture.run_command(&format!("{IMPORT} --replace")).expect_exit_code(1).expect_error("with release 0.4.0");
+    assert_eq!(run_client(&fixture.server, &["get", "own", "1000"])[0]["value"], 0);
+    fixture.run_command(&format!("{IMPORT} --replace --restart")).expect_exit_code(0);
     let [path, state_directory] = [&path, &state_directory].map(|path| path.to_str().unwrap());
     let arguments = ["import", "own", path, "--key", "id", "--json", "--state-directory", state_directory];
     let node = SecureNode::start(&["loader --allow own=write"]).await;

@@ -139,16 +139,13 @@ async fn named_token_gets_no_verdict_of_a_foreign_key_by_repeating_the_id_of_its
 }
 
 #[tokio::test]
-async fn denial_of_an_attached_insert_has_the_cause_that_clients_compare() {
+async fn denial_of_an_attached_insert_has_its_code() {
     let node = SecureNode::start(&["shop --allow own=write"]).await;
     let (id, operation) =
         (node.create_own_id("shop", 0), Operation::Insert(Insert::new("other", 2, slotdb::Value::from(json!({})))));
     let unfolded = vec![Intent { id, settled_below: id.sequence, operation }];
     let response = node.submit_raw("shop", unfolded, node.create_own_id("shop", 1), create_increment("own")).await;
-    assert!(
-        format!("{response:?}").contains(&format!("PermissionDenied(\"{}", Refusal::INSERT_CAUSE_PREFIX)),
-        "{response:?}"
-    );
+    assert!(format!("{response:?}").contains("code: Insert"), "{response:?}");
 }
 
 #[tokio::test]
@@ -159,7 +156,10 @@ async fn token_without_any_write_right_looks_up_only_its_own_ids() {
     let foreign_id = admin.submit(create_increment("own")).await.intent_id.unwrap();
     add_token(node.get_directory(), &["shop", "--replace-rights", "--allow", "own=read"]);
     wait_until("the token may not resolve", async || is_denied(&shop.resolve_intent(own_id).await)).await;
-    assert!(shop.resolve_intent(own_id).await.unwrap_err().to_string().ends_with(Refusal::ID_RESOLUTION_CAUSE));
+    let result = shop.resolve_intent(own_id).await;
+    assert!(
+        matches!(result, Err(Error::Refused(RefusalReason::PermissionDenied(cause))) if cause.code == slotdb::DenialCode::IdResolution)
+    );
 
     for (intent_id, expected) in [(own_id, true), (IntentId { sequence: own_id.sequence.next(), ..own_id }, false)] {
         assert_eq!(shop.query(Query::IsDecided { intent_id }).await.unwrap().result, QueryResult::IsDecided(expected));

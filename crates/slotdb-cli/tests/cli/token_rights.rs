@@ -94,7 +94,7 @@ impl SecureNode {
 }
 
 pub fn create_submit(unfolded: Vec<Intent>, intent: Intent) -> ClientRequest {
-    ClientRequest::Submit { submission: Arc::new(Submission { unfolded, intent }), route: Route::WITH_RESULTS }
+    ClientRequest::Submit { submission: Arc::new(Submission { unfolded, intent }), route: Route::Log }
 }
 
 pub fn is_denied<T>(result: &slotdb::Result<T>) -> bool {
@@ -161,6 +161,7 @@ fn list_table_requests(table: &str, position: Position) -> Vec<(Request, &'stati
                 range: range.clone(),
                 is_reverse: false,
                 limit: 1,
+                selection: None,
             }),
             READERS,
         ),
@@ -321,8 +322,14 @@ async fn named_token_reads_nothing_of_a_dropped_table_with_the_same_name() {
     admin.create_table("own", TableOptions::default()).await.unwrap();
     let new_position = increment().commit().await.unwrap().position;
 
-    let scan =
-        Query::Scan { table: "own".into(), index: None, range: KeyRange::between(0, 9), is_reverse: false, limit: 1 };
+    let scan = Query::Scan {
+        table: "own".into(),
+        index: None,
+        range: KeyRange::between(0, 9),
+        is_reverse: false,
+        limit: 1,
+        selection: None,
+    };
     for consistency in [Consistency::AtPosition(old_position), Consistency::AtTime(old_time)] {
         assert!(admin.with_consistency(consistency).get("own", 1).await.unwrap().row.is_some());
         assert!(is_denied(&partner.with_consistency(consistency).get("own", 1).await));

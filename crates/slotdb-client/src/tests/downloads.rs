@@ -181,7 +181,8 @@ fn a_timeout_reports_answered_pings_only_if_they_cover_half_of_it() {
                 scenario.respond(ClientResponse::Pong);
             }
         }
-        let message = scenario.get_result(started).unwrap().as_ref().unwrap_err().to_string();
-        assert_eq!(message.contains(RefusalReason::RESPONSIVE_CAUSE), expected, "{message}");
+        let result = scenario.get_result(started).unwrap();
+        let Err(ClientError::Refused(RefusalReason::Unavailable(cause))) = result else { panic!("{result:?}") };
+        assert_eq!(cause.code == crate::UnavailabilityCode::NodeBusy, expected, "{cause}");
     }
 }

@@ -85,7 +85,7 @@ fn response_on_an_old_connection_is_ignored() {
     scenario.reset_connection();
     scenario.take_messages();
     scenario.connection_id = ConnectionId(1);
-    scenario.refuse_intent(started, Refusal::PermissionDenied("writes".to_owned()));
+    scenario.refuse_intent(started, Refusal::PermissionDenied("writes".into()));
     assert_eq!(scenario.get_result(started), None);
 }
 
@@ -113,9 +113,9 @@ fn denial_fails_requests_only_after_every_node_was_tried() {
     let started = scenario.start_request(Request::Status);
     for _ in 0..3 {
         assert_eq!(scenario.get_result(started), None);
-        scenario.close_connection(CloseReason::Denied(RefusalReason::PermissionDenied("unknown token".to_owned())));
+        scenario.close_connection(CloseReason::Denied(RefusalReason::PermissionDenied("unknown token".into())));
     }
-    let expected = Err(RefusalReason::PermissionDenied("unknown token".to_owned()).into());
+    let expected = Err(RefusalReason::PermissionDenied("unknown token".into()).into());
     assert_eq!(scenario.get_result(started), Some(&expected));
 }
 

@@ -91,6 +91,7 @@ impl Scenario {
         let extract_submission = |message| match message {
             ClientRequest::Submit { submission, route }
             | ClientRequest::SubmitWithTimeout { submission, route, .. } => Some((submission, route)),
+            ClientRequest::AbortUnstored { submission, .. } => Some((submission, Route::Log)),
             _ => None,
         };
         self.take_messages().into_iter().filter_map(extract_submission).collect()

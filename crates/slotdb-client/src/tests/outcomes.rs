@@ -18,7 +18,7 @@ fn refusal_after_an_ambiguous_attempt_is_an_unknown_outcome() {
     let (started, _) = scenario.send_transaction();
     scenario.reset_connection();
     scenario.take_messages();
-    scenario.refuse_intent(started, Refusal::PermissionDenied("writes".to_owned()));
+    scenario.refuse_intent(started, Refusal::PermissionDenied("writes".into()));
     let result = scenario.get_result(started);
     assert!(
         matches!(result, Some(Err(ClientError::OutcomeUnknown { intent_id, .. })) if Some(intent_id.intent_id) == started.intent_id)
@@ -146,27 +146,26 @@ fn stuck_request_retires_its_writer_id_before_the_record_reaches_the_limit() {
 }
 
 #[test]
-fn refused_resolve_says_never_stored_only_for_a_write_that_never_took_route_direct() {
+fn resolve_says_never_stored_only_for_a_write_that_never_took_route_direct() {
     let create_insert =
         |route| Request::Write { operation: Operation::Insert(Insert::new("orders", 1, vec![1])), route };
     let foreign_id = IntentId { writer_id: WriterId(1), sequence: Sequence(0) };
     for (request, expected) in [
-        (create_transaction(1), Route::NEVER_STORED),
-        (create_insert(Route::Auto), Route::NEVER_STORED),
-        (Request::ResolveKeyed(foreign_id), Route::NEVER_STORED),
-        (create_insert(Route::Direct), Route::WITH_RESULTS),
-        (Request::Resolve(foreign_id), Route::WITH_RESULTS),
+        (create_transaction(1), true),
+        (create_insert(Route::Auto), true),
+        (Request::ResolveKeyed(foreign_id), true),
+        (create_insert(Route::Direct), false),
+        (Request::Resolve(foreign_id), false),
     ] {
         let mut scenario = Scenario::with_config(7, 1, ClientLimits::default());
         let intent_id = scenario.start_request(request).intent_id.unwrap();
         scenario.take_submissions();
         scenario.client.fail_waiting_requests(&RefusalReason::Closed);
-        let resolve = scenario.start_request(Request::Resolve(intent_id));
+        scenario.start_request(Request::Resolve(intent_id));
         for _ in 0..2 {
-            assert_eq!(scenario.take_submissions()[0].1, Route::WITH_RESULTS);
-            scenario.refuse_intent(resolve, Refusal::Unavailable("an inbox object is damaged".to_owned()));
-            scenario.advance_ms(50);
-            assert_eq!(scenario.take_submissions()[0].1, expected);
+            let messages = scenario.take_messages();
+            assert_eq!(messages.len(), 1);
+            assert_eq!(matches!(messages[0], ClientRequest::AbortUnstored { .. }), expected);
             scenario.reset_connection();
             while scenario.client.link.get_connection_id().is_none() {
                 scenario.advance_ms(1);

@@ -73,25 +73,8 @@ fn write_on_an_old_node_that_falls_silent_is_resent_and_stays_ambiguous() {
     assert_eq!(scenario.client.poll_secondary_transmit(), Some((FIRST_ID, ClientRequest::Ping)));
     scenario.advance_ms(50);
     assert_eq!(scenario.take_submissions(), [(submission, Route::Log)]);
-    scenario.refuse_intent(started, Refusal::PermissionDenied("writes".to_owned()));
+    scenario.refuse_intent(started, Refusal::PermissionDenied("writes".into()));
     assert!(matches!(scenario.get_result(started), Some(Err(ClientError::OutcomeUnknown { .. }))));
-}
-
-#[test]
-fn subscription_is_omitted_once_for_the_node_that_closed_two_connections_instead_of_answering() {
-    let mut scenario = Scenario::new();
-    scenario.start_request(Request::Status);
-    // Only the first of the three nodes is of an earlier version.
-    let has_subscribed = [0, 1, 2, 0, 1, 2, 0, 1, 2, 0].map(|node_number| {
-        let message = scenario.client.poll_transmit(scenario.now).unwrap().1;
-        if node_number > 0 {
-            scenario.advise(Placement::Stay);
-        }
-        scenario.reset_connection();
-        scenario.advance_ms(100);
-        matches!(message, ClientRequest::Subscribe { .. })
-    });
-    assert_eq!(has_subscribed, [true, true, true, true, true, true, false, true, true, true]);
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::model::{KeyRange, QueryResult, ReadResponse};
 
+use slotdb_format::wire::Denial;
+
 use super::*;
 
 const TABLE_ID: KeyspaceId = KeyspaceId(20);
@@ -44,26 +46,26 @@ fn stored_insert_is_attached_and_unsettled_until_it_is_decided() {
 
 #[test]
 fn stored_insert_that_is_no_longer_permitted_is_resolved_and_blocks_no_write() {
-    let create_denial = |cause: &str| Refusal::PermissionDenied(cause.to_owned());
+    let create_denial = |code| Refusal::PermissionDenied(Denial::new(code, ""));
     for is_verdict_hidden in [false, true] {
         let mut scenario = Scenario::new();
         let insert = scenario.store_insert("orders", 1);
         let (transaction, _) = scenario.send_transaction();
         for started in [insert, transaction] {
-            scenario.refuse_intent(started, create_denial("the operation insert"));
+            scenario.refuse_intent(started, create_denial(DenialCode::Insert));
         }
         scenario.advance_ms(50);
         let submissions = scenario.take_submissions();
         let intent = &submissions[0].0.intent;
         assert_eq!((Some(intent.id), &intent.operation), (insert.intent_id, &Operation::Abort));
         match is_verdict_hidden {
-            true => scenario.refuse_intent(insert, create_denial(Refusal::HIDDEN_VERDICT_CAUSE)),
+            true => scenario.refuse_intent(insert, create_denial(DenialCode::HiddenVerdict)),
             false => scenario.commit_intent(insert, 5),
         }
-        scenario.refuse_intent(transaction, create_denial("the operation insert"));
+        scenario.refuse_intent(transaction, create_denial(DenialCode::Insert));
         scenario.advance_ms(50);
         assert_eq!(Vec::from_iter(scenario.take_submissions().iter().map(|sent| sent.0.unfolded.len())), [0]);
-        scenario.refuse_intent(transaction, create_denial("the operation insert"));
+        scenario.refuse_intent(transaction, create_denial(DenialCode::Insert));
         assert!(matches!(scenario.get_result(transaction), Some(Err(ClientError::Refused(_)))));
     }
 }
@@ -80,10 +82,9 @@ fn stored_insert_of_a_token_without_any_write_right_holds_snapshot_reads_only_un
         Vec::from_iter(scenario.take_messages().into_iter().filter_map(to_read))
     };
     for is_decided in [false, true] {
-        // The second cause is that of release 0.3.0, which would close the connection at a lookup.
-        for cause in ["writes", "resolving an outcome", Refusal::ID_RESOLUTION_CAUSE] {
+        for code in [DenialCode::Other, DenialCode::KeyResolution, DenialCode::IdResolution] {
             assert_eq!(take_reads(&mut scenario), []);
-            scenario.refuse_intent(insert, Refusal::PermissionDenied(cause.to_owned()));
+            scenario.refuse_intent(insert, Refusal::PermissionDenied(Denial::new(code, "")));
         }
         let queries = Vec::from_iter(take_reads(&mut scenario).into_iter().map(|request| request.query));
         assert_eq!(queries, [Query::IsDecided { intent_id: insert.intent_id.unwrap() }]);
@@ -102,7 +103,14 @@ fn reads_attach_the_relevant_inserts_or_a_position_that_covers_them() {
     let get = Query::Get { keys: vec![("orders".into(), 2.into()), ("orders".into(), 0.into())] };
     let create_scan = |index: Option<&str>| {
         let range = KeyRange::between(2, 3);
-        Query::Scan { table: "orders".into(), index: index.map(Into::into), range, is_reverse: false, limit: 10 }
+        Query::Scan {
+            table: "orders".into(),
+            index: index.map(Into::into),
+            range,
+            is_reverse: false,
+            limit: 10,
+            selection: None,
+        }
     };
     assert_eq!(scenario.send_read(get.clone(), Consistency::Local).0, [Key::from(2)]);
     assert_eq!(scenario.send_read(create_scan(None), Consistency::Local).0, [Key::from(2)]);
@@ -121,7 +129,8 @@ fn strong_read_waits_for_the_fold_of_the_earlier_inserts_that_it_covers() {
         let other_key = Query::Get { keys: vec![("orders".into(), 2.into())] };
         assert_eq!(scenario.send_read(other_key, consistency).0, []);
         let range = KeyRange::between(0, 5);
-        let query = Query::Scan { table: "orders".into(), index: None, range, is_reverse: false, limit: 10 };
+        let query =
+            Query::Scan { table: "orders".into(), index: None, range, is_reverse: false, limit: 10, selection: None };
         scenario.start_request(Request::Read { query, consistency, min_position: Position(0), unfolded: None });
         assert_eq!(scenario.take_messages(), []);
         scenario.store_insert("orders", 3);

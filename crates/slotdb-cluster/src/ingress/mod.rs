@@ -19,12 +19,12 @@ pub(crate) mod write_runs;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use slotdb_format::cluster_version::ClusterVersion;
 use slotdb_format::collections::HashSet;
 use slotdb_format::ids::{ConnectionId, IntentId, Position};
 use slotdb_format::log::{Batch, StoredVerdict};
-use slotdb_format::model::Route;
 use slotdb_format::time::Instant;
-use slotdb_format::wire::{ClientResponse, EncodedSubmission, FlowStatus, SizeClass, SubmissionGroup};
+use slotdb_format::wire::{ClientResponse, EncodedSubmission, FlowStatus, SizeClass, SubmissionGroup, v3};
 use slotdb_format::writer_day::WriterDay;
 use slotdb_txn::{IntentStatus, LoadedRecords, Snapshot};
 
@@ -54,8 +54,6 @@ pub(super) struct Ingress {
     answered_usages: Vec<AccountedUsage>,
     committed_run: Vec<(EncodedSubmission, Position)>,
     pending: PendingTable<Pending>,
-    /// The connections that have sent [`Route::WITH_RESULTS`].
-    result_connections: HashSet<ConnectionId>,
     /// See [`ReceivedSubmission::with_checked_repeats`].
     checked_connections: HashSet<ConnectionId>,
     /// The latest `LeaderView::grant`'s.
@@ -94,7 +92,6 @@ impl Ingress {
             answered_usages: Vec::new(),
             committed_run: Vec::new(),
             pending: PendingTable::default(),
-            result_connections: HashSet::default(),
             checked_connections: HashSet::default(),
             resend_token: 0,
             state_generation: 0,
@@ -141,9 +138,10 @@ impl Ingress {
         if submissions.first().is_some_and(|submission| submission.checks_repeats) {
             self.checked_connections.insert(connection_id);
         }
-        for ReceivedSubmission { mut submission, copy, route, .. } in submissions {
-            if route == Route::WITH_RESULTS && !submission.is_insert() {
-                self.result_connections.insert(connection_id);
+        let has_v4_peers = replica.state.get_catalog().get_cluster_version() < ClusterVersion::V5;
+        for ReceivedSubmission { mut submission, mut copy, route, is_never_stored, .. } in submissions {
+            if has_v4_peers && let Some(converted) = v3::convert_for_peers(&submission) {
+                (submission, copy) = (converted.clone(), converted);
             }
             let intent_id = submission.get_id();
             account.has_dated_writer |= intent_id.writer_id.is_dated() && !submission.is_abort();
@@ -164,6 +162,7 @@ impl Ingress {
                 submission.detach_from_arena();
             }
             let mut pending = Pending::new(now, connection_id, submission, route, accounted);
+            pending.is_never_stored = is_never_stored;
             if accounted.has_credit() && matches!(pending.stage, Stage::LogOnly) {
                 pending.forward_copy(now, copy, &mut self.forward_queue);
                 if self.health < LeaderHealth::Unreachable
@@ -234,7 +233,7 @@ impl Ingress {
             false => replica.check_purge(Position(verdict.position.0.saturating_sub(1)), now, replica.log_time),
         };
         for connection_id in pending.iter_connections() {
-            let has_results = verdict.outcome.has_results() && self.result_connections.contains(&connection_id);
+            let has_results = verdict.outcome.has_results();
             let is_checked =
                 entry_position != Some(verdict.position) && self.checked_connections.contains(&connection_id);
             let repeat = is_checked.then(|| RepeatedVerdict {
@@ -292,7 +291,6 @@ impl Ingress {
 
     pub fn handle_closed(&mut self, connection_id: ConnectionId) {
         self.sweep.record_closed(connection_id);
-        self.result_connections.remove(&connection_id);
         self.checked_connections.remove(&connection_id);
         if self.credits.handle_closed(connection_id) {
             self.sweep.request_sweep();

@@ -69,7 +69,7 @@ pub(super) struct Pending {
     pub forwarding: Forwarding,
     /// The PUT of a reserved object with this insert has started.
     pub has_direct_put: bool,
-    /// For an abort: it came with [`Route::NEVER_STORED`].
+    /// For an abort: its id's write never took route `Direct`.
     pub is_never_stored: bool,
     pub accounted: AccountedUsage,
     pub connection_id: ConnectionId,
@@ -102,7 +102,7 @@ impl Pending {
             lookup: Lookup::Needed,
             forwarding: Forwarding::NotSent,
             has_direct_put: false,
-            is_never_stored: route == Route::NEVER_STORED,
+            is_never_stored: false,
             accounted,
             connection_id,
             other_connections: Vec::new(),

@@ -12,17 +12,23 @@ pub struct ReceivedSubmission {
     pub(crate) copy: EncodedSubmission,
     pub(crate) route: Route,
     pub(crate) checks_repeats: bool,
+    /// It came in a [`slotdb_format::wire::ClientRequest::AbortUnstored`].
+    pub is_never_stored: bool,
 }
 
 impl ReceivedSubmission {
     pub fn new(submission: EncodedSubmission, route: Route) -> Self {
-        Self { copy: submission.clone(), submission, route, checks_repeats: false }
+        Self { copy: submission.clone(), submission, route, checks_repeats: false, is_never_stored: false }
     }
 
     /// With `checks_repeats`, each repeated verdict of the connection that shows any data is a [`crate::VerdictJob`].
     #[must_use]
     pub fn with_checked_repeats(self, checks_repeats: bool) -> Self {
         Self { checks_repeats, ..self }
+    }
+
+    pub fn get_encoded(&self) -> &EncodedSubmission {
+        &self.submission
     }
 
     pub fn get_byte_count(&self) -> usize {

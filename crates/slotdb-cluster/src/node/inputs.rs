@@ -3,6 +3,7 @@
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::{Instant, Now};
+use slotdb_format::model::Route;
 use slotdb_format::wire::{ClientRequest, ClientResponse, EncodedSubmission};
 use slotdb_log::{LogError, WriterEvent};
 use slotdb_lsm::LoadError;
@@ -137,6 +138,12 @@ impl Node {
                 let submission = EncodedSubmission::from(&*submission).with_timeout_ms(timeout_ms);
                 let submissions = vec![ReceivedSubmission::new(submission, route)];
                 self.ingress.handle_submissions(instant, (connection_id, true), submissions, replica, effects);
+            }
+            ClientRequest::AbortUnstored { timeout_ms, submission } => {
+                let submission = EncodedSubmission::from(&*submission).with_timeout_ms(timeout_ms);
+                let abort =
+                    ReceivedSubmission { is_never_stored: true, ..ReceivedSubmission::new(submission, Route::Log) };
+                self.ingress.handle_submissions(instant, (connection_id, true), vec![abort], replica, effects);
             }
             ClientRequest::Read { request_id, request } => {
                 let arrival = (instant, &self.clock);

@@ -51,7 +51,10 @@ impl Node {
         match input {
             Input::Client {
                 connection_id,
-                request: ClientRequest::Submit { submission, .. } | ClientRequest::SubmitWithTimeout { submission, .. },
+                request:
+                    ClientRequest::Submit { submission, .. }
+                    | ClientRequest::SubmitWithTimeout { submission, .. }
+                    | ClientRequest::AbortUnstored { submission, .. },
             } => {
                 self.effects.respond(*connection_id, refuse_submission(submission.intent.id));
             }

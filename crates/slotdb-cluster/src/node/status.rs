@@ -46,6 +46,7 @@ impl Node {
         let follower_count = if let Role::Leader(leader) = &self.role { leader.get_follower_count() } else { 0 };
         let state = &self.replica.state;
         NodeStatus {
+            cluster_version: self.get_cluster_version().to_number(),
             address: self.config.address.clone(),
             role,
             leader_address: leader_address.map(str::to_owned),

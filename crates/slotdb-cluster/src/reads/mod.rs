@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use slotdb_format::ids::{ConnectionId, KeyspaceId, Position, RequestId};
 use slotdb_format::log::LogHead;
-use slotdb_format::model::{Consistency, InvalidInput, Query, QueryResult, ReadRequest, ReadResponse};
+use slotdb_format::model::{Consistency, InvalidInput, Query, QueryResult, ReadRequest, ReadResponse, WrittenHead};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::store::StoreResponse;
 use slotdb_format::time::{Instant, Timestamp};
@@ -244,7 +244,9 @@ impl Reads {
             read.needs_barrier = false;
             let request = &mut read.request;
             request.min_position = request.min_position.max(barrier.committed_position);
-            if let Some((head, summary)) = &barrier.uncommitted {
+            if request.query == Query::WrittenHead {
+                read.skipped_head = barrier.uncommitted.as_ref().map(|(head, _)| *head);
+            } else if let Some((head, summary)) = &barrier.uncommitted {
                 // A state that lacks committed entries may also lack the table that the summary names.
                 let may_skip = matches!(request.consistency, Consistency::Strong | Consistency::StrongPage)
                     && state.get_position() >= barrier.committed_position;
@@ -292,6 +294,10 @@ impl Reads {
 fn is_watch_ahead(query: &Query, after: Position, state: &State) -> bool {
     let mut tables = query.iter_watched_ranges().map(|(table, _)| table);
     after > state.get_position() || tables.any(|table| state.get_catalog().find_keyspace(table, None).is_none())
+}
+
+fn convert_head(head: LogHead) -> WrittenHead {
+    WrittenHead { position: head.position, hash: head.hash.0 }
 }
 
 fn get_max_wait(read: &ReadRetry) -> Duration {
@@ -371,6 +377,13 @@ fn plan_read((now, clock): (Instant, &LogClock), read: &ReadRetry, may_wait: boo
         Consistency::AtPosition(position) if position <= state.get_position() => plan_at(Some(position)),
         Consistency::AtPosition(_) => Plan::Wait(BEHIND),
         _ if state.get_position() < request.min_position => Plan::Wait(BEHIND),
+        _ if request.query == Query::WrittenHead => Plan::Respond(QueryResult::WrittenHead(convert_head(
+            read.skipped_head.unwrap_or(replica.get_cursor().head),
+        ))),
+        _ if let Query::IsCommitted { head } = request.query => {
+            let batch = replica.iter_backlog(Position(head.position.0.saturating_sub(1))).next();
+            Plan::Respond(QueryResult::IsCommitted(batch.is_some_and(|batch| convert_head(batch.get_head()) == head)))
+        }
         _ if is_index_rebuilding(request, state.get_catalog()) => {
             Plan::Wait("it is rebuilding the index from format 1")
         }

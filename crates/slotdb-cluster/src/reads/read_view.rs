@@ -43,8 +43,14 @@ impl ReadView {
     /// The snapshot that answers `request`, or `None` if the request must be given to the node.
     pub fn find_snapshot(&self, now: Instant, request: &ReadRequest) -> Option<LocalSnapshot> {
         let reads_log = request.query.get_watch_position().is_some() || matches!(request.query, Query::Results { .. });
-        let needs_node = matches!(request.query, Query::Retention | Query::IsDecided { .. } | Query::KeyErasure { .. })
-            || request.query.get_probed_purge_position().is_some();
+        let needs_node = matches!(
+            request.query,
+            Query::Retention
+                | Query::IsDecided { .. }
+                | Query::KeyErasure { .. }
+                | Query::WrittenHead
+                | Query::IsCommitted { .. }
+        );
         let is_local = request.consistency == Consistency::Local && !needs_node && !reads_log;
         let is_usable = self.is_fresh_at(now) && self.snapshot.get_position() >= request.min_position;
         (is_local && is_usable && !is_index_rebuilding(request, &self.catalog)).then(|| LocalSnapshot {

@@ -103,7 +103,7 @@ fn repeat_write(script: &mut Script, sequence: u64) -> Option<Source> {
     let id = IntentId { writer_id: WriterId(1), sequence: Sequence(sequence) };
     let intent = Intent { id, settled_below: Sequence(0), operation: create_writes().remove(sequence as usize - 1) };
     let submission = Submission { unfolded: Vec::new(), intent }.into();
-    let request = ClientRequest::Submit { submission, route: Route::WITH_RESULTS };
+    let request = ClientRequest::Submit { submission, route: Route::Log };
     script.node.handle_input(script.get_now(), Input::Client { connection_id: ConnectionId(1), request });
     let sources = std::iter::from_fn(|| script.node.poll_output()).filter_map(|output| match output {
         Output::Respond {

@@ -31,7 +31,7 @@ pub enum Operation {
         name: Name,
         options: TableOptions,
     },
-    /// Starts building an index on the JSON fields at `paths`. `table` may be from [`super::create_pinned_name`].
+    /// Starts building an index on the JSON fields at `paths`.
     CreateIndex {
         table: Name,
         name: Name,
@@ -68,6 +68,14 @@ pub enum Operation {
     RetireWriters {
         first_day: WriterDay,
     },
+    /// As `CreateIndex`, but invalid unless `table` was created at `table_position`.
+    CreatePinnedIndex {
+        table: Name,
+        table_position: Position,
+        name: Name,
+        paths: Vec<String>,
+        is_unique: bool,
+    },
 }
 
 impl Operation {
@@ -101,15 +109,6 @@ pub enum Route {
     Direct,
     /// The result is always the verdict.
     Log,
-}
-
-impl Route {
-    /// With any operation but an insert, this route asks for the results of mutations on its connection. Earlier
-    /// clients send those operations with `Log`, and earlier nodes ignore their route.
-    pub const WITH_RESULTS: Self = Self::Auto;
-    /// With an abort, this route says that the id's write never took route `Direct`, so a failed search of the inbox
-    /// does not stop it. Earlier clients never send an abort with it, and earlier nodes ignore it.
-    pub const NEVER_STORED: Self = Self::Direct;
 }
 
 /// An intent with the inserts that must be logged before it.

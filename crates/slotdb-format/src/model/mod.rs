@@ -10,6 +10,7 @@ mod key;
 mod pinned_name;
 mod query;
 mod retention;
+mod selection;
 mod transaction;
 mod validation;
 mod value;
@@ -23,12 +24,12 @@ pub use insert::Insert;
 pub use intent::{Intent, Operation, Route, Submission, TableOptions};
 pub use key::split_parts;
 pub use key::{Key, KeyPart, KeyPartRef, KeyRange};
-pub use pinned_name::{create_pinned_name, split_pinned_name};
 pub use query::{
     Change, ChangeKind, ChangeSet, Conflict, Consistency, IndexBuildInfo, IndexInfo, Query, QueryResult, ReadRequest,
-    ReadResponse, ReadTimeouts, TableInfo,
+    ReadResponse, ReadTimeouts, TableInfo, WrittenHead,
 };
 pub use retention::{DEFAULT_HISTORY_RETENTION_MS, RetentionStatus};
+pub use selection::{FieldFilter, RowSelector, ScanOutput, Selection};
 pub use transaction::{
     Allocation, Check, Comparison, Condition, FieldUpdate, Mutation, MutationKind, MutationResult, RangeDeletion,
     Transaction,

@@ -1,12 +1,13 @@
 //! Reads and their results. Every result comes from one snapshot.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Insert, Key, KeyRange, MutationResult, Name, RetentionStatus, Row, TableChangeSet, TableOptions, Value, Verdict,
-    WatchQuery,
+    Insert, Key, KeyRange, MutationResult, Name, RetentionStatus, Row, Selection, TableChangeSet, TableOptions, Value,
+    Verdict, WatchQuery,
 };
 use crate::ids::{IntentId, Position};
 use crate::time::Timestamp;
@@ -67,7 +68,10 @@ pub enum Query {
         index: Option<Name>,
         range: KeyRange,
         is_reverse: bool,
+        /// It does not apply to a count.
         limit: u32,
+        /// `None` returns every row whole.
+        selection: Option<Arc<Selection>>,
     },
     Tables,
     /// Inserts that lost to a different row, in log order.
@@ -103,44 +107,36 @@ pub enum Query {
     /// The indexes that are being built or wait for that.
     IndexBuilds,
     /// Whether no entry after the response's position can apply the intent. Unlike a resolve, it logs nothing.
-    /// Only a node that has sent `Refusal::ID_RESOLUTION_CAUSE` is known to decode it.
     IsDecided {
         intent_id: IntentId,
     },
     /// Invalid if the history may have the text of a key from up to `position`, whose purge has finished. No snapshot
-    /// answers it. Only a node that accepts [`Self::create_purge_probe`] decodes it.
+    /// answers it.
     KeyErasure {
         position: Position,
+    },
+    /// Invalid if a purge at `position` would not hash its keys. `position` is 0 for a purge at the end of the log.
+    PurgeCheck {
+        position: Position,
+    },
+    /// The end of the batches that the leader had sent to the bucket when a strong read arrived. A client may have
+    /// read any of them, but none has a later write. It does not wait for their commit. No snapshot answers it.
+    WrittenHead,
+    /// Whether the log is known to have committed `head`. A successor may have given its positions to other entries.
+    /// No snapshot answers it.
+    IsCommitted {
+        head: WrittenHead,
+    },
+    /// Ascending keys that divide `range` into at most `part_count` parts of about equal size.
+    SplitKeys {
+        table: Name,
+        index: Option<Name>,
+        range: KeyRange,
+        part_count: u32,
     },
 }
 
 impl Query {
-    /// A node that can decode [`Self::TableCreation`] and [`super::MutationKind::Replace`] answers it with no
-    /// conflicts. An earlier node finds its limit invalid, whereas those messages would make it close the connection.
-    pub const FEATURE_PROBE: Self = Self::Conflicts { after: Position(u64::MAX), limit: 0 };
-    /// Starts each message with which a node of this release refuses a purge or its probe. Clients compare it.
-    pub const PURGE_REFUSAL_PREFIX: &str = "cannot purge: ";
-    const PURGE_PROBE_FLAG: u64 = 1 << 63;
-
-    /// Asks whether a purge at `position` hashes its keys. A node answers with no conflicts, or refuses it as invalid.
-    /// Release 0.3.0 finds its limit invalid. `position` is 0 for a purge at the end of the log.
-    pub fn create_purge_probe(position: Position) -> Self {
-        Self::Conflicts {
-            after: Position(position.0.saturating_add(Self::PURGE_PROBE_FLAG).min(u64::MAX - 1)),
-            limit: 0,
-        }
-    }
-
-    /// The argument of [`Self::create_purge_probe`]; `None` for any other query.
-    pub fn get_probed_purge_position(&self) -> Option<Position> {
-        match self {
-            Self::Conflicts { after, limit: 0 } if *self != Self::FEATURE_PROBE => {
-                after.0.checked_sub(Self::PURGE_PROBE_FLAG).map(Position)
-            }
-            _ => None,
-        }
-    }
-
     /// The `after` of `Changes` or `Watch`; `None` for any other query.
     pub fn get_watch_position(&self) -> Option<Position> {
         match self {
@@ -205,6 +201,22 @@ pub enum QueryResult {
     IndexBuilds(Vec<IndexBuildInfo>),
     IsDecided(bool),
     KeyErasure,
+    PurgeCheck,
+    WrittenHead(WrittenHead),
+    IsCommitted(bool),
+    SplitKeys(Vec<Key>),
+    /// As `Page`, for [`super::ScanOutput::Count`].
+    Count {
+        row_count: u64,
+        remaining: Option<KeyRange>,
+    },
+}
+
+/// The last position of a batch, and the running hash that identifies the log up to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrittenHead {
+    pub position: Position,
+    pub hash: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,13 +4,14 @@ use serde::Serialize;
 
 use super::{
     Allocation, Check, Condition, Insert, Intent, InvalidInput, Key, KeyRange, Mutation, MutationKind, Operation,
-    Query, RangeDeletion, ReadRequest, Submission, Transaction, Value, WatchQuery, json, split_pinned_name,
+    Query, RangeDeletion, ReadRequest, ScanOutput, Selection, Submission, Transaction, Value, WatchQuery, json,
 };
 use crate::codec::get_encoded_size;
 use crate::limits::{
     MAX_ALLOCATION_RANGES, MAX_ALLOCATIONS, MAX_CHECKS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_INDEX_PATHS, MAX_INTENT_BYTES,
     MAX_KEY_BYTES, MAX_KEY_PARTS, MAX_MUTATIONS, MAX_NAME_BYTES, MAX_PAGE_ROWS, MAX_RANGE_DELETED_ROWS,
-    MAX_RANGE_DELETIONS, MAX_TTL_MS, MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS, MAX_VALUE_BYTES, MAX_WATCH_RANGES,
+    MAX_RANGE_DELETIONS, MAX_SCAN_FIELDS, MAX_SCAN_FILTERS, MAX_SCAN_OPERAND_BYTES, MAX_SPLIT_PARTS, MAX_TTL_MS,
+    MAX_UNFOLDED_BYTES, MAX_UNSETTLED_INTENTS, MAX_VALUE_BYTES, MAX_WATCH_RANGES,
 };
 
 /// The successor of the longest index entry key, which is the indexed values and a row key.
@@ -55,8 +56,8 @@ impl Operation {
             Self::Insert(insert) => insert.validate(),
             Self::CreateTable { name, .. } | Self::DropTable { name } => validate_table_name(name),
             Self::DropIndex { table, name } => validate_table_name(table).and(validate_index_name(name)),
-            Self::CreateIndex { table, name, paths, .. } => {
-                validate_table_name(split_pinned_name(table).0)?;
+            Self::CreateIndex { table, name, paths, .. } | Self::CreatePinnedIndex { table, name, paths, .. } => {
+                validate_table_name(table)?;
                 validate_index_name(name)?;
                 validate_count("the number of index paths", paths.len(), 1, MAX_INDEX_PATHS)?;
                 paths.iter().try_for_each(|path| validate_path(path))
@@ -115,24 +116,43 @@ impl ReadRequest {
                 validate_count("the number of keys in a get", keys.len(), 0, MAX_PAGE_ROWS)?;
                 keys.iter().try_for_each(|(table, key)| validate_row_key(table, key))
             }
-            Query::Scan { table, index, range, limit, .. } => {
+            Query::Scan { table, index, range, limit, selection, .. } => {
+                selection.as_deref().map_or(Ok(()), Selection::validate)?;
                 validate_count("the row limit of a scan page", *limit as usize, 1, MAX_PAGE_ROWS)?;
                 validate_range(table, index.as_deref(), range)
             }
-            Query::Tables => Ok(()),
+            Query::SplitKeys { table, index, range, part_count } => {
+                validate_count("the number of parts", *part_count as usize, 1, MAX_SPLIT_PARTS)?;
+                validate_range(table, index.as_deref(), range)
+            }
+            Query::Tables | Query::PurgeCheck { .. } | Query::WrittenHead | Query::IsCommitted { .. } => Ok(()),
             Query::Results { idempotency_key, .. } => {
                 idempotency_key.as_deref().map_or(Ok(()), validate_idempotency_key)
             }
             Query::KeyVerdict { idempotency_key } => validate_idempotency_key(idempotency_key),
             Query::Retention | Query::IndexBuilds | Query::IsDecided { .. } | Query::KeyErasure { .. } => Ok(()),
             Query::TableCreation { table } => validate_table_name(table),
-            query if *query == Query::FEATURE_PROBE || query.get_probed_purge_position().is_some() => Ok(()),
             Query::Conflicts { limit, .. } => {
                 validate_count("the limit of a conflicts page", *limit as usize, 1, MAX_PAGE_ROWS)
             }
             Query::Changes { table, range, .. } => validate_range(table, None, range),
             Query::Watch(watch) => watch.validate(),
         }
+    }
+}
+
+impl Selection {
+    pub fn validate(&self) -> Result<(), InvalidInput> {
+        validate_count("the number of filters in a scan", self.filters.len(), 0, MAX_SCAN_FILTERS)?;
+        let operand_bytes = self.filters.iter().map(|filter| filter.operand.len()).sum();
+        validate_count("the size of a scan's operands in bytes", operand_bytes, 0, MAX_SCAN_OPERAND_BYTES)?;
+        self.filters.iter().try_for_each(|filter| validate_field(&filter.path, Some(&filter.operand)))?;
+        let ScanOutput::Fields(paths) = &self.output else { return Ok(()) };
+        validate_count("the number of fields in a scan", paths.len(), 0, MAX_SCAN_FIELDS)?;
+        paths.iter().try_for_each(|names| match &names[..] {
+            [name] => validate_count("the size of a field path in bytes", name.len(), 1, MAX_NAME_BYTES),
+            names => validate_path(&names.join(".")),
+        })
     }
 }
 

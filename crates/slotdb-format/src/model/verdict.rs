@@ -52,6 +52,11 @@ impl FailedCheck {
     pub fn is_exhausted(&self) -> bool {
         self.reason == FailureReason::RowAbsent && self.key.as_bytes().is_empty()
     }
+
+    /// Whether an [`super::Operation::Attempt`] found that its idempotency key has a verdict. It names no table then.
+    pub fn is_key_used(&self) -> bool {
+        self.table.is_empty()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

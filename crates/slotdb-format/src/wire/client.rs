@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 
-use super::{EncodedSubmission, NodeStatistics, WriteLimit};
+use super::{Denial, EncodedSubmission, NodeStatistics, WriteLimit};
 use crate::codec::{DecodeError, decode_value, take_value};
 use crate::ids::{IntentId, KeyspaceId, Position, RequestId};
 use crate::log::DatabaseSeal;
@@ -32,7 +32,7 @@ pub enum ClientRequest {
     ZonalStatus {
         request_id: RequestId,
     },
-    /// Asks for `Advice`, now and whenever it changes. A node before version 0.3 closes the connection instead.
+    /// Asks for `Advice`, now and whenever it changes.
     Subscribe {
         /// Whether the client has the address of another node.
         is_movable: bool,
@@ -44,11 +44,16 @@ pub enum ClientRequest {
         route: Route,
         submission: Arc<Submission>,
     },
-    /// A node before version 0.3 closes the connection instead of answering.
     Statistics {
         request_id: RequestId,
         /// The response also describes the clients of these writers.
         writer_hashes: Vec<u64>,
+    },
+    /// As `SubmitWithTimeout`, for the abort of an id whose write never took route `Direct`. No inbox object has an
+    /// acknowledged insert with that id, so a failed search of the inbox does not stop the abort.
+    AbortUnstored {
+        timeout_ms: u32,
+        submission: Arc<Submission>,
     },
 }
 
@@ -59,8 +64,10 @@ pub enum RequestFrame {
     Submit {
         submission: EncodedSubmission,
         route: Route,
-        /// The request was a [`ClientRequest::SubmitWithTimeout`].
+        /// The request had a timeout.
         accepts_credit: bool,
+        /// The request was a [`ClientRequest::AbortUnstored`].
+        is_never_stored: bool,
     },
     Other(ClientRequest),
 }
@@ -69,16 +76,23 @@ pub enum RequestFrame {
 pub fn decode_request_frame(body: &[u8], arena: &mut BytesMut) -> Result<RequestFrame, DecodeError> {
     const SUBMIT_TAG: u32 = 0;
     const SUBMIT_WITH_TIMEOUT_TAG: u32 = 6;
+    const ABORT_UNSTORED_TAG: u32 = 8;
     match take_value(body)? {
         (SUBMIT_TAG, [submission @ .., route]) => Ok(RequestFrame::Submit {
             submission: EncodedSubmission::copy_from_slice(submission, arena)?,
             route: decode_value(&[*route])?,
             accepts_credit: false,
+            is_never_stored: false,
         }),
         (SUBMIT_WITH_TIMEOUT_TAG, fields) => {
             let ((timeout_ms, route), submission) = take_value(fields)?;
             let submission = EncodedSubmission::copy_from_slice(submission, arena)?.with_timeout_ms(timeout_ms);
-            Ok(RequestFrame::Submit { submission, route, accepts_credit: true })
+            Ok(RequestFrame::Submit { submission, route, accepts_credit: true, is_never_stored: false })
+        }
+        (ABORT_UNSTORED_TAG, fields) => {
+            let (timeout_ms, submission) = take_value(fields)?;
+            let submission = EncodedSubmission::copy_from_slice(submission, arena)?.with_timeout_ms(timeout_ms);
+            Ok(RequestFrame::Submit { submission, route: Route::Log, accepts_credit: true, is_never_stored: true })
         }
         _ => decode_value(body).map(RequestFrame::Other),
     }
@@ -120,8 +134,7 @@ pub enum ClientResponse {
     Advice(Advice),
     /// Replaces the connection's credit limit, which is in the unit of [`super::get_write_cost`].
     CreditLimit(u64),
-    /// `Decided` for a commit that has results, to a client that has sent [`Route::WITH_RESULTS`].
-    /// `results` is empty if they are no longer retained.
+    /// `Decided` for a commit that has results. `results` is empty if they are no longer retained.
     DecidedWithResults {
         intent_id: IntentId,
         position: Position,
@@ -180,7 +193,7 @@ pub enum Refusal {
     #[error("the node is unavailable: {0}")]
     Unavailable(String),
     #[error("the token does not permit {0}")]
-    PermissionDenied(String),
+    PermissionDenied(Denial),
     #[error(
         "the requested history is no longer retained, or is from before a restore; the oldest readable position is {oldest_position}"
     )]
@@ -194,18 +207,6 @@ pub enum Refusal {
     /// A client that has not written under a dated id gets the message as invalid input.
     #[error("the writer id is retired, so the verdict is no longer retained; an earlier attempt may have committed")]
     WriterRetired { first_day: WriterDay, position: Position },
-}
-
-impl Refusal {
-    /// The cause in `PermissionDenied` for a token that may resolve no idempotency key. Clients compare it.
-    pub const KEY_RESOLUTION_CAUSE: &str = "resolving idempotency keys";
-    /// The cause in `PermissionDenied` for a token that may resolve no id. Release 0.3.0 sends another. Clients compare it.
-    pub const ID_RESOLUTION_CAUSE: &str = "resolving an outcome by its id";
-    /// Starts the cause in `PermissionDenied` for a token that may write, but not insert into a table. Clients compare it.
-    pub const INSERT_CAUSE_PREFIX: &str = "the operation insert";
-    /// The cause in `PermissionDenied` for an id that is decided, but whose verdict the token may not read.
-    pub const HIDDEN_VERDICT_CAUSE: &str =
-        "reading this verdict, which concerns a dropped table or one outside its rights";
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -247,6 +248,8 @@ pub struct NodeStatus {
     pub get_count: u64,
     pub list_count: u64,
     pub store_error_count: u64,
+    /// The version of the database, which decides what its nodes may store.
+    pub cluster_version: u32,
 }
 
 /// A node's use of zonal buckets. [`NodeStatus`] counts only the requests to the regional bucket.

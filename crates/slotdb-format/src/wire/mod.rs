@@ -3,16 +3,19 @@
 //! A connection carries length-prefixed postcard frames. The connecting side sends [`Hello`] and
 //! the node answers with [`HelloResponse`]. The hello's role selects the messages that follow.
 
+mod cause;
 mod client;
 mod credit;
 mod page;
 mod statistics;
 mod submission;
+pub mod v3;
 
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+pub use cause::{Cause, Denial, DenialCode};
 pub use client::{
     Advice, ClientRequest, ClientResponse, NodeRole, NodeStatus, Placement, Refusal, RequestError, RequestFrame,
     ZonalBucketStatus, ZonalNodeStatus, decode_request_frame,

@@ -27,6 +27,8 @@ pub struct EncodedResponse {
 pub struct EncodedPage {
     rows: Vec<u8>,
     row_count: usize,
+    /// Set if the scan counts its rows, and returns none.
+    pub counted_rows: Option<u64>,
     /// All rows are visible before this log time.
     pub visible_until: Timestamp,
     pub remaining: Option<KeyRange>,
@@ -86,7 +88,13 @@ impl EncodedResponse {
 
 impl EncodedPage {
     pub fn with_capacity(size_bytes: usize) -> Self {
-        Self { rows: Vec::with_capacity(size_bytes), row_count: 0, visible_until: Timestamp(u64::MAX), remaining: None }
+        Self {
+            rows: Vec::with_capacity(size_bytes),
+            row_count: 0,
+            counted_rows: None,
+            visible_until: Timestamp(u64::MAX),
+            remaining: None,
+        }
     }
 
     pub fn get_row_count(&self) -> usize {
@@ -110,12 +118,22 @@ impl EncodedPage {
     }
 
     pub fn into_response(mut self, request_id: RequestId, position: Position, time: Timestamp) -> EncodedResponse {
+        if self.counted_rows.is_some() {
+            return EncodedResponse::new(request_id, Ok(ReadResponse { position, time, result: self.into_result() }));
+        }
         let ([response_variant, result_variant, query_variant], row_count) = (PAGE_VARIANTS, self.row_count);
         let header =
             PageHeader { response_variant, request_id, result_variant, position, time, query_variant, row_count };
         // Moving the rows within their buffer is cheaper than faulting in another of up to 5 MiB.
         self.rows.splice(..0, encode_value(&header));
         EncodedResponse { request_id, bytes: append_value(&self.remaining, self.rows) }
+    }
+
+    pub fn into_result(self) -> QueryResult {
+        match (self.counted_rows, self.into_rows()) {
+            (Some(row_count), (_, remaining)) => QueryResult::Count { row_count, remaining },
+            (None, (rows, remaining)) => QueryResult::Page { rows, remaining },
+        }
     }
 
     pub fn into_rows(self) -> (Vec<Row>, Option<KeyRange>) {

@@ -23,6 +23,7 @@ const INSERT_TAG: u32 = 1;
 const ABORT_TAG: u32 = 4;
 const RESOLVE_KEY_TAG: u32 = 5;
 const RETIRE_WRITERS_TAG: u32 = 11;
+const CREATE_PINNED_INDEX_TAG: u32 = 12;
 
 /// The encoding of a [`Submission`], with the fields that route it. A clone shares the bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,6 +119,10 @@ impl EncodedSubmission {
         self.operation_tag == RETIRE_WRITERS_TAG
     }
 
+    pub fn is_pinned_index(&self) -> bool {
+        self.operation_tag == CREATE_PINNED_INDEX_TAG
+    }
+
     pub fn is_key_resolve(&self) -> bool {
         self.operation_tag == RESOLVE_KEY_TAG
     }
@@ -129,7 +134,9 @@ impl EncodedSubmission {
     /// The result's keys and values are slices of the encoding, and keep its whole buffer allocated.
     /// It fails only for bytes that no node has validated.
     pub fn decode(&self) -> Result<Submission, DecodeError> {
-        decode_shared(&self.bytes)
+        let mut submission: Submission = decode_shared(&self.bytes)?;
+        submission.intent.operation.decode_pinned_name();
+        Ok(submission)
     }
 }
 
@@ -278,8 +285,10 @@ mod tests {
                     true,
                 ),
             ] {
-                let (body, expected) =
-                    (encode_value(&request), RequestFrame::Submit { submission, route, accepts_credit });
+                let (body, expected) = (
+                    encode_value(&request),
+                    RequestFrame::Submit { submission, route, accepts_credit, is_never_stored: false },
+                );
                 assert_eq!(decode_request_frame(&body, &mut arena), Ok(expected));
                 assert!((0..20).all(|length| decode_request_frame(&body[..length], &mut arena).is_err()));
             }

@@ -63,10 +63,9 @@ async fn start_feed(call: Call, options: WatchOptions, names_tables: bool) -> Ca
     let after = last_event_id.or(call.parse_parameter("after")?).map(Position);
 
     // These reads report an unknown table or position while a status code can still say so.
-    let probes =
-        options.get_ranges().iter().cloned().map(|(table, range)| {
-            database.query(Query::Scan { table, index: None, range, is_reverse: false, limit: 1 })
-        });
+    let probes = options.get_ranges().iter().cloned().map(|(table, range)| {
+        database.query(Query::Scan { table, index: None, range, is_reverse: false, limit: 1, selection: None })
+    });
     let positions = try_join_all(probes).await?.into_iter().map(|response| response.position);
     let current_position = positions.max().unwrap_or_default();
     let after = after.unwrap_or(current_position);

@@ -10,6 +10,7 @@ use futures::{FutureExt, TryFutureExt};
 use slotdb_format::block::{BlockSlice, Extent, Record, RecordHeader, RowBlock};
 use slotdb_format::ids::KeyspaceId;
 use slotdb_format::log::StateKey;
+use slotdb_format::model::KeyRange;
 
 use super::open_table::{OpenTable, PartLocation};
 use super::run::{SearchKey, SortedRun};
@@ -221,6 +222,17 @@ impl BaseReader for TableReader {
         read_first_block(&self.runs[run_index], request, is_sequential, ReadDepth::Headers)
             .map_err(|error| self.record_error(error))
             .boxed()
+    }
+
+    fn list_samples(&self, keyspace: KeyspaceId, range: &KeyRange) -> Vec<(Bytes, u64)> {
+        let mut found = Vec::new();
+        for table in self.runs.iter().flat_map(|run| run.find_tables(keyspace, &range.start, &range.end)) {
+            let samples = &table.info.summary.samples;
+            let keys = samples.iter().map(|sample| &sample.key);
+            let keys = keys.filter(|key| key.keyspace == keyspace && range.contains_encoded(&key.key));
+            found.extend(keys.map(|key| (key.key.clone(), table.info.byte_count / samples.len() as u64)));
+        }
+        found
     }
 
     fn get_load_page_limit(&self) -> usize {

@@ -12,6 +12,7 @@ use slotdb_format::collections::HashMap;
 use slotdb_format::ids::RequestId;
 use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::model::InvalidInput;
+use slotdb_format::wire::v3::NodeAdapter;
 use slotdb_format::wire::{ClientResponse, EncodedResponse, Refusal, RequestError};
 use slotdb_net::FrameWriter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -37,6 +38,7 @@ const CONNECTION_READ_BYTES: usize = 64 << 20;
 const READ_OVERHEAD_BYTES: usize = 4 << 10;
 
 pub struct ClientOutput {
+    pub adapter: Option<Arc<NodeAdapter>>,
     writer: FrameWriter,
     waker: Waker,
     meter: ResponseMeter,
@@ -71,6 +73,7 @@ impl ClientOutput {
         registry: &ClientRegistry,
     ) -> Self {
         Self {
+            adapter: None,
             writer,
             waker,
             meter,
@@ -144,7 +147,8 @@ impl ClientOutput {
         self.release_read(request_id);
         self.is_dirty = true;
         self.meter.record_read_response(response);
-        self.writer.queue_frame_body(&response.bytes);
+        let converted = self.adapter.as_ref().and_then(|adapter| adapter.convert_read_response(&response.bytes));
+        self.writer.queue_frame_body(converted.as_ref().unwrap_or(&response.bytes));
         if self.is_backlogged() {
             self.backlogged_permits.extend(permit);
         }
@@ -201,7 +205,14 @@ impl ClientOutput {
         }
         self.is_dirty = true;
         self.meter.record_response(response);
-        if self.writer.queue_message(response).is_err() || self.get_queued_bytes() > MAX_OUTPUT_BYTES + BACKLOG_BYTES {
+        let is_queued = match self.adapter.as_ref().and_then(|adapter| adapter.encode_response(response)) {
+            Some(body) => {
+                self.writer.queue_frame_body(&body);
+                true
+            }
+            None => self.writer.queue_message(response).is_ok(),
+        };
+        if !is_queued || self.get_queued_bytes() > MAX_OUTPUT_BYTES + BACKLOG_BYTES {
             self.mark_failed();
         }
     }

@@ -12,9 +12,10 @@ use std::task::{self, Poll, ready};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use slotdb_cluster::{Input, ReadJob};
+use slotdb_cluster::{Input, ReadJob, ReceivedSubmission};
 use slotdb_format::ids::ConnectionId;
 use slotdb_format::model::{Consistency, ReadRequest};
+use slotdb_format::wire::v3::NodeAdapter;
 use slotdb_format::wire::{ClientRequest, ClientResponse, Refusal, RequestError, RequestFrame, decode_request_frame};
 use slotdb_net::{Connection, FrameReader, NetError};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
@@ -65,6 +66,7 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant:
     let connection_id = context.allocate_connection_id();
     let filter = NamedFilter::for_access(context, connection_id, &access, owner);
     let output_filter = filter.clone().map(|filter| filter as _);
+    let adapter = NodeAdapter::for_version(connection.protocol_version);
     let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
     let mut stall_timer = tokio::time::interval_at(Instant::now() + STALL_TIMEOUT, STALL_TIMEOUT);
     stall_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -82,6 +84,7 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant:
         quota: InputQuota::new(waker.clone(), context.clients.buffer_budget.clone()),
         reader: connection.reader,
         output: context.clients.add_client(connection_id, connection.writer, waker, response_meter, output_filter),
+        adapter: adapter.clone(),
         input_reservation: Reservation::new(context.clients.buffer_budget.clone()),
         events: Vec::new(),
         first_read_at: None,
@@ -89,6 +92,7 @@ pub async fn serve_client(context: &Arc<Context>, connection: Connection, grant:
         input_bytes_at_tick: None,
         sent_bytes_when_blocked: None,
     };
+    client_connection.output.lock().adapter = adapter;
     let session = poll_fn(|task| client_connection.poll_connection(task));
     // A token that all connections poll would make them contend for its lock.
     let Err(reason) = revocation.child_token().run_until_cancelled(session).await.unwrap_or(Err(CloseReason::Revoked));
@@ -111,6 +115,7 @@ struct ClientConnection<'a> {
     quota: Arc<InputQuota>,
     reader: FrameReader,
     output: SharedOutput,
+    adapter: Option<Arc<NodeAdapter>>,
     input_reservation: Reservation,
     /// The current run of frames, on its way to the node's thread.
     events: Vec<SizedEvent>,
@@ -189,14 +194,21 @@ impl ClientConnection<'_> {
         let initial_bytes = self.reader.get_buffered_bytes();
         loop {
             let buffered_bytes = self.reader.get_buffered_bytes();
-            let decode_body = |body: &[u8]| ARENA.with_borrow_mut(|arena| decode_request_frame(body, arena));
+            let decode_body = |body: &[u8]| {
+                ARENA.with_borrow_mut(|arena| match &self.adapter {
+                    Some(adapter) => adapter.decode_request(body, arena),
+                    None => decode_request_frame(body, arena),
+                })
+            };
             let Some(frame) = self.reader.decode_buffered_with(decode_body)? else { break };
             self.input_bytes_at_tick = None;
             match frame {
-                RequestFrame::Submit { submission, route, accepts_credit } => {
+                RequestFrame::Submit { submission, route, accepts_credit, is_never_stored } => {
                     self.accepts_credit |= accepts_credit;
                     let sample = self.meter.record_write(submission.get_id().writer_id);
-                    self.checker.add_submission(submission, route, sample)
+                    let mut submission = ReceivedSubmission::new(submission, route);
+                    submission.is_never_stored = is_never_stored;
+                    self.checker.add_submission(submission, sample)
                 }
                 RequestFrame::Other(request) => {
                     self.handle_request(request, buffered_bytes - self.reader.get_buffered_bytes())?
@@ -245,7 +257,9 @@ impl ClientConnection<'_> {
                 self.is_subscribed = true;
                 return self.dispatch_request(request, frame_bytes);
             }
-            ClientRequest::Submit { .. } | ClientRequest::SubmitWithTimeout { .. } => {
+            ClientRequest::Submit { .. }
+            | ClientRequest::SubmitWithTimeout { .. }
+            | ClientRequest::AbortUnstored { .. } => {
                 unreachable!("decode_request_frame returns a submission as bytes")
             }
             ClientRequest::Read { request_id, request } => {

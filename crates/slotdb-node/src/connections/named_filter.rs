@@ -19,7 +19,9 @@ use slotdb_format::log::Batch;
 use slotdb_format::model::{
     Consistency, InvalidInput, Name, Outcome, Query, QueryResult, ReadRequest, ReadResponse, Verdict,
 };
-use slotdb_format::wire::{ClientResponse, EncodedResponse, Refusal, RequestError, decode_client_response};
+use slotdb_format::wire::{
+    ClientResponse, Denial, DenialCode, EncodedResponse, Refusal, RequestError, decode_client_response,
+};
 use slotdb_format::writer_day::WriterOwner;
 use slotdb_store::CheckpointService;
 use slotdb_txn::Catalog;
@@ -73,7 +75,7 @@ impl NamedFilter {
     pub fn check_id_lookup(&self, query: &Query) -> Result<(), Refusal> {
         match query {
             Query::IsDecided { intent_id } if !self.owns_id(*intent_id) => {
-                Err(Refusal::PermissionDenied("looking up an id that its clients did not create".to_owned()))
+                Err(Refusal::PermissionDenied("looking up an id that its clients did not create".into()))
             }
             _ => Ok(()),
         }
@@ -92,7 +94,9 @@ impl NamedFilter {
                 tables.dedup();
                 CheckedRead::PastRows(tables)
             }
-            Query::Scan { table, .. } if is_past => CheckedRead::PastRows(vec![table.clone()]),
+            Query::Scan { table, .. } | Query::SplitKeys { table, .. } if is_past => {
+                CheckedRead::PastRows(vec![table.clone()])
+            }
             Query::KeyVerdict { .. } => CheckedRead::KeyVerdict,
             Query::Results { position, .. } => CheckedRead::Results(*position),
             _ => return,
@@ -102,15 +106,10 @@ impl NamedFilter {
 
     fn check_rejection(&self, verdict: &Verdict, is_key_verdict: bool) -> Result<(), RequestError> {
         match &verdict.outcome {
-            // The rejection of an attempt whose key is used has no table.
-            Outcome::Rejected(check) if !check.table.is_empty() => {
+            Outcome::Rejected(check) if !check.is_key_used() => {
                 let is_permitted = self.access.may_read(&check.table)
                     && (!is_key_verdict || get_catalog(&self.context)?.has_table_since(&check.table, verdict.position));
-                if is_permitted {
-                    Ok(())
-                } else {
-                    Err(Refusal::PermissionDenied(Refusal::HIDDEN_VERDICT_CAUSE.to_owned()).into())
-                }
+                if is_permitted { Ok(()) } else { Err(create_verdict_denial()) }
             }
             _ => Ok(()),
         }
@@ -120,9 +119,9 @@ impl NamedFilter {
         let catalog = get_catalog(&self.context)?;
         match tables.iter().find(|table| !catalog.has_table_since(table, position)) {
             None => Ok(()),
-            Some(table) => Err(Refusal::PermissionDenied(format!(
-                "reading table {table:?} at position {position}, because that table was dropped"
-            ))
+            Some(table) => Err(Refusal::PermissionDenied(
+                format!("reading table {table:?} at position {position}, because that table was dropped").into(),
+            )
             .into()),
         }
     }
@@ -251,6 +250,11 @@ impl ResponseFilter for NamedFilter {
     }
 }
 
+fn create_verdict_denial() -> RequestError {
+    let message = "reading this verdict, which concerns a dropped table or one outside its rights";
+    Refusal::PermissionDenied(Denial::new(DenialCode::HiddenVerdict, message)).into()
+}
+
 fn get_catalog(context: &Context) -> Result<Arc<Catalog>, RequestError> {
     let catalog = context.reads.get_catalog();
     catalog.ok_or_else(|| Refusal::Unavailable("it has not caught up with the log yet".to_owned()).into())
@@ -311,7 +315,7 @@ async fn check_entry(
         {
             Ok(())
         }
-        _ => Err(Refusal::PermissionDenied(Refusal::HIDDEN_VERDICT_CAUSE.to_owned()).into()),
+        _ => Err(create_verdict_denial()),
     }
 }
 

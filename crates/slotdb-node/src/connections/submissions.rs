@@ -9,8 +9,8 @@ use slotdb_cluster::ReceivedSubmission;
 use slotdb_format::codec::DecodeError;
 use slotdb_format::ids::IntentId;
 use slotdb_format::limits::MAX_FRAME_BYTES;
-use slotdb_format::model::{Intent, Route, Submission};
-use slotdb_format::wire::{EncodedSubmission, Refusal, RequestError};
+use slotdb_format::model::{Intent, Submission};
+use slotdb_format::wire::{Denial, EncodedSubmission, Refusal, RequestError};
 use slotdb_format::writer_day::WriterOwner;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
@@ -45,7 +45,7 @@ pub(super) struct SubmissionChecker {
     checked: CheckedSubmissions,
     decode_error: Option<DecodeError>,
     /// Those above `MAX_INLINE_BYTES`. `job` checks the first.
-    unchecked: VecDeque<(EncodedSubmission, Route, Option<Sample>)>,
+    unchecked: VecDeque<(ReceivedSubmission, Option<Sample>)>,
     unchecked_bytes: usize,
     job: Option<JoinHandle<CheckResult>>,
 }
@@ -73,40 +73,40 @@ impl SubmissionChecker {
         self.unchecked_bytes > MAX_FRAME_BYTES
     }
 
-    pub fn add_submission(&mut self, submission: EncodedSubmission, route: Route, sample: Option<Sample>) {
+    pub fn add_submission(&mut self, submission: ReceivedSubmission, sample: Option<Sample>) {
         if submission.get_byte_count() > MAX_INLINE_BYTES {
             self.unchecked_bytes += submission.get_byte_count();
-            self.unchecked.push_back((submission, route, sample));
+            self.unchecked.push_back((submission, sample));
         } else {
-            let result = check_encoded(&submission, &self.caller, sample);
-            self.record_result(submission, route, result);
+            let result = check_encoded(submission.get_encoded(), &self.caller, sample);
+            self.record_result(submission, result);
         }
     }
 
     /// Returns the submissions checked since the last call. `task` is woken when there are more.
     pub fn poll_checked(&mut self, task: &mut task::Context<'_>) -> Result<CheckedSubmissions, DecodeError> {
-        while let Some((submission, _, sample)) = self.unchecked.front_mut() {
+        while let Some((submission, sample)) = self.unchecked.front_mut() {
             let job = self.job.get_or_insert_with(|| {
-                let (submission, caller, sample) = (submission.clone(), self.caller.clone(), sample.take());
+                let (submission, caller, sample) =
+                    (submission.get_encoded().clone(), self.caller.clone(), sample.take());
                 self.runtime.spawn_blocking(move || check_encoded(&submission, &caller, sample))
             });
             let Poll::Ready(result) = job.poll_unpin(task) else { break };
             self.job = None;
-            let (submission, route, _) = self.unchecked.pop_front().expect("the job checked the first element");
+            let (submission, _) = self.unchecked.pop_front().expect("the job checked the first element");
             self.unchecked_bytes -= submission.get_byte_count();
             let result = result.unwrap_or_else(|error| Ok(Err(Refusal::Unavailable(error.to_string()).into())));
-            self.record_result(submission, route, result);
+            self.record_result(submission, result);
         }
         self.decode_error.take().map_or_else(|| Ok(std::mem::take(&mut self.checked)), Err)
     }
 
-    fn record_result(&mut self, submission: EncodedSubmission, route: Route, result: CheckResult) {
+    fn record_result(&mut self, submission: ReceivedSubmission, result: CheckResult) {
         match result {
             Ok(Ok(())) => {
-                let submission = ReceivedSubmission::new(submission, route);
                 self.checked.valid.push(submission.with_checked_repeats(self.caller.is_named()));
             }
-            Ok(Err(error)) => self.checked.failed.push((submission.get_id(), error)),
+            Ok(Err(error)) => self.checked.failed.push((submission.get_encoded().get_id(), error)),
             Err(error) => _ = self.decode_error.get_or_insert(error),
         }
     }
@@ -117,12 +117,12 @@ impl Caller {
         matches!(self.access, Access::Named { .. })
     }
 
-    fn check_intent(&self, intent: &Intent) -> Result<(), String> {
+    fn check_intent(&self, intent: &Intent) -> Result<(), Denial> {
         self.access.check_operation(&intent.operation)?;
         let is_own = || self.owner.is_some_and(|owner| owner.owns(intent.id.writer_id));
         match self.is_named() {
-            true if !intent.id.is_tagged() => Err(UNTAGGED_ID.to_owned()),
-            true if !is_own() => Err(FOREIGN_ID.to_owned()),
+            true if !intent.id.is_tagged() => Err(UNTAGGED_ID.into()),
+            true if !is_own() => Err(FOREIGN_ID.into()),
             _ => Ok(()),
         }
     }

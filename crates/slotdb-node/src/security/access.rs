@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use slotdb_format::model::{Check, MutationKind, Operation, Query, Transaction};
-use slotdb_format::wire::Refusal;
+use slotdb_format::wire::{Denial, DenialCode};
 
 /// The levels of the tokens that apply to all tables. Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -158,7 +158,7 @@ impl Access {
     }
 
     /// On failure, this and the other checks return a description of what is not permitted.
-    pub(crate) fn check_operation(&self, operation: &Operation) -> Result<(), String> {
+    pub(crate) fn check_operation(&self, operation: &Operation) -> Result<(), Denial> {
         match operation {
             Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
                 self.check_transaction(transaction)
@@ -168,13 +168,17 @@ impl Access {
                 self.check_table(&insert.table, TableOperation::Insert)
             }
             // The connection checks whether a named token owns the id.
-            Operation::Abort => self.check_level(Permission::ReadWrite, Refusal::ID_RESOLUTION_CAUSE),
+            Operation::Abort => self.check_level(
+                Permission::ReadWrite,
+                Denial::new(DenialCode::IdResolution, "resolving an outcome by its id"),
+            ),
             Operation::ResolveKey(_) => {
                 self.check_level(Permission::ReadWrite, "resolving an outcome")?;
                 self.check_key_resolution()
             }
             Operation::CreateTable { .. }
             | Operation::CreateIndex { .. }
+            | Operation::CreatePinnedIndex { .. }
             | Operation::DropTable { .. }
             | Operation::DropIndex { .. } => self.check_level(Permission::Admin, "schema changes"),
             Operation::Purge { .. } => self.check_level(Permission::Admin, "purges"),
@@ -183,32 +187,29 @@ impl Access {
         }
     }
 
-    pub(crate) fn check_query(&self, query: &Query) -> Result<(), String> {
+    pub(crate) fn check_query(&self, query: &Query) -> Result<(), Denial> {
         if let Self::AllTables(_) = self {
             return Ok(());
         }
         let check_read = |table: &str| self.check_table(table, TableOperation::Read);
         match query {
             Query::Get { keys } => keys.iter().try_for_each(|(table, _)| check_read(table)),
-            Query::Scan { table, .. } => check_read(table),
+            Query::Scan { table, .. } | Query::SplitKeys { table, .. } => check_read(table),
             Query::Changes { .. } | Query::Watch { .. } => {
                 query.iter_watched_ranges().try_for_each(|(table, _)| check_read(table))
             }
-            Query::Results { idempotency_key: None, .. } => {
-                Err("reading results without their idempotency key".to_owned())
-            }
+            Query::Results { idempotency_key: None, .. } => Err("reading results without their idempotency key".into()),
             Query::KeyVerdict { .. } | Query::Results { .. } => self.check_key_resolution(),
             Query::Tables | Query::IndexBuilds | Query::Retention | Query::TableCreation { .. } => Ok(()),
             // The connection checks whether a named token owns the id.
             Query::IsDecided { .. } => Ok(()),
-            Query::KeyErasure { .. } => Err("purges".to_owned()),
-            // Only the probes have this limit.
-            Query::Conflicts { limit: 0, .. } => Ok(()),
-            Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".to_owned()),
+            Query::KeyErasure { .. } => Err("purges".into()),
+            Query::PurgeCheck { .. } | Query::WrittenHead | Query::IsCommitted { .. } => Ok(()),
+            Query::Conflicts { .. } => Err("listing conflicts, which holds rows of all tables".into()),
         }
     }
 
-    fn check_transaction(&self, transaction: &Transaction) -> Result<(), String> {
+    fn check_transaction(&self, transaction: &Transaction) -> Result<(), Denial> {
         self.check_level(Permission::ReadWrite, "writes")?;
         if let Self::AllTables(_) = self {
             return Ok(());
@@ -225,22 +226,27 @@ impl Access {
         })
     }
 
-    fn check_level(&self, required: Permission, description: &str) -> Result<(), String> {
-        if self.get_level() >= required { Ok(()) } else { Err(description.to_owned()) }
+    fn check_level(&self, required: Permission, denial: impl Into<Denial>) -> Result<(), Denial> {
+        if self.get_level() >= required { Ok(()) } else { Err(denial.into()) }
     }
 
-    fn check_key_resolution(&self) -> Result<(), String> {
+    fn check_key_resolution(&self) -> Result<(), Denial> {
         match self {
-            Self::Named { rights, .. } if !rights.may_resolve_keys => Err(Refusal::KEY_RESOLUTION_CAUSE.to_owned()),
+            Self::Named { rights, .. } if !rights.may_resolve_keys => {
+                Err(Denial::new(DenialCode::KeyResolution, "resolving idempotency keys"))
+            }
             _ => Ok(()),
         }
     }
 
-    fn check_table(&self, table: &str, operation: TableOperation) -> Result<(), String> {
+    fn check_table(&self, table: &str, operation: TableOperation) -> Result<(), Denial> {
         let Self::Named { name, rights } = self else { return Ok(()) };
         match rights.tables.get(table) {
             Some(operations) if operation == TableOperation::Read || operations.contains(&operation) => Ok(()),
-            _ => Err(format!("the operation {operation} on table {table:?}; its name is {name:?}")),
+            _ => Err(Denial::new(
+                if operation == TableOperation::Insert { DenialCode::Insert } else { DenialCode::Other },
+                format!("the operation {operation} on table {table:?}; its name is {name:?}"),
+            )),
         }
     }
 }

@@ -94,7 +94,7 @@ async fn a_read_only_connection_cannot_write() {
         Connection::from_stream(nodes[0].with_local_access(Access::AllTables(Permission::ReadOnly)).connect_local());
     connection.send_hello(&HELLO).await.unwrap();
     let response = send_request(&mut connection, &create_insert(1, 1)).await.unwrap();
-    let expected = RequestError::Refused(Refusal::PermissionDenied("writes".to_owned()));
+    let expected = RequestError::Refused(Refusal::PermissionDenied("writes".into()));
     assert!(matches!(&response, ClientResponse::SubmitFailed { error, .. } if *error == expected), "{response:?}");
 }
 
@@ -113,7 +113,7 @@ async fn a_named_token_that_may_only_read_cannot_use_up_an_idempotency_key() {
         let intent = Intent { id, settled_below: Sequence(0), operation: Operation::Transaction(transaction) };
         let submission = Arc::new(Submission { unfolded: Vec::new(), intent });
         let response = send_request(&mut connection, &ClientRequest::Submit { submission, route: Route::Log }).await;
-        let error = Refusal::PermissionDenied("writes".to_owned()).into();
+        let error = Refusal::PermissionDenied("writes".into()).into();
         assert_eq!(response.unwrap(), ClientResponse::SubmitFailed { intent_id: id, error });
     }
     assert_eq!(database.lookup_key("payment").await.unwrap(), None);
@@ -129,7 +129,7 @@ async fn a_named_token_reads_only_the_results_of_an_idempotency_key_that_it_know
     let node = nodes[0].with_local_access(Access::Named { name: "shop".into(), rights });
     let mut connection = Connection::from_stream(node.connect_local());
     connection.send_hello(&HELLO).await.unwrap();
-    let denial = Refusal::PermissionDenied("reading results without their idempotency key".to_owned());
+    let denial = Refusal::PermissionDenied("reading results without their idempotency key".into());
     for (idempotency_key, expected) in [
         (None, Err(denial.into())),
         (Some("other"), Ok(QueryResult::Results(Vec::new()))),

@@ -141,7 +141,14 @@ async fn readers_share_each_block_and_skip_those_of_other_tables() {
 
     let (history, store) = open_current().await;
     assert_eq!(count_changes(&history, "quiet", Position(2)).await, 0);
-    let query = Query::Scan { table: "quiet".into(), index: None, range: KeyRange::all(), is_reverse: false, limit: 1 };
+    let query = Query::Scan {
+        table: "quiet".into(),
+        index: None,
+        range: KeyRange::all(),
+        is_reverse: false,
+        limit: 1,
+        selection: None,
+    };
     let scan = create_request(query, Consistency::AtPosition(Position(end.0 - 1)));
     history.execute_read(&scan).await.unwrap();
     assert!(store.get_read_bytes() < archive_bytes / 3, "a quiet table's readers have read the busy one's blocks");

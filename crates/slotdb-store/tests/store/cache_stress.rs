@@ -138,8 +138,14 @@ async fn check_get(state: &State, keys: &[i64]) -> ReadResult {
 
 async fn check_scan(state: &State, keys: Range<i64>, is_reverse: bool) -> ReadResult {
     let [start, end] = [keys.start, keys.end].map(|key| Key::from(key).as_bytes().clone());
-    let query =
-        Query::Scan { table: "rows".into(), index: None, range: KeyRange { start, end }, is_reverse, limit: 9999 };
+    let query = Query::Scan {
+        table: "rows".into(),
+        index: None,
+        range: KeyRange { start, end },
+        is_reverse,
+        limit: 9999,
+        selection: None,
+    };
     let result = state.get_snapshot().execute_query(&query, &[]).await?.result;
     let QueryResult::Page { mut rows, remaining: None } = result else { panic!("{keys:?} does not fit one page") };
     if is_reverse {

@@ -233,7 +233,7 @@ async fn a_scan_whose_replay_is_too_large_is_answered_in_parts() {
         let scan = async |history: &History<ObjectClient>, is_reverse| {
             let (mut remaining, mut rows, mut page_count) = (Some(KeyRange::all()), Vec::new(), 0);
             while let Some(range) = remaining {
-                let query = Query::Scan { table: TABLE.into(), index: None, range, is_reverse, limit };
+                let query = Query::Scan { table: TABLE.into(), index: None, range, is_reverse, limit, selection: None };
                 let response =
                     history.execute_read(&create_request(query, Consistency::AtPosition(Position(position)))).await?;
                 let QueryResult::Page { rows: page_rows, remaining: next } = response.result else {
@@ -288,7 +288,14 @@ async fn a_read_is_not_refused_for_the_size_of_a_replay_that_other_reads_have_bu
         history.execute_read(&create_request(query, Consistency::AtPosition(Position(position)))).await
     };
     // As the previous rows of a watch do, these reads extend one replay past many checkpoints.
-    let scan = Query::Scan { table: TABLE.into(), index: None, range: KeyRange::all(), is_reverse: true, limit: 100 };
+    let scan = Query::Scan {
+        table: TABLE.into(),
+        index: None,
+        range: KeyRange::all(),
+        is_reverse: true,
+        limit: 100,
+        selection: None,
+    };
     for position in 2..=541 {
         assert_eq!(read(scan.clone(), position).await.map(to_rows), Ok(database.history[position as usize].clone()));
     }
@@ -371,8 +378,14 @@ async fn an_index_is_scanned_although_the_changed_rows_pass_the_limit_of_a_repla
         for (history, all_rows) in histories.iter().zip(&mut results) {
             let mut next_range = Some(KeyRange::all());
             while let Some(range) = next_range {
-                let query =
-                    Query::Scan { table: TABLE.into(), index: Some("by_position".into()), range, is_reverse, limit };
+                let query = Query::Scan {
+                    table: TABLE.into(),
+                    index: Some("by_position".into()),
+                    range,
+                    is_reverse,
+                    limit,
+                    selection: None,
+                };
                 let result = history.execute_read(&create_request(query, consistency)).await.unwrap().result;
                 let QueryResult::Page { rows, remaining } = result else { panic!("expected a page") };
                 all_rows.extend(rows);

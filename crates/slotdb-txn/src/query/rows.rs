@@ -65,7 +65,9 @@ impl RowReader<'_> {
             let found_bytes: usize = rows.iter().map(FoundRow::get_byte_count).sum();
             let lookup_count = missing_indexes.len().min(MAX_CONCURRENT_LOOKUPS);
             self.reserve(held_bytes + found_bytes + lookup_count * HEADER_READ_BYTES)?;
-            // Consecutive keys often share a block. A first pass over every n-th key requests all of those blocks at once.
+            // In key order, the keys of a block are consecutive. A first pass over every n-th key requests distinct
+            // blocks at once, and the next pass finds them in the cache.
+            missing_indexes.sort_unstable_by_key(|index| &keys[*index]);
             let stride = missing_indexes.len().div_ceil(lookup_count);
             for offset in 0..stride {
                 let indexes = missing_indexes[offset..].iter().step_by(stride);

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use slotdb_format::collections::HashMap;
-use slotdb_format::model::{Check, Key, Mutation, MutationKind, Name, Operation, Submission, split_pinned_name};
+use slotdb_format::model::{Check, Key, Mutation, MutationKind, Name, Operation, Submission};
 use slotdb_format::planted_bugs::{PlantedBug, is_planted};
 use slotdb_format::time::{Instant, Timestamp};
 
@@ -179,7 +179,7 @@ fn may_use_direct_table(submission: &Submission, catalog: &Catalog) -> bool {
     !submission.unfolded.is_empty()
         || match &submission.intent.operation {
             Operation::Insert(insert) => may_be_direct(&insert.table),
-            Operation::CreateIndex { table, .. } => may_be_direct(&split_pinned_name(table).0.into()),
+            Operation::CreateIndex { table, .. } | Operation::CreatePinnedIndex { table, .. } => may_be_direct(table),
             Operation::DropTable { name } => may_be_direct(name),
             Operation::Transaction(transaction) | Operation::Attempt(transaction) => {
                 transaction.checks.iter().any(is_checked) || transaction.mutations.iter().any(is_used)

@@ -362,7 +362,10 @@ fn evaluate_intent(view: &mut View<'_, '_>, intent: &Intent) -> Result<Decision,
         Operation::Insert(insert) => insert::evaluate_insert(view, intent.id, insert),
         Operation::CreateTable { name, options } => Decision::from_result(schema::create_table(view, name, *options)),
         Operation::CreateIndex { table, name, paths, is_unique } => {
-            Decision::from_result(schema::create_index(view, table, name, paths, *is_unique))
+            Decision::from_result(schema::create_index(view, table, None, name, paths, *is_unique))
+        }
+        Operation::CreatePinnedIndex { table, table_position, name, paths, is_unique } => {
+            Decision::from_result(schema::create_index(view, table, Some(*table_position), name, paths, *is_unique))
         }
         Operation::DropTable { name } => Decision::from_result(schema::drop_table(view, name)),
         Operation::DropIndex { table, name } => Decision::from_result(schema::drop_index(view, table, name)),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::limits::{MAX_INDEXES_PER_TABLE, MAX_TABLES};
 use slotdb_format::log::{Effect, StateKey, StoredValue};
-use slotdb_format::model::{InvalidInput, Name, TableOptions, split_pinned_name};
+use slotdb_format::model::{InvalidInput, Name, TableOptions};
 use slotdb_format::writer_day::WriterDay;
 use slotdb_lsm::{RangeTombstone, get_successor};
 
@@ -83,12 +83,12 @@ pub(super) fn retire_writers(view: &View<'_, '_>, first_day: WriterDay) -> Vec<E
 /// Replaces an index of the same name whose build failed.
 pub(super) fn create_index(
     view: &mut View<'_, '_>,
-    table: &Name,
+    table_name: &Name,
+    creation_position: Option<slotdb_format::ids::Position>,
     name: &Name,
     paths: &[String],
     is_unique: bool,
 ) -> Result<Vec<Effect>, Stop> {
-    let (table_name, creation_position) = split_pinned_name(table);
     let mut table = view.catalog.get_table(table_name)?.clone();
     if creation_position.is_some_and(|position| position != get_creation_position(table.keyspace)) {
         return Err(InvalidInput(format!("table {table_name:?} was dropped and created again meanwhile")).into());

@@ -60,6 +60,10 @@ impl WriteSummary {
             | Query::IndexBuilds
             | Query::KeyErasure { .. }
             | Query::Retention
+            | Query::PurgeCheck { .. }
+            | Query::WrittenHead
+            | Query::IsCommitted { .. }
+            | Query::SplitKeys { .. }
             | Query::TableCreation { .. }
             | Query::Results { .. } => return Ok(false),
             // A summary omits the keyspace of idempotency keys, and the writers.

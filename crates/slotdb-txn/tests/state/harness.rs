@@ -328,7 +328,14 @@ pub fn scan_all_pages(snapshot: &Snapshot, mut query: Query, unfolded: &[Insert]
 }
 
 pub fn create_scan(table: &str, index: Option<&str>, range: KeyRange) -> Query {
-    Query::Scan { table: table.into(), index: index.map(Name::from), range, is_reverse: false, limit: 100 }
+    Query::Scan {
+        table: table.into(),
+        index: index.map(Name::from),
+        range,
+        is_reverse: false,
+        limit: 100,
+        selection: None,
+    }
 }
 
 pub fn create_intent(writer: u128, sequence: u64, settled_below: u64, operation: Operation) -> Intent {

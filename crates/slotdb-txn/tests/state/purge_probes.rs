@@ -10,7 +10,7 @@ use crate::harness::*;
 #[test]
 fn probe_refuses_the_positions_that_only_a_purge_of_the_older_release_has_passed() {
     let is_accepted =
-        |database: &TestDatabase, position| database.execute_query(&Query::create_purge_probe(position)).is_ok();
+        |database: &TestDatabase, position| database.execute_query(&Query::PurgeCheck { position }).is_ok();
     let mut source = TestDatabase::new();
     let position = source.commit(Operation::Purge { position: None });
     assert!(is_accepted(&source, position));

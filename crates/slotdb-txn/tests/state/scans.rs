@@ -59,7 +59,7 @@ proptest! {
                     if is_reverse {
                         expected.reverse();
                     }
-                    let query = Query::Scan { table: "seats".into(), index: None, range, is_reverse, limit };
+                    let query = Query::Scan { table: "seats".into(), index: None, range, is_reverse, limit, selection: None };
                     let found = scan_all_pages(snapshot, query.clone(), &[]).unwrap();
                     prop_assert!(found.into_iter().map(|row| (row.key, row.value)).eq(expected), "{query:?}");
                 }
@@ -78,7 +78,14 @@ fn head_of_a_backlog_takes_one_page_while_each_removal_hides_an_older_row() {
     for first_key in (0..150_000).step_by(1000) {
         database.commit(write_rows((first_key..first_key + 1000).map(|key| mutate_seat(key, MutationKind::Delete))));
     }
-    let query = Query::Scan { table: "seats".into(), index: None, range: KeyRange::all(), is_reverse: false, limit: 1 };
+    let query = Query::Scan {
+        table: "seats".into(),
+        index: None,
+        range: KeyRange::all(),
+        is_reverse: false,
+        limit: 1,
+        selection: None,
+    };
     let Ok(QueryResult::Page { rows, .. }) = database.execute_query(&query) else { panic!("expected a page") };
     assert_eq!(rows.into_iter().map(|row| row.key).collect::<Vec<_>>(), [150_000.into()]);
 }
@@ -98,6 +105,7 @@ fn index_scan_of_uncached_rows_keeps_their_order_in_large_groups() {
         range: KeyRange::all(),
         is_reverse: false,
         limit: 10_000,
+        selection: None,
     };
     let rows = scan_all_pages(&database.state.get_snapshot(), query, &[]).unwrap();
     let expected = (0..1500).rev().map(|key| (Key::from(key), create_json(&format!(r#"{{"n":{}}}"#, -key))));
@@ -125,7 +133,14 @@ fn either_end_of_a_queue_takes_one_page_while_its_removals_are_in_memory() {
     for (snapshot, is_reverse, expected) in
         [(&snapshot, false, 500), (&snapshot, true, 500), (&older_snapshot, false, 0)]
     {
-        let query = Query::Scan { table: "seats".into(), index: None, range: KeyRange::all(), is_reverse, limit: 1 };
+        let query = Query::Scan {
+            table: "seats".into(),
+            index: None,
+            range: KeyRange::all(),
+            is_reverse,
+            limit: 1,
+            selection: None,
+        };
         let result = block_on(snapshot.execute_query(&query, &[])).unwrap().result;
         let QueryResult::Page { rows, .. } = result else { panic!("expected a page") };
         assert_eq!(rows.into_iter().map(|row| row.key).collect::<Vec<_>>(), [expected.into()]);

@@ -148,7 +148,7 @@ fn generate_query() -> impl Strategy<Value = Query> {
     prop_oneof![
         2 => vec((generate_table(), generate_key()), 0..4).prop_map(|keys| Query::Get { keys }),
         8 => (generate_table(), index, generate_range(), any::<bool>(), 1..8u32)
-            .prop_map(|(table, index, range, is_reverse, limit)| Query::Scan { table, index, range, is_reverse, limit }),
+            .prop_map(|(table, index, range, is_reverse, limit)| Query::Scan { table, index, range, is_reverse, limit, selection: None }),
         1 => (0..50u64, 1..6u32).prop_map(|(after, limit)| Query::Conflicts { after: Position(after), limit }),
     ]
 }

@@ -88,8 +88,14 @@ fn invalid_submissions_and_reads_are_refused() {
     assert!(Submission { unfolded: vec![intent.clone()], intent }.validate().unwrap_err().0.contains("not an insert"));
     assert!(create_intent(1, 1, 2, Operation::Abort).validate().unwrap_err().0.contains("settled_below"));
     for limit in [0, MAX_PAGE_ROWS as u32 + 1] {
-        let query =
-            Query::Scan { table: "seats".into(), index: None, range: KeyRange::all(), is_reverse: false, limit };
+        let query = Query::Scan {
+            table: "seats".into(),
+            index: None,
+            range: KeyRange::all(),
+            is_reverse: false,
+            limit,
+            selection: None,
+        };
         let request = ReadRequest {
             query,
             consistency: Consistency::Local,

@@ -1,7 +1,6 @@
 //! The handle to a database and its per-handle settings.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use slotdb_client::{Reply, Request};
@@ -25,8 +24,6 @@ pub struct Database {
     pub(super) min_position: Position,
     /// Whether reads include the client's acknowledged inserts that are not in the log yet.
     pub(super) merges_unfolded: bool,
-    /// A node has answered [`slotdb_format::model::Query::FEATURE_PROBE`]. An upgrade cannot be undone, so it stays set.
-    pub(super) has_current_nodes: Arc<AtomicBool>,
 }
 
 impl Database {
@@ -63,7 +60,6 @@ impl Database {
             consistency: Consistency::Strong,
             min_position: Position(0),
             merges_unfolded: true,
-            has_current_nodes: Arc::default(),
         }
     }
 

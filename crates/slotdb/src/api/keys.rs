@@ -38,7 +38,6 @@ impl Database {
 
     /// Also returns the position of the snapshot.
     pub(super) async fn read_key_verdict(&self, idempotency_key: &str) -> Result<(Position, Option<KeyVerdict>)> {
-        self.require_current_nodes("the lookup of an idempotency key").await?;
         let response = self.query(Query::KeyVerdict { idempotency_key: idempotency_key.to_owned() }).await?;
         let QueryResult::KeyVerdict { verdict, has_results } = response.result else {
             return Err(create_mismatch_error());

@@ -22,7 +22,7 @@ pub use index_violations::{DuplicateGroup, IndexViolations};
 pub use keyed_run::KeyedRun;
 pub use keys::KeyVerdict;
 pub use read::{Conflicts, Lookup};
-pub use scan::{Page, Pages, Scan, create_deleted_range, create_key_range};
+pub use scan::{Count, Page, Pages, Scan, create_deleted_range, create_key_range};
 pub use schema::IndexDefinition;
 pub use serializable::ReadWriteTransaction;
 use slotdb_format::time::convert_to_ms;
@@ -35,5 +35,5 @@ use crate::{Error, RefusalReason};
 
 /// The error for a read whose result is of another kind than its query.
 fn create_mismatch_error() -> Error {
-    RefusalReason::Unavailable("the node's response does not match the request".to_owned()).into()
+    RefusalReason::Unavailable("the node's response does not match the request".into()).into()
 }

@@ -1,12 +1,10 @@
 //! Point reads and the conflicts listing.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use slotdb_client::{Reply, Request};
 use slotdb_format::model::{Insert, Name, Query, QueryResult, ReadResponse};
 
 use super::{Database, create_mismatch_error};
-use crate::{Check, Condition, Conflict, Consistency, Error, Key, Position, RefusalReason, Result, Row};
+use crate::{Check, Condition, Conflict, Key, Position, Result, Row};
 
 /// The result of reading one key. [`crate::TransactionBuilder::check_unchanged`] takes it as a check.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,20 +74,6 @@ impl Database {
         match self.execute_request(self.create_read_request(query, None)).await.result? {
             Reply::Read { response, .. } => Ok(response),
             _ => Err(create_mismatch_error()),
-        }
-    }
-
-    /// Fails if the nodes are of a release that cannot decode the request for `feature`.
-    pub(super) async fn require_current_nodes(&self, feature: &str) -> Result<()> {
-        if self.has_current_nodes.load(Relaxed) {
-            return Ok(());
-        }
-        match self.with_consistency(Consistency::Local).query(Query::FEATURE_PROBE).await {
-            Err(Error::InvalidInput(_)) => {
-                let message = format!("the nodes are of an earlier release, which lacks {feature}; upgrade them first");
-                Err(RefusalReason::Unavailable(message).into())
-            }
-            result => result.map(|_| self.has_current_nodes.store(true, Relaxed)),
         }
     }
 

@@ -2,14 +2,16 @@
 //!
 //! While the caller processes a page, the next one is read ahead.
 
+use std::sync::Arc;
+
 use slotdb_client::{Reply, Request};
 use slotdb_format::limits::MAX_PAGE_ROWS;
-use slotdb_format::model::{Insert, Name, Query, QueryResult};
+use slotdb_format::model::{Insert, Name, Query, QueryResult, ScanOutput, Selection};
 use tokio::time::Instant;
 
 use super::{Database, create_mismatch_error};
 use crate::runtime::{StartedRequest, Timeout};
-use crate::{Check, Consistency, InvalidInput, Key, KeyRange, Position, Result, Row};
+use crate::{Check, Consistency, FieldFilter, InvalidInput, Key, KeyRange, Position, Result, Row};
 
 pub(super) const DEFAULT_PAGE_ROWS: usize = 1000;
 
@@ -45,12 +47,13 @@ pub struct Scan {
     pub(super) is_reverse: bool,
     pub(super) limit: usize,
     page_rows: usize,
+    pub(super) selection: Option<Arc<Selection>>,
 }
 
 impl Scan {
     pub fn new(table: &str, range: KeyRange) -> Self {
         let (limit, page_rows) = (usize::MAX, DEFAULT_PAGE_ROWS);
-        Self { table: table.into(), index: None, range, is_reverse: false, limit, page_rows }
+        Self { table: table.into(), index: None, range, is_reverse: false, limit, page_rows, selection: None }
     }
 
     /// Reads in the order of a secondary index. The range then bounds the indexed values.
@@ -71,6 +74,46 @@ impl Scan {
     pub fn page_rows(self, page_rows: usize) -> Self {
         Self { page_rows, ..self }
     }
+
+    /// Returns only the rows that pass `filter` and every earlier one. The node evaluates them, before the limit.
+    pub fn filter(mut self, filter: FieldFilter) -> Self {
+        Arc::make_mut(self.selection.get_or_insert_default()).filters.push(filter);
+        self
+    }
+
+    /// Each value is an object with only the fields at the dot-separated `paths`. It omits those that the row lacks.
+    pub fn fields(self, paths: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
+        let paths = paths.into_iter().map(|path| path.as_ref().split('.').map(str::to_owned).collect());
+        self.with_output(ScanOutput::Fields(paths.collect()))
+    }
+
+    /// As [`Self::fields`], for top-level members whose `names` may contain dots.
+    pub fn members(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        self.with_output(ScanOutput::Fields(names.into_iter().map(|name| vec![name.into()]).collect()))
+    }
+
+    /// Selects no field, so each value is `{}`.
+    pub fn keys_only(self) -> Self {
+        self.with_output(ScanOutput::Fields(Vec::new()))
+    }
+
+    /// Replaces the range, as by one of [`Database::split_ranges`].
+    pub fn range(self, range: KeyRange) -> Self {
+        Self { range, ..self }
+    }
+
+    pub(super) fn with_output(mut self, output: ScanOutput) -> Self {
+        Arc::make_mut(self.selection.get_or_insert_default()).output = output;
+        self
+    }
+}
+
+/// The result of [`Database::count`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Count {
+    pub row_count: u64,
+    /// The position of the snapshot.
+    pub position: Position,
 }
 
 /// Consecutive rows of a scan.
@@ -83,6 +126,8 @@ pub struct Page {
     index: Option<Name>,
     /// The part of the scan's range in which `rows` are all the rows.
     pub(super) covered_range: KeyRange,
+    /// The length of `rows`, unless the scan is a count.
+    row_count: u64,
 }
 
 impl Page {
@@ -127,9 +172,43 @@ impl Database {
         let mut merged_page = pages.next_page().await?.ok_or_else(create_mismatch_error)?;
         while let Some(page) = pages.next_page().await? {
             merged_page.rows.extend(page.rows);
+            merged_page.row_count += page.row_count;
             merged_page.covered_range = page.covered_range;
         }
         Ok(merged_page)
+    }
+
+    /// The number of rows that [`Self::scan`] would return. No row leaves the node.
+    pub async fn count(&self, scan: Scan) -> Result<Count> {
+        let limit = scan.limit as u64;
+        let mut pages = self.scan_incrementally(scan.limit(usize::MAX).with_output(ScanOutput::Count));
+        let mut row_count = 0;
+        loop {
+            let page = pages.next_page().await?.ok_or_else(create_mismatch_error)?;
+            row_count += page.row_count;
+            if pages.is_finished() || row_count >= limit {
+                return Ok(Count { row_count: row_count.min(limit), position: page.position });
+            }
+        }
+    }
+
+    /// Divides the range of `scan` into at most `part_count` ascending ranges of about equal stored size, which
+    /// together cover it in any snapshot. Parallel scans of them share one if they read at the same position.
+    pub async fn split_ranges(&self, scan: &Scan, part_count: u32) -> Result<Vec<KeyRange>> {
+        let keys = self.find_split_keys(scan, part_count).await?;
+        let bounds = Vec::from_iter(keys.iter().map(Key::as_bytes));
+        let starts = [&scan.range.start].into_iter().chain(bounds.iter().copied());
+        let ends = bounds.iter().copied().chain([&scan.range.end]);
+        Ok(starts.zip(ends).map(|(start, end)| KeyRange { start: start.clone(), end: end.clone() }).collect())
+    }
+
+    /// The starts of all but the first of [`Self::split_ranges`].
+    pub async fn find_split_keys(&self, scan: &Scan, part_count: u32) -> Result<Vec<Key>> {
+        let Scan { table, index, range, .. } = scan.clone();
+        match self.query(Query::SplitKeys { table, index, range, part_count }).await?.result {
+            QueryResult::SplitKeys(keys) => Ok(keys),
+            _ => Err(create_mismatch_error()),
+        }
     }
 }
 
@@ -150,7 +229,11 @@ impl Pages {
         let Reply::Read { response, unfolded } = self.read_page(&scan).await? else {
             return Err(create_mismatch_error());
         };
-        let QueryResult::Page { rows, remaining } = response.result else { return Err(create_mismatch_error()) };
+        let (row_count, rows, remaining) = match response.result {
+            QueryResult::Page { rows, remaining } => (rows.len() as u64, rows, remaining),
+            QueryResult::Count { row_count, remaining } => (row_count, Vec::new(), remaining),
+            _ => return Err(create_mismatch_error()),
+        };
         let range = self.whole_range.as_ref().unwrap_or(&scan.range).clone();
         let covered_range = match &remaining {
             None => range,
@@ -166,7 +249,14 @@ impl Pages {
                 Timeout { duration: self.database.timeout, allows_slow_download: self.database.allows_slow_pages };
             self.read_ahead = self.database.sessions.try_start_request(self.create_request(rest), timeout);
         }
-        Ok(Some(Page { rows, position: response.position, table: scan.table, index: scan.index, covered_range }))
+        Ok(Some(Page {
+            rows,
+            position: response.position,
+            table: scan.table,
+            index: scan.index,
+            covered_range,
+            row_count,
+        }))
     }
 
     /// Whether the last page has been returned.
@@ -201,8 +291,8 @@ impl Pages {
     }
 
     fn create_request(&self, scan: &Scan) -> Request {
-        let Scan { table, index, range, is_reverse, limit, page_rows } = scan.clone();
-        let query = Query::Scan { table, index, range, is_reverse, limit: limit.min(page_rows) as u32 };
+        let Scan { table, index, range, is_reverse, limit, page_rows, selection } = scan.clone();
+        let query = Query::Scan { table, index, range, is_reverse, limit: limit.min(page_rows) as u32, selection };
         self.database.create_read_request(query, self.unfolded.clone())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotdb_format::model::{Name, Operation, Query, QueryResult, create_pinned_name};
+use slotdb_format::model::{Name, Operation, Query, QueryResult};
 use slotdb_format::writer_day::WriterDay;
 
 use super::{Database, convert_to_ms, create_mismatch_error};
@@ -39,7 +39,7 @@ impl IndexDefinition {
         Self { is_unique: true, ..self }
     }
 
-    /// Makes the creation invalid unless the table was created at `table_position`. On nodes of release 0.3.0 it always is.
+    /// Makes the creation invalid unless the table was created at `table_position`.
     #[doc(hidden)]
     pub fn pin_table(self, table_position: Position) -> Self {
         Self { table_position: Some(table_position), ..self }
@@ -59,9 +59,13 @@ impl Database {
     /// The call is invalid too if the index is dropped meanwhile, or replaced by one with another definition.
     pub async fn create_index(&self, table: &str, index: IndexDefinition) -> Result<()> {
         let IndexDefinition { name, paths, is_unique, table_position } = index;
-        let table_name = table_position.map_or_else(|| table.into(), |position| create_pinned_name(table, position));
-        let operation =
-            Operation::CreateIndex { table: table_name, name: name.clone(), paths: paths.clone(), is_unique };
+        let operation = {
+            let (table, name, paths) = (table.into(), name.clone(), paths.clone());
+            match table_position {
+                Some(table_position) => Operation::CreatePinnedIndex { table, table_position, name, paths, is_unique },
+                None => Operation::CreateIndex { table, name, paths, is_unique },
+            }
+        };
         let intent_id = self.commit_schema_change(operation).await?.intent_id;
         let convert_error = |error| Error::OutcomeUnknown {
             intent_id: intent_id.into(),
@@ -113,7 +117,6 @@ impl Database {
 
     /// The progress of the indexes that are being built, or migrated from format 1.
     pub async fn list_index_builds(&self) -> Result<Vec<IndexBuildInfo>> {
-        self.require_current_nodes("the query for index builds").await?;
         match self.query(Query::IndexBuilds).await?.result {
             QueryResult::IndexBuilds(builds) => Ok(builds),
             _ => Err(create_mismatch_error()),
@@ -122,7 +125,6 @@ impl Database {
 
     /// The position that created `table`. It changes if the table is dropped and created again.
     pub async fn get_table_creation_position(&self, table: &str) -> Result<Position> {
-        self.require_current_nodes("the query for a table's creation position").await?;
         match self.query(Query::TableCreation { table: table.into() }).await?.result {
             QueryResult::TableCreation(position) => Ok(position),
             _ => Err(create_mismatch_error()),
@@ -141,7 +143,6 @@ impl Database {
 
     /// The retention settings, the oldest readable position and time, and the size of the history.
     pub async fn get_retention(&self) -> Result<RetentionStatus> {
-        self.require_current_nodes("the query for the retention").await?;
         match self.query(Query::Retention).await?.result {
             QueryResult::Retention(status) => Ok(*status),
             _ => Err(create_mismatch_error()),
@@ -160,19 +161,13 @@ impl Database {
     /// Fails with [`Error::InvalidInput`] if the node knows that a purge at `position` would not hash its keys.
     #[doc(hidden)]
     pub async fn check_purge(&self, position: Option<Position>) -> Result<()> {
-        let (probe, prefix) = (Query::create_purge_probe(position.unwrap_or_default()), Query::PURGE_REFUSAL_PREFIX);
-        match self.with_consistency(Consistency::Local).query(probe).await {
-            Err(Error::InvalidInput(InvalidInput(message))) if !message.starts_with(prefix) => {
-                Err(InvalidInput(format!("{prefix}the node has release 0.3.0 or older; upgrade it first")).into())
-            }
-            result => result.map(drop),
-        }
+        let query = Query::PurgeCheck { position: position.unwrap_or_default() };
+        self.with_consistency(Consistency::Local).query(query).await.map(drop)
     }
 
     /// Retires the writer ids that are dated `age_days` or more days ago, so that checkpoints delete their records.
     /// Their unknown outcomes can no longer be resolved. Returns the start of the first day that it keeps.
     pub async fn retire_writers(&self, age_days: u16) -> Result<Timestamp> {
-        self.require_current_nodes("retiring writers").await?;
         let today = WriterDay::from_time(self.query(Query::Tables).await?.time);
         let first_day = WriterDay(today.0.saturating_add(1).saturating_sub(age_days));
         self.change_schema(Operation::RetireWriters { first_day }).await?;

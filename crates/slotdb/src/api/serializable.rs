@@ -11,7 +11,9 @@ use std::time::Duration;
 use futures::future::{self, BoxFuture, FutureExt};
 use serde::Serialize;
 use slotdb_format::model::json::{Document, EditFailure};
-use slotdb_format::model::{FieldUpdate, Mutation, MutationKind, Name, Operation, Transaction};
+use slotdb_format::model::{
+    FieldUpdate, Mutation, MutationKind, Name, Operation, RowSelector, ScanOutput, Transaction,
+};
 
 use super::{Database, Scan, Verdict, convert_to_ms};
 use crate::runtime::{Mutex, generate_random};
@@ -119,7 +121,13 @@ impl ReadWriteTransaction {
                 .map(|(entry, kinds)| (entry.clone(), kinds.clone())),
         );
         // Each own write can hide one stored row.
-        let stored_scan = &scan.clone().limit(scan.limit.saturating_add(own_writes.len()));
+        let mut stored_scan = scan.clone().limit(scan.limit.saturating_add(own_writes.len()));
+        // The merge with own writes needs whole values.
+        if !own_writes.is_empty() && scan.selection.is_some() {
+            stored_scan = stored_scan.with_output(ScanOutput::Rows);
+        }
+        let (stored_scan, selection) = (&stored_scan, scan.selection.clone().unwrap_or_default());
+        selection.validate()?;
         let read_page = |database: Database| async move {
             database.scan(stored_scan.clone()).await.map(|page| (page.position, page))
         };
@@ -140,7 +148,9 @@ impl ReadWriteTransaction {
         let own_keys = Vec::from_iter(own_writes.into_iter().filter_map(|(entry, kinds)| {
             let is_relevant = match &index {
                 Some(index) => {
-                    stored_keys.contains(&entry.1) || kinds.iter().any(|(_, kind)| may_change_entry(index, kind))
+                    !selection.filters.is_empty()
+                        || stored_keys.contains(&entry.1)
+                        || kinds.iter().any(|(_, kind)| may_change_entry(index, kind))
                 }
                 None => page.covered_range.contains(&entry.1),
             };
@@ -150,14 +160,16 @@ impl ReadWriteTransaction {
         let own_rows: BTreeMap<Key, Option<Row>> = own_keys.into_iter().map(|(_, key)| key).zip(own_rows).collect();
         let mut rows = page.rows;
         rows.retain(|row| !own_rows.contains_key(&row.key));
-        let mut sorted_rows = BTreeMap::new();
+        let (mut sorted_rows, mut selector) = (BTreeMap::new(), RowSelector::new(&selection));
         for row in rows.into_iter().chain(own_rows.into_values().flatten()) {
             let sort_key = match &index {
                 Some(index) => index.create_entry_key(&row.key, &row.value)?,
                 None => Some(row.key.clone()),
             };
-            if let Some(sort_key) = sort_key.filter(|key| scan.range.contains(key)) {
-                sorted_rows.insert((sort_key, row.key.clone()), row);
+            if let Some(sort_key) = sort_key.filter(|key| scan.range.contains(key))
+                && let Some(value) = selector.select_value(row.value)
+            {
+                sorted_rows.insert((sort_key, row.key.clone()), Row { value, ..row });
             }
         }
         Ok(match scan.is_reverse {
@@ -403,9 +415,6 @@ impl Attempt {
 async fn send_attempt(database: Database, transaction: Transaction) -> Result<Option<Verdict>> {
     if transaction.mutations.is_empty() && transaction.idempotency_key.is_none() {
         return Ok(None);
-    }
-    if transaction.mutations.iter().any(|mutation| matches!(mutation.kind, MutationKind::Replace { .. })) {
-        database.require_current_nodes("`replace`").await?;
     }
     let operation = match transaction.idempotency_key {
         Some(_) => Operation::Attempt(transaction),

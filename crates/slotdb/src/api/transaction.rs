@@ -172,9 +172,6 @@ impl TransactionBuilder {
         if !self.unfolded_reads.is_empty() {
             Box::pin(self.check_unfolded_reads()).await?;
         }
-        if self.transaction.has_unnamed_rows() {
-            Box::pin(self.database.require_current_nodes("`allocate` or `delete_range`")).await?;
-        }
         self.database.commit_operation(Operation::Transaction(self.transaction)).await
     }
 

@@ -161,15 +161,7 @@ impl<T: WatchItem> Watch<T> {
         self.pending_read.take_if(|(owner, _)| *owner != process);
         let (_, read) = self.pending_read.get_or_insert_with(|| {
             let (database, query) = (self.database.clone(), self.query.clone());
-            let read = async move {
-                if let Query::Watch(_) = query {
-                    database
-                        .require_current_nodes("watches of several tables, with expiries and previous rows")
-                        .await?;
-                }
-                database.query(query).await
-            };
-            (process, Box::pin(read))
+            (process, Box::pin(async move { database.query(query).await }))
         });
         let result = read.await;
         self.pending_read = None;

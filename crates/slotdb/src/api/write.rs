@@ -6,8 +6,8 @@ use slotdb_format::model::{Insert, Operation};
 
 use super::{Database, create_mismatch_error};
 use crate::{
-    Acknowledgement, Consistency, Error, FailedCheck, IntentId, Key, KeyVerdict, MutationResult, Outcome, Position,
-    RefusalReason, Result, Value, WriteId,
+    Acknowledgement, Cause, Consistency, DenialCode, Error, FailedCheck, IntentId, Key, KeyVerdict, MutationResult,
+    Outcome, Position, RefusalReason, Result, Value, WriteId,
 };
 
 /// What the log decided. It is durable and final.
@@ -137,7 +137,7 @@ impl Database {
                     Ok(key_verdict) if key_verdict.position == verdict.position => Ok(verdict),
                     // Such a token runs no closure with a key, so a repeat of its write gets the same verdict.
                     Err(Error::Refused(RefusalReason::PermissionDenied(cause)))
-                        if cause.ends_with(slotdb_format::wire::Refusal::KEY_RESOLUTION_CAUSE) =>
+                        if cause.code == DenialCode::KeyResolution =>
                     {
                         Ok(verdict)
                     }
@@ -194,8 +194,11 @@ impl Database {
 fn advise_repeat(error: Error) -> Error {
     match error {
         Error::Refused(RefusalReason::PermissionDenied(cause)) => {
-            Error::Refused(RefusalReason::PermissionDenied(format!(
-                "{cause}; this send was not applied, but another may be: repeat the write with its idempotency key to get the verdict"
+            Error::Refused(RefusalReason::PermissionDenied(Cause::new(
+                cause.code,
+                format!(
+                    "{cause}; this send was not applied, but another may be: repeat the write with its idempotency key to get the verdict"
+                ),
             )))
         }
         error => error,

@@ -12,10 +12,12 @@ use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use slotdb_client::{Client, ClientOutput, CloseReason, RefusalReason, SequentialMap};
 use slotdb_format::collections::HashMap;
 use slotdb_format::ids::{ConnectionId, DatabaseId, IntentId, Position};
+use slotdb_format::limits::MAX_FRAME_BYTES;
 use slotdb_format::model::InvalidInput;
 use slotdb_format::time::Instant;
+use slotdb_format::wire::v3::ClientAdapter;
 use slotdb_format::wire::{ClientRequest, ClientResponse, decode_client_response};
-use slotdb_net::{Connection, NetError};
+use slotdb_net::{Connection, FrameWriter, NetError};
 use tokio::sync::{mpsc, oneshot};
 
 use super::command::{Command, Completion};
@@ -63,7 +65,7 @@ struct Socket {
 
 enum SocketState {
     Connecting(BoxFuture<'static, HandshakeResult>),
-    Open { connection: Connection, database_id: DatabaseId, is_write_blocked: bool },
+    Open { connection: Connection, adapter: Option<ClientAdapter>, database_id: DatabaseId, is_write_blocked: bool },
 }
 
 impl Driver {
@@ -162,14 +164,19 @@ impl Driver {
                 let Poll::Ready(handshake) = result? else { return Ok(false) };
                 self.survey.record_connection(now, *node_index, &handshake);
                 let Handshake { connection, database_id, .. } = handshake;
-                *state = SocketState::Open { connection, database_id, is_write_blocked: false };
+                let adapter = ClientAdapter::for_version(connection.protocol_version);
+                *state = SocketState::Open { connection, adapter, database_id, is_write_blocked: false };
                 self.slow_attempts.clear();
                 self.client.handle_connected(now, *connection_id);
             }
-            SocketState::Open { connection, .. } => {
+            SocketState::Open { connection, adapter, .. } => {
                 let Poll::Ready(()) = connection.reader.poll_fill_buffer(context)? else { return Ok(false) };
                 self.client.handle_progress(now, *connection_id);
-                while let Some(response) = connection.reader.decode_buffered_with(decode_client_response)? {
+                let decode_body = |body: &[u8]| match &*adapter {
+                    Some(adapter) => adapter.decode_response(body),
+                    None => decode_client_response(body),
+                };
+                while let Some(response) = connection.reader.decode_buffered_with(decode_body)? {
                     self.client.handle_response(now, *connection_id, response);
                 }
                 if connection.reader.has_partial_frame() {
@@ -200,7 +207,9 @@ impl Driver {
     }
 
     fn write_socket(&mut self, socket: &mut Socket, context: &mut Context<'_>, now: Instant) -> Result<bool, NetError> {
-        let Socket { connection_id, state: SocketState::Open { connection, is_write_blocked, .. }, .. } = socket else {
+        let Socket { connection_id, state: SocketState::Open { connection, adapter, is_write_blocked, .. }, .. } =
+            socket
+        else {
             return Ok(false);
         };
         let is_current = self.client.is_current(*connection_id);
@@ -211,13 +220,9 @@ impl Driver {
             && let Some((_, request)) =
                 if is_current { self.client.poll_transmit(now) } else { self.client.poll_secondary_transmit() }
         {
-            match (writer.queue_message(&request), request) {
-                (Err(error), ClientRequest::Read { request_id, .. }) => {
-                    let result = Err(InvalidInput(error.to_string()).into());
-                    self.client.handle_response(now, *connection_id, ClientResponse::Read { request_id, result });
-                    return Ok(true);
-                }
-                (result, _) => result?,
+            if let Some(response) = queue_request(writer, adapter.as_mut(), request)? {
+                self.client.handle_response(now, *connection_id, response);
+                return Ok(true);
             }
         }
         let queued_bytes = writer.get_queued_bytes();
@@ -240,8 +245,8 @@ impl Driver {
         let reason = match error {
             NetError::WrongDatabase(_) => CloseReason::Denied(RefusalReason::WrongDatabase(message)),
             NetError::Sealed(_) => CloseReason::Denied(RefusalReason::Sealed(message)),
-            error if error.is_connection_limit() => CloseReason::Denied(RefusalReason::Unavailable(message)),
-            error if error.is_permanent() => CloseReason::Denied(RefusalReason::PermissionDenied(message)),
+            error if error.is_connection_limit() => CloseReason::Denied(RefusalReason::Unavailable(message.into())),
+            error if error.is_permanent() => CloseReason::Denied(RefusalReason::PermissionDenied(message.into())),
             _ => CloseReason::Failed(message),
         };
         self.client.handle_closed(now, socket.connection_id, reason);
@@ -322,6 +327,34 @@ impl Driver {
 
     fn convert_instant(&self, instant: tokio::time::Instant) -> Instant {
         Instant::default() + instant.saturating_duration_since(self.origin)
+    }
+}
+
+/// Returns the response to a read that cannot be sent.
+fn queue_request(
+    writer: &mut FrameWriter,
+    adapter: Option<&mut ClientAdapter>,
+    request: ClientRequest,
+) -> Result<Option<ClientResponse>, NetError> {
+    let read_id = if let ClientRequest::Read { request_id, .. } = request { Some(request_id) } else { None };
+    let result = match adapter {
+        None => writer.queue_message(&request),
+        Some(adapter) => match adapter.encode_request(request) {
+            Ok(body) if body.len() > MAX_FRAME_BYTES => {
+                Err(NetError::FrameTooLarge { size_bytes: body.len(), limit_bytes: MAX_FRAME_BYTES })
+            }
+            Ok(body) => {
+                writer.queue_frame_body(&body);
+                Ok(())
+            }
+            Err(response) => return Ok(Some(*response)),
+        },
+    };
+    match (result, read_id) {
+        (Err(error), Some(request_id)) => {
+            Ok(Some(ClientResponse::Read { request_id, result: Err(InvalidInput(error.to_string()).into()) }))
+        }
+        (result, _) => result.map(|()| None),
     }
 }
 

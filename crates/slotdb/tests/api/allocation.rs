@@ -8,7 +8,7 @@ use serde_json::json;
 use slotdb::{Allocation, Error, Key, MutationResult, Outcome, ReadWriteTransaction, TableOptions};
 use slotdb_format::ids::{IntentId, Sequence, WriterId};
 use slotdb_format::model::{Intent, Mutation, MutationKind, Operation, Route, Submission, Transaction};
-use slotdb_format::wire::{CLIENT_PROTOCOL_VERSION, ClientRequest, ClientResponse, Hello};
+use slotdb_format::wire::{ClientRequest, ClientResponse, Hello};
 use slotdb_net::Connection;
 
 use crate::cluster::{Cluster, TIMEOUT, parse_json};
@@ -65,10 +65,10 @@ async fn a_new_node_gives_the_results_to_a_resolve_a_retry_and_a_lookup() -> Res
 }
 
 #[tokio::test]
-async fn a_client_that_does_not_ask_for_results_gets_the_plain_verdict() {
+async fn a_client_of_version_3_that_does_not_ask_for_results_gets_the_plain_verdict() {
     let cluster = Cluster::start(1).await;
     let mut connection = Connection::connect(&cluster.get_addresses()[0], None).await.unwrap();
-    let hello = Hello { protocol_version: CLIENT_PROTOCOL_VERSION, is_peer: false, database_id: None, token: None };
+    let hello = Hello { protocol_version: 3, is_peer: false, database_id: None, token: None };
     connection.send_hello(&hello).await.unwrap();
     let kind = MutationKind::Increment { path: "count".to_owned(), delta: 1, floor: None, ceiling: None };
     let mutations = vec![Mutation { table: "rows".into(), key: 1.into(), kind }];
@@ -87,7 +87,7 @@ async fn a_client_that_does_not_ask_for_results_gets_the_plain_verdict() {
     assert_eq!(verdict.outcome, Outcome::Committed);
     let results = vec![MutationResult::Counter(1)];
     let expected = ClientResponse::DecidedWithResults { intent_id: id, position: verdict.position, results };
-    assert_eq!(submit(Route::WITH_RESULTS).await, expected);
+    assert_eq!(submit(Route::Auto).await, expected);
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use slotdb::{
-    Allocation, Comparison, Consistency, Database, Error, IndexDefinition, KeyRange, ReadWriteTransaction, Scan,
+    Allocation, Comparison, Consistency, Database, Error, FieldFilter, IndexDefinition, KeyRange, ReadWriteTransaction, Scan,
     TableOptions, WatchOptions,
 };
 
@@ -62,6 +62,15 @@ async fn run_client_examples() -> Result<(), Error> {
     db.create_index("seats", IndexDefinition::new("by_cart", ["cart"])).await?;
     let cart = db.scan(Scan::new("seats", KeyRange::prefix(7)).index("by_cart")).await?;
     assert_eq!(cart.rows.len(), 2);
+
+    let large = Scan::new("orders", KeyRange::all()).filter(FieldFilter::new("total_cents", Comparison::Greater, "5000"));
+    let carts = db.scan(large.clone().fields(["cart"])).await?;
+    let snapshot = db.with_consistency(Consistency::AtPosition(carts.position));
+    let mut row_count = 0;
+    for range in snapshot.split_ranges(&large, 8).await? {
+        row_count += snapshot.count(large.clone().range(range)).await?.row_count;
+    }
+    assert_eq!(row_count, carts.rows.len() as u64);
 
     let scan = Scan::new("seats", KeyRange::prefix(42)).limit(1);
     let first_page = db.scan_page(scan.clone(), None).await?;

@@ -188,6 +188,7 @@ impl Session {
             range: range.clone(),
             is_reverse,
             limit,
+            selection: None,
         };
         let (started_at, seen_position) = (self.clock.now(), self.seen_position.get());
         let database = match (is_strong, scheduled_at) {

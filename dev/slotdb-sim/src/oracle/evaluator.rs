@@ -47,6 +47,7 @@ impl Evaluator {
             }
             Operation::DropTable { name } => self.drop_table(name),
             Operation::DropIndex { table, name } => self.drop_index(table, name),
+            Operation::CreatePinnedIndex { .. } => unreachable!("the workload pins no index"),
             Operation::CreateIndex { table, name, paths, is_unique } => self
                 .get_table(table)
                 .map(|table| drop(table.indexes.insert(name.clone(), (paths[0].clone(), *is_unique)))),
@@ -369,7 +370,7 @@ fn is_next_key(key: &Key, next: &Key) -> bool {
     Key::from_parts(parts) == *next
 }
 
-fn find_failure(condition: &Condition, row: Option<&Row>) -> Option<FailureReason> {
+pub(super) fn find_failure(condition: &Condition, row: Option<&Row>) -> Option<FailureReason> {
     match (condition, row) {
         (Condition::Absent, _) => row.map(|_| FailureReason::RowExists),
         (Condition::Version(version), _) => {

@@ -13,6 +13,7 @@ mod races;
 mod reads;
 mod rejections;
 mod replay;
+mod selection;
 mod statistics;
 mod tables;
 mod time;

@@ -129,11 +129,13 @@ impl Oracle {
     fn check_snapshot(&self, query: &Query, response: &ReadResponse, unfolded: &[Insert]) -> CheckResult {
         let mut expected = self.evaluator.tables.execute_query(query, response.position, unfolded);
         let mut actual = response.result.clone();
-        if let (Query::Scan { table, index, range, is_reverse, .. }, QueryResult::Page { rows, remaining }) =
+        if let (Query::Scan { table, index, range, is_reverse, selection, .. }, QueryResult::Page { rows, remaining }) =
             (query, &mut actual)
         {
             let scan = |range: &KeyRange| {
-                self.evaluator.tables.scan_rows(table, index.as_ref(), range, response.position, unfolded)
+                let rows =
+                    self.evaluator.tables.scan_rows(table, index.as_ref(), range, response.position, unfolded)?;
+                Some(super::selection::select_rows(rows, selection.as_deref()))
             };
             let mut parts = [rows.clone(), remaining.take().as_ref().and_then(scan).unwrap_or_default()];
             if *is_reverse {
@@ -159,6 +161,20 @@ impl Oracle {
             }
         }
         let tables = &self.evaluator.tables;
+        // A count and that of its remaining range add up to the count of the whole range.
+        if let QueryResult::Count { row_count, remaining } = &mut actual
+            && let Some(remaining) = remaining.take()
+        {
+            let mut rest = query.clone();
+            if let Query::Scan { range, .. } = &mut rest {
+                *range = remaining;
+            }
+            if let Some(QueryResult::Count { row_count: rest_count, .. }) =
+                tables.execute_query(&rest, response.position, unfolded)
+            {
+                *row_count += rest_count;
+            }
+        }
         let is_purged = match (query, &expected, &actual) {
             // The base of a purge lacks its conflicts, also at the positions from the named one to the purge's entry.
             (&Query::Conflicts { after, limit }, ..) => tables.purges.iter().any(|(_, named)| {

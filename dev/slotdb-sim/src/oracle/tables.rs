@@ -7,9 +7,11 @@ use std::collections::BTreeMap;
 
 use slotdb_format::ids::{KeyspaceId, Position};
 use slotdb_format::model::{
-    Conflict, Decimal, Insert, Key, KeyRange, Name, Outcome, Query, QueryResult, Row, Value, Verdict,
+    Conflict, Decimal, Insert, Key, KeyRange, Name, Outcome, Query, QueryResult, Row, ScanOutput, Value, Verdict,
 };
 use slotdb_format::time::Timestamp;
+
+use super::selection::select_rows;
 use slotdb_txn::keyspace::FIRST_USER_KEYSPACE;
 
 pub type Document = BTreeMap<String, f64>;
@@ -103,8 +105,12 @@ impl Tables {
             Query::Get { keys } => QueryResult::Rows(
                 keys.iter().map(|(table, key)| self.get_merged_row(table, key, position, unfolded)).collect(),
             ),
-            Query::Scan { table, index, range, is_reverse, limit } => {
-                let mut rows = self.scan_rows(table, index.as_ref(), range, position, unfolded)?;
+            Query::Scan { table, index, range, is_reverse, limit, selection } => {
+                let rows = self.scan_rows(table, index.as_ref(), range, position, unfolded)?;
+                let mut rows = select_rows(rows, selection.as_deref());
+                if selection.as_ref().is_some_and(|selection| selection.output == ScanOutput::Count) {
+                    return Some(QueryResult::Count { row_count: rows.len() as u64, remaining: None });
+                }
                 if *is_reverse {
                     rows.reverse();
                 }
@@ -136,6 +142,10 @@ impl Tables {
             | Query::IsDecided { .. }
             | Query::KeyErasure { .. }
             | Query::Retention
+            | Query::PurgeCheck { .. }
+            | Query::WrittenHead
+            | Query::IsCommitted { .. }
+            | Query::SplitKeys { .. }
             | Query::TableCreation { .. }
             | Query::Changes { .. }
             | Query::Watch(_) => return None,

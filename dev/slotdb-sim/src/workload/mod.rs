@@ -186,10 +186,10 @@ impl Workload {
             }
             (
                 Continuation::ReadNextPage,
-                Query::Scan { table, index, is_reverse, limit, .. },
+                Query::Scan { table, index, is_reverse, limit, selection, .. },
                 QueryResult::Page { remaining: Some(range), .. },
             ) => {
-                let query = Query::Scan { table, index, range, is_reverse, limit };
+                let query = Query::Scan { table, index, range, is_reverse, limit, selection };
                 let consistency = Consistency::AtPosition(position);
                 let request = Request::Read {
                     query,

@@ -3,8 +3,8 @@
 use slotdb_client::Request;
 use slotdb_format::ids::Position;
 use slotdb_format::model::{
-    Check, Comparison, Condition, Consistency, Decimal, FieldUpdate, Insert, Key, KeyPart, KeyRange, Mutation,
-    MutationKind, Name, Operation, Query, Route, Row, Transaction, Value, WatchQuery,
+    Check, Comparison, Condition, Consistency, Decimal, FieldFilter, FieldUpdate, Insert, Key, KeyPart, KeyRange,
+    Mutation, MutationKind, Name, Operation, Query, Route, Row, ScanOutput, Selection, Transaction, Value, WatchQuery,
 };
 use slotdb_format::time::Timestamp;
 
@@ -121,7 +121,23 @@ fn draw_query(random: &mut Random) -> Query {
         range,
         is_reverse: random.draw_bool(0.3),
         limit: random.choose(&[3, 100, 100]),
+        selection: create_selection(first_order),
     }
+}
+
+/// Half of all `variant` numbers select nothing. The others give each output with and without a filter.
+fn create_selection(variant: i64) -> Option<std::sync::Arc<Selection>> {
+    let output = match variant % 8 {
+        0 => ScanOutput::Rows,
+        1 => ScanOutput::Fields(vec![vec!["cart".to_owned()], vec!["paid".to_owned()]]),
+        2 => ScanOutput::Fields(Vec::new()),
+        3 => ScanOutput::Count,
+        _ => return None,
+    };
+    let comparisons = [Comparison::Less, Comparison::GreaterOrEqual, Comparison::NotEqual];
+    let filter =
+        comparisons.get((variant / 8 % 4) as usize).map(|comparison| FieldFilter::new("cart", *comparison, "0.5"));
+    Some(Selection { filters: Vec::from_iter(filter), output }.into())
 }
 
 fn draw_hold(random: &mut Random) -> Request {
@@ -249,7 +265,14 @@ pub fn create_order(order_id: i64, cart: impl Into<f64>, route: Route) -> Reques
 }
 
 pub fn create_scan(table: &str, index: Option<&str>, range: KeyRange) -> Query {
-    Query::Scan { table: table.into(), index: index.map(Name::from), range, is_reverse: false, limit: 1000 }
+    Query::Scan {
+        table: table.into(),
+        index: index.map(Name::from),
+        range,
+        is_reverse: false,
+        limit: 1000,
+        selection: None,
+    }
 }
 
 pub fn create_read(query: Query, consistency: Consistency) -> Request {

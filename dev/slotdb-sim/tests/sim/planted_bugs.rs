@@ -96,7 +96,14 @@ fn run_paged_scans_of_expiring_rows(seed: u64) -> CheckResult<RunReport> {
     simulation.run_scripts(0..1, |_| vec![hold.clone()])?;
     let partition = NodeFault::Partition { blocks_incoming: true, blocks_outgoing: true, includes_clients: false };
     simulation.inject_fault(Fault::Node(Target::Followers, partition));
-    let scan = Query::Scan { table: SEATS.into(), index: None, range: KeyRange::all(), is_reverse: false, limit: 1 };
+    let scan = Query::Scan {
+        table: SEATS.into(),
+        index: None,
+        range: KeyRange::all(),
+        is_reverse: false,
+        limit: 1,
+        selection: None,
+    };
     let write = create_transaction(Vec::new(), Vec::new());
     for index in 0..18 {
         let request = if index < 6 { write.clone() } else { create_read(scan.clone(), Consistency::Strong) };

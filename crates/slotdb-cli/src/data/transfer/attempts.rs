@@ -38,14 +38,15 @@ pub const WINDOW_BATCHES: usize = 128;
 /// Starts the line `end:DATABASE_ID:END_ID`. It ends the attempts above it in that database, and in each that has the
 /// key of `END_ID`.
 const END_PREFIX: &str = "end:";
-/// Of the file that has every line up to the last finished import. Release 0.3.0 would resume a finished attempt that
-/// stayed in the state file.
+/// Of the file that has every line up to the last finished import.
 const ARCHIVE_EXTENSION: &str = "archive";
 const EXPIRED_KEYS_MESSAGE: &str = "the progress of an earlier import of these rows is unknown, because its idempotency \
                                     keys may have expired; pass --restart to send all rows";
+const OLD_ATTEMPT_MESSAGE: &str = "release 0.3.0 has begun an import of these rows; finish it with release 0.4.0, or \
+                                   pass --restart to send all rows";
 
-/// The attempts at one import, each on a line of `ID:TABLE_POSITION:DATABASE_ID:START_ID:START_TIME_MS`. Earlier
-/// builds wrote fewer fields. It is locked while this exists.
+/// The attempts at one import, each on a line of `ID:TABLE_POSITION:DATABASE_ID:START_ID:START_TIME_MS`.
+/// It is locked while this exists.
 pub struct StateFile {
     path: PathBuf,
     file: File,
@@ -61,12 +62,10 @@ pub struct StateFile {
 struct Attempt {
     id: AttemptId,
     table_position: Position,
-    /// Empty if an earlier build wrote the line.
     start_id: String,
-    /// A log time of its database, at or before that of its first batch. 0 if an earlier build wrote the line.
+    /// A log time of its database, at or before that of its first batch.
     start_time: Timestamp,
-    /// Whether it is known to have started here, or is an unfinished one of release 0.3.0. Only then can a batch be in
-    /// transit to this database.
+    /// Whether it is known to have started here. Only then can a batch be in transit to this database.
     is_local: bool,
 }
 
@@ -98,13 +97,6 @@ impl AttemptId {
 
     pub fn create_part_key(&self, batch_index: usize, part_index: usize) -> String {
         format!("import:{}:{batch_index}:{part_index}", self.0)
-    }
-
-    /// Whether any of `batches`, each with its first part, has a verdict of this attempt. It resolves no key.
-    async fn has_used_key(&self, table: &PinnedTable<'_>, batches: &[(usize, usize)]) -> anyhow::Result<bool> {
-        let keys = (batches.iter())
-            .flat_map(|&(index, part)| [self.create_idempotency_key(index), self.create_part_key(index, part)]);
-        Ok(try_join_all(keys.map(|key| table.is_key_used(key))).await?.contains(&true))
     }
 
     /// Adds to `progress` what this attempt has committed of a batch, from part `first_part` on.
@@ -175,42 +167,30 @@ impl StateFile {
 
     /// The attempts that may have started and have not ended in this database, oldest first.
     async fn list_open_attempts(&self, table: &PinnedTable<'_>) -> anyhow::Result<Vec<Attempt>> {
-        let (mut attempts, mut ended_database_ids, mut has_end) = (Vec::new(), Vec::new(), false);
+        let (mut attempts, mut has_end) = (Vec::new(), false);
         for line in self.lines.iter().rev() {
             if let Some(fields) = line.strip_prefix(END_PREFIX) {
-                match split_fields(fields) {
-                    [database_id, _] if database_id == self.database_id => has_end = true,
-                    // Earlier builds ended a database's own attempts without a key.
-                    [database_id, ""] => ended_database_ids.push(database_id),
-                    [_, end_id] => has_end = table.is_key_used(create_end_key(end_id)).await?,
-                }
+                let [database_id, end_id] = split_fields(fields);
+                has_end = database_id == self.database_id || table.is_key_used(create_end_key(end_id)).await?;
                 if has_end {
                     break;
                 }
                 continue;
             }
-            // An attempt whose line is incomplete sent nothing.
             let [id, position_text, database_id, start_id, time_text] = split_fields(line);
-            let is_local = database_id == self.database_id
-                || match start_id {
-                    "" => self.file_lines.contains(line),
-                    _ => table.is_key_used(create_start_key(start_id)).await?,
-                };
-            // Those builds ended each attempt of another database with a key for its id.
-            let has_ended = ended_database_ids.contains(&database_id)
-                || !ended_database_ids.is_empty() && table.is_key_used(create_end_key(id)).await?;
-            if !has_ended {
-                attempts.push(Attempt {
-                    id: AttemptId(id.to_owned()),
-                    table_position: Position(position_text.parse().unwrap_or(0)),
-                    start_id: start_id.to_owned(),
-                    start_time: Timestamp(time_text.parse().unwrap_or(0)),
-                    is_local,
-                });
-            }
+            ensure!(line.split(':').count() != 2 || !self.file_lines.contains(line), OLD_ATTEMPT_MESSAGE);
+            // An attempt whose line is incomplete sent nothing.
+            let (Ok(table_position), Ok(start_time)) = (position_text.parse(), time_text.parse()) else { continue };
+            attempts.push(Attempt {
+                id: AttemptId(id.to_owned()),
+                table_position: Position(table_position),
+                start_id: start_id.to_owned(),
+                start_time: Timestamp(start_time),
+                is_local: database_id == self.database_id || table.is_key_used(create_start_key(start_id)).await?,
+            });
         }
         // A later start key cannot have expired before that end key, or have been copied into a database that existed.
-        attempts.retain(|attempt| !has_end || attempt.is_local || attempt.start_id.is_empty());
+        attempts.retain(|attempt| !has_end || attempt.is_local);
         attempts.reverse();
         Ok(attempts)
     }
@@ -228,14 +208,11 @@ impl StateFile {
             (0..batch_count).filter_map(|index| Some((index, batches[index].count_parts(table_position)?))).collect()
         };
         let mut attempts = self.list_open_attempts(table).await?;
-        for attempt in attempts.iter().filter(|attempt| attempt.is_local || attempt.start_id.is_empty()) {
-            if attempt.table_position == table_position && !attempt.start_id.is_empty() {
+        for attempt in attempts.iter().filter(|attempt| attempt.is_local) {
+            if attempt.table_position == table_position {
                 self.start_id.get_or_insert(attempt.start_id.clone());
             }
             for window in list_remaining(&batches, attempt.table_position).chunks(WINDOW_BATCHES) {
-                if !attempt.is_local && !attempt.id.has_used_key(table, window).await? {
-                    break;
-                }
                 let resolves = window.iter().map(|batch| attempt.id.resolve_batch(database, *batch, batches[batch.0]));
                 for ((index, _), progress) in window.iter().zip(try_join_all(resolves).await?) {
                     batches[*index] = progress;
@@ -248,7 +225,7 @@ impl StateFile {
         }
         if let Some(start_id) = &self.start_id {
             ensure!(table.is_key_used(create_start_key(start_id)).await?, EXPIRED_KEYS_MESSAGE);
-            attempts.retain(|attempt| attempt.start_id.is_empty());
+            attempts.clear();
         }
         // Of the attempts without a start key here, the oldest key is that of the first batch.
         if batches.first().is_some_and(|batch| batch.count_parts(table_position) == Some(0)) {
@@ -275,16 +252,15 @@ impl StateFile {
         result.with_context(|| format!("cannot write {}", self.path.display()))
     }
 
-    /// Ends the attempts, and leaves those of this database in the archive only. An attempt of release 0.3.0 names no
-    /// database, and counts as this one's if `follows_earlier_run`.
-    pub async fn finish_import(mut self, database: &Database, follows_earlier_run: bool) -> anyhow::Result<()> {
+    /// Ends the attempts, and leaves those of this database in the archive only.
+    pub async fn finish_import(mut self, database: &Database) -> anyhow::Result<()> {
         let end_line = self.commit_end_key(database).await?;
         self.record_line(end_line);
         replace_file(&self.path.with_extension(ARCHIVE_EXTENSION), &self.lines)?;
         let is_end = |line: &String| line.starts_with(END_PREFIX);
         self.file_lines.retain(|line| {
             let [_, _, database_id] = split_fields(line);
-            is_end(line) || database_id != self.database_id && !(database_id.is_empty() && follows_earlier_run)
+            is_end(line) || database_id != self.database_id && !database_id.is_empty()
         });
         if !self.file_lines.iter().all(is_end) {
             return replace_file(&self.path, &self.file_lines);
@@ -317,8 +293,7 @@ async fn may_have_expired_keys(database: &Database, attempts: &[Attempt]) -> any
         retention.oldest_position > attempt.table_position && retention.oldest_time_ms >= Some(attempt.start_time)
     };
     // A retention can be raised but not removed, so its length says nothing about earlier expiries.
-    Ok(retention.idempotency_key_ms.is_some()
-        && attempts.iter().any(|attempt| attempt.is_local || may_be_copy(attempt)))
+    Ok(retention.idempotency_key_ms.is_some() && attempts.iter().any(may_be_copy))
 }
 
 fn generate_id() -> String {

@@ -145,7 +145,7 @@ pub async fn import_rows(args: ImportArgs, database: &Database, printer: &mut Pr
     let result = async {
         result?;
         table.verify_identity().await?;
-        state_file.finish_import(database, args.restart || summary.resumed_count > 0).await
+        state_file.finish_import(database).await
     };
     (result.await).map_err(|error| Incomplete::new(&error, &format!("the import is incomplete; {advice}")))?;
     printer.print_item(&summary, format_summary)?;

@@ -16,11 +16,10 @@ use slotdb::limits::MAX_MUTATIONS;
 use slotdb::model::{Mutation, MutationKind, Transaction};
 use slotdb::{
     Consistency, Database, Error, IndexDefinition, IndexInfo, KeyRange, Outcome, Page, Pages, Position, RefusalReason,
-    Row, Scan, TableInfo, Value,
+    Row, Scan, TableInfo, UnavailabilityCode, Value,
 };
 use slotdb_client::MAX_INTERRUPTION_COUNT;
 use slotdb_flags::SnapshotArgs;
-use slotdb_format::wire::Refusal;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::attempts::WINDOW_BATCHES;
@@ -296,19 +295,18 @@ fn read_batches(database: &Database, pages: Pages) -> impl Stream<Item = Result<
 /// or the connection fails during each response. A pong cannot pass a response that is stuck on the link, so only
 /// a timeout with answered pings counts as a replay.
 async fn read_history<T>(database: &Database, mut read: impl AsyncFnMut() -> Result<T, Error>) -> Result<T, Error> {
-    let (refusal_text, mut was_refused) = (Refusal::Unavailable(String::new()).to_string(), false);
-    let mut failure_count = 0;
+    let (mut was_refused, mut failure_count) = (false, 0);
     loop {
         let result = read().await;
-        let cause = match &result {
-            Err(Error::Refused(RefusalReason::Unavailable(cause))) => cause,
+        let (code, cause) = match &result {
+            Err(Error::Refused(RefusalReason::Unavailable(cause))) => (cause.code, &**cause),
             // This is also the node's answer if its own timer for the read expires before the client's.
-            Err(Error::Refused(RefusalReason::Overloaded)) => RefusalReason::RESPONSIVE_CAUSE,
+            Err(Error::Refused(RefusalReason::Overloaded)) => (UnavailabilityCode::NodeBusy, "the node is busy"),
             _ => return result,
         };
-        let is_refused = cause.contains(&refusal_text);
-        failure_count = if cause.contains(RefusalReason::RESPONSIVE_CAUSE) { 0 } else { failure_count + 1 };
-        let is_interrupted = cause.contains(RefusalReason::INTERRUPTED_CAUSE) || failure_count > MAX_INTERRUPTION_COUNT;
+        let is_refused = code == UnavailabilityCode::NodeRefused;
+        failure_count = if code == UnavailabilityCode::NodeBusy { 0 } else { failure_count + 1 };
+        let is_interrupted = code == UnavailabilityCode::Interrupted || failure_count > MAX_INTERRUPTION_COUNT;
         if is_interrupted || is_refused && was_refused || database.list_tables().await.is_err() {
             return result;
         }

@@ -3,14 +3,43 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 
 use super::tokens::{decode_string, iter_tokens};
 use crate::model::{Comparison, Decimal};
 
 /// Numbers and strings are ordered. Any other pair of values is only equal or not equal.
 pub fn evaluate_comparison(field: &str, comparison: Comparison, operand: &str) -> bool {
-    let [field, operand] = [field, operand].map(|text| Node::parse(&mut iter_tokens(text)));
-    let ordering = match (&field, &operand) {
+    compare_values(&ParsedValue::new(field), comparison, &ParsedValue::new(operand))
+}
+
+/// A JSON text that is parsed once for any number of comparisons.
+pub(crate) struct ParsedValue<'a>(Option<Node<'a>>);
+
+impl<'a> ParsedValue<'a> {
+    pub fn new(text: &'a str) -> Self {
+        Self(Node::parse(&mut iter_tokens(text)))
+    }
+
+    /// Whether this value is not null, and has another JSON type than `other`.
+    pub fn has_other_type(&self, other: &Self) -> bool {
+        match (&self.0, &other.0) {
+            (Some(Node::Literal("null")), _) => false,
+            (Some(Node::Literal(own)), Some(Node::Literal(other))) => {
+                ![own, other].iter().all(|literal| matches!(**literal, "true" | "false"))
+            }
+            (own, other) => own.as_ref().map(discriminant) != other.as_ref().map(discriminant),
+        }
+    }
+}
+
+/// As [`evaluate_comparison`].
+pub(crate) fn compare_values<'a>(
+    ParsedValue(field): &ParsedValue<'a>,
+    comparison: Comparison,
+    ParsedValue(operand): &ParsedValue<'a>,
+) -> bool {
+    let ordering = match (field, operand) {
         (Some(Node::Number(field)), Some(Node::Number(operand))) => Some(field.cmp(operand)),
         (Some(Node::String(field)), Some(Node::String(operand))) => Some(field.cmp(operand)),
         _ => None,

@@ -41,10 +41,13 @@ impl Document {
 
     /// The text of the field at `path`. It is copied only if it is an object that was updated.
     pub fn get_field(&mut self, path: &str) -> Option<Cow<'_, str>> {
+        self.get_nested_field(path.split('.'))
+    }
+
+    /// As [`Self::get_field`], for the member names of a path.
+    pub(crate) fn get_nested_field<'a>(&mut self, mut names: impl Iterator<Item = &'a str>) -> Option<Cow<'_, str>> {
         let buffers = &self.buffers;
-        let node = path
-            .split('.')
-            .try_fold(&mut self.root, |node, name| node.get_object(buffers)?.get_value(buffers, name))?;
+        let node = names.try_fold(&mut self.root, |node, name| node.get_object(buffers)?.get_value(buffers, name))?;
         match node.get_span() {
             Some(span) => str::from_utf8(buffers.get_text(span)).ok().map(Cow::Borrowed),
             None => String::from_utf8(encode_node(node, buffers)).ok().map(Cow::Owned),

@@ -12,6 +12,7 @@ mod tokens;
 mod validation;
 
 pub use self::comparison::evaluate_comparison;
+pub(crate) use self::comparison::{ParsedValue, compare_values};
 pub use self::document::{Document, EditError};
 pub use self::edit::EditFailure;
 use self::tokens::decode_string;

@@ -1,0 +1,197 @@
+//! Which rows of its range a scan returns, and how much of each.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::json::{Document, ParsedValue, compare_values};
+use super::{Comparison, Value};
+
+/// What the lookup of one field costs, in bytes of text that could be scanned meanwhile.
+const LOOKUP_COST_BYTES: usize = 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    /// A row must pass all of them.
+    pub filters: Vec<FieldFilter>,
+    pub output: ScanOutput,
+}
+
+/// Passes the rows that pass [`super::Condition::Field`] with the same arguments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[must_use]
+pub struct FieldFilter {
+    /// Member names, separated by dots.
+    pub path: String,
+    pub comparison: Comparison,
+    /// JSON text.
+    pub operand: Bytes,
+    /// See [`Self::keep_other_types`].
+    pub keeps_other_types: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScanOutput {
+    #[default]
+    Rows,
+    /// Each value is an object with those of these fields that the row has. An element is the member names of one path.
+    Fields(Vec<Vec<String>>),
+    /// The number of rows, as [`super::QueryResult::Count`].
+    Count,
+}
+
+impl FieldFilter {
+    /// `operand` is JSON text.
+    pub fn new(path: &str, comparison: Comparison, operand: impl Into<Bytes>) -> Self {
+        Self { path: path.to_owned(), comparison, operand: operand.into(), keeps_other_types: false }
+    }
+
+    /// Also passes a row whose field is not null and has another JSON type than the operand, so that the reader can
+    /// report it.
+    pub fn keep_other_types(self) -> Self {
+        Self { keeps_other_types: true, ..self }
+    }
+}
+
+impl Selection {
+    /// Whether the result depends on the rows' values.
+    pub fn reads_values(&self) -> bool {
+        !self.filters.is_empty()
+            || match &self.output {
+                ScanOutput::Rows => true,
+                ScanOutput::Fields(paths) => !paths.is_empty(),
+                ScanOutput::Count => false,
+            }
+    }
+}
+
+/// Applies a valid [`Selection`] to values.
+pub struct RowSelector<'a> {
+    filters: Vec<(&'a FieldFilter, ParsedValue<'a>)>,
+    /// `None` keeps the whole value.
+    members: Option<Vec<SelectedMember<'a>>>,
+    evaluated_bytes: usize,
+}
+
+/// A member of the object that [`ScanOutput::Fields`] builds.
+struct SelectedMember<'a> {
+    /// The path of the member.
+    names: &'a [String],
+    quoted_name: String,
+    /// Empty if the whole member is selected.
+    children: Vec<Self>,
+}
+
+impl<'a> RowSelector<'a> {
+    pub fn new(selection: &'a Selection) -> Self {
+        let parse_operand = |filter: &'a FieldFilter| ParsedValue::new(str::from_utf8(&filter.operand).unwrap_or(""));
+        let filters = selection.filters.iter().map(|filter| (filter, parse_operand(filter))).collect();
+        let members = match &selection.output {
+            ScanOutput::Fields(paths) => Some(group_paths(&Vec::from_iter(paths.iter().map(Vec::as_slice)), 0)),
+            ScanOutput::Rows | ScanOutput::Count => None,
+        };
+        Self { filters, members, evaluated_bytes: 0 }
+    }
+
+    /// The selected part of `value`, or `None` if its row fails a filter.
+    pub fn select_value(&mut self, value: Value) -> Option<Value> {
+        if self.filters.is_empty() && self.members.is_none() {
+            return Some(value);
+        }
+        let mut document = Document::new(&value);
+        for (filter, operand) in &self.filters {
+            let text = document.get_field(&filter.path)?;
+            self.evaluated_bytes += LOOKUP_COST_BYTES + text.len();
+            let field = ParsedValue::new(&text);
+            let is_kept = filter.keeps_other_types && field.has_other_type(operand);
+            (is_kept || compare_values(&field, filter.comparison, operand)).then_some(())?;
+        }
+        let Some(members) = &self.members else { return Some(value) };
+        let mut text = Vec::new();
+        self.evaluated_bytes += append_object(members, &mut document, &mut text) * LOOKUP_COST_BYTES;
+        Some(Value::Json(text.into()))
+    }
+
+    /// The work so far, apart from one scan of each value's text.
+    pub fn get_evaluated_bytes(&self) -> usize {
+        self.evaluated_bytes
+    }
+}
+
+/// Groups `paths` by their name at `depth`, in the order of first occurrence. A path includes those that extend it.
+fn group_paths<'a>(paths: &[&'a [String]], depth: usize) -> Vec<SelectedMember<'a>> {
+    let mut members: Vec<SelectedMember<'a>> = Vec::new();
+    for names in paths.iter().filter_map(|names| names.get(..=depth)) {
+        if members.iter().all(|member| member.names != names) {
+            let group = Vec::from_iter(paths.iter().copied().filter(|path| path.starts_with(names)));
+            let children = if group.contains(&names) { Vec::new() } else { group_paths(&group, depth + 1) };
+            let quoted_name = serde_json::Value::from(names[depth].as_str()).to_string();
+            members.push(SelectedMember { names, quoted_name, children });
+        }
+    }
+    members
+}
+
+/// Appends an object with the `members` that `document` has. Returns the number of lookups.
+fn append_object(members: &[SelectedMember<'_>], document: &mut Document, text: &mut Vec<u8>) -> usize {
+    let (start, mut lookup_count) = (text.len(), members.len());
+    text.push(b'{');
+    for SelectedMember { names, quoted_name, children } in members {
+        let member_start = text.len();
+        text.extend((member_start > start + 1).then_some(b','));
+        text.extend_from_slice(quoted_name.as_bytes());
+        text.push(b':');
+        let value_start = text.len();
+        let is_present = if children.is_empty() {
+            let field = document.get_nested_field(names.iter().map(String::as_str));
+            field.map(|field| text.extend_from_slice(field.as_bytes())).is_some()
+        } else {
+            lookup_count += append_object(children, document, text);
+            text[value_start..] != *b"{}"
+        };
+        if !is_present {
+            text.truncate(member_start);
+        }
+    }
+    text.push(b'}');
+    lookup_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn select_text(selection: &Selection, text: &'static str) -> Option<String> {
+        let value = RowSelector::new(selection).select_value(Value::Json(text.into()))?;
+        Some(String::from_utf8(value.as_bytes().to_vec()).unwrap())
+    }
+
+    #[test]
+    fn fields_keep_their_nesting_and_text_and_omit_what_is_absent() {
+        let text = r#"{"a": {"b": 1.50, "c": [2]}, "a.b": "\u0041", "q\"": null, "n": 7}"#;
+        for (paths, expected) in [
+            (&[][..], "{}"),
+            (&[&["n"][..], &["absent"], &["a", "b"], &["n"]], r#"{"n":7,"a":{"b":1.50}}"#),
+            (&[&["a", "c"], &["a"]], r#"{"a":{"b": 1.50, "c": [2]}}"#),
+            (&[&["a", "absent"], &["n", "x"], &["a.b"], &["q\""]], r#"{"a.b":"\u0041","q\"":null}"#),
+        ] {
+            let paths = paths.iter().map(|names| names.iter().map(|name| (*name).to_owned()).collect()).collect();
+            let selection = Selection { filters: Vec::new(), output: ScanOutput::Fields(paths) };
+            assert_eq!(select_text(&selection, text).as_deref(), Some(expected));
+        }
+    }
+
+    #[test]
+    fn filter_keeps_another_type_only_on_request() {
+        let texts = [r#"{"n":9}"#, r#"{"n":1}"#, r#"{"n":"9"}"#, r#"{"n":true}"#, r#"{"n":null}"#, "{}", "9"];
+        let filter = FieldFilter::new("n", Comparison::Greater, "5.0");
+        for (filter, expected) in [
+            (filter.clone(), &texts[..1]),
+            (filter.keep_other_types(), &[texts[0], texts[2], texts[3]]),
+            (FieldFilter::new("n", Comparison::NotEqual, "9"), &texts[1..5]),
+            (FieldFilter::new("n", Comparison::Equal, "false").keep_other_types(), &texts[..3]),
+        ] {
+            let selection = Selection { filters: vec![filter], output: ScanOutput::Rows };
+            assert_eq!(Vec::from_iter(texts.iter().filter_map(|text| select_text(&selection, text))), expected);
+        }
+    }
+}

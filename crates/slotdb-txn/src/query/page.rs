@@ -1,0 +1,84 @@
+//! Builds the page of a scan from the rows that it examines, and decides when it ends.
+//!
+//! Invariant: the work for one page is bounded, however few rows its selection passes.
+
+use slotdb_format::block::{RecordHeader, RowBlock};
+use slotdb_format::limits::MAX_PAGE_BYTES;
+use slotdb_format::model::{Key, Row, RowSelector, ScanOutput, Selection, Value};
+use slotdb_format::time::Timestamp;
+use slotdb_format::wire::EncodedPage;
+
+/// The initial size of a page's buffer is this much for each row of its limit, up to `MAX_INITIAL_ROWS`.
+const INITIAL_ROW_BYTES: usize = 64;
+const MAX_INITIAL_ROWS: usize = 256;
+/// A page ends early once it has crossed this much stored data, which includes overwritten, deleted and expired rows,
+/// or once its selection has evaluated as much.
+pub(super) const MAX_SCANNED_BYTES: usize = 8 * MAX_PAGE_BYTES;
+
+pub(super) struct PageBuilder<'a> {
+    pub page: EncodedPage,
+    /// `None` if every row is returned whole.
+    selector: Option<RowSelector<'a>>,
+    /// Otherwise the blocks may lack their large values.
+    pub reads_values: bool,
+    /// Whether each row that is examined is also returned.
+    pub returns_every_row: bool,
+    limit: usize,
+}
+
+impl<'a> PageBuilder<'a> {
+    pub fn new(selection: Option<&'a Selection>, limit: usize) -> Self {
+        let mut page = EncodedPage::with_capacity(limit.min(MAX_INITIAL_ROWS) * INITIAL_ROW_BYTES);
+        page.counted_rows = selection.filter(|selection| selection.output == ScanOutput::Count).map(|_| 0);
+        Self {
+            returns_every_row: page.counted_rows.is_none()
+                && selection.is_none_or(|selection| selection.filters.is_empty()),
+            page,
+            selector: selection.map(RowSelector::new),
+            reads_values: selection.is_none_or(Selection::reads_values),
+            limit,
+        }
+    }
+
+    /// Examines the entry at `index` of `block`, which is a row at the snapshot's time.
+    #[inline]
+    pub fn add_entry(&mut self, block: &RowBlock, index: usize) {
+        let visible_until = block.get_visible_until(index);
+        if self.selector.is_none() {
+            self.page.append_encoded_row(block.get_encoded_entry(index), visible_until);
+        } else if self.reads_values {
+            let row = block.get_record(index).and_then(|record| record.into_row(block.share_key(index), Timestamp(0)));
+            row.into_iter().for_each(|row| self.add_row(row));
+        } else if !self.count_row(visible_until)
+            && let Some(RecordHeader { version, expires_at, .. }) = block.get_header(index)
+        {
+            let (key, value) = (Key::from_encoded(block.share_key(index)), Value::Json("{}".into()));
+            self.page.append_row(&Row { key, value, version, expires_at });
+        }
+    }
+
+    pub fn add_row(&mut self, mut row: Row) {
+        if let Some(selector) = &mut self.selector {
+            let Some(value) = selector.select_value(row.value) else { return };
+            row.value = value;
+        }
+        if !self.count_row(row.expires_at.unwrap_or(Timestamp(u64::MAX))) {
+            self.page.append_row(&row);
+        }
+    }
+
+    /// Returns `false` unless the scan is a count.
+    fn count_row(&mut self, visible_until: Timestamp) -> bool {
+        let Some(row_count) = &mut self.page.counted_rows else { return false };
+        *row_count += 1;
+        self.page.visible_until = self.page.visible_until.min(visible_until);
+        true
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.page.get_row_count() >= self.limit
+            || self.page.get_size_bytes() > MAX_PAGE_BYTES
+            || self.selector.as_ref().is_some_and(|selector| selector.get_evaluated_bytes() > MAX_SCANNED_BYTES)
+    }
+}
